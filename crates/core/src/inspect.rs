@@ -1,0 +1,72 @@
+//! What a node tells an observer about itself. Nothing here affects the protocol.
+
+use crate::client::Mode;
+use crate::{NodeId, ObjectId, ledger, views};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Totals since the node started.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Counters {
+    pub committed: u64,
+    pub failed: u64,
+    pub retries: u64,
+    /// Commits that ran on kept objects, with no turn.
+    pub local_commits: u64,
+    pub packets_sent: u64,
+    /// Messages inside those packets.
+    pub messages_sent: u64,
+    /// Links crossed by objects on their way to a transaction, counted by the sender.
+    pub object_hops: u64,
+    pub relays: u64,
+    pub parked: u64,
+    pub revocations: u64,
+    pub fencings: u64,
+    /// Rare paths, by name.
+    pub rare: BTreeMap<&'static str, u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub id: NodeId,
+    /// Whether it is attached to a hub in a live view, and so can run transactions now.
+    pub serving: bool,
+    pub open_txns: usize,
+    /// Objects that it keeps as a member, and those that rest with it as a hub.
+    pub objects_held: usize,
+    pub views: views::Status,
+    pub ledger: ledger::Status,
+}
+
+/// What one node knows of one object. The whole picture is the sum over the role holders.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// As a hub, it has the writable version.
+    pub original: bool,
+    /// As a hub, it has a read-only copy.
+    pub copy: bool,
+    /// The member of its cell that keeps the object, or else the last that ran on it.
+    pub member: Option<NodeId>,
+    pub kept: bool,
+    pub line: Vec<Waiter>,
+    pub parked: Vec<Waiter>,
+    pub pinned: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waiter {
+    pub node: NodeId,
+    pub mode: Mode,
+    /// Whether its turn has come.
+    pub running: bool,
+    pub waited: Duration,
+}
+
+/// An object that transactions wait for at this node, in line or parked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotObject {
+    pub object: ObjectId,
+    pub waiting: usize,
+    pub longest_wait: Duration,
+}

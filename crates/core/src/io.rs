@@ -1,0 +1,74 @@
+//! What every part is handed with each input: the time, the settings, and a place to put its effects.
+
+use crate::disk::{File, Op, OpId};
+use crate::inspect::Counters;
+use crate::planted::Bug;
+use crate::post::{Message, Post};
+use crate::{Effect, Incarnation, NodeId, Settings, Time, views};
+
+pub(crate) struct Io {
+    pub now: Time,
+    pub me: NodeId,
+    pub incarnation: Incarnation,
+    pub settings: Settings,
+    pub rng: fastrand::Rng,
+    pub counters: Counters,
+    pub effects: Vec<Effect>,
+    pub post: Post,
+    /// Reasons why the current view cannot go on, for `views` to act on.
+    pub complaints: Vec<views::Complaint>,
+    next_op: u64,
+}
+
+impl Io {
+    pub fn new(now: Time, settings: Settings, incarnation: Incarnation, seed: u64) -> Io {
+        Io {
+            now,
+            me: settings.id,
+            incarnation,
+            rng: fastrand::Rng::with_seed(seed),
+            counters: Counters::default(),
+            effects: Vec::new(),
+            post: Post::new(settings.id, incarnation),
+            complaints: Vec::new(),
+            next_op: 0,
+            settings,
+        }
+    }
+
+    /// Sends within the current view, in order, with the link's next packet. `to` may be this node.
+    pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.post.push(to, message.into(), false);
+    }
+
+    /// Like [`Io::send`], but the packet leaves at once. Each such packet wakes a process.
+    pub fn send_now(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.post.push(to, message.into(), true);
+    }
+
+    /// Sends outside any view, over a link that no data can clog. The message may be lost.
+    pub fn send_control(&mut self, to: NodeId, message: views::Message) {
+        self.effects.push(Effect::Send(to, self.post.control(message)));
+    }
+
+    pub fn disk(&mut self, file: File, op: Op) -> OpId {
+        self.next_op += 1;
+        self.effects.push(Effect::Disk(OpId(self.next_op), file, op));
+        OpId(self.next_op)
+    }
+
+    /// Counts a rare path, for metrics, and for the simulator to show that it gets there.
+    pub fn reached(&mut self, path: &'static str) {
+        *self.counters.rare.entry(path).or_default() += 1;
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    pub fn planted(&self, bug: Bug) -> bool {
+        self.settings.planted == Some(bug)
+    }
+
+    #[cfg(not(feature = "planted-bugs"))]
+    pub fn planted(&self, _: Bug) -> bool {
+        false
+    }
+}

@@ -1,0 +1,224 @@
+//! One node: routes each input to the part that owns it.
+
+use crate::client::{Call, Failure, RunId, Step, TxnId, Wants};
+use crate::disk::{File, Op, OpId, OpResult};
+use crate::inspect::{Counters, HotObject, Sighting, Status};
+use crate::io::Io;
+use crate::ledger::{Ledger, Page, Scan, ScanId};
+use crate::post::{Body, Message};
+use crate::views::{self, Command, Complaint, Member, View, Views};
+use crate::{Incarnation, Lane, NodeId, ObjectId, Packet, Settings, Time};
+use std::sync::Arc;
+
+/// Packets from peers that entered a view before this node did, at most. Dropping more shows as a gap.
+const EARLY_PACKETS: usize = 4096;
+
+/// Give it any number of inputs, then call [`Node::poll`] and carry out the effects.
+/// Equal inputs give equal effects.
+pub struct Node {
+    io: Io,
+    views: Views,
+    ledger: Ledger,
+    view: Option<Arc<View>>,
+    /// Set once this role holder has missed a message from another: it sits out the rest of the view.
+    halted: bool,
+    early: Vec<(NodeId, Packet)>,
+}
+
+/// What the driver knows at a start.
+pub struct Boot {
+    /// Fresh and random at every start.
+    pub incarnation: Incarnation,
+    pub seed: u64,
+    /// The files on the disk, with their lengths.
+    pub files: Vec<(File, u64)>,
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    /// Packets on one lane must not be reordered or duplicated. Whenever some may have been lost, or the
+    /// peer cannot be reached, call [`Node::link_broken`].
+    Send(NodeId, Packet),
+    Disk(OpId, File, Op),
+    Client(Call),
+    /// The answer to [`Node::scan`]. `None`: the cluster changed or is out of reach, so ask again.
+    Page(ScanId, Option<Page>),
+    /// Memory that would take long to free. Drop it on another thread.
+    Discard(Box<dyn std::any::Any + Send>),
+    /// The node cannot safely go on. Stop it, and tell the operator this.
+    Stop(String),
+}
+
+#[allow(unused_variables)]
+impl Node {
+    pub fn new(now: Time, settings: Settings, boot: Boot) -> Node {
+        let mut io = Io::new(now, settings, boot.incarnation, boot.seed);
+        let (views, ledger) = (Views::new(&mut io, &boot.files), Ledger::new(&mut io, &boot.files));
+        Node { io, views, ledger, view: None, halted: false, early: Vec::new() }
+    }
+
+    pub fn receive(&mut self, now: Time, from: NodeId, packet: Packet) {
+        self.io.now = now;
+        let current = self.io.post.view();
+        match packet.body {
+            Body::Control(message) => self.views.receive(&mut self.io, from, packet.sender, message),
+            Body::Data { view, .. } if view > current => {
+                if self.early.len() < EARLY_PACKETS {
+                    self.early.push((from, packet));
+                }
+            }
+            Body::Data { view, number, messages } if view == current && self.view.is_some() => {
+                if !self.io.post.follows(from, packet.sender, number) {
+                    self.lose_messages(from);
+                }
+                messages.into_iter().for_each(|message| self.deliver(from, message));
+            }
+            Body::Data { .. } => {}
+        }
+    }
+
+    /// A connection closed, could not be made, or was dropped because its queue overflowed.
+    pub fn link_broken(&mut self, now: Time, peer: NodeId, lane: Lane) {
+        self.io.now = now;
+        self.views.link_broken(&mut self.io, peer);
+        if lane == Lane::Data {
+            self.lose_messages(peer);
+        }
+    }
+
+    pub fn disk_done(&mut self, now: Time, op: OpId, file: File, result: OpResult) {
+        self.io.now = now;
+        match (result, file) {
+            (Ok(data), File::Views(_)) => self.views.disk_done(&mut self.io, op, data),
+            (Ok(data), File::Segment(_)) => self.ledger.disk_done(&mut self.io, op, data),
+            (Err(error), _) => self.io.effects.push(Effect::Stop(format!("the disk failed: {error}"))),
+        }
+    }
+
+    /// Accepts a transaction, or refuses it at once. `declared` may be in any order, repeat objects, or be empty.
+    pub fn submit(&mut self, now: Time, declared: Wants) -> Result<TxnId, Failure> {
+        todo!()
+    }
+
+    /// Reports what a body did with its `Run` or `Resume`.
+    pub fn body_stepped(&mut self, now: Time, run: RunId, step: Step) {
+        todo!()
+    }
+
+    pub fn scan(&mut self, now: Time, scan: Scan, max_objects: usize) -> ScanId {
+        self.io.now = now;
+        self.ledger.scan(&mut self.io, scan, max_objects)
+    }
+
+    pub fn command(&mut self, now: Time, command: Command) {
+        self.io.now = now;
+        self.views.command(&mut self.io, command);
+    }
+
+    /// Finishes what the inputs began, appends the effects, and returns when to call again at the latest.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
+        self.io.now = now;
+        let wake = loop {
+            let wake = self.views.tick(&mut self.io).min(self.ledger.tick(&mut self.io));
+            if !self.pass_between_parts() {
+                break wake;
+            }
+        };
+        effects.append(&mut self.io.effects);
+        wake.min(self.io.post.flush(now, self.io.settings.timing.link_pace, effects))
+    }
+
+    /// Returns whether there was anything to pass.
+    fn pass_between_parts(&mut self) -> bool {
+        let mut passed = false;
+        while let Some(event) = self.views.next_event() {
+            passed = true;
+            match event {
+                views::Event::Entered(view) => self.enter(view),
+                views::Event::Live(cut) => self.ledger.go_live(&mut self.io, &cut),
+            }
+        }
+        while let Some(message) = self.io.post.next_to_self() {
+            passed = true;
+            self.deliver(self.io.me, message);
+        }
+        let view = self.io.post.view();
+        if let Some(cut) = self.ledger.take_cut() {
+            passed = true;
+            self.views.propose_cut(&mut self.io, view, cut);
+        }
+        while let Some(complaint) = self.io.complaints.pop() {
+            passed = true;
+            self.views.complain(&mut self.io, view, complaint);
+        }
+        passed
+    }
+
+    fn enter(&mut self, view: Arc<View>) {
+        self.io.post.enter(view.id);
+        self.io.complaints.clear();
+        // A role belongs to an incarnation: one that restarted has lost what the role must remember.
+        self.halted = view.holders.get(&self.io.me).is_some_and(|&holder| holder != self.io.incarnation);
+        if !self.halted {
+            self.ledger.enter(&mut self.io, &view);
+        }
+        self.view = Some(view);
+        for (from, packet) in std::mem::take(&mut self.early) {
+            self.receive(self.io.now, from, packet);
+        }
+    }
+
+    fn deliver(&mut self, from: NodeId, message: Message) {
+        if self.halted {
+            return;
+        }
+        match message {
+            Message::Ledger(message) => self.ledger.receive(&mut self.io, from, message),
+        }
+    }
+
+    fn lose_messages(&mut self, peer: NodeId) {
+        let Some(view) = &self.view else { return };
+        if view.holders.contains_key(&peer) && view.holders.contains_key(&self.io.me) {
+            self.halted = true;
+            self.io.complaints.push(Complaint::Link(peer));
+        } else if !self.halted {
+            self.ledger.link_broken(&mut self.io, peer);
+        }
+    }
+}
+
+/// Looking, without touching.
+#[allow(unused_variables)]
+impl Node {
+    /// Where to reach a node that this one sends to.
+    pub fn member(&self, id: NodeId) -> Option<&Member> {
+        self.views.member(id)
+    }
+
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.view.as_ref()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.io.counters
+    }
+
+    pub fn status(&self) -> Status {
+        todo!()
+    }
+
+    pub fn sighting(&self, object: ObjectId) -> Sighting {
+        todo!()
+    }
+
+    /// The objects with the most waiters at this node, most first.
+    pub fn hot_objects(&self, most: usize) -> Vec<HotObject> {
+        todo!()
+    }
+
+    /// Objects that this node, as a hub of its view, could accept a write to now. It walks them all.
+    pub fn writable_objects(&self) -> Vec<ObjectId> {
+        todo!()
+    }
+}

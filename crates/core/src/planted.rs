@@ -1,0 +1,19 @@
+//! Deliberate bugs. Each must be caught by the simulator, which shows that its checks can fail.
+//! Without the `planted-bugs` feature none can be switched on.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    // Ledger
+    AcknowledgeOneShort,
+    SkipSeal,
+    SkipSync,
+    // Views
+    TrustRestartedNode,
+    // Custody
+    AcceptFencedRecord,
+    AcceptRevokedRecord,
+    AcknowledgeBeforeDurable,
+    RerunWithoutSettling,
+    // Directory
+    WriteDespiteCopies,
+}

@@ -1,0 +1,140 @@
+//! Packets: batching messages per link, pacing the links, and noticing gaps.
+//!
+//! Invariant: parts see a peer's messages of the current view in order, and are told of a gap before
+//! anything that follows it. This holds whatever the driver loses, so long as it does not reorder.
+
+use crate::table::Map;
+use crate::{Effect, Incarnation, NodeId, Time, ViewId, ledger, views};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// What a driver carries from node to node. It is opaque, but can be serialized.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packet {
+    pub(crate) sender: Incarnation,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Control(views::Message),
+    Data { view: ViewId, number: u64, messages: Vec<Message> },
+}
+
+/// Each lane between two nodes is a connection of its own, so that a backlog of data delays no heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    Control,
+    Data,
+}
+
+impl Packet {
+    pub fn lane(&self) -> Lane {
+        match self.body {
+            Body::Control(_) => Lane::Control,
+            Body::Data { .. } => Lane::Data,
+        }
+    }
+}
+
+macro_rules! messages {
+    ($($part:ident($message:ty),)*) => {
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        pub(crate) enum Message { $($part($message),)* }
+        $(impl From<$message> for Message {
+            fn from(message: $message) -> Message { Message::$part(message) }
+        })*
+    };
+}
+
+messages! {
+    Ledger(ledger::Message),
+}
+
+#[derive(Default)]
+struct Outgoing {
+    messages: Vec<Message>,
+    urgent: bool,
+    sent: u64,
+    quiet_until: Time,
+}
+
+pub(crate) struct Post {
+    me: NodeId,
+    incarnation: Incarnation,
+    view: ViewId,
+    outgoing: Map<NodeId, Outgoing>,
+    /// Peers with unsent messages, in the order in which they got their first.
+    waiting: Vec<NodeId>,
+    to_self: VecDeque<Message>,
+    expected: Map<NodeId, (Incarnation, u64)>,
+}
+
+impl Post {
+    pub fn new(me: NodeId, incarnation: Incarnation) -> Post {
+        Post {
+            me,
+            incarnation,
+            view: ViewId(0),
+            outgoing: Map::default(),
+            waiting: Vec::new(),
+            to_self: VecDeque::new(),
+            expected: Map::default(),
+        }
+    }
+
+    /// Drops all that belongs to the older view.
+    pub fn enter(&mut self, view: ViewId) {
+        *self = Post { view, ..Post::new(self.me, self.incarnation) };
+    }
+
+    pub fn view(&self) -> ViewId {
+        self.view
+    }
+
+    pub fn control(&self, message: views::Message) -> Packet {
+        Packet { sender: self.incarnation, body: Body::Control(message) }
+    }
+
+    pub fn push(&mut self, to: NodeId, message: Message, urgent: bool) {
+        if to == self.me {
+            return self.to_self.push_back(message);
+        }
+        let link = self.outgoing.entry(to).or_default();
+        if link.messages.is_empty() {
+            self.waiting.push(to);
+        }
+        link.messages.push(message);
+        link.urgent |= urgent;
+    }
+
+    pub fn next_to_self(&mut self) -> Option<Message> {
+        self.to_self.pop_front()
+    }
+
+    /// Notes a packet of the current view, and says whether it directly follows the last from that peer.
+    pub fn follows(&mut self, from: NodeId, sender: Incarnation, number: u64) -> bool {
+        let expected = self.expected.insert(from, (sender, number.wrapping_add(1)));
+        expected.unwrap_or((sender, 0)) == (sender, number)
+    }
+
+    /// Sends what is due, and returns when the rest will be. A link that has been quiet sends at once.
+    pub fn flush(&mut self, now: Time, pace: Duration, effects: &mut Vec<Effect>) -> Time {
+        // All links share one grid of times, so that one wake-up serves them all.
+        let step = (pace.as_micros() as u64).max(1);
+        let next_beat = if pace.is_zero() { now } else { Time((now.0 / step + 1) * step) };
+        self.waiting.retain(|&to| {
+            let link = self.outgoing.get_mut(&to).expect("a waiting peer has a link");
+            if !link.urgent && now < link.quiet_until {
+                return true;
+            }
+            let messages = std::mem::take(&mut link.messages);
+            let body = Body::Data { view: self.view, number: link.sent, messages };
+            effects.push(Effect::Send(to, Packet { sender: self.incarnation, body }));
+            (link.sent, link.urgent, link.quiet_until) = (link.sent + 1, false, next_beat);
+            false
+        });
+        if self.waiting.is_empty() { Time::NEVER } else { next_beat }
+    }
+}

@@ -1,0 +1,136 @@
+//! What a node is told at its start. None of the durations affects safety.
+
+use crate::{NodeId, views::Member};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub id: NodeId,
+    /// The cluster's first members; for a node that joins later, itself and some that are in already.
+    /// Once the cluster has a membership of its own, that wins.
+    pub members: Vec<Member>,
+    /// False for a node that joins later, and so must never take part in founding an empty cluster.
+    pub founder: bool,
+    pub scheduler: Scheduler,
+    /// Members to a hub. By default, about the square root of their number.
+    pub cell_size: Option<usize>,
+    /// How many fragments rebuild a block, at most. By default, half the margin over a bare minority.
+    pub max_k: Option<usize>,
+    /// Whether members keep the objects that they reuse.
+    pub keep: bool,
+    /// Whether members hand a contended object straight to each other.
+    pub relay: bool,
+    /// Remove a member once it has been down this long.
+    pub evict_after: Option<Duration>,
+    /// Writes that add data are refused while any home's shards hold more than this many bytes.
+    pub memory_limit: Option<u64>,
+    pub timing: Timing,
+    pub limits: Limits,
+    #[cfg(feature = "planted-bugs")]
+    pub planted: Option<crate::planted::Bug>,
+}
+
+impl Settings {
+    pub fn new(id: NodeId, members: Vec<Member>) -> Settings {
+        Settings {
+            id,
+            members,
+            founder: true,
+            scheduler: Scheduler::Sweep,
+            cell_size: None,
+            max_k: None,
+            keep: true,
+            relay: true,
+            evict_after: None,
+            memory_limit: None,
+            timing: Timing::default(),
+            limits: Limits::default(),
+            #[cfg(feature = "planted-bugs")]
+            planted: None,
+        }
+    }
+}
+
+/// Who gets each object next. All but `Sweep` are rivals, kept to be measured against.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Scheduler {
+    #[default]
+    Sweep,
+    Fifo,
+    Naive,
+    Backoff,
+    Window,
+}
+
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// A busy link carries one packet per this span, unless something urgent is in it.
+    pub link_pace: Duration,
+    /// A busy cluster closes one round, and so syncs each disk once, per this span.
+    pub round_pace: Duration,
+    /// The longest round trip expected between two nodes.
+    pub widest_rtt: Duration,
+    /// How long a first turn may last, and how long a member may leave its hub unanswered.
+    pub turn_deadline: Duration,
+    /// How long one run of a body may last, its waits for objects aside.
+    pub body_limit: Duration,
+    /// How long a role holder may be silent before it is replaced.
+    pub suspect_after: Duration,
+    /// How long a node without a working majority holds transactions before it fails them.
+    pub give_up_after: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Timing {
+        Timing {
+            link_pace: Duration::ZERO,
+            round_pace: Duration::ZERO,
+            widest_rtt: Duration::from_millis(4),
+            turn_deadline: Duration::from_millis(200),
+            body_limit: Duration::from_secs(5),
+            suspect_after: Duration::from_millis(400),
+            give_up_after: Duration::from_secs(8),
+        }
+    }
+}
+
+impl Timing {
+    /// Paces for a cluster of `nodes`, of which `neighbours` share this node's `cores` and its disk.
+    /// Every packet and every sync wakes a process, so the more crowded a machine, the more it must batch.
+    pub fn paced_for(nodes: usize, neighbours: usize, cores: usize) -> Timing {
+        let crowding = (neighbours as f64 / cores as f64 - 1.0).max(0.0);
+        let link_pace = Duration::from_micros(200).mul_f64(crowding);
+        let for_the_disk = Duration::from_micros(60) * neighbours as u32;
+        let for_the_hubs = Duration::from_micros(10) * nodes as u32;
+        Timing { link_pace, round_pace: for_the_disk.max(for_the_hubs), ..Timing::default() }
+    }
+}
+
+/// Sizes of queues, caches and files. The simulator shrinks them, to make rare paths common.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Transactions that one node has accepted and not yet answered.
+    pub open_txns: usize,
+    /// Objects that one member keeps.
+    pub kept_objects: usize,
+    /// Bytes of idle objects and copies that rest at one hub before some are sent home.
+    pub resting_bytes: usize,
+    /// Rounds that may be closed and not yet durable.
+    pub rounds_in_flight: u64,
+    /// The size of one file of fragments.
+    pub segment_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            open_txns: 8192,
+            kept_objects: 50_000,
+            resting_bytes: 256 << 20,
+            rounds_in_flight: 16,
+            segment_bytes: 2 << 20,
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! A view: who the members are, and who plays which role.
+
+use crate::ledger::Cut;
+use crate::{Incarnation, NodeId, ObjectId, ViewId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Immutable once dealt. Role holders are fixed incarnations: if one restarts, the view is over.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub id: ViewId,
+    /// Sorted by id. The new membership, if this view changes it; `previous` then has the old.
+    pub members: Vec<Member>,
+    /// In tree order: site by site, rack by rack. Every member is in exactly one, up or not.
+    pub cells: Vec<Cell>,
+    /// Who holds each site's vertex of the directory. Only sites that have a cell are listed.
+    pub sites: Vec<NodeId>,
+    pub root: NodeId,
+    /// Their number depends on the membership alone. Every home is a hub; a hub may be home to several.
+    pub shards: Vec<Shard>,
+    /// The incarnation of every role holder.
+    pub holders: BTreeMap<NodeId, Incarnation>,
+    /// Any `k` fragments rebuild a block of this view.
+    pub k: usize,
+    /// The cut of the last view that went live. `None` only in a cluster that has never served.
+    pub previous: Option<Cut>,
+    /// The operator has said to recover from whoever is here, whatever that may lose.
+    pub forced: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub site: u16,
+    /// Numbered within its site.
+    pub rack: u16,
+    /// Where other nodes reach it. Only drivers read this.
+    pub address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cell {
+    pub hub: NodeId,
+    /// An index into [`View::sites`].
+    pub site: usize,
+    /// Sorted by id, the hub among them.
+    pub members: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shard {
+    pub home: NodeId,
+    pub deputy: Option<NodeId>,
+}
+
+impl View {
+    /// The largest minority: how many members may be lost.
+    pub fn f(&self) -> usize {
+        (self.members.len() - 1) / 2
+    }
+
+    /// An index into `cells`. It searches, so look once a view.
+    pub fn cell_of(&self, member: NodeId) -> Option<usize> {
+        self.cells.iter().position(|cell| cell.members.binary_search(&member).is_ok())
+    }
+
+    pub fn shard_of(&self, object: ObjectId) -> usize {
+        object.shard(self.shards.len())
+    }
+
+    pub fn home_of(&self, object: ObjectId) -> NodeId {
+        self.shards[self.shard_of(object)].home
+    }
+}
