@@ -1,0 +1,272 @@
+//! The cluster file: one TOML document that every node of a cluster reads.
+//!
+//! ```
+//! let config: harbor::Config = r#"
+//!     cluster = "5f0c1e6a9d3b47a2"                   # names the cluster; not secret
+//!     secret = "8c1f6b0e2a9d4c73b5e8f1a07d2c9e46"    # keys the hash of object names; never change it
+//!
+//!     [[node]]
+//!     id = 0
+//!     peer = "127.0.0.1:7100"
+//!     resp = "127.0.0.1:6379"
+//!     data_dir = "node-0"
+//! "#.parse()?;
+//! assert_eq!(config.nodes.len(), 1);
+//! # Ok::<(), harbor::Error>(())
+//! ```
+
+mod credentials;
+mod tuning;
+
+pub(crate) use credentials::random_bytes;
+pub use credentials::{ClusterId, Role, Secret, Tls, User};
+pub use tuning::{Network, RoundTrips, Tuning};
+
+use crate::Error;
+use harbor_core::{NodeId, Settings, views::Member};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+/// A cluster's description. Unknown keys are errors, so that a misspelt one cannot pass for a default.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Nodes and data directories of another cluster are refused.
+    pub cluster: ClusterId,
+    /// Keys the hash that turns names into objects, so that nobody can aim many names at one object.
+    pub secret: Secret,
+    /// Whether nodes obey injected faults.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub test_cluster: bool,
+    /// Allows listening beyond loopback without TLS and users.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub insecure: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub settings: Tuning,
+    /// Delay to inject between nodes, for experiments on one machine.
+    pub network: Option<Network>,
+    pub tls: Option<Tls>,
+    /// With none, clients need no password.
+    #[serde(default, rename = "user", skip_serializing_if = "Vec::is_empty")]
+    pub users: Vec<User>,
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeConfig>,
+}
+
+/// One node. Addresses are `host:port`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub id: NodeId,
+    #[serde(default)]
+    pub site: u16,
+    /// Numbered within its site.
+    #[serde(default)]
+    pub rack: u16,
+    /// Where other nodes reach it. Only the sole node of a cluster may go without.
+    pub peer: Option<String>,
+    /// Where `harbor node` serves the Redis protocol.
+    pub resp: Option<String>,
+    /// Where `harbor node` serves metrics and its web page.
+    pub metrics: Option<String>,
+    /// Where `harbor node` answers the command line.
+    pub admin: Option<String>,
+    /// In a file, a relative path starts from the file's folder.
+    pub data_dir: PathBuf,
+    /// A node that is added to a running cluster, and so must never help to found an empty one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub joiner: bool,
+}
+
+impl Config {
+    /// A new cluster of these nodes, with a fresh id and secret.
+    pub fn new(nodes: Vec<NodeConfig>) -> Config {
+        Config {
+            cluster: ClusterId::random(),
+            secret: Secret::random(),
+            test_cluster: false,
+            insecure: false,
+            settings: Tuning::default(),
+            network: None,
+            tls: None,
+            users: Vec::new(),
+            nodes,
+        }
+    }
+
+    /// Reads and validates a file.
+    pub fn load(path: impl AsRef<Path>) -> Result<Config, Error> {
+        let path = path.as_ref();
+        let in_file =
+            |problem: &dyn std::fmt::Display| Error::Config(format!("{}: {problem}", path.display()));
+        let text = std::fs::read_to_string(path).map_err(|error| in_file(&error))?;
+        let mut config: Config = text.parse().map_err(|error| in_file(&error))?;
+        let path = std::path::absolute(path).map_err(|error| in_file(&error))?;
+        let folder = path.parent().unwrap_or(&path);
+        let tls_files = config.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.cert, &mut tls.key]);
+        for file in config.nodes.iter_mut().map(|node| &mut node.data_dir).chain(tls_files) {
+            *file = folder.join(&file);
+        }
+        Ok(config)
+    }
+
+    /// Replaces the file atomically and durably. Only its owner may read it.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), Error> {
+        let path = path.as_ref();
+        let text = toml::to_string(self).map_err(|error| Error::Config(error.to_string()))?;
+        write_private(path, text.as_bytes())
+            .map_err(|error| Error::Config(format!("cannot write {}: {error}", path.display())))
+    }
+
+    pub fn node(&self, id: NodeId) -> Result<&NodeConfig, Error> {
+        let node = self.nodes.iter().find(|node| node.id == id);
+        node.ok_or_else(|| Error::Config(format!("the configuration has no node with id {id}")))
+    }
+
+    /// The role of the user with this name and password.
+    pub fn authenticate(&self, name: &str, password: &[u8]) -> Option<Role> {
+        self.users.iter().find(|user| user.name == name && user.accepts(password)).map(|user| user.role)
+    }
+
+    pub fn validate(&self) -> Result<(), Error> {
+        self.problem().map_err(Error::Config)
+    }
+
+    fn problem(&self) -> Result<(), String> {
+        if self.nodes.iter().all(|node| node.joiner) {
+            return Err("there must be at least one [[node]] that is not a `joiner`".into());
+        }
+        let mut ids = BTreeSet::new();
+        for node in &self.nodes {
+            if !ids.insert(node.id) {
+                return Err(format!("two nodes have the `id` {}", node.id));
+            }
+            if node.peer.is_none() && self.nodes.len() > 1 {
+                return Err(format!("node {} needs a `peer` address", node.id));
+            }
+            if let Some((key, address)) = node.addresses().find(|(_, address)| host_of(address).is_none()) {
+                return Err(format!("node {}: `{key}` must be host:port, not {address:?}", node.id));
+            }
+        }
+        self.users.iter().try_for_each(User::problem)?;
+        self.network.iter().try_for_each(Network::problem)?;
+        self.settings.problem()
+    }
+
+    /// Refuses to open a node to the network unless strangers can be told from friends.
+    pub(crate) fn check_exposure(&self, node: &NodeConfig) -> Result<(), Error> {
+        for (key, address) in node.addresses().filter(|(_, address)| !self.insecure && !is_loopback(address))
+        {
+            let missing = match key {
+                "peer" if self.tls.is_none() => "a [tls] section",
+                "resp" | "metrics" | "admin" if self.users.is_empty() => "a [[user]] with a password",
+                _ => continue,
+            };
+            return Err(Error::Config(format!(
+                "node {}: `{key}` is {address}, which is not loopback, and anyone could connect. \
+                 Add {missing}, or set `insecure = true` if the network is trusted",
+                node.id
+            )));
+        }
+        Ok(())
+    }
+
+    /// What the protocol is told when node `id` starts on this machine.
+    pub fn settings_for(&self, id: NodeId) -> Result<Settings, Error> {
+        let me = self.node(id)?;
+        // Founders must agree on who founds, however many joiners the file has gained since.
+        let known = self.nodes.iter().filter(|node| me.joiner || !node.joiner);
+        let mut members: Vec<Member> = known.map(NodeConfig::member).collect();
+        members.sort_by_key(|member| member.id);
+        let mut settings = Settings::new(id, members);
+        settings.founder = !me.joiner;
+        let neighbours = self.nodes.iter().filter(|node| node.host() == me.host()).count();
+        self.settings.apply(&mut settings, self.nodes.len(), neighbours, self.network.as_ref());
+        Ok(settings)
+    }
+}
+
+impl std::str::FromStr for Config {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Config, Error> {
+        let config: Config = toml::from_str(text).map_err(|error| {
+            // The parser's own report quotes the line, which may hold a secret.
+            let before = text.as_bytes().get(..error.span().map_or(0, |span| span.start)).unwrap_or_default();
+            let line = 1 + before.iter().filter(|&&byte| byte == b'\n').count();
+            Error::Config(format!("line {line}: {}", error.message()))
+        })?;
+        config.validate()?;
+        Ok(config)
+    }
+}
+
+impl NodeConfig {
+    /// A founder in the first rack of the first site, with no addresses yet.
+    pub fn new(id: NodeId, data_dir: impl Into<PathBuf>) -> NodeConfig {
+        let data_dir = data_dir.into();
+        NodeConfig {
+            id,
+            site: 0,
+            rack: 0,
+            peer: None,
+            resp: None,
+            metrics: None,
+            admin: None,
+            data_dir,
+            joiner: false,
+        }
+    }
+
+    /// This node as the cluster's membership lists it.
+    pub fn member(&self) -> Member {
+        Member {
+            id: self.id,
+            site: self.site,
+            rack: self.rack,
+            address: self.peer.clone().unwrap_or_default(),
+        }
+    }
+
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        [("peer", &self.peer), ("resp", &self.resp), ("metrics", &self.metrics), ("admin", &self.admin)]
+            .into_iter()
+            .filter_map(|(key, address)| Some((key, address.as_deref()?)))
+    }
+
+    /// Equal for nodes that share a machine. All of loopback is one.
+    fn host(&self) -> Option<&str> {
+        self.peer.as_deref().filter(|address| !is_loopback(address)).and_then(host_of)
+    }
+}
+
+pub(crate) fn host_of(address: &str) -> Option<&str> {
+    let (host, port) = address.rsplit_once(':')?;
+    (port.parse::<u16>().is_ok() && !host.is_empty()).then(|| host.trim_matches(['[', ']']))
+}
+
+fn is_loopback(address: &str) -> bool {
+    host_of(address)
+        .is_some_and(|host| host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()))
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// After a crash the file is either as it was or complete.
+pub(crate) fn write_private(path: &Path, contents: &[u8]) -> std::io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let mut draft = path.clone().into_os_string();
+    draft.push(".new");
+    let mut file =
+        std::fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    file.write_all(contents)?;
+    file.sync_all()?;
+    std::fs::rename(&draft, &path)?;
+    std::fs::File::open(path.parent().unwrap_or(&path))?.sync_all()
+}

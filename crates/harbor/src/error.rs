@@ -1,0 +1,57 @@
+//! All that can go wrong.
+
+use harbor_core::client::Failure;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// After any error but [`Failure::Unknown`], the transaction certainly changed nothing.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The cluster refused the transaction, or could not finish it.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+    /// The body gave up, with [`Error::abort`].
+    #[error("{0}")]
+    Aborted(Box<dyn std::error::Error + Send + Sync>),
+    #[error("the transaction's body panicked: {0}")]
+    Panicked(String),
+    /// A value does not fit the type of the [`Object`](crate::Object) through which it was used.
+    #[error("the object {key:?} does not fit its type: {problem}")]
+    Encoding { key: String, problem: String },
+    /// Seen only inside a body, which should pass it on with `?`: this run's result will not be used.
+    #[error("this run of the body was abandoned")]
+    Abandoned,
+    #[error("{0}")]
+    Config(String),
+    /// The data directory is foreign, damaged, in use, or of another version.
+    #[error("{0}")]
+    DataDir(String),
+    #[error("{action}: {cause}")]
+    Io { action: String, cause: std::io::Error },
+    /// The node stopped itself, for this reason.
+    #[error("the node stopped: {0}")]
+    Stopped(String),
+}
+
+impl Error {
+    /// For a body to return: none of its writes happen, and the caller gets `reason` back.
+    pub fn abort(reason: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
+        Error::Aborted(reason.into())
+    }
+
+    /// Whether the transaction may have committed all the same.
+    pub fn is_unknown(&self) -> bool {
+        matches!(self, Error::Failed(Failure::Unknown))
+    }
+
+    /// Whether the transaction changed nothing, and may well succeed if submitted again.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Error::Failed(Failure::Overloaded | Failure::Unavailable))
+    }
+
+    /// For `map_err`.
+    pub(crate) fn io(action: impl std::fmt::Display) -> impl FnOnce(std::io::Error) -> Error {
+        move |cause| Error::Io { action: action.to_string(), cause }
+    }
+}
