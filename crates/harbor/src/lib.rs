@@ -340,3 +340,20 @@ pub mod tls {
         todo!()
     }
 }
+
+/// How long this node's commits took. `counts[i]` took at most `BOUNDS[i]` and more than the bound before;
+/// the last count is of all slower ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Latencies {
+    pub counts: [u64; 15],
+    pub sum: Duration,
+    pub stages: Trace,
+}
+impl Latencies {
+    pub const BOUNDS: [Duration; 14] = [Duration::ZERO; 14];
+}
+impl Harbor {
+    pub fn latencies(&self) -> Latencies {
+        todo!()
+    }
+}
