@@ -1,0 +1,182 @@
+//! Transaction bodies, and the driver's half of [`harbor_core::client`].
+//!
+//! A real body that lacks an object blocks its thread. Here it returns [`Missing`], and is played again from
+//! its start when the object comes. That is the same, since the node promises not to change what it has read.
+
+use harbor_core::client::{Failure, Mode, Objects, RunId, Step, Trace, Want, Wants};
+use harbor_core::{NodeId, ObjectId, Time, Value};
+use std::time::Duration;
+
+pub trait Body {
+    fn declared(&self) -> Wants;
+
+    /// Must do the same again when it reads the same. It keeps whatever it wants to remember of its last run.
+    fn run(&mut self, tx: &mut Tx) -> Result<(), Missing>;
+}
+
+/// One play of a body.
+pub struct Tx<'a> {
+    objects: &'a Objects,
+    read: Vec<ObjectId>,
+    writes: Vec<(ObjectId, Value)>,
+    work: Duration,
+}
+
+/// The body cannot go on without this.
+pub struct Missing(Want);
+
+impl Tx<'_> {
+    /// The value as the transaction found it, whatever it has written since.
+    pub fn get(&mut self, object: ObjectId, mode: Mode) -> Result<Value, Missing> {
+        let value = find(self.objects, object).ok_or(Missing(Want { object, mode }))?;
+        self.read.push(object);
+        Ok(value.clone())
+    }
+
+    /// At most once for each object.
+    pub fn set(&mut self, object: ObjectId, value: Value) {
+        self.writes.push((object, value));
+    }
+
+    pub fn work(&mut self, span: Duration) {
+        self.work += span;
+    }
+}
+
+/// Transactions are numbered from 0, in the order in which they were submitted to a world.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Committed,
+    /// Only [`Failure::Unknown`] may have been applied.
+    Failed(Failure),
+    /// Its node died first, or was down already. It may have been applied.
+    Lost,
+}
+
+/// A transaction that has had its answer, or will never have one.
+pub struct Ended<B> {
+    pub ticket: Ticket,
+    pub node: NodeId,
+    pub body: B,
+    pub outcome: Outcome,
+    pub submitted_at: Time,
+    pub ended_at: Time,
+    /// How often the body was started, as the driver counted.
+    pub runs: u32,
+    pub trace: Trace,
+}
+
+/// A transaction that has not ended.
+pub(crate) struct Open<B> {
+    ticket: Ticket,
+    pub body: B,
+    submitted_at: Time,
+    runs: u32,
+    run: Option<Run>,
+}
+
+struct Run {
+    id: RunId,
+    state: RunState,
+    worked: Duration,
+}
+
+enum RunState {
+    Working,
+    /// With what it has read so far, and the object that it lacks.
+    Waiting(Objects, ObjectId),
+    Finished,
+}
+
+/// What a body will report, once `after` has passed.
+pub(crate) struct Played {
+    pub run: RunId,
+    pub step: Step,
+    pub after: Duration,
+    next: RunState,
+}
+
+impl<B: Body> Open<B> {
+    pub fn new(ticket: Ticket, body: B, submitted_at: Time) -> Open<B> {
+        Open { ticket, body, submitted_at, runs: 0, run: None }
+    }
+
+    pub fn start(&mut self, id: RunId, objects: &Objects) -> Played {
+        assert!(self.run.is_none(), "{id:?} starts, but the run before was not abandoned");
+        self.runs += 1;
+        self.run = Some(Run { id, state: RunState::Working, worked: Duration::ZERO });
+        self.play(objects)
+    }
+
+    pub fn resume(&mut self, id: RunId, objects: &Objects) -> Played {
+        let Some(Run { state: RunState::Waiting(read, lacking), .. }) = self.run_with(id) else {
+            panic!("{id:?} is resumed, but does not wait");
+        };
+        assert!(find(objects, *lacking).is_some(), "{id:?} is resumed without {lacking:?}");
+        for (object, value) in read {
+            assert_eq!(find(objects, *object), Some(&*value), "{id:?} is resumed with {object:?} changed");
+        }
+        self.play(objects)
+    }
+
+    pub fn abandon(&mut self, id: RunId) {
+        self.run.take_if(|run| run.id == id);
+    }
+
+    /// The body's time is up. The node hears even of an abandoned run, as it may from a real thread.
+    pub fn report(open: Option<&mut Open<B>>, played: Played) -> (RunId, Step) {
+        if let Some(run) = open.and_then(|open| open.run_with(played.run)) {
+            run.state = played.next;
+        }
+        (played.run, played.step)
+    }
+
+    pub fn end(self, node: NodeId, now: Time, outcome: Outcome, trace: Trace) -> Ended<B> {
+        let Open { ticket, body, submitted_at, runs, run } = self;
+        let finished = matches!(run, Some(Run { state: RunState::Finished, .. }));
+        assert!(
+            finished || outcome != Outcome::Committed,
+            "{ticket:?} committed, but its last run did not finish"
+        );
+        Ended { ticket, node, body, outcome, submitted_at, ended_at: now, runs, trace }
+    }
+
+    pub fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
+    fn run_with(&mut self, id: RunId) -> Option<&mut Run> {
+        self.run.as_mut().filter(|run| run.id == id)
+    }
+
+    fn play(&mut self, objects: &Objects) -> Played {
+        debug_assert!(objects.is_sorted_by(|a, b| a.0 < b.0), "a body's objects are not sorted");
+        let mut tx =
+            Tx { objects, read: Vec::with_capacity(objects.len()), writes: Vec::new(), work: Duration::ZERO };
+        let result = self.body.run(&mut tx);
+        let Tx { mut read, writes, work, .. } = tx;
+        read.sort_unstable();
+        read.dedup();
+        let (next, step) = match result {
+            Ok(()) => (RunState::Finished, Step::Finished { read, writes }),
+            Err(Missing(want)) => {
+                let seen = objects.iter().filter(|(object, _)| read.binary_search(object).is_ok()).cloned();
+                (
+                    RunState::Waiting(seen.collect(), want.object),
+                    Step::Need { read, wants: Wants::from_elem(want, 1) },
+                )
+            }
+        };
+        let run = self.run.as_mut().expect("only a run is played");
+        run.state = RunState::Working;
+        let after = work - std::mem::replace(&mut run.worked, work);
+        Played { run: run.id, step, after, next }
+    }
+}
+
+fn find(objects: &Objects, object: ObjectId) -> Option<&Value> {
+    objects.binary_search_by_key(&object, |(id, _)| *id).ok().map(|index| &objects[index].1)
+}

@@ -1,0 +1,304 @@
+//! A disk that keeps exactly the contract of [`harbor_core::disk`], and no more.
+
+use bytes::Bytes;
+use fastrand::Rng;
+use harbor_core::disk::{ALIGN, File, Op, OpId, OpResult};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+const SECTOR: u64 = 512;
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    files: Files,
+    /// Operations not yet completed, by file. The first of each is under way.
+    queues: BTreeMap<File, VecDeque<(OpId, Op)>>,
+    pub trouble: Option<DiskTrouble>,
+}
+
+#[derive(Clone, Debug)]
+pub struct DiskModel {
+    pub sync: Duration,
+    /// Any operation that does not sync.
+    pub access: Duration,
+    /// Each operation's time grows by up to this fraction.
+    pub jitter: f64,
+}
+
+impl Default for DiskModel {
+    fn default() -> DiskModel {
+        DiskModel { sync: Duration::from_millis(1), access: Duration::from_micros(50), jitter: 0.0 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskTrouble {
+    /// Syncs fail, and what they should have saved is partly lost.
+    FailedSyncs,
+    /// No file can grow.
+    Full,
+    /// Every operation takes this much longer.
+    Slow(Duration),
+}
+
+/// Everything on one disk. Copies are cheap: they share their bytes.
+#[derive(Clone, Default)]
+pub struct Files(BTreeMap<File, Contents>);
+
+#[derive(Clone, Default)]
+struct Contents {
+    /// `None` until the file's existence is durable.
+    synced: Option<Extents>,
+    unsynced: Vec<(u64, Bytes)>,
+}
+
+/// Runs of bytes by offset. They never overlap, and the gaps are zeros.
+#[derive(Clone, Default)]
+struct Extents {
+    runs: BTreeMap<u64, Bytes>,
+    len: u64,
+}
+
+impl DiskModel {
+    pub(crate) fn time_for(&self, op: &Op, trouble: Option<DiskTrouble>, rng: &mut Rng) -> Duration {
+        let usual = match op {
+            Op::Write { sync: true, .. } | Op::Allocate { .. } | Op::Remove => self.sync,
+            Op::Write { .. } | Op::Read { .. } => self.access,
+        };
+        let extra = if let Some(DiskTrouble::Slow(extra)) = trouble { extra } else { Duration::ZERO };
+        usual.mul_f64(1.0 + self.jitter * rng.f64()) + extra
+    }
+}
+
+impl Disk {
+    /// Returns whether the operation starts at once.
+    pub fn enqueue(&mut self, id: OpId, file: File, op: Op) -> bool {
+        let (offset, len) = match &op {
+            Op::Write { offset, data, .. } => (*offset, data.len() as u64),
+            Op::Read { offset, len } => (*offset, *len as u64),
+            Op::Allocate { len } => (0, *len),
+            Op::Remove => (0, 0),
+        };
+        let aligned = (offset | len).is_multiple_of(ALIGN as u64);
+        assert!(
+            aligned || matches!(file, File::Views(_)),
+            "{len} bytes at {offset} of {file:?} are unaligned"
+        );
+        let queue = self.queues.entry(file).or_default();
+        queue.push_back((id, op));
+        queue.len() == 1
+    }
+
+    pub fn under_way(&self, file: File) -> Option<&Op> {
+        self.queues.get(&file)?.front().map(|(_, op)| op)
+    }
+
+    pub fn complete(&mut self, file: File, rng: &mut Rng) -> (OpId, OpResult) {
+        let queue = self.queues.get_mut(&file).expect("an operation is under way");
+        let (id, op) = queue.pop_front().expect("queues are never empty");
+        if queue.is_empty() {
+            self.queues.remove(&file);
+        }
+        (id, self.apply(file, op, rng))
+    }
+
+    fn apply(&mut self, file: File, op: Op, rng: &mut Rng) -> OpResult {
+        let (end, sync) = match op {
+            Op::Read { offset, len } => {
+                return Ok(self.files.0.get(&file).map_or(Vec::new(), |contents| contents.read(offset, len)));
+            }
+            Op::Remove => {
+                self.files.0.remove(&file);
+                return Ok(Vec::new());
+            }
+            Op::Write { offset, ref data, sync } => (offset + data.len() as u64, sync),
+            Op::Allocate { len } => (len, true),
+        };
+        let contents = self.files.0.entry(file).or_default();
+        if self.trouble == Some(DiskTrouble::Full) && end > contents.len() {
+            return Err("no space left on device".into());
+        }
+        contents.unsynced.push(match op {
+            Op::Write { offset, data, .. } => (offset, data.into()),
+            _ => (end, Bytes::new()),
+        });
+        if sync && self.trouble == Some(DiskTrouble::FailedSyncs) {
+            contents.tear(rng);
+            return Err("input/output error".into());
+        }
+        if sync {
+            contents.sync();
+        }
+        Ok(Vec::new())
+    }
+
+    /// The process is gone. Each operation under way was done, done in part, or not begun.
+    pub fn interrupt(&mut self, rng: &mut Rng) {
+        for (file, mut queue) in std::mem::take(&mut self.queues) {
+            let op = match queue.pop_front().expect("queues are never empty").1 {
+                _ if rng.u8(..4) == 0 => continue,
+                Op::Write { offset, mut data, .. } => {
+                    let written = rng.u64(..=2 * data.len() as u64).next_multiple_of(SECTOR);
+                    data.truncate(written as usize);
+                    Op::Write { offset, data, sync: false }
+                }
+                op => op,
+            };
+            // Nobody is left to hear of an error.
+            let _ = self.apply(file, op, rng);
+        }
+    }
+
+    /// Each sector that was not synced is left old or new.
+    pub fn lose_power(&mut self, rng: &mut Rng) {
+        self.files.0.retain(|_, contents| contents.synced.is_some() || rng.bool());
+        self.files.0.values_mut().for_each(|contents| contents.tear(rng));
+    }
+
+    /// Does what a driver must at a start: syncs whatever the last process left in the cache, and lists it.
+    pub fn mount(&mut self) -> Vec<(File, u64)> {
+        self.files.0.values_mut().for_each(Contents::sync);
+        self.files.0.iter().map(|(&file, contents)| (file, contents.len())).collect()
+    }
+
+    /// Spoils one written spot: a flipped bit, or a sector of rubbish.
+    pub fn corrupt(&mut self, rng: &mut Rng) {
+        self.mount();
+        let written = self.files.0.values_mut().filter_map(|contents| contents.synced.as_mut());
+        let Some(extents) =
+            rng.choice(written.filter(|extents| !extents.runs.is_empty()).collect::<Vec<_>>())
+        else {
+            return;
+        };
+        let (&start, run) = rng.choice(&extents.runs).expect("the file has been written");
+        // Most of a padded write is zeros that nobody reads, so aim at its start.
+        let used = run.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+        let at = rng.usize(..=used);
+        let rubbish = match rng.bool() {
+            true => vec![run[at] ^ (1 << rng.u8(..8))],
+            false => (0..(run.len() - at).min(SECTOR as usize)).map(|_| rng.u8(..)).collect(),
+        };
+        extents.write(start + at as u64, rubbish.into());
+    }
+
+    pub fn files(&self) -> &Files {
+        &self.files
+    }
+
+    pub fn replace(&mut self, files: Files) {
+        self.files = files;
+    }
+}
+
+impl Files {
+    pub fn bytes(&self) -> u64 {
+        self.0.values().map(Contents::len).sum()
+    }
+}
+
+impl Contents {
+    fn len(&self) -> u64 {
+        let ends = self.unsynced.iter().map(|(offset, data)| offset + data.len() as u64);
+        ends.chain(self.synced.as_ref().map(|extents| extents.len)).max().unwrap_or(0)
+    }
+
+    fn read(&self, offset: u64, len: usize) -> Vec<u8> {
+        let end = (offset + len as u64).min(self.len()).max(offset);
+        let mut bytes = vec![0; (end - offset) as usize];
+        let synced = self.synced.iter().flat_map(|extents| extents.overlapping(offset, end));
+        for (start, run) in synced.chain(self.unsynced.iter().map(|(start, run)| (*start, run))) {
+            let (from, to) = (start.max(offset), (start + run.len() as u64).min(end));
+            if from < to {
+                bytes[(from - offset) as usize..(to - offset) as usize]
+                    .copy_from_slice(&run[(from - start) as usize..(to - start) as usize]);
+            }
+        }
+        bytes
+    }
+
+    fn sync(&mut self) {
+        let extents = self.synced.get_or_insert_default();
+        self.unsynced.drain(..).for_each(|(offset, data)| extents.write(offset, data));
+    }
+
+    fn tear(&mut self, rng: &mut Rng) {
+        let extents = self.synced.get_or_insert_default();
+        let share_saved = [0.0, 0.5, 0.9, 1.0][rng.usize(..4)];
+        for (mut offset, mut data) in self.unsynced.drain(..) {
+            while !data.is_empty() {
+                let sector = data.split_to(data.len().min((SECTOR - offset % SECTOR) as usize));
+                let next = offset + sector.len() as u64;
+                if rng.f64() < share_saved {
+                    extents.write(offset, sector);
+                }
+                offset = next;
+            }
+        }
+    }
+}
+
+impl Extents {
+    /// The runs that touch `start..end`, last first.
+    fn overlapping(&self, start: u64, end: u64) -> impl Iterator<Item = (u64, &Bytes)> {
+        let before_end = self.runs.range(..end).rev().map(|(&offset, run)| (offset, run));
+        before_end.take_while(move |(offset, run)| offset + run.len() as u64 > start)
+    }
+
+    fn write(&mut self, start: u64, data: Bytes) {
+        let end = start + data.len() as u64;
+        self.len = self.len.max(end);
+        if data.is_empty() {
+            return;
+        }
+        loop {
+            let Some((offset, _)) = self.overlapping(start, end).next() else { break };
+            let run = self.runs.remove(&offset).expect("it was just found");
+            if offset < start {
+                self.runs.insert(offset, run.slice(..(start - offset) as usize));
+            }
+            if offset + run.len() as u64 > end {
+                self.runs.insert(end, run.slice((end - offset) as usize..));
+            }
+        }
+        self.runs.insert(start, data);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: File = File::Views(0);
+
+    fn read_all(disk: &mut Disk, rng: &mut Rng) -> Vec<u8> {
+        disk.apply(FILE, Op::Read { offset: 0, len: 1 << 20 }, rng).unwrap()
+    }
+
+    #[test]
+    fn reads_see_what_a_plain_array_would_hold() {
+        let (mut disk, mut rng, mut expected) = (Disk::default(), Rng::with_seed(1), Vec::new());
+        for fill in 1..=255 {
+            let (offset, len) = (rng.usize(..5000), rng.usize(1..900));
+            expected.resize(expected.len().max(offset + len), 0);
+            expected[offset..offset + len].fill(fill);
+            let write = Op::Write { offset: offset as u64, data: vec![fill; len], sync: rng.bool() };
+            disk.apply(FILE, write, &mut rng).unwrap();
+            assert_eq!(read_all(&mut disk, &mut rng), expected);
+        }
+    }
+
+    #[test]
+    fn a_power_cut_tears_unsynced_writes_by_the_sector() {
+        let mut torn = 0;
+        for seed in 0..50 {
+            let (mut disk, mut rng) = (Disk::default(), Rng::with_seed(seed));
+            disk.apply(FILE, Op::Write { offset: 0, data: vec![1; 4096], sync: true }, &mut rng).unwrap();
+            disk.apply(FILE, Op::Write { offset: 0, data: vec![2; 4096], sync: false }, &mut rng).unwrap();
+            disk.lose_power(&mut rng);
+            let bytes = read_all(&mut disk, &mut rng);
+            assert!(bytes.chunks(512).all(|sector| sector == [1; 512] || sector == [2; 512]));
+            torn += usize::from(bytes.contains(&1) && bytes.contains(&2));
+        }
+        assert!(torn > 0);
+    }
+}

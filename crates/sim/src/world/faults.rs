@@ -1,0 +1,212 @@
+//! All that can be done to a world's processes, disks, clocks and links.
+
+use super::network::Ends;
+use super::{Body, CutId, DiskTrouble, Files, Input, Outcome, Process, World, look};
+use harbor_core::client::Trace;
+use harbor_core::views::Member;
+use harbor_core::{Boot, Incarnation, Lane, Node, NodeId, Time};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// Processes and machines.
+impl<B: Body> World<B> {
+    /// Starts a node on whatever its disk holds, unless it is up.
+    pub fn start(&mut self, id: NodeId) {
+        if self.is_up(id) {
+            return;
+        }
+        self.note(id, format_args!("!! starts"));
+        let (clock, mut settings) = (self.clock(id), self.setup.settings.clone());
+        let (incarnation, seed) = (Incarnation(self.rng.u64(..)), self.rng.u64(..));
+        let machine = self.machine_mut(id);
+        settings.id = id;
+        if let Some(members) = &machine.joins {
+            (settings.founder, settings.members) = (false, members.clone());
+        }
+        machine.life += 1;
+        machine.stopped = None;
+        machine.process = Some(Process {
+            node: Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount() }),
+            txns: FxHashMap::default(),
+            pages: FxHashMap::default(),
+            backlog: None,
+            poll_at: Time::NEVER,
+            alarm: Time::NEVER,
+            busy_until: Time(0),
+            idle_polls: 0,
+        });
+        let life = machine.life;
+        self.network.process_started(self.now, id, life);
+        self.poll_soon(id);
+    }
+
+    /// Starts a new machine that waits to be added, by `Command::Add` of the member returned.
+    pub fn start_newcomer(&mut self, site: u16, rack: u16) -> Member {
+        let member = Member { id: NodeId(self.machines.len() as u16), site, rack, address: String::new() };
+        let known = self.view().map_or(&self.setup.settings.members, |view| &view.members);
+        self.add_machine(member.clone(), Some(known.iter().cloned().chain([member.clone()]).collect()));
+        self.start(member.id);
+        member
+    }
+
+    /// SIGKILL: its connections are reset, and what it wrote stays in the page cache.
+    pub fn kill(&mut self, id: NodeId) {
+        self.end_process(id, true);
+    }
+
+    /// Its peers hear nothing, and each sector that it had not synced is left old or new.
+    pub fn cut_power(&mut self, id: NodeId) {
+        self.end_process(id, false);
+        self.machines[usize::from(id.0)].disk.lose_power(&mut self.rng);
+    }
+
+    pub fn restart(&mut self, id: NodeId) {
+        self.kill(id);
+        self.start(id);
+    }
+
+    fn end_process(&mut self, id: NodeId, has_power: bool) {
+        let Some(process) = self.machine_mut(id).process.take() else { return };
+        self.note(id, format_args!("!! {}", if has_power { "is killed" } else { "loses power" }));
+        self.machines[usize::from(id.0)].disk.interrupt(&mut self.rng);
+        self.network.process_died(self.now, id, has_power);
+        self.writable.forget(id);
+        look::add_counters(&mut self.past_counters, process.node.counters());
+        let unseen = process.backlog.into_iter().flatten().filter_map(|input| match input {
+            Input::Submit(open) => Some(open),
+            _ => None,
+        });
+        for open in process.txns.into_values().chain(unseen) {
+            self.end(id, open, Outcome::Lost, Trace::default());
+        }
+    }
+
+    /// SIGSTOP: its clock, its disk and its kernel go on.
+    pub fn pause(&mut self, id: NodeId) {
+        self.note(id, format_args!("!! is paused"));
+        if let Some(process) = self.process_mut(id) {
+            process.backlog.get_or_insert_default();
+        }
+    }
+
+    pub fn resume(&mut self, id: NodeId) {
+        let Some(backlog) = self.process_mut(id).and_then(|process| process.backlog.take()) else { return };
+        self.note(id, format_args!("!! resumes"));
+        // A real process may look at its timers before its sockets, or after.
+        if self.rng.bool() {
+            self.poll_soon(id);
+        }
+        backlog.into_iter().for_each(|input| self.feed(id, input));
+        self.poll_soon(id);
+    }
+
+    pub fn jump_clock(&mut self, id: NodeId, micros: i64) {
+        self.note(id, format_args!("!! its clock jumps by {micros} µs"));
+        let offset = &mut self.machine_mut(id).clock_offset;
+        *offset = offset.saturating_add_signed(micros);
+        self.poll_soon(id);
+    }
+}
+
+/// Disks.
+impl<B: Body> World<B> {
+    /// Kills the node, and erases its disk.
+    pub fn wipe(&mut self, id: NodeId) {
+        self.rewind(id, Files::default());
+    }
+
+    /// A copy of the node's disk as it is now, for [`World::rewind`].
+    pub fn save_disk(&self, id: NodeId) -> Files {
+        self.machine(id).disk.files().clone()
+    }
+
+    /// Kills the node, and puts back an older disk.
+    pub fn rewind(&mut self, id: NodeId, files: Files) {
+        self.kill(id);
+        self.note(id, format_args!("!! gets an old disk of {} bytes", files.bytes()));
+        self.machine_mut(id).disk.replace(files);
+    }
+
+    /// Kills the node, and spoils one spot that it had written.
+    pub fn corrupt(&mut self, id: NodeId) {
+        self.kill(id);
+        self.note(id, format_args!("!! its disk is corrupted"));
+        self.machines[usize::from(id.0)].disk.corrupt(&mut self.rng);
+    }
+
+    pub fn set_disk_trouble(&mut self, id: NodeId, trouble: Option<DiskTrouble>) {
+        self.note(id, format_args!("!! disk trouble: {trouble:?}"));
+        self.machine_mut(id).disk.trouble = trouble;
+    }
+}
+
+/// Links.
+impl<B: Body> World<B> {
+    /// These nodes reach each other and nobody else. The partition is silent.
+    pub fn isolate(&mut self, nodes: &[NodeId]) -> CutId {
+        let others: Vec<_> = self.nodes().into_iter().filter(|node| !nodes.contains(node)).collect();
+        self.partition(nodes, &others)
+    }
+
+    /// Nodes on neither side still reach both.
+    pub fn partition(&mut self, one_side: &[NodeId], other_side: &[NodeId]) -> CutId {
+        self.say(format_args!("!! partition between {one_side:?} and {other_side:?}"));
+        self.network.cut(one_side, other_side, true)
+    }
+
+    pub fn partition_one_way(&mut self, from: &[NodeId], to: &[NodeId]) -> CutId {
+        self.say(format_args!("!! nothing passes from {from:?} to {to:?}"));
+        self.network.cut(from, to, false)
+    }
+
+    pub fn mend(&mut self, cut: CutId) {
+        self.say(format_args!("!! {cut:?} is mended"));
+        self.network.mend(self.now, |other| other == cut);
+    }
+
+    /// Mends every partition, releases every link, and makes none slow.
+    pub fn heal(&mut self) {
+        self.say(format_args!("!! the network heals"));
+        self.network.mend(self.now, |_| true);
+        self.network.release(self.now, |_| true);
+        self.nodes().into_iter().for_each(|node| self.network.set_slowness(node, Duration::ZERO));
+    }
+
+    /// Adds this delay to all that the node sends or receives.
+    pub fn slow(&mut self, id: NodeId, delay: Duration) {
+        self.note(id, format_args!("!! its links are slower by {delay:?}"));
+        self.network.set_slowness(id, delay);
+    }
+
+    /// Resets a connection: what is in flight or held is lost, and both ends are told.
+    pub fn break_link(&mut self, a: NodeId, b: NodeId, lane: Lane) {
+        self.say(format_args!("!! the {lane:?} link between n{a} and n{b} is reset"));
+        self.network.reset(self.now, Ends { from: a, to: b, lane });
+        self.network
+            .release(self.now, |ends| ends.lane == lane && [(a, b), (b, a)].contains(&(ends.from, ends.to)));
+    }
+
+    /// Every direction in which a connection is in use.
+    pub fn connections(&self) -> Vec<(NodeId, NodeId, Lane)> {
+        self.network.connections().map(|ends| (ends.from, ends.to, ends.lane)).collect()
+    }
+
+    /// Keeps back all that goes one way on one lane, with no time-out, until [`World::release`].
+    pub fn hold(&mut self, from: NodeId, to: NodeId, lane: Lane) {
+        self.network.hold(Ends { from, to, lane }, None);
+    }
+
+    /// Holds each lane from its first packet whose `Debug` form has `text`, such as a message's name.
+    pub fn hold_from(&mut self, from: NodeId, to: NodeId, text: &str) {
+        Ends::both_lanes(from, to).into_iter().for_each(|ends| self.network.hold(ends, Some(text)));
+    }
+
+    /// Whether a hold is keeping something back now.
+    pub fn is_holding(&self, from: NodeId, to: NodeId) -> bool {
+        Ends::both_lanes(from, to).into_iter().any(|ends| self.network.holds_packets(ends))
+    }
+
+    pub fn release(&mut self, from: NodeId, to: NodeId) {
+        self.network.release(self.now, |ends| (ends.from, ends.to) == (from, to));
+    }
+}

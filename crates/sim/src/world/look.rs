@@ -1,0 +1,143 @@
+//! Looking at a world, without touching it.
+
+use super::{Body, Open, Ticket, World};
+use harbor_core::inspect::Counters;
+use harbor_core::views::{Member, View};
+use harbor_core::{Node, NodeId, Time};
+use std::fmt::Write;
+use std::hash::Hasher;
+use std::sync::Arc;
+
+impl<B: Body> World<B> {
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Every machine, up or not, a member or not.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.machines.iter().map(|machine| machine.member.id).collect()
+    }
+
+    pub fn member(&self, id: NodeId) -> &Member {
+        &self.machine(id).member
+    }
+
+    /// `None` if it is down.
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.machine(id).process.as_ref().map(|process| &process.node)
+    }
+
+    pub fn is_up(&self, id: NodeId) -> bool {
+        self.machine(id).process.is_some()
+    }
+
+    pub fn is_paused(&self, id: NodeId) -> bool {
+        self.machine(id).process.as_ref().is_some_and(|process| process.backlog.is_some())
+    }
+
+    pub fn is_serving(&self, id: NodeId) -> bool {
+        self.node(id).is_some_and(|node| node.status().serving)
+    }
+
+    /// Whether the node has been admitted since its start, and holds all that it may have acknowledged.
+    pub fn is_whole(&self, id: NodeId) -> bool {
+        self.node(id).map(Node::status).is_some_and(|status| status.views.admitted && status.ledger.whole)
+    }
+
+    /// What the node said, if it stopped itself.
+    pub fn why_stopped(&self, id: NodeId) -> Option<&str> {
+        self.machine(id).stopped.as_deref()
+    }
+
+    /// The newest view that any running node has entered.
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.running().filter_map(Node::view).max_by_key(|view| view.id)
+    }
+
+    /// The running node that calls itself leader, and has the newest view among those that do.
+    pub fn leader(&self) -> Option<NodeId> {
+        let claims = self.running().map(Node::status).filter(|status| status.views.leader == Some(status.id));
+        claims.max_by_key(|status| status.views.view).map(|status| status.id)
+    }
+
+    /// Transactions that a running node has accepted and not answered.
+    pub fn open_txns(&self, id: NodeId) -> Vec<Ticket> {
+        self.machine(id).process.iter().flat_map(|process| process.txns.values().map(Open::ticket)).collect()
+    }
+
+    /// The sum over every process that has run.
+    pub fn counters(&self) -> Counters {
+        let mut total = self.past_counters.clone();
+        self.running().for_each(|node| add_counters(&mut total, node.counters()));
+        total
+    }
+
+    /// How many inputs the machine has handled. Here that stands in for processor time.
+    pub fn inputs(&self, id: NodeId) -> u64 {
+        self.machine(id).inputs
+    }
+
+    pub fn disk_bytes(&self, id: NodeId) -> u64 {
+        self.machine(id).disk.files().bytes()
+    }
+
+    /// A hash of when each node got each input and, in a thorough world, of every packet's bytes.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.finish()
+    }
+
+    /// The newest view and each node's status, for whoever must find out why a run is stuck.
+    pub fn describe(&self) -> String {
+        let mut text = match self.view() {
+            Some(view) => {
+                let hubs: Vec<_> = view.cells.iter().map(|cell| cell.hub.0).collect();
+                let (id, members, k, root, sites) =
+                    (view.id, view.members.len(), view.k, view.root, &view.sites);
+                format!("{id:?}: {members} members, k {k}, root {root}, sites {sites:?}, hubs {hubs:?}\n")
+            }
+            None => "no view\n".to_owned(),
+        };
+        for id in self.nodes().into_iter().take(64) {
+            let paused = if self.is_paused(id) { "paused, " } else { "" };
+            _ = match self.node(id) {
+                Some(node) => writeln!(text, "  n{id}: {paused}{:?}", node.status()),
+                None => writeln!(text, "  n{id}: down ({})", self.why_stopped(id).unwrap_or("killed")),
+            };
+        }
+        text
+    }
+
+    fn running(&self) -> impl Iterator<Item = &Node> {
+        self.machines.iter().filter_map(|machine| machine.process.as_ref()).map(|process| &process.node)
+    }
+}
+
+pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
+    total.committed += more.committed;
+    total.failed += more.failed;
+    total.retries += more.retries;
+    total.local_commits += more.local_commits;
+    total.packets_sent += more.packets_sent;
+    total.messages_sent += more.messages_sent;
+    total.object_hops += more.object_hops;
+    total.relays += more.relays;
+    total.parked += more.parked;
+    total.revocations += more.revocations;
+    total.fencings += more.fencings;
+    more.rare.iter().for_each(|(path, count)| *total.rare.entry(path).or_default() += count);
+}
+
+/// Cuts each long list of plain numbers down to its start and its length, so that a trace can be read.
+pub(super) fn shorten_bytes(line: &str) -> String {
+    const SHOWN: usize = 12;
+    let mut pieces = line.split('[');
+    let mut short = pieces.next().unwrap_or_default().to_owned();
+    for piece in pieces {
+        let (list, rest) = piece.split_at(piece.find(|c| !matches!(c, '0'..='9' | ',' | ' ')).unwrap_or(0));
+        _ = match list.match_indices(',').nth(SHOWN) {
+            Some((end, _)) => write!(short, "[{}, … {} in all{rest}", &list[..end], list.split(',').count()),
+            None => write!(short, "[{piece}"),
+        };
+    }
+    short
+}

@@ -1,0 +1,421 @@
+//! A cluster of [`Node`]s on one thread, in simulated time. One seed gives one run.
+//!
+//! This file is the driver: it hands each node its inputs and carries out its effects, as a real process
+//! does. A node that breaks the driver's contract, or a promise that is watched step by step, is a panic.
+
+mod agenda;
+mod bodies;
+mod disk;
+mod faults;
+mod look;
+mod network;
+mod setup;
+mod writable;
+
+pub use bodies::{Body, Ended, Missing, Outcome, Ticket, Tx};
+pub use disk::{DiskModel, DiskTrouble, Files};
+pub use network::{CutId, NetworkModel};
+pub use setup::Setup;
+
+use agenda::Agenda;
+use bodies::{Open, Played};
+use disk::Disk;
+use fastrand::Rng;
+use harbor_core::client::{Call, RunId, Trace, TxnId};
+use harbor_core::disk::{File, OpId, OpResult};
+use harbor_core::inspect::Counters;
+use harbor_core::ledger::{Page, Scan, ScanId};
+use harbor_core::views::{Command, Member};
+use harbor_core::{Effect, Lane, Node, NodeId, Packet, Time};
+use network::{Arrival, Ends, Life, Network};
+use rustc_hash::{FxHashMap, FxHasher};
+use std::collections::hash_map::Entry;
+use std::fmt;
+use std::hash::Hash;
+use std::time::Duration;
+use writable::Writable;
+
+/// A node that asks this often in a row to be polled again at once, with no input, would spin a real core.
+const MOST_IDLE_POLLS: u32 = 10_000;
+
+pub struct World<B> {
+    setup: Setup,
+    now: Time,
+    rng: Rng,
+    machines: Vec<Machine<B>>,
+    network: Network<Packet>,
+    agenda: Agenda<(NodeId, Life, Event)>,
+    /// Kept between polls only to reuse its memory.
+    effects: Vec<Effect>,
+    submitted: u64,
+    ended: Vec<Ended<B>>,
+    writable: Writable,
+    /// The counters of processes that are gone.
+    past_counters: Counters,
+    fingerprint: FxHasher,
+}
+
+struct Machine<B> {
+    member: Member,
+    /// `None` for a founder; otherwise the members that it was told of.
+    joins: Option<Vec<Member>>,
+    disk: Disk,
+    /// Its clock is this far ahead of the world's. It stays positive, whatever jumps it takes.
+    clock_offset: u64,
+    life: Life,
+    process: Option<Process<B>>,
+    /// Why the last process stopped itself.
+    stopped: Option<String>,
+    inputs: u64,
+}
+
+struct Process<B> {
+    node: Node,
+    txns: FxHashMap<TxnId, Open<B>>,
+    pages: FxHashMap<ScanId, Option<Page>>,
+    /// While it is paused, what it will find when it resumes.
+    backlog: Option<Vec<Input<B>>>,
+    /// When it wants to be polled, and the earliest `Event::Wake` on the agenda.
+    poll_at: Time,
+    alarm: Time,
+    busy_until: Time,
+    idle_polls: u32,
+}
+
+enum Event {
+    Wake,
+    DiskDone(File),
+    BodyDone(Box<Played>),
+}
+
+enum Input<B> {
+    Packet(NodeId, Packet),
+    Broken(NodeId, Lane),
+    Disk(OpId, File, OpResult),
+    Played(Played),
+    Submit(Open<B>),
+    Command(Command),
+}
+
+impl<B: Body> World<B> {
+    /// Starts the founders. They do not serve yet.
+    pub fn new(setup: Setup) -> World<B> {
+        let mut rng = Rng::with_seed(setup.seed);
+        let mut world = World {
+            now: Time(0),
+            machines: Vec::new(),
+            network: Network::new(setup.network.clone(), rng.fork()),
+            agenda: Agenda::default(),
+            effects: Vec::new(),
+            submitted: 0,
+            ended: Vec::new(),
+            writable: Writable::default(),
+            past_counters: Counters::default(),
+            fingerprint: FxHasher::default(),
+            rng,
+            setup,
+        };
+        for member in world.setup.settings.members.clone() {
+            world.add_machine(member, None);
+        }
+        world.nodes().into_iter().for_each(|node| world.start(node));
+        world
+    }
+
+    fn add_machine(&mut self, member: Member, joins: Option<Vec<Member>>) {
+        assert_eq!(usize::from(member.id.0), self.machines.len(), "nodes are numbered from 0");
+        self.network.add_host(member.site, member.rack);
+        let (disk, clock_offset) = (Disk::default(), self.rng.u64(1 << 40..1 << 41));
+        self.machines.push(Machine {
+            member,
+            joins,
+            disk,
+            clock_offset,
+            life: 0,
+            process: None,
+            stopped: None,
+            inputs: 0,
+        });
+    }
+
+    /// Its end will show in [`World::take_ended`].
+    pub fn submit(&mut self, node: NodeId, body: B) -> Ticket {
+        let ticket = Ticket(self.submitted);
+        self.submitted += 1;
+        let open = Open::new(ticket, body, self.now);
+        match self.is_up(node) {
+            true => self.give(node, Input::Submit(open)),
+            false => self.end(node, open, Outcome::Lost, Trace::default()),
+        }
+        ticket
+    }
+
+    pub fn take_ended(&mut self) -> Vec<Ended<B>> {
+        std::mem::take(&mut self.ended)
+    }
+
+    pub fn command(&mut self, node: NodeId, command: Command) {
+        self.give(node, Input::Command(command));
+    }
+
+    /// Asks a running node for a page. The answer will show in [`World::take_page`].
+    pub fn scan(&mut self, node: NodeId, scan: Scan, max_objects: usize) -> ScanId {
+        let clock = self.clock(node);
+        let id = self.process_mut(node).expect("the node is up").node.scan(clock, scan, max_objects);
+        self.poll_soon(node);
+        id
+    }
+
+    pub fn take_page(&mut self, node: NodeId, scan: ScanId) -> Option<Option<Page>> {
+        self.process_mut(node)?.pages.remove(&scan)
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_to(self.now + span);
+    }
+
+    pub fn run_to(&mut self, end: Time) {
+        while self.step_before(end) {}
+    }
+
+    /// Takes one step, unless none is due by `end`: then it moves the time there, and returns false.
+    pub fn step_before(&mut self, end: Time) -> bool {
+        let (network_at, agenda_at) = (self.network.next_at(), self.agenda.next_at());
+        let next = network_at.min(agenda_at);
+        self.now = self.now.max(next.min(end));
+        if next > end {
+            return false;
+        }
+        if network_at <= agenda_at {
+            match self.network.step() {
+                Some(Arrival::Packet(ends, packet)) => self.give(ends.to, Input::Packet(ends.from, packet)),
+                Some(Arrival::Broken(ends)) => self.give(ends.to, Input::Broken(ends.from, ends.lane)),
+                None => {}
+            }
+        } else if let Some((_, (node, life, event))) = self.agenda.pop()
+            && self.machine(node).life == life
+            && self.is_up(node)
+        {
+            match event {
+                Event::Wake => self.wake(node),
+                Event::DiskDone(file) => self.finish_disk_op(node, file),
+                Event::BodyDone(played) => self.give(node, Input::Played(*played)),
+            }
+        }
+        true
+    }
+
+    fn give(&mut self, id: NodeId, input: Input<B>) {
+        self.feed(id, input);
+        self.poll_soon(id);
+    }
+
+    fn feed(&mut self, id: NodeId, input: Input<B>) {
+        if let Some(backlog) = self.process_mut(id).and_then(|process| process.backlog.as_mut()) {
+            return backlog.push(input);
+        }
+        self.note(id, format_args!("<- {input:?}"));
+        (self.now, id).hash(&mut self.fingerprint);
+        let clock = self.clock(id);
+        let machine = self.machine_mut(id);
+        machine.inputs += 1;
+        let Some(Process { node, txns, idle_polls, .. }) = &mut machine.process else { return };
+        *idle_polls = 0;
+        match input {
+            Input::Packet(from, packet) => node.receive(clock, from, packet),
+            Input::Broken(peer, lane) => node.link_broken(clock, peer, lane),
+            Input::Disk(op, file, result) => node.disk_done(clock, op, file, result),
+            Input::Command(command) => node.command(clock, command),
+            Input::Played(played) => {
+                let (run, step) = Open::report(txns.get_mut(&played.run.txn), played);
+                node.body_stepped(clock, run, step);
+            }
+            Input::Submit(open) => match node.submit(clock, open.body.declared()) {
+                Ok(txn) => assert!(txns.insert(txn, open).is_none(), "node {id} gave out {txn:?} twice"),
+                Err(failure) => self.end(id, open, Outcome::Failed(failure), Trace::default()),
+            },
+        }
+    }
+
+    fn poll_soon(&mut self, id: NodeId) {
+        let now = self.now;
+        let Some(process) = self.process_mut(id).filter(|process| process.backlog.is_none()) else { return };
+        if process.busy_until <= now {
+            return self.poll(id);
+        }
+        process.poll_at = process.busy_until;
+        self.set_alarm(id);
+    }
+
+    /// Most polls move the next one later. Rather than add an event each time, the old one finds that out.
+    fn set_alarm(&mut self, id: NodeId) {
+        let Some(process) = self.process_mut(id).filter(|process| process.poll_at < process.alarm) else {
+            return;
+        };
+        process.alarm = process.poll_at;
+        let at = process.alarm;
+        self.schedule(id, at, Event::Wake);
+    }
+
+    fn wake(&mut self, id: NodeId) {
+        let now = self.now;
+        let Some(process) = self.process_mut(id).filter(|process| process.alarm == now) else { return };
+        process.alarm = Time::NEVER;
+        if process.poll_at <= now { self.poll_soon(id) } else { self.set_alarm(id) }
+    }
+
+    fn poll(&mut self, id: NodeId) {
+        let (now, clock, loop_time) = (self.now, self.clock(id), self.setup.loop_time);
+        let Some(process) = &mut self.machines[usize::from(id.0)].process else { return };
+        let mut effects = std::mem::take(&mut self.effects);
+        let wake = process.node.poll(clock, &mut effects);
+        process.idle_polls = if wake <= clock { process.idle_polls + 1 } else { 0 };
+        assert!(
+            process.idle_polls < MOST_IDLE_POLLS,
+            "node {id} spins: it keeps asking to be polled at once"
+        );
+        process.busy_until = now + loop_time.max(Duration::from_micros(1));
+        process.poll_at =
+            if wake == Time::NEVER { wake } else { process.busy_until.max(now + (wake - clock)) };
+        if self.setup.thorough {
+            self.writable.observe(id, &process.node);
+        }
+        self.set_alarm(id);
+        for effect in effects.drain(..) {
+            if self.is_up(id) {
+                self.carry_out(id, effect);
+            }
+        }
+        self.effects = effects;
+    }
+
+    fn carry_out(&mut self, id: NodeId, effect: Effect) {
+        self.note(id, format_args!("{effect:?}"));
+        match effect {
+            Effect::Send(to, packet) => self.send(id, to, packet),
+            Effect::Disk(op_id, file, op) => {
+                if self.machine_mut(id).disk.enqueue(op_id, file, op) {
+                    self.start_disk_op(id, file);
+                }
+            }
+            Effect::Client(call) => self.obey(id, call),
+            Effect::Page(scan, page) => {
+                _ = self.process_mut(id).map(|process| process.pages.insert(scan, page))
+            }
+            Effect::Discard(_) => {}
+            Effect::Stop(reason) => {
+                self.kill(id);
+                self.machine_mut(id).stopped = Some(reason);
+            }
+        }
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, mut packet: Packet) {
+        assert_ne!(from, to, "a node sends a packet to itself");
+        if self.setup.thorough {
+            let bytes = postcard::to_stdvec(&packet).expect("a packet can be written");
+            bytes.hash(&mut self.fingerprint);
+            packet = postcard::from_bytes(&bytes).expect("a packet can be read back");
+        }
+        self.network.send(self.now, Ends { from, to, lane: packet.lane() }, packet);
+    }
+
+    fn obey(&mut self, id: NodeId, call: Call) {
+        let (Call::Run(RunId { txn, .. }, _)
+        | Call::Resume(RunId { txn, .. }, _)
+        | Call::Abandon(RunId { txn, .. })
+        | Call::Done(txn, ..)) = call;
+        let txns = &mut self.process_mut(id).expect("the node is up").txns;
+        let Entry::Occupied(mut open) = txns.entry(txn) else {
+            panic!("node {id}: {call:?}, but it is not open")
+        };
+        let played = match call {
+            Call::Run(run, objects) => open.get_mut().start(run, &objects),
+            Call::Resume(run, objects) => open.get_mut().resume(run, &objects),
+            Call::Abandon(run) => return open.get_mut().abandon(run),
+            Call::Done(_, result, trace) => {
+                let open = open.remove();
+                return self.end(
+                    id,
+                    open,
+                    result.map_or_else(Outcome::Failed, |()| Outcome::Committed),
+                    trace,
+                );
+            }
+        };
+        if played.after.is_zero() {
+            // The node has just polled, so this only sets its alarm.
+            self.give(id, Input::Played(played));
+        } else {
+            self.schedule(id, self.now + played.after, Event::BodyDone(Box::new(played)));
+        }
+    }
+
+    fn end(&mut self, id: NodeId, open: Open<B>, outcome: Outcome, trace: Trace) {
+        self.note(id, format_args!("{:?} ends: {outcome:?}", open.ticket()));
+        self.ended.push(open.end(id, self.now, outcome, trace));
+    }
+
+    fn start_disk_op(&mut self, id: NodeId, file: File) {
+        let disk = &self.machines[usize::from(id.0)].disk;
+        if let Some(op) = disk.under_way(file) {
+            let time = self.setup.disk.time_for(op, disk.trouble, &mut self.rng);
+            self.schedule(id, self.now + time, Event::DiskDone(file));
+        }
+    }
+
+    fn finish_disk_op(&mut self, id: NodeId, file: File) {
+        let (op, result) = self.machines[usize::from(id.0)].disk.complete(file, &mut self.rng);
+        self.start_disk_op(id, file);
+        self.give(id, Input::Disk(op, file, result));
+    }
+
+    fn schedule(&mut self, id: NodeId, at: Time, event: Event) {
+        self.agenda.add(at, (id, self.machine(id).life, event));
+    }
+
+    fn clock(&self, id: NodeId) -> Time {
+        Time(self.now.0 + self.machine(id).clock_offset)
+    }
+
+    fn machine(&self, id: NodeId) -> &Machine<B> {
+        &self.machines[usize::from(id.0)]
+    }
+
+    fn machine_mut(&mut self, id: NodeId) -> &mut Machine<B> {
+        &mut self.machines[usize::from(id.0)]
+    }
+
+    fn process_mut(&mut self, id: NodeId) -> Option<&mut Process<B>> {
+        self.machine_mut(id).process.as_mut()
+    }
+
+    #[inline]
+    fn note(&self, id: NodeId, what: fmt::Arguments) {
+        if self.setup.trace {
+            self.say(format_args!("n{id} {what}"));
+        }
+    }
+
+    /// Adds a line to the trace, if there is one.
+    pub fn say(&self, what: fmt::Arguments) {
+        if self.setup.trace {
+            eprintln!("{:11.6} {}", self.now.0 as f64 / 1e6, look::shorten_bytes(&what.to_string()));
+        }
+    }
+}
+
+impl<B: Body> fmt::Debug for Input<B> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Input::Packet(from, packet) => write!(f, "n{from} {packet:?}"),
+            Input::Broken(peer, lane) => write!(f, "{lane:?} link with n{peer} broken"),
+            Input::Disk(op, file, result) => {
+                write!(f, "{op:?} on {file:?}: {:?}", result.as_ref().map(Vec::len))
+            }
+            Input::Played(played) => write!(f, "{:?} {:?}", played.run, played.step),
+            Input::Submit(open) => write!(f, "submit {:?} {:?}", open.ticket(), open.body.declared()),
+            Input::Command(command) => write!(f, "{command:?}"),
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! What a world is made of.
+
+use super::{DiskModel, NetworkModel};
+use harbor_core::settings::Timing;
+use harbor_core::views::Member;
+use harbor_core::{NodeId, Settings};
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    /// For every node, but for its id. `members` are the founders, numbered from 0.
+    pub settings: Settings,
+    pub network: NetworkModel,
+    pub disk: DiskModel,
+    /// A node polls at most once in this span, so a busy one takes its inputs in batches.
+    pub loop_time: Duration,
+    /// Sends every packet through its wire format, and checks after every step that no object is writable
+    /// twice. Too slow for millions of objects.
+    pub thorough: bool,
+    /// Prints every step to standard error. `HARBOR_TRACE=1` turns it on too.
+    pub trace: bool,
+}
+
+impl Setup {
+    /// One rack of nodes, each on a machine of its own.
+    pub fn new(nodes: usize) -> Setup {
+        let member = |id| Member { id: NodeId(id), site: 0, rack: 0, address: String::new() };
+        let mut settings = Settings::new(NodeId(0), (0..nodes as u16).map(member).collect());
+        settings.timing = Timing::paced_for(nodes, 1, 1);
+        Setup {
+            seed: 0,
+            settings,
+            network: NetworkModel::default(),
+            disk: DiskModel::default(),
+            loop_time: Duration::from_micros(10),
+            thorough: true,
+            trace: std::env::var_os("HARBOR_TRACE").is_some(),
+        }
+    }
+
+    pub fn seed(self, seed: u64) -> Setup {
+        Setup { seed, ..self }
+    }
+
+    /// Deals the nodes evenly, in order, to sites and then racks.
+    pub fn spread(mut self, sites: usize, racks_per_site: usize) -> Setup {
+        let nodes = self.settings.members.len();
+        for (index, member) in self.settings.members.iter_mut().enumerate() {
+            let rack = index * sites * racks_per_site / nodes;
+            (member.site, member.rack) = ((rack / racks_per_site) as u16, (rack % racks_per_site) as u16);
+        }
+        self
+    }
+
+    pub fn with(mut self, change: impl FnOnce(&mut Settings)) -> Setup {
+        change(&mut self.settings);
+        self
+    }
+}
