@@ -1,0 +1,140 @@
+//! The report, for a person at a terminal.
+
+use super::{FaultReport, Millis, Report, StreamReport};
+use std::fmt::{Display, Formatter, Result};
+
+/// Longer lists of nodes or bursts are cut short.
+const LISTED: usize = 8;
+/// A fault's stall is looked for from just before it until this many seconds after its end.
+const AFTERMATH_S: f64 = 3.0;
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        let Report { workload, nodes, cores, duration_s, seed, .. } = self;
+        write!(f, "{workload}: {nodes} nodes on {cores} cores for {duration_s} s, seed {seed}")?;
+        self.settings.iter().try_for_each(|(name, value)| write!(f, ", {name} {value}"))?;
+        writeln!(f)?;
+        for (name, stream) in &self.streams {
+            write!(f, "\n{name}: {stream}")?;
+        }
+        writeln!(f)?;
+        self.faults.iter().try_for_each(|fault| self.write_fault(f, fault))?;
+        self.write_costs(f)?;
+        match &self.violation {
+            Some(violation) => write!(f, "\nNOT VERIFIED: {violation}"),
+            None => {
+                let checked = &self.checked;
+                write!(f, "\nVerified: {} transactions are strictly serializable", checked.transactions)?;
+                if checked.in_doubt > 0 {
+                    write!(
+                        f,
+                        " ({} of {} in doubt had committed)",
+                        checked.in_doubt_applied, checked.in_doubt
+                    )?;
+                }
+                write!(f, ", and every object is there.")
+            }
+        }
+    }
+}
+
+impl Report {
+    fn write_fault(&self, f: &mut Formatter, fault: &FaultReport) -> Result {
+        let nodes = match fault.nodes.len() {
+            count if count > LISTED => format!("{count} nodes"),
+            _ => format!("nodes {:?}", fault.nodes),
+        };
+        let roles = if fault.roles.is_empty() { "no role".into() } else { fault.roles.join(", ") };
+        write!(
+            f,
+            "{} at {} s: {nodes} ({roles}), {} objects held",
+            fault.action.name(),
+            fault.at_s,
+            fault.objects_held
+        )?;
+        let (from, to) = (fault.at_s - 1.0, fault.at_s + fault.for_s.unwrap_or(0.0) + AFTERMATH_S);
+        let seconds = self
+            .streams
+            .values()
+            .flat_map(|stream| stream.seconds.iter().take(to.ceil() as usize).skip(from as usize));
+        let slowest =
+            seconds.map(|second| second.max_ms).try_fold(0.0, |slowest, max| Some(max?.max(slowest)));
+        write!(f, "; slowest elsewhere {}", ms(slowest))?;
+        match fault.back_after_s {
+            Some(seconds) => writeln!(f, "; committing again {seconds:.2} s after its end"),
+            None => writeln!(f),
+        }
+    }
+
+    fn write_costs(&self, f: &mut Formatter) -> Result {
+        writeln!(
+            f,
+            "a commit: {:.2} moves of {:.2} hops, {:.1} messages in {:.2} packets, {:.0} µs of processor",
+            self.moves_per_commit,
+            self.hops_per_move,
+            self.messages_per_commit,
+            self.packets_per_commit,
+            self.cpu_us_per_commit
+        )?;
+        let (rss, disk) = (&self.rss_mb, &self.disk_mb);
+        writeln!(
+            f,
+            "a node:   memory {} MB (largest {}), disk {} MB (largest {})",
+            rss.median, rss.max, disk.median, disk.max
+        )?;
+        for (role, usage) in &self.cpu_by_role {
+            writeln!(
+                f,
+                "  {:>4} {role:<28} {:>6.2} cores, busiest {:.2}, largest {} MB",
+                usage.nodes, usage.cores, usage.busiest_cores, usage.largest_rss_mb
+            )?;
+        }
+        let backlog =
+            if self.growing_backlog { "a growing backlog, or failures" } else { "no growing backlog" };
+        writeln!(f, "{} view changes, {} fencings, {backlog}", self.view_changes, self.fencings)
+    }
+}
+
+impl Display for StreamReport {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        write!(f, "{} of {} committed, {:.0} a second", self.committed, self.offered, self.per_s)?;
+        let others = [
+            (self.refused, "refused"),
+            (self.unanswered, "unanswered"),
+            (self.on_faulted_nodes, "on faulted nodes"),
+        ];
+        others
+            .iter()
+            .filter(|(count, _)| *count > 0)
+            .try_for_each(|(count, what)| write!(f, "; {count} {what}"))?;
+        let latency = &self.latency_ms;
+        writeln!(
+            f,
+            "\n  latency  p50 {}, p99 {}, p99.9 {}, max {}",
+            ms(latency.p50),
+            ms(latency.p99),
+            ms(latency.p999),
+            ms(latency.max)
+        )?;
+        let stages = self
+            .stages
+            .iter()
+            .map(|stage| format!("{} {:.1}/{:.1}", stage.name, stage.mean_ms, stage.p99_ms));
+        writeln!(f, "  stages   {} (mean/p99, ms)", stages.collect::<Vec<_>>().join(", "))?;
+        writeln!(f, "  retries  {:.3} a commit, {} at most", self.retries.per_commit, self.retries.max)?;
+        if !self.bursts.is_empty() {
+            let done: Vec<_> = self.bursts.iter().take(LISTED).map(|burst| ms(burst.done_ms)).collect();
+            writeln!(
+                f,
+                "  bursts   done in {}{}",
+                done.join(", "),
+                if self.bursts.len() > LISTED { ", ..." } else { "" }
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn ms(latency: Millis) -> String {
+    latency.map_or("never".into(), |ms| format!("{ms:.1} ms"))
+}
