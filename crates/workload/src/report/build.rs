@@ -4,7 +4,7 @@ use super::tally::{NEVER, Tally, first_commit_after, tally};
 use super::{
     Bucket, Burst, Checked, FaultReport, Injected, Latency, Measured, Millis, NodeUsage, Report, Retries,
 };
-use super::{RoleUsage, Second, Spread, Stage, StreamReport};
+use super::{Footprint, RoleUsage, Second, Size, Spread, Stage, StreamReport};
 use crate::{Log, Micros, SECOND, Stages, Stream, Verified, Violation, Workload};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -51,8 +51,9 @@ impl Report {
             cpu_us_per_commit: ratio(cpu_s.clone().sum::<f64>() * 1e6, commits),
             busiest_node_cores: cpu_s.fold(0.0, f64::max) / workload.duration_s,
             cpu_by_role: by_role(&measured.nodes, workload.duration_s),
-            rss_mb: spread(measured.nodes.iter().filter_map(|node| node.rss_bytes)),
-            disk_mb: spread(measured.nodes.iter().filter_map(|node| node.disk_bytes)),
+            rss_mb: spread(measured.nodes.iter().filter_map(peak_rss)),
+            disk_mb: spread(measured.nodes.iter().filter_map(peak_disk)),
+            footprints: footprints(&measured.nodes),
             view_changes: measured.view_changes,
             fencings: counter("fencings"),
             counters: measured.counters,
@@ -162,9 +163,28 @@ fn by_role(nodes: &[NodeUsage], duration_s: f64) -> BTreeMap<String, RoleUsage> 
         usage.nodes += 1;
         usage.cores += node.cpu_s / duration_s;
         usage.busiest_cores = usage.busiest_cores.max(node.cpu_s / duration_s);
-        usage.largest_rss_mb = usage.largest_rss_mb.max(node.rss_bytes.unwrap_or(0).div_ceil(MEGABYTE));
+        usage.largest_rss_mb = usage.largest_rss_mb.max(peak_rss(node).unwrap_or(0).div_ceil(MEGABYTE));
     }
     roles
+}
+
+fn peak_rss(node: &NodeUsage) -> Option<u64> {
+    node.sizes.iter().map(|size| size.rss_bytes).max()
+}
+
+fn peak_disk(node: &NodeUsage) -> Option<u64> {
+    node.sizes.iter().map(|size| size.disk_bytes).max()
+}
+
+fn footprints(nodes: &[NodeUsage]) -> Vec<Footprint> {
+    let mut sizes: Vec<&Size> = nodes.iter().flat_map(|node| &node.sizes).collect();
+    sizes.sort_by_key(|size| size.at);
+    let footprint = |moment: &[&Size]| Footprint {
+        at_s: in_seconds(moment[0].at),
+        rss_mb: spread(moment.iter().map(|size| size.rss_bytes)),
+        disk_mb: spread(moment.iter().map(|size| size.disk_bytes)),
+    };
+    sizes.chunk_by(|a, b| a.at == b.at).map(footprint).collect()
 }
 
 fn spread(bytes: impl Iterator<Item = u64>) -> Spread {

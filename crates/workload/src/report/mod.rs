@@ -38,6 +38,8 @@ pub struct Report {
     pub cpu_by_role: BTreeMap<String, RoleUsage>,
     pub rss_mb: Spread,
     pub disk_mb: Spread,
+    /// The last two, as they changed.
+    pub footprints: Vec<Footprint>,
     pub view_changes: u64,
     pub fencings: u64,
     /// The nodes' other counters, summed, for the measured time.
@@ -152,6 +154,13 @@ pub struct Spread {
     pub max: u64,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Footprint {
+    pub at_s: f64,
+    pub rss_mb: Spread,
+    pub disk_mb: Spread,
+}
+
 /// What the driver saw between second 0 and the end, beside the history.
 #[derive(Clone, Debug, Default)]
 pub struct Measured {
@@ -180,9 +189,15 @@ pub struct Injected {
 pub struct NodeUsage {
     pub roles: Vec<String>,
     pub cpu_s: f64,
-    /// `None` for a node that is gone.
-    pub rss_bytes: Option<u64>,
-    pub disk_bytes: Option<u64>,
+    /// Taken at the same moments on all nodes that were alive.
+    pub sizes: Vec<Size>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Size {
+    pub at: Micros,
+    pub rss_bytes: u64,
+    pub disk_bytes: u64,
 }
 
 /// One node's counters, by name.

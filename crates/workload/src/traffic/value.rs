@@ -17,7 +17,7 @@ impl Tag {
 
     /// What a transaction writes after these reads.
     pub fn after(seed: u64, seen: &[Seen]) -> Tag {
-        let hash = seen.iter().fold(seed, |hash, seen| mix(hash ^ u64::from(seen.object), seen.tag.0));
+        let hash = seen.iter().fold(seed, |hash, seen| mix(mix(hash, seen.object.into()), seen.tag.0));
         Tag(hash.max(Tag::DAMAGED.0 + 1))
     }
 }
