@@ -2,7 +2,12 @@
 //!
 //! - [`World`] is the driver, with its models of network, disk, clock and bodies, and every fault.
 //! - [`Story`] scripts a world, for tests that set one named trap.
+//! - [`random`] draws clusters, traffic and faults from a seed, and checks every promise.
+//! - [`experiment`] runs a workload file, at full size if need be.
 
+mod clients;
+pub mod experiment;
+pub mod random;
 mod story;
 mod world;
 

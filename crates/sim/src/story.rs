@@ -75,7 +75,7 @@ impl Story {
         self.run_until("the cluster has settled", |story| {
             story.world.view().is_some_and(|view| {
                 let mut awake = view.members.iter().map(|member| member.id).filter(|&id| story.is_awake(id));
-                awake.all(|id| story.serves_in(id, view) && story.is_whole(id))
+                awake.all(|id| story.serves_newest(id) && story.is_whole(id))
             })
         });
     }
@@ -161,16 +161,7 @@ impl Story {
     }
 
     fn serving(&self) -> Vec<NodeId> {
-        let serves = |&id: &NodeId| self.world.view().is_some_and(|view| self.serves_in(id, view));
-        self.nodes().into_iter().filter(|&id| self.is_awake(id)).filter(serves).collect()
-    }
-
-    fn is_awake(&self, id: NodeId) -> bool {
-        self.is_up(id) && !self.is_paused(id)
-    }
-
-    fn serves_in(&self, id: NodeId, view: &View) -> bool {
-        self.node(id).and_then(|node| node.view()).is_some_and(|own| own.id == view.id) && self.is_serving(id)
+        self.nodes().into_iter().filter(|&id| self.serves_newest(id)).collect()
     }
 }
 

@@ -16,7 +16,7 @@ impl<B: Body> World<B> {
             return;
         }
         self.note(id, format_args!("!! starts"));
-        let (clock, mut settings) = (self.clock(id), self.setup.settings.clone());
+        let (now, clock, mut settings) = (self.now, self.clock(id), self.setup.settings.clone());
         let (incarnation, seed) = (Incarnation(self.rng.u64(..)), self.rng.u64(..));
         let machine = self.machine_mut(id);
         settings.id = id;
@@ -27,6 +27,7 @@ impl<B: Body> World<B> {
         machine.stopped = None;
         machine.process = Some(Process {
             node: Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount() }),
+            started_at: now,
             txns: FxHashMap::default(),
             pages: FxHashMap::default(),
             backlog: None,
@@ -47,6 +48,15 @@ impl<B: Body> World<B> {
         self.add_machine(member.clone(), Some(known.iter().cloned().chain([member.clone()]).collect()));
         self.start(member.id);
         member
+    }
+
+    /// Does what an operator must once the membership has changed: gives every node's next start the new
+    /// list, so that one with an empty disk finds the others and never founds a cluster of its own.
+    pub fn update_configs(&mut self, members: &[Member]) {
+        for machine in &mut self.machines {
+            let others = members.iter().filter(|member| member.id != machine.member.id);
+            machine.joins = Some(others.chain([&machine.member]).cloned().collect());
+        }
     }
 
     /// SIGKILL: its connections are reset, and what it wrote stays in the page cache.

@@ -35,6 +35,21 @@ impl<B: Body> World<B> {
         self.machine(id).process.as_ref().is_some_and(|process| process.backlog.is_some())
     }
 
+    pub fn is_awake(&self, id: NodeId) -> bool {
+        self.is_up(id) && !self.is_paused(id)
+    }
+
+    /// When its process started, or never if it is down.
+    pub fn started_at(&self, id: NodeId) -> Time {
+        self.machine(id).process.as_ref().map_or(Time::NEVER, |process| process.started_at)
+    }
+
+    /// Whether it is awake, and serves in the newest view.
+    pub fn serves_newest(&self, id: NodeId) -> bool {
+        let own = self.node(id).and_then(Node::view).map(|view| view.id);
+        self.is_awake(id) && self.is_serving(id) && own == self.view().map(|view| view.id)
+    }
+
     pub fn is_serving(&self, id: NodeId) -> bool {
         self.node(id).is_some_and(|node| node.status().serving)
     }
@@ -58,6 +73,21 @@ impl<B: Body> World<B> {
     pub fn leader(&self) -> Option<NodeId> {
         let claims = self.running().map(Node::status).filter(|status| status.views.leader == Some(status.id));
         claims.max_by_key(|status| status.views.view).map(|status| status.id)
+    }
+
+    /// Named as `harbor status` names them.
+    pub fn roles(&self, id: NodeId) -> Vec<&'static str> {
+        let Some(view) = self.view() else { return Vec::new() };
+        let leads = self.node(id).is_some_and(|node| node.status().views.leader == Some(id));
+        let roles = [
+            ("hub", view.cells.iter().any(|cell| cell.hub == id)),
+            ("site", view.sites.contains(&id)),
+            ("root", view.root == id),
+            ("home", view.shards.iter().any(|shard| shard.home == id)),
+            ("deputy", view.shards.iter().any(|shard| shard.deputy == Some(id))),
+            ("leader", leads),
+        ];
+        roles.into_iter().filter_map(|(role, held)| held.then_some(role)).collect()
     }
 
     /// Transactions that a running node has accepted and not answered.

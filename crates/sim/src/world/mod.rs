@@ -17,7 +17,8 @@ pub use disk::{DiskModel, DiskTrouble, Files};
 pub use network::{CutId, NetworkModel};
 pub use setup::Setup;
 
-use agenda::Agenda;
+pub(crate) use agenda::Agenda;
+
 use bodies::{Open, Played};
 use disk::Disk;
 use fastrand::Rng;
@@ -71,6 +72,7 @@ struct Machine<B> {
 
 struct Process<B> {
     node: Node,
+    started_at: Time,
     txns: FxHashMap<TxnId, Open<B>>,
     pages: FxHashMap<ScanId, Option<Page>>,
     /// While it is paused, what it will find when it resumes.

@@ -1,0 +1,126 @@
+//! A workload's transaction as a body for the world.
+//!
+//! The checker needs every write to follow a read, and every value to name its writer, which rules out blind
+//! writes and deletions. *Shadows* bring those back. An object's shadow is a second object, whose value, often
+//! absent, follows from the first one's. Writers set it blindly. Whoever reads both compares them on the spot,
+//! which also shows that a run that is later abandoned saw a consistent state.
+
+use crate::{Body, Missing, Tx, object_id};
+use harbor_core::client::{Mode, Want, Wants};
+use harbor_core::{ObjectId, Value};
+use harbor_workload::{Access, Generator, Record, Seen, Tag, Transaction};
+use std::ops::Range;
+
+pub(crate) enum Job {
+    /// Gives objects their first values.
+    Load(Generator, Range<u32>),
+    Work(Box<Work>),
+}
+
+pub(crate) struct Work {
+    pub generator: Generator,
+    pub transaction: Transaction,
+    pub quirks: Quirks,
+    pub record: Record,
+    /// Where the record goes in its node's log.
+    pub index: usize,
+}
+
+/// What a body does beyond what a workload file can ask for.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Quirks {
+    /// Objects below this number have a shadow. All transactions of one run must agree on it.
+    pub shadowed: u32,
+    pub reads_shadows: bool,
+    pub declares_shadows: bool,
+    /// Depending on what it reads, it may return an error, and so write nothing.
+    pub may_fail: bool,
+}
+
+impl Body for Job {
+    fn declared(&self) -> Wants {
+        let work = match self {
+            Job::Load(_, objects) => {
+                return objects
+                    .clone()
+                    .map(|object| Want { object: id_of(object), mode: Mode::Write })
+                    .collect();
+            }
+            Job::Work(work) => work,
+        };
+        let mut wants = Wants::new();
+        for access in work.transaction.declared() {
+            let Quirks { shadowed, reads_shadows, declares_shadows, .. } = work.quirks;
+            wants.push(Want { object: id_of(access.object), mode: mode_of(access) });
+            if access.object < shadowed && declares_shadows && (access.write || reads_shadows) {
+                wants.push(Want { object: shadow_of(access.object), mode: mode_of(access) });
+            }
+        }
+        wants
+    }
+
+    fn run(&mut self, tx: &mut Tx) -> Result<(), Missing> {
+        match self {
+            Job::Load(generator, objects) => {
+                objects
+                    .clone()
+                    .for_each(|object| tx.set(id_of(object), generator.initial_value(object)[..].into()));
+                Ok(())
+            }
+            Job::Work(work) => work.run(tx),
+        }
+    }
+}
+
+impl Work {
+    fn run(&mut self, tx: &mut Tx) -> Result<(), Missing> {
+        let mut run = self.generator.run(&self.transaction);
+        while let Some(access) = run.next_access() {
+            run.read(&tx.get(id_of(access.object), mode_of(access))?);
+            tx.work(self.transaction.work / self.transaction.objects as u32);
+            if self.quirks.reads_shadows && access.object < self.quirks.shadowed {
+                let seen = *run.seen().last().expect("it has just read");
+                check_shadow(seen, &tx.get(shadow_of(access.object), mode_of(access))?);
+            }
+        }
+        self.record.finish_run(run.seen());
+        let tag = self.record.tag();
+        let fails = self.quirks.may_fail && tag.0 & 0x100 == 0;
+        self.record.writes = if fails { 0 } else { self.transaction.writes };
+        for (object, value) in run.writes().take(self.record.writes) {
+            tx.set(id_of(object), value[..].into());
+            if object < self.quirks.shadowed {
+                tx.set(shadow_of(object), shadow_value(tag));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn id_of(object: u32) -> ObjectId {
+    object_id(object.into())
+}
+
+pub(crate) fn shadow_of(object: u32) -> ObjectId {
+    object_id(1 << 32 | u64::from(object))
+}
+
+pub(crate) fn check_shadow(seen: Seen, shadow: &Value) {
+    // The history's checker has better words for an object that is missing or damaged.
+    if ![Tag::MISSING, Tag::DAMAGED].contains(&seen.tag) {
+        assert_eq!(
+            *shadow,
+            shadow_value(seen.tag),
+            "an inconsistent state: {seen:x?} and its shadow disagree"
+        );
+    }
+}
+
+/// Absent for a third of all tags, [`Tag::LOADED`] among them.
+fn shadow_value(tag: Tag) -> Value {
+    if tag.0.is_multiple_of(3) { Value::ABSENT } else { tag.0.to_le_bytes()[..].into() }
+}
+
+fn mode_of(access: Access) -> Mode {
+    if access.write { Mode::Write } else { Mode::Read }
+}

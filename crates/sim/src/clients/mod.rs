@@ -1,0 +1,153 @@
+//! Submits a workload's transactions to a world, and keeps the history that the checker reads.
+
+mod job;
+
+pub(crate) use job::{Job, Quirks, check_shadow, id_of, shadow_of};
+
+use crate::{Ended, Outcome, World, ms};
+use harbor_core::client::Failure;
+use harbor_core::{NodeId, Time};
+use harbor_workload::{Arrival, Generator, Micros, Record, Transaction, Workload};
+use job::Work;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+/// How long a load or a census may go without any of its transactions committing.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub(crate) struct Clients {
+    objects: u32,
+    generators: Vec<Generator>,
+    /// One for each node. An open transaction's entry is as it was when submitted.
+    pub logs: Vec<Vec<Record>>,
+    /// The world's time at the workload's second 0.
+    pub epoch: Time,
+}
+
+impl Clients {
+    pub fn new(workload: &Workload, seed: u64) -> Clients {
+        let generators = (0..workload.nodes).map(|node| Generator::new(workload, seed, node)).collect();
+        Clients {
+            objects: workload.objects,
+            generators,
+            logs: vec![Vec::new(); workload.nodes],
+            epoch: Time(0),
+        }
+    }
+
+    pub fn micros(&self, time: Time) -> Micros {
+        time.0 as Micros - self.epoch.0 as Micros
+    }
+
+    pub fn time(&self, micros: Micros) -> Time {
+        Time(self.epoch.0.saturating_add_signed(micros))
+    }
+
+    /// Nodes beyond the workload's share its generators, so their arrivals need numbers of their own.
+    pub fn generator(&self, node: NodeId) -> &Generator {
+        &self.generators[usize::from(node.0) % self.generators.len()]
+    }
+
+    pub fn submit(&mut self, world: &mut World<Job>, node: NodeId, arrival: Arrival, quirks: Quirks) {
+        let job = self.job(world.now(), node, self.generator(node).transaction(arrival), quirks);
+        world.submit(node, job);
+    }
+
+    fn job(&mut self, now: Time, node: NodeId, transaction: Transaction, quirks: Quirks) -> Job {
+        let record = transaction.record(self.micros(now));
+        self.logs.resize(self.logs.len().max(usize::from(node.0) + 1), Vec::new());
+        let log = &mut self.logs[usize::from(node.0)];
+        log.push(record.clone());
+        let index = log.len() - 1;
+        Job::Work(Box::new(Work {
+            generator: self.generator(node).clone(),
+            transaction,
+            quirks,
+            record,
+            index,
+        }))
+    }
+
+    /// Enters what has ended in the history, and shows each to `inspect`.
+    pub fn collect(&mut self, world: &mut World<Job>, mut inspect: impl FnMut(&Ended<Job>)) {
+        for ended in world.take_ended() {
+            inspect(&ended);
+            let Job::Work(mut work) = ended.body else { continue };
+            let answered = self.micros(ended.ended_at);
+            match ended.outcome {
+                Outcome::Committed => work.record.answer(answered, Ok(()), &ended.trace),
+                Outcome::Failed(failure) => work.record.answer(answered, Err(failure), &ended.trace),
+                Outcome::Lost => {}
+            }
+            self.logs[usize::from(ended.node.0)][work.index] = work.record;
+        }
+    }
+
+    /// Kills every node, so that the history shows what the transactions still open have read and written.
+    pub fn close(&mut self, world: &mut World<Job>) {
+        world.nodes().into_iter().for_each(|node| world.kill(node));
+        self.collect(world, |_| {});
+    }
+
+    /// Each node loads an even share, `batch` objects at a time. `progress` hears how many are done.
+    pub fn load(&mut self, world: &mut World<Job>, nodes: &[NodeId], batch: u32, progress: impl FnMut(u32)) {
+        let load =
+            |clients: &mut Clients, _, node, objects| Job::Load(clients.generator(node).clone(), objects);
+        let done = self.cover(world, nodes, batch, progress, load);
+        assert!(done, "the objects could not be loaded\n{}", world.describe());
+    }
+
+    /// Reads every object through these nodes. Returns false if the cluster would not answer.
+    pub fn census(
+        &mut self,
+        world: &mut World<Job>,
+        nodes: &[NodeId],
+        (batch, shadowed): (u32, u32),
+        progress: impl FnMut(u32),
+    ) -> bool {
+        let quirks = Quirks { shadowed, reads_shadows: true, declares_shadows: true, may_fail: false };
+        self.cover(world, nodes, batch, progress, |clients, now, node, objects| {
+            let transaction = clients.generator(node).census(objects, clients.micros(now));
+            clients.job(now, node, transaction, quirks)
+        })
+    }
+
+    /// Commits one job for each batch of objects, one at a time on each node, and repeats those that fail.
+    fn cover(
+        &mut self,
+        world: &mut World<Job>,
+        nodes: &[NodeId],
+        batch: u32,
+        mut progress: impl FnMut(u32),
+        job: impl Fn(&mut Clients, Time, NodeId, Range<u32>) -> Job,
+    ) -> bool {
+        let edge = |share: usize| (u64::from(self.objects) * share as u64 / nodes.len() as u64) as u32;
+        let shares = nodes.iter().enumerate().map(|(index, &node)| (node, edge(index)..edge(index + 1)));
+        let mut idle: Vec<(NodeId, Range<u32>)> = shares.collect();
+        let (mut busy, mut done, mut deadline) = (BTreeMap::new(), 0, world.now() + PATIENCE);
+        while done < self.objects && world.now() < deadline {
+            for (node, left) in idle.drain(..).filter(|(_, left)| !left.is_empty()) {
+                let next = left.start..left.end.min(left.start.saturating_add(batch));
+                let job = job(self, world.now(), node, next.clone());
+                busy.insert(world.submit(node, job), (next, left));
+            }
+            world.run_for(ms(5));
+            self.collect(world, |ended| {
+                let Some((next, mut left)) = busy.remove(&ended.ticket) else { return };
+                let doubtful = matches!(ended.outcome, Outcome::Lost | Outcome::Failed(Failure::Unknown));
+                assert!(
+                    !(doubtful && matches!(ended.body, Job::Load(..))),
+                    "a load is in doubt, with no fault"
+                );
+                if ended.outcome == Outcome::Committed {
+                    (left.start, done, deadline) =
+                        (next.end, done + next.len() as u32, ended.ended_at + PATIENCE);
+                }
+                idle.push((ended.node, left));
+            });
+            progress(done);
+        }
+        done == self.objects
+    }
+}

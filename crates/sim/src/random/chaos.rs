@@ -1,0 +1,396 @@
+//! Draws faults, keeps them within the run's [`Severity`], and undoes them.
+//!
+//! Each run uses only a few kinds of fault: with all at once, the harsh ones would hide what the mild ones do.
+
+use super::dice::Dice;
+use super::membership::{Membership, Nodes};
+use super::plan::Severity;
+use crate::{Body, CutId, DiskTrouble, Files, Setup, World, ms};
+use fastrand::Rng;
+use harbor_core::settings::Timing;
+use harbor_core::views::Command;
+use harbor_core::{NodeId, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(super) struct Chaos {
+    rng: Rng,
+    severity: Severity,
+    timing: Timing,
+    pub kinds: Vec<Kind>,
+    evicts: bool,
+    membership: Membership,
+    /// Faults that have not been undone, in the order in which they struck.
+    active: Vec<Active>,
+    /// Down for good.
+    gone: Nodes,
+    /// Their disks were lost, are old or are new to the cluster, and they have not been whole since.
+    emptied: Nodes,
+    /// They may rightly refuse to start.
+    corrupted: Nodes,
+    /// Ever a fault's target, or a newcomer.
+    touched: Nodes,
+    old_disks: BTreeMap<NodeId, Files>,
+    pub struck: BTreeMap<Kind, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+pub enum Kind {
+    Kill,
+    PowerCut,
+    Blackout,
+    Pause,
+    Wipe,
+    Rewind,
+    Corrupt,
+    FailedSyncs,
+    FullDisk,
+    SlowDisk,
+    Isolate,
+    OneWay,
+    Partial,
+    SlowLinks,
+    BrokenLink,
+    ClockJump,
+    StepDown,
+    Grow,
+    Shrink,
+}
+
+struct Active {
+    until: Time,
+    nodes: Vec<NodeId>,
+    undo: Undo,
+}
+
+enum Undo {
+    Start,
+    Resume,
+    RepairDisk,
+    SpeedUp,
+    Mend(CutId),
+}
+
+impl Kind {
+    #[rustfmt::skip]
+    const ALL: [Kind; 19] = {
+        use Kind::*;
+        [
+            Kill, PowerCut, Blackout, Pause, Wipe, Rewind, Corrupt, FailedSyncs, FullDisk, SlowDisk, Isolate,
+            OneWay, Partial, SlowLinks, BrokenLink, ClockJump, StepDown, Grow, Shrink,
+        ]
+    };
+
+    fn loses_data(self) -> bool {
+        matches!(self, Kind::Wipe | Kind::Rewind | Kind::Corrupt)
+    }
+}
+
+impl Chaos {
+    pub fn new(setup: &Setup, severity: Severity, mut rng: Rng) -> Chaos {
+        let evicts = setup.settings.evict_after.is_some();
+        let allowed: Vec<_> = match severity {
+            // An eviction that nobody asked for could shrink the budget under faults that it allowed.
+            _ if evicts => vec![Kind::Kill, Kind::PowerCut, Kind::Wipe],
+            Severity::Calm | Severity::Beyond => vec![Kind::StepDown, Kind::Grow, Kind::Shrink],
+            Severity::Minority => Kind::ALL.into_iter().filter(|&kind| kind != Kind::Blackout).collect(),
+            Severity::Rough => Kind::ALL.into(),
+        };
+        let count = rng.scale(1..=allowed.len() as u64) as usize;
+        Chaos {
+            kinds: rng.some(&allowed, count),
+            rng,
+            severity,
+            evicts,
+            timing: setup.settings.timing.clone(),
+            membership: Membership::new(setup.settings.members.iter().map(|member| member.id).collect()),
+            active: Vec::new(),
+            gone: Nodes::new(),
+            emptied: Nodes::new(),
+            corrupted: Nodes::new(),
+            touched: Nodes::new(),
+            old_disks: BTreeMap::new(),
+            struck: BTreeMap::new(),
+        }
+    }
+
+    /// Members and newcomers that are not down for good.
+    pub fn living(&self) -> Vec<NodeId> {
+        self.membership.everyone().into_iter().filter(|id| !self.gone.contains(id)).collect()
+    }
+
+    /// Whether the node has been a member of a working majority all along.
+    pub fn stayed_with_majority(&self, id: NodeId) -> bool {
+        let is_member = self.membership.members.contains(&id) && !self.membership.is_leaving(id);
+        self.keeps_majority() && is_member && !self.touched.contains(&id)
+    }
+
+    pub fn next_undo(&self) -> Time {
+        self.active.iter().map(|fault| fault.until).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Whether every fault has been undone, and the membership is what it will stay.
+    pub fn is_over(&self) -> bool {
+        let evicting = self.evicts && !self.gone.is_disjoint(&self.membership.members);
+        self.active.is_empty() && !self.membership.is_changing() && !evicting
+    }
+
+    pub fn strike(&mut self, world: &mut World<impl Body>) {
+        self.tend(world);
+        for id in self.living() {
+            if !self.old_disks.contains_key(&id) || self.rng.one_in(3) {
+                self.old_disks.insert(id, world.save_disk(id));
+            }
+        }
+        let kind = self.rng.pick(&self.kinds);
+        match kind {
+            Kind::Grow | Kind::Shrink if !self.membership.can_change() => return,
+            Kind::Grow => {
+                let newcomers = self.membership.grow(world, &mut self.rng);
+                self.touched.extend(&newcomers);
+                self.emptied.extend(newcomers);
+            }
+            Kind::Shrink => {
+                let failing = if self.keeps_majority() { self.impaired(world) } else { self.emptied.clone() };
+                self.membership.shrink(world, &mut self.rng, &failing);
+            }
+            Kind::StepDown => {
+                let candidates = self.candidates(world);
+                candidates.first().into_iter().for_each(|&id| world.command(id, Command::StepDown));
+            }
+            Kind::BrokenLink => self.break_links(world),
+            Kind::Blackout => self.inflict(world, Kind::PowerCut, self.living()),
+            _ => match self.targets(world, kind) {
+                targets if targets.is_empty() => return,
+                targets => self.inflict(world, kind, targets),
+            },
+        }
+        *self.struck.entry(kind).or_default() += 1;
+    }
+
+    fn inflict(&mut self, world: &mut World<impl Body>, kind: Kind, nodes: Vec<NodeId>) {
+        self.touched.extend(&nodes);
+        self.emptied.extend(nodes.iter().filter(|_| kind.loses_data()));
+        let undo = match kind {
+            Kind::Isolate | Kind::OneWay | Kind::Partial => {
+                Some(Undo::Mend(self.partition(world, kind, &nodes)))
+            }
+            _ => nodes.iter().map(|&id| self.inflict_on(world, kind, id)).last().flatten(),
+        };
+        let Some(undo) = undo else { return };
+        if matches!(undo, Undo::Start) && self.keeps_majority() && (self.evicts || self.rng.one_in(5)) {
+            return self.gone.extend(nodes);
+        }
+        let longest =
+            if self.rng.one_in(10) { 2 * self.timing.give_up_after } else { 5 * self.timing.suspect_after };
+        let shortest = if self.rng.bool() { self.timing.suspect_after } else { ms(1) };
+        let until = world.now() + self.rng.span(shortest..=longest);
+        if matches!(undo, Undo::Start) && self.rng.bool() {
+            for id in nodes {
+                let until = until + self.rng.span(ms(1)..=self.timing.suspect_after);
+                self.active.push(Active { until, nodes: vec![id], undo: Undo::Start });
+            }
+        } else {
+            self.active.push(Active { until, nodes, undo });
+        }
+    }
+
+    fn inflict_on(&mut self, world: &mut World<impl Body>, kind: Kind, id: NodeId) -> Option<Undo> {
+        let delay = self.rng.span(ms(1)..=self.timing.suspect_after);
+        if kind.loses_data() && self.rng.bool() {
+            world.cut_power(id);
+        }
+        match kind {
+            Kind::Kill => world.kill(id),
+            Kind::PowerCut => world.cut_power(id),
+            Kind::Wipe => world.wipe(id),
+            Kind::Rewind => world.rewind(id, self.old_disks[&id].clone()),
+            Kind::Corrupt => {
+                self.corrupted.insert(id);
+                world.corrupt(id);
+            }
+            Kind::Pause => world.pause(id),
+            Kind::FailedSyncs => world.set_disk_trouble(id, Some(DiskTrouble::FailedSyncs)),
+            Kind::FullDisk => world.set_disk_trouble(id, Some(DiskTrouble::Full)),
+            Kind::SlowDisk => world.set_disk_trouble(id, Some(DiskTrouble::Slow(delay))),
+            Kind::SlowLinks => world.slow(id, delay),
+            Kind::ClockJump if self.rng.bool() => {
+                world.jump_clock(id, self.rng.scale(1000..=3_600_000_000) as i64)
+            }
+            Kind::ClockJump => world.jump_clock(id, -(self.rng.scale(1000..=1_000_000) as i64)),
+            _ => unreachable!("{kind:?} does not strike node by node"),
+        }
+        match kind {
+            Kind::ClockJump => None,
+            Kind::Pause => Some(Undo::Resume),
+            Kind::FailedSyncs | Kind::FullDisk | Kind::SlowDisk => Some(Undo::RepairDisk),
+            Kind::SlowLinks => Some(Undo::SpeedUp),
+            _ => Some(Undo::Start),
+        }
+    }
+
+    fn partition(&mut self, world: &mut World<impl Body>, kind: Kind, nodes: &[NodeId]) -> CutId {
+        let others: Vec<_> = world.nodes().into_iter().filter(|id| !nodes.contains(id)).collect();
+        match kind {
+            Kind::OneWay if self.rng.bool() => world.partition_one_way(nodes, &others),
+            Kind::OneWay => world.partition_one_way(&others, nodes),
+            Kind::Partial => {
+                let count = self.rng.scale(1..=others.len() as u64) as usize;
+                world.partition(nodes, &self.rng.some(&others, count))
+            }
+            _ => world.partition(nodes, &others),
+        }
+    }
+
+    fn break_links(&mut self, world: &mut World<impl Body>) {
+        let count = self.rng.scale(1..=8) as usize;
+        for (from, to, lane) in self.rng.some(&world.connections(), count) {
+            world.break_link(from, to, lane);
+        }
+    }
+
+    /// As many of the first candidates as was drawn, or as the budget allows.
+    fn targets(&mut self, world: &World<impl Body>, kind: Kind) -> Vec<NodeId> {
+        let mut candidates = self.candidates(world);
+        let most = match self.rng.u32(..6) {
+            0..3 => 1,
+            3 => candidates.len().saturating_sub(1) / 2,
+            _ => self.rng.usize(..=candidates.len()),
+        };
+        let mut spent = match self.keeps_majority() {
+            true => Some(self.impaired(world)),
+            false => kind.loses_data().then(|| self.emptied.clone()),
+        };
+        candidates.truncate(most.max(1));
+        candidates.retain(|&id| {
+            let Some(spent) = &mut spent else { return true };
+            let added = spent.insert(id);
+            let fits = self.membership.can_spare(spent);
+            if added && !fits {
+                spent.remove(&id);
+            }
+            fits
+        });
+        candidates
+    }
+
+    /// The living in random order, but for some group, where a fault would hurt, that comes first.
+    fn candidates(&mut self, world: &World<impl Body>) -> Vec<NodeId> {
+        let mut nodes = self.rng.some(&self.living(), usize::MAX);
+        let (Some(view), Some(&one)) = (world.view(), nodes.first()) else { return nodes };
+        let group: Vec<_> = match self.rng.u32(..8) {
+            0 => world.leader().into_iter().collect(),
+            1 => vec![view.root],
+            2 => view.cells.iter().map(|cell| cell.hub).collect(),
+            3 => view
+                .shards
+                .first()
+                .iter()
+                .flat_map(|shard| [Some(shard.home), shard.deputy])
+                .flatten()
+                .collect(),
+            4 => nodes.iter().copied().filter(|id| !view.holders.contains_key(id)).collect(),
+            5 => {
+                nodes.iter().copied().filter(|&id| world.member(id).site == world.member(one).site).collect()
+            }
+            6 => nodes.iter().copied().filter(|&id| !world.open_txns(id).is_empty()).collect(),
+            _ => Vec::new(),
+        };
+        nodes.sort_by_key(|id| !group.contains(id));
+        nodes
+    }
+
+    fn keeps_majority(&self) -> bool {
+        self.severity != Severity::Rough
+    }
+
+    /// Those who cannot be counted on for a majority just now.
+    fn impaired(&self, world: &World<impl Body>) -> Nodes {
+        let struck = self.active.iter().flat_map(|fault| &fault.nodes).chain(&self.gone).copied();
+        struck.chain(self.living().into_iter().filter(|&id| !world.is_whole(id))).collect()
+    }
+
+    /// Undoes the faults whose time is up, and does an operator's chores. Call it often.
+    pub fn tend(&mut self, world: &mut World<impl Body>) {
+        let now = world.now();
+        for fault in self.active.extract_if(.., |fault| fault.until <= now).collect::<Vec<_>>() {
+            self.undo(world, fault);
+        }
+        self.emptied.retain(|&id| !world.is_whole(id));
+        for id in self.membership.observe(world) {
+            assert!(!self.evicts || self.gone.contains(&id), "node {id} was evicted, though it never failed");
+            // A removed node that is left running must do no harm.
+            if self.rng.bool() {
+                world.kill(id);
+            }
+        }
+        if self.rng.one_in(20) {
+            self.membership.insist(world, &mut self.rng);
+        }
+        for id in self.living() {
+            self.see_why_stopped(world, id);
+        }
+    }
+
+    fn undo(&mut self, world: &mut World<impl Body>, fault: Active) {
+        if let Undo::Mend(cut) = fault.undo {
+            return world.mend(cut);
+        }
+        for id in fault.nodes.into_iter().filter(|id| !self.gone.contains(id)) {
+            match fault.undo {
+                Undo::Start => world.start(id),
+                Undo::Resume => world.resume(id),
+                Undo::SpeedUp => world.slow(id, Duration::ZERO),
+                Undo::RepairDisk => {
+                    world.set_disk_trouble(id, None);
+                    world.start(id);
+                }
+                Undo::Mend(_) => {}
+            }
+        }
+    }
+
+    /// A node may stop itself only for a bad disk, or because it is being removed.
+    fn see_why_stopped(&mut self, world: &mut World<impl Body>, id: NodeId) {
+        let Some(reason) = world.why_stopped(id) else { return };
+        let repair_due = |fault: &Active| matches!(fault.undo, Undo::RepairDisk) && fault.nodes.contains(&id);
+        if self.active.iter().any(repair_due)
+            || self.membership.is_leaving(id)
+            || self.severity == Severity::Beyond
+        {
+            return;
+        }
+        assert!(self.corrupted.contains(&id), "node {id} stopped for no good reason: {reason}");
+        self.emptied.insert(id);
+        world.wipe(id);
+        world.start(id);
+    }
+
+    /// Cuts the power everywhere, wipes as many disks as the promise allows, and starts everything again.
+    pub fn last_blow(&mut self, world: &mut World<impl Body>) {
+        let living = self.living();
+        living.iter().for_each(|&id| world.cut_power(id));
+        let count = if self.rng.bool() { (living.len() - 1) / 2 } else { 0 };
+        self.rng.some(&living, count).into_iter().for_each(|id| world.wipe(id));
+        living.iter().for_each(|&id| world.start(id));
+        self.touched.extend(living);
+    }
+
+    /// Wipes more than a minority. One disk is spared: with none, a new cluster would rightly be founded.
+    pub fn overstep(&mut self, world: &mut World<impl Body>) {
+        let living = self.rng.some(&self.living(), usize::MAX);
+        if living.len() < 2 {
+            return;
+        }
+        let (wiped, spared) = living.split_at(self.rng.usize(living.len().div_ceil(2)..living.len()));
+        wiped.iter().for_each(|&id| world.wipe(id));
+        if self.rng.bool() {
+            spared.iter().for_each(|&id| world.cut_power(id));
+        }
+        for &id in &living {
+            let until = world.now() + self.rng.span(ms(1)..=5 * self.timing.suspect_after);
+            self.active.push(Active { until, nodes: vec![id], undo: Undo::Start });
+        }
+        self.touched.extend(living);
+    }
+}

@@ -1,0 +1,114 @@
+//! Plays the operator: adds and removes members, one change at a time, and knows who counts.
+
+use super::dice::Dice;
+use crate::{Body, World};
+use fastrand::Rng;
+use harbor_core::views::Command;
+use harbor_core::{NodeId, ViewId};
+use std::collections::BTreeSet;
+
+pub(super) type Nodes = BTreeSet<NodeId>;
+
+pub(super) struct Membership {
+    /// The members of the newest view that was seen live.
+    pub members: Nodes,
+    seen_in: ViewId,
+    change: Option<Change>,
+}
+
+struct Change {
+    command: Command,
+    members: Nodes,
+}
+
+impl Membership {
+    pub fn new(founders: Vec<NodeId>) -> Membership {
+        Membership { members: founders.into_iter().collect(), seen_in: ViewId(0), change: None }
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.change.is_some()
+    }
+
+    /// Not before the cluster has first served.
+    pub fn can_change(&self) -> bool {
+        self.seen_in > ViewId(0) && !self.is_changing()
+    }
+
+    pub fn is_leaving(&self, id: NodeId) -> bool {
+        self.change.as_ref().is_some_and(|change| !change.members.contains(&id))
+    }
+
+    /// The members, and those that are joining.
+    pub fn everyone(&self) -> Vec<NodeId> {
+        self.both().flatten().copied().collect::<Nodes>().into_iter().collect()
+    }
+
+    /// Whether these nodes are a minority, both before and after the change that is under way.
+    pub fn can_spare(&self, nodes: &Nodes) -> bool {
+        self.both().all(|members| is_minority(nodes, members))
+    }
+
+    /// Returns the newcomers.
+    pub fn grow(&mut self, world: &mut World<impl Body>, rng: &mut Rng) -> Vec<NodeId> {
+        let count = rng.scale(1..=self.members.len().clamp(2, 8) as u64);
+        let newcomers: Vec<_> =
+            (0..count).map(|_| world.start_newcomer(rng.u16(..3), rng.u16(..3))).collect();
+        let ids: Vec<_> = newcomers.iter().map(|member| member.id).collect();
+        let members = self.members.iter().chain(&ids).copied().collect();
+        self.change = Some(Change { command: Command::Add(newcomers), members });
+        self.insist(world, rng);
+        ids
+    }
+
+    /// Does nothing if that would leave `failing` more than a minority.
+    pub fn shrink(&mut self, world: &mut World<impl Body>, rng: &mut Rng, failing: &Nodes) {
+        let candidates = match failing.is_empty() || rng.bool() {
+            true => self.everyone(),
+            false => failing.intersection(&self.members).copied().collect(),
+        };
+        let count = rng.scale(1..=candidates.len() as u64);
+        let leaving = rng.some(&candidates, count as usize);
+        let members: Nodes = self.members.iter().filter(|id| !leaving.contains(id)).copied().collect();
+        if !leaving.is_empty() && is_minority(failing, &members) {
+            self.change = Some(Change { command: Command::Remove(leaving), members });
+            self.insist(world, rng);
+        }
+    }
+
+    /// A command can be lost with its node or its leader, so an operator repeats it until it shows.
+    pub fn insist(&self, world: &mut World<impl Body>, rng: &mut Rng) {
+        if let Some(change) = &self.change {
+            let node = *rng.choice(&self.members).expect("there is always a member");
+            world.command(node, change.command.clone());
+        }
+    }
+
+    /// Takes note of the newest view, if it is live. Returns those who are members no longer.
+    pub fn observe(&mut self, world: &mut World<impl Body>) -> Nodes {
+        let Some(view) = world.view().filter(|view| view.id > self.seen_in).cloned() else {
+            return Nodes::new();
+        };
+        let mut statuses =
+            view.holders.keys().filter_map(|&id| world.node(id)).map(|node| node.status().views);
+        if !statuses.any(|status| status.view == view.id && status.live) {
+            return Nodes::new();
+        }
+        self.seen_in = view.id;
+        let before =
+            std::mem::replace(&mut self.members, view.members.iter().map(|member| member.id).collect());
+        self.change.take_if(|change| change.members == self.members);
+        if before != self.members {
+            world.update_configs(&view.members);
+        }
+        &before - &self.members
+    }
+
+    fn both(&self) -> impl Iterator<Item = &Nodes> {
+        std::iter::once(&self.members).chain(self.change.as_ref().map(|change| &change.members))
+    }
+}
+
+fn is_minority(nodes: &Nodes, of: &Nodes) -> bool {
+    2 * nodes.intersection(of).count() < of.len()
+}

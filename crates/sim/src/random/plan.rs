@@ -1,0 +1,115 @@
+//! Draws a cluster: its size, network, disks, limits and timing, and how badly it will be treated.
+
+use super::dice::Dice;
+use crate::{DiskModel, NetworkModel, Setup, ms};
+use fastrand::Rng;
+use harbor_core::settings::{Limits, Scheduler, Timing};
+use std::time::Duration;
+
+const MICRO: Duration = Duration::from_micros(1);
+
+/// What the faults of one run may do, and so which promises it can check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Severity {
+    /// No faults, though the membership may change.
+    Calm,
+    /// A majority is always up, whole and connected. The others may stay down for good.
+    Minority,
+    /// Anything, power cuts of the whole cluster included, but at most a minority of disks is lost at once.
+    Rough,
+    /// More disks are wiped than the promise allows. Harbor may refuse, but never answer wrongly.
+    Beyond,
+}
+
+pub(super) fn draw(seed: u64, rng: &mut Rng) -> (Setup, Severity) {
+    let nodes = match rng.u32(..1000) {
+        0 => 600,
+        1..100 => rng.usize(21..=60),
+        100..350 => rng.usize(8..=20),
+        350..930 => rng.usize(3..=7),
+        _ => rng.usize(1..=2),
+    };
+    let severity = match rng.u32(..100) {
+        0..10 => Severity::Calm,
+        10..50 => Severity::Minority,
+        50..54 if nodes > 1 => Severity::Beyond,
+        _ => Severity::Rough,
+    };
+    let mut setup = Setup::new(nodes).seed(seed).spread(rng.usize(1..=3), rng.usize(1..=3));
+    setup.network = network(rng);
+    setup.disk =
+        DiskModel { sync: rng.span(50 * MICRO..=ms(5)), jitter: rng.pick(&[0.0, 0.5, 4.0]), ..setup.disk };
+    setup.loop_time = rng.span(MICRO..=500 * MICRO);
+    setup.settings.timing = timing(rng, &setup, severity);
+    let settings = &mut setup.settings;
+    settings.limits = limits(rng);
+    if nodes <= 60 {
+        let smallest = nodes.div_ceil(12);
+        settings.cell_size = rng.bool().then(|| rng.scale(smallest as u64..=nodes as u64) as usize);
+        settings.max_k = rng.one_in(4).then(|| rng.usize(1..=4));
+    }
+    settings.keep = !rng.one_in(6);
+    settings.relay = !rng.one_in(6);
+    if rng.one_in(8) {
+        settings.scheduler =
+            rng.pick(&[Scheduler::Fifo, Scheduler::Naive, Scheduler::Backoff, Scheduler::Window]);
+    }
+    if severity == Severity::Minority && rng.one_in(12) {
+        settings.evict_after = Some(settings.timing.suspect_after * rng.u32(3..10));
+    }
+    (setup, severity)
+}
+
+fn network(rng: &mut Rng) -> NetworkModel {
+    let rack_rtt = rng.span(20 * MICRO..=400 * MICRO);
+    let site_rtt = rack_rtt * rng.u32(1..=4);
+    let widest = if rng.one_in(8) { ms(80) } else { ms(8) };
+    NetworkModel {
+        rack_rtt,
+        site_rtt,
+        wide_rtt: rng.span(site_rtt..=widest),
+        jitter: rng.pick(&[0.0, 0.1, 1.0, 3.0]),
+        timeout: rng.span(ms(50)..=ms(5000)),
+        retransmit: rng.span(ms(1)..=ms(200)),
+        ..NetworkModel::default()
+    }
+}
+
+/// Time-outs go down to a few round trips: tight enough to fire falsely, but no operator's blunder.
+fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
+    let usual = setup.settings.timing.clone();
+    let widest_rtt = setup.network.wide_rtt.mul_f64(1.0 + setup.network.jitter);
+    let link_pace = if rng.one_in(3) { rng.span(50 * MICRO..=ms(4)) } else { Duration::ZERO };
+    let round_pace =
+        if rng.bool() { rng.span(50 * MICRO..=ms(10)) } else { Duration::ZERO }.max(usual.round_pace);
+    let exchange = widest_rtt + 2 * (link_pace + setup.loop_time) + 200 * MICRO;
+    let sync = setup.disk.sync.mul_f64(1.0 + setup.disk.jitter);
+    let turn_deadline = rng.span(4 * exchange..=usual.turn_deadline);
+    let suspect_after = rng.span((8 * (exchange + sync + round_pace)).max(ms(50))..=usual.suspect_after);
+    Timing {
+        link_pace,
+        round_pace,
+        widest_rtt,
+        turn_deadline,
+        body_limit: turn_deadline * rng.u32(2..=25),
+        suspect_after,
+        // Where no majority is ever lost, nobody on its side may give up, so it must outlast a run of faults.
+        give_up_after: match severity {
+            Severity::Calm | Severity::Minority => usual.give_up_after.max(20 * suspect_after),
+            Severity::Rough | Severity::Beyond => suspect_after * rng.u32(5..=20),
+        },
+    }
+}
+
+fn limits(rng: &mut Rng) -> Limits {
+    let usual = Limits::default();
+    let mut shrink =
+        |least: u64, small: u64, usual: u64| if rng.bool() { rng.scale(least..=small) } else { usual };
+    Limits {
+        open_txns: shrink(4, 512, usual.open_txns as u64) as usize,
+        kept_objects: shrink(1, 32, usual.kept_objects as u64) as usize,
+        resting_bytes: shrink(1, 8 << 10, usual.resting_bytes as u64) as usize,
+        rounds_in_flight: shrink(1, 8, usual.rounds_in_flight),
+        segment_bytes: shrink(2, 32, 64) * harbor_core::disk::ALIGN as u64,
+    }
+}

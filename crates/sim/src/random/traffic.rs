@@ -1,0 +1,118 @@
+//! Draws a small workload with much conflict, and sends it in waves.
+
+use super::dice::Dice;
+use crate::clients::{Clients, Job, Quirks};
+use crate::world::Agenda;
+use crate::{Setup, World};
+use fastrand::Rng;
+use harbor_core::{NodeId, Time};
+use harbor_workload::{AccessKind, Affinity, Arrival, Network, Pick, Stream, Workload};
+use std::time::Duration;
+
+pub(super) struct Traffic {
+    rng: Rng,
+    pub workload: Workload,
+    pub shadowed: u32,
+    /// The streams before this one have quick bodies. The others would clog every line if they were common.
+    slow_from: u16,
+    due: Agenda<(NodeId, u16)>,
+    sent: u64,
+}
+
+impl Traffic {
+    pub fn draw(setup: &Setup, mut rng: Rng) -> Traffic {
+        let objects = rng.scale(8..=300) as u32;
+        let mut streams: Vec<_> = (0..rng.usize(1..=4)).map(|_| quick_stream(&mut rng, objects)).collect();
+        let slow_from = streams.len() as u16;
+        let timing = &setup.settings.timing;
+        if rng.one_in(3) {
+            let slow = rng.span(timing.turn_deadline / 4..=timing.body_limit / 2);
+            for work in [slow, slow, 2 * timing.body_limit] {
+                let stream = quick_stream(&mut rng, objects);
+                streams.push(Stream { work_us: work.as_micros() as f64, ..stream });
+            }
+        }
+        let largest = if rng.one_in(10) { 8000 } else { 100 };
+        let workload = Workload {
+            name: "random".into(),
+            nodes: setup.settings.members.len().min(objects as usize / 4),
+            objects,
+            value_bytes: [8, rng.scale(8..=largest) as usize],
+            warmup_s: 0.0,
+            duration_s: 0.0,
+            evict_after_s: None,
+            network: Network::default(),
+            streams,
+            faults: Vec::new(),
+        };
+        let shadowed = if rng.bool() { rng.scale(1..=objects.into()) as u32 } else { 0 };
+        Traffic { rng, workload, shadowed, slow_from, due: Agenda::default(), sent: 0 }
+    }
+
+    /// Plans up to `most` transactions within `span`, from some of `nodes`.
+    pub fn add_wave(&mut self, now: Time, span: Duration, most: u64, nodes: &[NodeId]) {
+        let rng = &mut self.rng;
+        let senders = if rng.bool() { nodes.len() } else { rng.scale(1..=nodes.len() as u64) as usize };
+        let nodes = rng.some(nodes, senders);
+        let only = rng.bool().then(|| rng.u16(..self.slow_from));
+        let streams = self.workload.streams.len() as u16;
+        let slow = (streams > self.slow_from && rng.one_in(3)).then(|| rng.u16(self.slow_from..streams));
+        for number in 0..rng.scale(most.div_ceil(16)..=most) {
+            let stream = slow.filter(|_| number == 0).or(only).unwrap_or_else(|| rng.u16(..self.slow_from));
+            self.due.add(now + span.mul_f64(rng.f64()), (rng.pick(&nodes), stream));
+        }
+    }
+
+    pub fn next_due(&self) -> Time {
+        self.due.next_at()
+    }
+
+    pub fn submit_due(&mut self, world: &mut World<Job>, clients: &mut Clients) {
+        while self.due.next_at() <= world.now() {
+            let Some((due, (node, stream))) = self.due.pop() else { break };
+            self.sent += 1;
+            let quirks = Quirks {
+                shadowed: self.shadowed,
+                reads_shadows: self.rng.one_in(3),
+                declares_shadows: !self.rng.one_in(4),
+                may_fail: self.rng.one_in(10),
+            };
+            if world.is_up(node) {
+                clients.submit(
+                    world,
+                    node,
+                    Arrival { number: self.sent, stream, due: clients.micros(due) },
+                    quirks,
+                );
+            }
+        }
+    }
+}
+
+fn quick_stream(rng: &mut Rng, objects: u32) -> Stream {
+    let all = Pick { share: 1.0, range: [0, objects], ..Pick::default() };
+    let hot =
+        Pick { range: [0, rng.scale(2..=objects.into()) as u32], zipf: rng.pick(&[0.0, 1.0]), ..all.clone() };
+    let own = Pick { share: 20.0, affinity: Affinity::Node, ..all.clone() };
+    let plain = Stream {
+        writes: [1, rng.usize(1..=5)],
+        reads: [0, rng.usize(0..=3)],
+        work_us: if rng.bool() { 0.0 } else { rng.scale(1..=500) as f64 },
+        picks: vec![hot.clone(), all.clone()],
+        ..Stream::default()
+    };
+    let (name, stream) = match rng.u32(..8) {
+        0 => ("storm", Stream { always: vec![rng.u32(..2)], ..plain }),
+        1 => ("yard", Stream { writes: [1, 2], reads: [0, 1], picks: vec![own, all], ..plain }),
+        2 => (
+            "board",
+            Stream { writes: [0, 0], reads: [1, rng.scale(1..=objects.min(64).into()) as usize], ..plain },
+        ),
+        3 => ("single", Stream { writes: [0, 1], reads: [0, 0], always: vec![rng.u32(..2)], ..plain }),
+        // Few objects, each found from the last: whatever commits sends every other body astray.
+        4 => ("chase", Stream { access: AccessKind::Discovered, writes: [2, 5], picks: vec![hot], ..plain }),
+        5 => ("browse", Stream { access: AccessKind::Discovered, writes: [0, 2], reads: [1, 5], ..plain }),
+        _ => ("plan", plain),
+    };
+    Stream { name: name.into(), ..stream }
+}

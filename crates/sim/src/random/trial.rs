@@ -1,0 +1,258 @@
+//! One random run, from the founding of its cluster to the check of its history.
+
+use super::Passed;
+use super::chaos::Chaos;
+use super::dice::Dice;
+use super::plan::{self, Severity};
+use super::snapshots::Snapshots;
+use super::traffic::Traffic;
+use crate::clients::{Clients, Job};
+use crate::{Ended, Outcome, Setup, World, ms};
+use fastrand::Rng;
+use harbor_core::client::{Failure, MAX_RETRIES};
+use harbor_core::settings::Scheduler;
+use harbor_core::{NodeId, Settings, Time};
+use harbor_workload::Anomaly;
+use std::time::Duration;
+
+/// How long the cluster may take over anything that it has promised to do, once the faults have stopped.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub(super) struct Trial {
+    rng: Rng,
+    settings: Settings,
+    severity: Severity,
+    world: World<Job>,
+    clients: Clients,
+    traffic: Traffic,
+    chaos: Chaos,
+    snapshots: Snapshots,
+    /// What is submitted from this moment on must commit, within the bound on retries.
+    calm_since: Time,
+}
+
+impl Trial {
+    pub fn new(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Trial {
+        let mut rng = Rng::with_seed(crate::object_id(seed).0);
+        let (mut setup, severity) = plan::draw(seed, &mut rng);
+        adjust(&mut setup);
+        let traffic = Traffic::draw(&setup, rng.fork());
+        let chaos = Chaos::new(&setup, severity, rng.fork());
+        if setup.trace {
+            eprintln!("{severity:?} {:?}\n{setup:?}\n{:?}", chaos.kinds, traffic.workload);
+        }
+        Trial {
+            settings: setup.settings.clone(),
+            severity,
+            clients: Clients::new(&traffic.workload, seed),
+            snapshots: Snapshots::new(rng.fork(), traffic.workload.objects, traffic.shadowed),
+            world: World::new(setup),
+            traffic,
+            chaos,
+            rng,
+            calm_since: Time::NEVER,
+        }
+    }
+
+    /// Panics at the first promise that is broken.
+    pub fn run(&mut self) -> Passed {
+        self.found();
+        for _ in 0..self.rng.scale(1..=8) {
+            self.episode();
+        }
+        self.settle("the faults stop");
+        if self.severity == Severity::Beyond {
+            self.overstep();
+        } else {
+            self.work_in_peace();
+            if self.severity == Severity::Rough && self.rng.bool() {
+                self.chaos.last_blow(&mut self.world);
+                self.settle("the last power cut");
+            }
+            self.count_everything();
+        }
+        self.verdict()
+    }
+
+    pub fn describe(&self) -> String {
+        let (nodes, now) = (self.settings.members.len(), self.world.now().0 as f64 / 1e6);
+        let (scheduler, struck) = (self.settings.scheduler, &self.chaos.struck);
+        format!("at {now:.6} s; {nodes} founders, {scheduler:?}, {:?}, after {struck:?}", self.severity)
+    }
+
+    /// The first faults may strike while the cluster is being founded, when it has nothing to lose.
+    fn found(&mut self) {
+        if self.severity == Severity::Rough && self.rng.one_in(6) {
+            let span = self.rng.span(ms(1)..=self.settings.timing.suspect_after);
+            self.run_for(span);
+            self.chaos.strike(&mut self.world);
+        }
+        self.settle("the start");
+        let batch = self.rng.scale(4..=64) as u32;
+        self.clients.load(&mut self.world, &self.chaos.living(), batch, |_| {});
+    }
+
+    /// A wave of traffic with a fault in its midst, and perhaps another just as a view is being changed.
+    fn episode(&mut self) {
+        let timing = self.settings.timing.clone();
+        let span = self.rng.span(ms(1)..=timing.suspect_after);
+        self.add_wave(span, 200);
+        self.add_wave(4 * timing.suspect_after, 40);
+        let lead = span.mul_f64(self.rng.f64()) + self.rng.span(ms(0)..=4 * timing.widest_rtt);
+        self.run_for(lead);
+        if self.rng.one_in(3) {
+            self.begin_snapshot();
+        }
+        self.chaos.strike(&mut self.world);
+        while self.rng.one_in(3) {
+            let view_of = |world: &World<Job>| world.view().map(|view| view.id);
+            let (before, end) = (view_of(&self.world), self.world.now() + 3 * timing.suspect_after);
+            self.run_until(end, ms(1), |trial| view_of(&trial.world) > before);
+            let delay = self.rng.span(ms(0)..=8 * timing.widest_rtt + ms(10));
+            self.run_for(delay);
+            self.chaos.strike(&mut self.world);
+        }
+        let rest = self.rng.span(ms(4)..=8 * timing.suspect_after);
+        self.run_for(rest);
+    }
+
+    /// Waits until every member serves and is whole, and every transaction has had its answer.
+    fn settle(&mut self, after: &str) {
+        self.run_until(Time::NEVER, ms(50), |trial| trial.chaos.next_undo() == Time::NEVER);
+        let settled = self.run_until(self.world.now() + PATIENCE, ms(10), Trial::is_settled);
+        assert!(settled, "stuck: the cluster did not settle after {after}\n{}", self.world.describe());
+    }
+
+    fn is_settled(&self) -> bool {
+        let world = &self.world;
+        let is_ready =
+            |id: NodeId| world.serves_newest(id) && world.is_whole(id) && world.open_txns(id).is_empty();
+        self.traffic.next_due() == Time::NEVER
+            && self.chaos.is_over()
+            && self.chaos.living().into_iter().all(is_ready)
+    }
+
+    fn work_in_peace(&mut self) {
+        self.world.say(format_args!("!! from here on, everything must commit"));
+        self.calm_since = self.world.now();
+        let span = self.rng.span(ms(1)..=ms(100));
+        self.add_wave(span, 300);
+        self.settle("a wave of traffic with no faults");
+    }
+
+    fn count_everything(&mut self) {
+        assert!(self.take_census(), "stuck: the census got no answer\n{}", self.world.describe());
+        let end = self.world.now() + PATIENCE;
+        self.run_until(end, ms(2), |trial| !trial.snapshots.is_walking());
+        self.begin_snapshot();
+        let ended = self.run_until(end, ms(2), |trial| !trial.snapshots.is_walking());
+        assert!(ended, "stuck: a snapshot got no answer\n{}", self.world.describe());
+    }
+
+    fn take_census(&mut self) -> bool {
+        let sizes = (self.rng.scale(8..=300) as u32, self.traffic.shadowed);
+        let nodes = self.rng.some(&self.chaos.living(), 8);
+        self.clients.census(&mut self.world, &nodes, sizes, |_| {})
+    }
+
+    /// Whatever is answered after too many disks were lost goes into the history like anything else.
+    fn overstep(&mut self) {
+        let timing = self.settings.timing.clone();
+        self.add_wave(ms(20), 100);
+        self.run_for(ms(10));
+        self.chaos.overstep(&mut self.world);
+        let span = 5 * timing.suspect_after + timing.give_up_after;
+        self.add_wave(span, 200);
+        self.run_for(span + timing.give_up_after);
+    }
+
+    fn verdict(&mut self) -> Passed {
+        let mut passed = Passed {
+            nodes: self.settings.members.len(),
+            simulated: self.world.now() - Time(0),
+            views: self.world.view().map_or(0, |view| view.id.0),
+            fingerprint: self.world.fingerprint(),
+            rare: self.world.counters().rare,
+            faults: self.chaos.struck.clone(),
+            transactions: 0,
+        };
+        self.clients.close(&mut self.world);
+        self.clients.logs.push(std::mem::take(&mut self.snapshots.log));
+        match harbor_workload::check(&self.traffic.workload, &self.clients.logs) {
+            Ok(verified) => passed.transactions = verified.transactions,
+            Err(wrong) if wrong.anomaly == Anomaly::IncompleteCensus && self.severity == Severity::Beyond => {
+            }
+            Err(wrong) => panic!("{wrong}"),
+        }
+        passed
+    }
+
+    fn add_wave(&mut self, span: Duration, most: u64) {
+        self.traffic.add_wave(self.world.now(), span, most, &self.chaos.living());
+    }
+
+    fn begin_snapshot(&mut self) {
+        let node = self.rng.pick(&self.chaos.living());
+        self.snapshots.begin(&mut self.world, &self.clients, node);
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        self.run_until(self.world.now() + span, ms(10), |_| false);
+    }
+
+    /// Runs traffic and faults until `end`, or until `done`, which is asked once in each `interval`.
+    fn run_until(&mut self, end: Time, interval: Duration, done: impl Fn(&Trial) -> bool) -> bool {
+        while !done(self) {
+            if self.world.now() >= end {
+                return false;
+            }
+            let pause_at = end.min(self.world.now() + interval).min(self.chaos.next_undo());
+            while self.traffic.next_due() <= pause_at {
+                self.world.run_to(self.traffic.next_due());
+                self.traffic.submit_due(&mut self.world, &mut self.clients);
+            }
+            self.world.run_to(pause_at);
+            if self.chaos.next_undo() == pause_at && self.rng.bool() {
+                // A node that comes back is most likely to be wrong in its first moments.
+                self.add_wave(2 * self.settings.timing.widest_rtt + ms(5), 30);
+            }
+            self.chaos.tend(&mut self.world);
+            let judge = Judge { settings: &self.settings, chaos: &self.chaos, calm_since: self.calm_since };
+            self.clients.collect(&mut self.world, |ended| judge.examine(ended));
+            self.snapshots.tend(&mut self.world, &self.clients);
+        }
+        true
+    }
+}
+
+/// Checks the promises that are about one transaction's answer.
+struct Judge<'a> {
+    settings: &'a Settings,
+    chaos: &'a Chaos,
+    calm_since: Time,
+}
+
+impl Judge<'_> {
+    fn examine(&self, ended: &Ended<Job>) {
+        let Job::Work(work) = &ended.body else { return };
+        let Ended { ticket, node, outcome, runs, .. } = *ended;
+        let is_calm = ended.submitted_at >= self.calm_since;
+        let is_spared = is_calm || self.chaos.stayed_with_majority(node);
+        let overruns = work.transaction.work > self.settings.timing.body_limit;
+        let allowed = match outcome {
+            Outcome::Committed | Outcome::Failed(Failure::Overloaded) => true,
+            Outcome::Failed(Failure::TimeLimit) => overruns || !is_calm,
+            Outcome::Failed(Failure::Unknown | Failure::Unavailable) | Outcome::Lost => !is_spared,
+            Outcome::Failed(Failure::TooLarge | Failure::OutOfMemory) => false,
+        };
+        assert!(allowed, "{outcome:?} with no excuse, for {ticket:?} on node {node}");
+        // The rivals promise no bound.
+        if is_calm && matches!(self.settings.scheduler, Scheduler::Sweep | Scheduler::Fifo) {
+            let retries = runs.saturating_sub(1).max(ended.trace.retries.into());
+            assert!(
+                retries <= MAX_RETRIES.into(),
+                "too many retries: {retries}, for {ticket:?} on node {node}"
+            );
+        }
+    }
+}
