@@ -1,0 +1,251 @@
+//! A hub: the leaf of the directory for one cell, and the keeper of its members' objects.
+//!
+//! | part | owns |
+//! |---|---|
+//! | [`shelf`] | the objects that are here, and each one's line |
+//! | [`turns`] | each request, from its arrival until its record is accepted |
+//! | [`roster`] | the members: sessions, outcomes, and who has fallen silent |
+//! | [`rounds`] | the open round's writes, and the acknowledgements that wait for the watermark |
+//! | [`doorstep`] | as a home: objects that leave the shard, or come back to it |
+//! | [`eviction`] | which idle objects to send home |
+
+mod doorstep;
+mod eviction;
+mod gathering;
+mod reports;
+mod roster;
+mod rounds;
+mod shelf;
+mod turns;
+
+use super::{Request, ToHub, ToMember};
+use crate::directory::{self, CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Ticket, Tree, Up};
+use crate::inspect::{HotObject, Sighting};
+use crate::io::Io;
+use crate::ledger::Ledger;
+use crate::planted::Bug;
+use crate::views::View;
+use crate::{NodeId, ObjectId, Round, Time};
+use doorstep::Doorstep;
+use eviction::Eviction;
+use roster::{Roster, Seat};
+use rounds::Rounds;
+use shelf::Shelf;
+use std::sync::Arc;
+use turns::Turns;
+
+pub(crate) struct Hub {
+    cell: CellId,
+    parent: Link,
+    pub gate: Gate,
+    shelf: Shelf,
+    turns: Turns,
+    roster: Roster,
+    rounds: Rounds,
+    doorstep: Doorstep,
+    eviction: Eviction,
+    next_patrol: Time,
+}
+
+impl Hub {
+    /// This node's hub, if the view makes it one.
+    pub fn new(io: &Io, view: &Arc<View>, first_round: Round) -> Option<Hub> {
+        let cell = view.cells.iter().position(|cell| cell.hub == io.me)? as CellId;
+        Some(Hub {
+            cell,
+            parent: Tree(view).parent_of_hub(cell),
+            gate: Gate::new(io, Level::Hub),
+            shelf: Shelf::new(view.clone(), cell),
+            turns: Turns::default(),
+            roster: Roster::new(&view.cells[usize::from(cell)].members),
+            rounds: Rounds::new(view.clone(), cell, first_round),
+            doorstep: Doorstep::new(view.clone()),
+            eviction: Eviction::default(),
+            next_patrol: Time::NEVER,
+        })
+    }
+
+    pub fn receive(&mut self, io: &mut Io, from: NodeId, message: ToHub) {
+        if let ToHub::Move { object, to, parcel } = message {
+            return match to {
+                Destination::Turn(ticket) => {
+                    self.turns.note_arrival(io.now, ticket.number);
+                    self.shelf.arrive(object, ticket.number, parcel);
+                }
+                Destination::Home(number) => self.doorstep.arrive(object, number, parcel),
+            };
+        }
+        let Some(seat) = self.roster.hear(io.now, from) else { return };
+        if let ToHub::Attach { incarnation, attempt } = message {
+            self.fence(io, seat);
+            return self.roster.attach(io, seat, incarnation, attempt);
+        }
+        if !self.roster.is_attached(seat) && !io.planted(Bug::AcceptFencedRecord) {
+            return io.send(from, ToMember::Fenced);
+        }
+        match message {
+            ToHub::Request(request) => self.take_request(io, seat, *request),
+            ToHub::Report(report) => self.take_report(io, seat, *report),
+            ToHub::Return(object) => self.shelf.take_back(object, seat, &mut self.roster),
+            ToHub::Unpin(txn) => {
+                if let Some(pin) = self.roster.unpin(seat, txn) {
+                    self.parent.send_up(io, Up::Unpin(pin));
+                }
+            }
+            ToHub::Pong | ToHub::Attach { .. } | ToHub::Move { .. } => {}
+        }
+    }
+
+    pub fn going_down(&mut self, io: &mut Io, message: Down) {
+        match message {
+            Down::Admit { ticket, claims, counted_by, pins } => {
+                if pins {
+                    self.gate.pin(&claims);
+                }
+                self.admit(io, ticket, &claims, counted_by);
+            }
+            Down::Refuse(ticket) => self.turns.refuse(io, ticket.number, &self.roster),
+            Down::Give { object, to, hot } => self.shelf.give(io, object, to, hot, &self.roster),
+            Down::Lend { object, to, hot } => self.shelf.lend(io, object, to, hot),
+            Down::Unpin => {
+                self.gate.unpin();
+                self.release_held(io);
+            }
+            Down::Fetch { object, to } => self.doorstep.fetch(object, to),
+            Down::Expect { object, number } => self.doorstep.expect(object, number),
+        }
+    }
+
+    /// Another hub has closed `round`. Whatever it sends from now on may bear a later stamp.
+    pub fn witness(&mut self, io: &mut Io, from: NodeId, round: Round) {
+        self.rounds.witness(io, from, round, &mut self.roster);
+    }
+
+    pub fn link_broken(&mut self, io: &mut Io, peer: NodeId) {
+        if let Some(seat) = self.roster.seat_of(peer) {
+            self.fence(io, seat);
+        }
+    }
+
+    /// Carries on as far as it can, and returns when it next needs a call.
+    pub fn tick(&mut self, io: &mut Io, ledger: &Ledger) -> Time {
+        self.doorstep.serve(io, ledger, &mut self.rounds);
+        self.rounds.acknowledge(io, ledger.watermark(), &mut self.roster);
+        self.roster.tell_memory(io, ledger.memory_full());
+        self.turns.resume_confirmed(io, ledger.watermark());
+        self.settle(io);
+        if io.now >= self.next_patrol {
+            self.next_patrol = Time::NEVER;
+            self.patrol(io);
+            self.settle(io);
+        }
+        if self.next_patrol == Time::NEVER && self.roster.is_owed_anything() {
+            self.next_patrol = io.now + io.settings.timing.turn_deadline / 8;
+        }
+        let supplies = self.turns.supply_late(io, &self.shelf, &self.roster);
+        let eviction = self.eviction.tick(io, &mut self.shelf, &self.roster, self.parent);
+        let rounds = self.rounds.tick(io, ledger, &mut self.roster);
+        self.next_patrol.min(supplies).min(eviction).min(rounds)
+    }
+
+    fn take_request(&mut self, io: &mut Io, seat: Seat, request: Request) {
+        if !request.wants.is_sorted_by(|a, b| a.object < b.object) {
+            return self.fence(io, seat);
+        }
+        let ticket = Ticket { cell: self.cell, number: self.turns.next_number() };
+        let claims = request.wants.iter().map(|want| Claim { object: want.object, mode: want.mode, hot: false });
+        let climbing = Box::new(directory::Request {
+            ticket,
+            member: self.roster.id(seat),
+            claims: claims.collect(),
+            priority: request.retries,
+            age_us: request.age_us,
+            pin: request.pins.then(|| self.roster.pin(io.now, seat, request.ask.txn, ticket)),
+        });
+        self.turns.open(ticket.number, seat, request);
+        if let Some(decision) = self.gate.arrive(io, climbing, |claim| self.shelf.covers(claim)) {
+            self.carry_out(io, decision);
+        }
+    }
+
+    fn release_held(&mut self, io: &mut Io) {
+        while let Some(decision) = self.gate.release(io, |claim| self.shelf.covers(claim)) {
+            self.carry_out(io, decision);
+        }
+    }
+
+    fn carry_out(&mut self, io: &mut Io, decision: Decision) {
+        match decision {
+            Decision::Admit(request, counted_by) => self.admit(io, request.ticket, &request.claims, counted_by),
+            Decision::Climb(request) => self.parent.send_up(io, Up::Request(request)),
+            Decision::Refuse(ticket) => self.turns.refuse(io, ticket.number, &self.roster),
+        }
+    }
+
+    fn admit(&mut self, io: &mut Io, ticket: Ticket, claims: &[Claim], counted_by: Option<Level>) {
+        if !self.turns.admit(io.now, ticket.number, claims, counted_by) {
+            return io.nonsense("a hub was told to admit a request that it did not make");
+        }
+        for claim in claims {
+            self.shelf.line_up(claim.object, ticket.number, claim.mode);
+        }
+    }
+
+    /// Moves lines and turns along until nothing more can happen.
+    fn settle(&mut self, io: &mut Io) {
+        if !self.rounds.is_full() {
+            self.turns.wake_postponed();
+        }
+        loop {
+            self.release_held(io);
+            while let Some(cleared) = self.shelf.next_cleared(io, &mut self.roster) {
+                self.turns.clear(cleared);
+            }
+            let Some(number) = self.turns.next_stirred() else { return };
+            self.advance_turn(io, number);
+        }
+    }
+
+    /// Fences the silent, and revokes the turns of those who answer but are late.
+    fn patrol(&mut self, io: &mut Io) {
+        for seat in self.roster.probe(io) {
+            io.reached("hub: a silent member is fenced");
+            self.fence(io, seat);
+        }
+        self.turns.revoke_overdue(io, &mut self.roster);
+    }
+
+    /// Ends a member's session: its later records are refused, and its turns run empty.
+    fn fence(&mut self, io: &mut Io, seat: Seat) {
+        let Some(debts) = self.roster.detach(io, seat) else { return };
+        self.turns.drop_all_of(io, seat, &mut self.roster);
+        for object in debts.recalls {
+            self.shelf.stir(object);
+        }
+        for pin in debts.pins.into_values() {
+            io.reached("hub: a fenced member's pins are released");
+            self.parent.send_up(io, Up::Unpin(pin));
+        }
+    }
+}
+
+/// Looking, without touching.
+impl Hub {
+    pub fn objects_held(&self) -> usize {
+        self.shelf.len()
+    }
+
+    pub fn writable_objects(&self) -> Vec<ObjectId> {
+        self.shelf.writable().collect()
+    }
+
+    pub fn sighting(&self, now: Time, object: ObjectId) -> Sighting {
+        let line = self.shelf.turns_in_line(object).filter_map(|turn| self.turns.waiter(now, turn, object, &self.roster));
+        Sighting { line: line.collect(), ..self.shelf.sighting(object, &self.roster) }
+    }
+
+    /// One entry for each turn in line and object that it wants.
+    pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
+        self.turns.waits(now)
+    }
+}

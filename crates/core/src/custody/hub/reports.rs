@@ -1,0 +1,105 @@
+//! How a turn ends: checking a member's record, stamping it, and passing its objects on.
+
+use super::Hub;
+use super::roster::Seat;
+use super::turns::{Next, Turn};
+use crate::client::Mode;
+use crate::custody::{Record, Report, ToMember};
+use crate::directory::{Level, Ticket, Up};
+use crate::io::Io;
+use crate::planted::Bug;
+
+impl Hub {
+    pub(super) fn take_report(&mut self, io: &mut Io, seat: Seat, report: Report) {
+        if let Some(record) = &report.record {
+            self.roster.outcome(seat).receive(record.number, record.settled_below);
+        }
+        let writes = report.record.iter().flat_map(|record| &record.writes).map(|&(object, _)| object);
+        let entitled = match report.grant {
+            None => writes.clone().all(|object| self.shelf.is_kept_for_writing(object, seat, &self.roster)),
+            Some(grant) => match self.turns.granted(grant, seat) {
+                Some(turn) => writes.clone().all(|object| turn.mode_of(object) == Some(Mode::Write)),
+                None => {
+                    // Even if nobody has written since: the member has been told that it is void.
+                    io.reached("hub: a void turn's report comes late");
+                    if io.planted(Bug::AcceptRevokedRecord) || !self.roster.is_attached(seat) {
+                        self.accept_regardless(io, seat, report);
+                    }
+                    return;
+                }
+            },
+        };
+        match report {
+            _ if !entitled => self.fence(io, seat),
+            Report { grant: Some(grant), .. } => self.turns.hold_report(grant.turn, report),
+            Report { record: Some(record), .. } => self.accept(io, seat, record),
+            Report { record: None, .. } => {}
+        }
+    }
+
+    /// Only a planted bug leads here.
+    fn accept_regardless(&mut self, io: &mut Io, seat: Seat, report: Report) {
+        if let Some(mut record) = report.record {
+            record.writes.retain(|&(object, _)| self.shelf.has(object));
+            self.accept(io, seat, record);
+        }
+    }
+
+    pub(super) fn advance_turn(&mut self, io: &mut Io, number: u64) {
+        match self.turns.next_step(io, number) {
+            Next::Wait => {}
+            Next::Grant if self.rounds.is_full() => self.turns.postpone(number),
+            Next::Grant => self.turns.grant(io, number, &self.shelf, &mut self.roster),
+            Next::Confirm(seat, record) => {
+                self.accept(io, seat, record);
+                self.turns.await_round(number, self.rounds.open());
+            }
+            Next::Finish => self.finish(io, number),
+        }
+    }
+
+    fn finish(&mut self, io: &mut Io, number: u64) {
+        let (turn, report) = self.turns.close(number, &mut self.roster);
+        let passed = report.as_ref().map_or(0, |report| report.passed);
+        let record = report.and_then(|report| report.record);
+        let committed = record.is_some();
+        if let Some(record) = record {
+            self.accept(io, turn.seat, record);
+        }
+        self.turns.hand_on(io, number, &turn, passed, &self.shelf, &self.roster);
+        self.leave_lines(io, number, &turn, committed);
+        let ticket = Ticket { cell: self.cell, number };
+        match turn.counted_by {
+            Some(Level::Hub) => self.gate.scheduler.done(io.now, ticket),
+            Some(level) => self.parent.send_up(io, Up::Done(ticket, level)),
+            None => {}
+        }
+    }
+
+    fn leave_lines(&mut self, io: &mut Io, number: u64, turn: &Turn, committed: bool) {
+        for want in &turn.request.wants {
+            self.shelf.leave_line(want.object, number);
+            if self.shelf.value(want.object).is_empty() {
+                self.eviction.note_absent(io.now, want.object);
+            } else if committed
+                && io.settings.keep
+                && let Some(value) = self.shelf.offer_to_keep(*want, turn.seat, &self.roster)
+            {
+                io.send(self.roster.id(turn.seat), ToMember::Keep(want.object, want.mode, value));
+            }
+        }
+    }
+
+    /// The commit point, provided that the open round becomes durable.
+    fn accept(&mut self, io: &mut Io, seat: Seat, record: Record) {
+        for (object, value) in record.writes {
+            if value.is_empty() {
+                self.eviction.note_absent(io.now, object);
+            }
+            let version = self.shelf.write(object, value.clone());
+            self.rounds.append(object, version, value);
+        }
+        self.roster.outcome(seat).accept(record.number);
+        self.rounds.note_record(seat);
+    }
+}

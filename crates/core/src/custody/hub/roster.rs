@@ -1,0 +1,210 @@
+//! The members of the cell: their sessions, what became of their records, and who has fallen silent.
+//!
+//! There are no heartbeats. A member is watched only while it owes something that others may be waiting for.
+
+use crate::client::TxnId;
+use crate::custody::ToMember;
+use crate::custody::outcome::Outcome;
+use crate::directory::Ticket;
+use crate::io::Io;
+use crate::table::{Map, Set};
+use crate::{Incarnation, NodeId, ObjectId, Time};
+
+/// A member that was fenced for silence gets twice as long the next time, or a slow link would never get a
+/// turn. That is forgotten after this many turn deadlines without a fencing.
+const FORGIVE_AFTER: u32 = 100;
+const MAX_DOUBLINGS: u32 = 5;
+
+/// A member's place in the roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Seat(u16);
+
+pub(super) struct Roster {
+    /// Sorted by id.
+    members: Vec<Member>,
+    memory_full: bool,
+}
+
+#[derive(Default)]
+struct Member {
+    id: NodeId,
+    attached: bool,
+    /// Rises at every fencing.
+    session: u32,
+    accepted: Outcome,
+    /// That of the incarnation before. Its last `Attach` may be overtaken by its successor's first.
+    former: Outcome,
+    durable: Outcome,
+    debts: Debts,
+    /// When it was last heard from, or began to owe something.
+    quiet_since: Time,
+    probed: Option<Time>,
+    doublings: u32,
+    last_silence: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Debts {
+    turns: usize,
+    pub recalls: Set<ObjectId>,
+    pub pins: Map<TxnId, Ticket>,
+}
+
+impl Debts {
+    fn any(&self) -> bool {
+        self.turns > 0 || !self.recalls.is_empty() || !self.pins.is_empty()
+    }
+}
+
+impl Roster {
+    pub fn new(members: &[NodeId]) -> Roster {
+        Roster { members: members.iter().map(|&id| Member { id, ..Member::default() }).collect(), memory_full: false }
+    }
+
+    pub fn seat_of(&self, id: NodeId) -> Option<Seat> {
+        self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| Seat(index as u16))
+    }
+
+    pub fn id(&self, seat: Seat) -> NodeId {
+        self.at(seat).id
+    }
+
+    pub fn session(&self, seat: Seat) -> u32 {
+        self.at(seat).session
+    }
+
+    pub fn is_attached(&self, seat: Seat) -> bool {
+        self.at(seat).attached
+    }
+
+    pub fn outcome(&mut self, seat: Seat) -> &mut Outcome {
+        &mut self.at_mut(seat).accepted
+    }
+
+    pub fn hear(&mut self, now: Time, from: NodeId) -> Option<Seat> {
+        let seat = self.seat_of(from)?;
+        let member = self.at_mut(seat);
+        (member.quiet_since, member.probed) = (now, None);
+        Some(seat)
+    }
+
+    pub fn attach(&mut self, io: &mut Io, seat: Seat, incarnation: Incarnation, attempt: u32) {
+        let memory_full = self.memory_full;
+        let member = self.at_mut(seat);
+        if member.accepted.incarnation != incarnation {
+            if member.former.incarnation != incarnation {
+                member.former = Outcome::new(incarnation);
+            }
+            std::mem::swap(&mut member.accepted, &mut member.former);
+        }
+        member.attached = true;
+        let (accepted, durable) = (Box::new(member.accepted.clone()), Box::new(member.durable.clone()));
+        io.send_now(member.id, ToMember::Attached { attempt, accepted, durable });
+        io.send_now(member.id, ToMember::MemoryFull(memory_full));
+    }
+
+    /// Ends the session, if there is one, and returns what the member still owed.
+    pub fn detach(&mut self, io: &mut Io, seat: Seat) -> Option<Debts> {
+        let member = self.at_mut(seat);
+        if !std::mem::take(&mut member.attached) {
+            return None;
+        }
+        io.counters.fencings += 1;
+        io.send(member.id, ToMember::Fenced);
+        member.session += 1;
+        member.probed = None;
+        let turns = member.debts.turns;
+        Some(std::mem::replace(&mut member.debts, Debts { turns, ..Debts::default() }))
+    }
+
+    pub fn tell_durable(&mut self, io: &mut Io, seat: Seat, outcome: Outcome) {
+        let member = self.at_mut(seat);
+        if member.attached {
+            io.send_now(member.id, ToMember::Committed(Box::new(outcome.clone())));
+        }
+        member.durable = outcome;
+    }
+
+    pub fn tell_memory(&mut self, io: &mut Io, full: bool) {
+        if std::mem::replace(&mut self.memory_full, full) != full {
+            for member in self.members.iter().filter(|member| member.attached) {
+                io.send(member.id, ToMember::MemoryFull(full));
+            }
+        }
+    }
+
+    pub fn lend_turn(&mut self, now: Time, seat: Seat) {
+        self.debts(now, seat).turns += 1;
+    }
+
+    pub fn end_turn(&mut self, seat: Seat) {
+        self.at_mut(seat).debts.turns -= 1;
+    }
+
+    pub fn recall(&mut self, io: &mut Io, seat: Seat, object: ObjectId) {
+        if self.debts(io.now, seat).recalls.insert(object) {
+            io.send(self.id(seat), ToMember::Recall(object));
+        }
+    }
+
+    pub fn returned(&mut self, seat: Seat, object: ObjectId) {
+        self.at_mut(seat).debts.recalls.remove(&object);
+    }
+
+    /// The name under which `txn` holds the pin token or queues for it.
+    pub fn pin(&mut self, now: Time, seat: Seat, txn: TxnId, ticket: Ticket) -> Ticket {
+        *self.debts(now, seat).pins.entry(txn).or_insert(ticket)
+    }
+
+    pub fn unpin(&mut self, seat: Seat, txn: TxnId) -> Option<Ticket> {
+        self.at_mut(seat).debts.pins.remove(&txn)
+    }
+
+    fn debts(&mut self, now: Time, seat: Seat) -> &mut Debts {
+        let member = self.at_mut(seat);
+        if !member.debts.any() {
+            (member.quiet_since, member.probed) = (now, None);
+        }
+        &mut member.debts
+    }
+
+    pub fn is_owed_anything(&self) -> bool {
+        self.members.iter().any(|member| member.debts.any())
+    }
+
+    pub fn is_probed(&self, seat: Seat) -> bool {
+        self.at(seat).probed.is_some()
+    }
+
+    /// Pings quiet debtors, and returns those who have not answered. Asking first means that a hub that was
+    /// itself stalled accuses nobody.
+    pub fn probe(&mut self, io: &mut Io) -> Vec<Seat> {
+        let deadline = io.settings.timing.turn_deadline;
+        let mut silent = Vec::new();
+        for (index, member) in self.members.iter_mut().enumerate().filter(|(_, member)| member.debts.any()) {
+            if io.now - member.last_silence > deadline * FORGIVE_AFTER {
+                member.doublings = 0;
+            }
+            match member.probed {
+                None if io.now - member.quiet_since >= deadline / 4 => {
+                    member.probed = Some(io.now);
+                    io.send_now(member.id, ToMember::Ping);
+                }
+                Some(probed) if io.now - probed >= (deadline * 3 / 4) * (1 << member.doublings) => {
+                    (member.doublings, member.last_silence) = (MAX_DOUBLINGS.min(member.doublings + 1), io.now);
+                    silent.push(Seat(index as u16));
+                }
+                _ => {}
+            }
+        }
+        silent
+    }
+
+    fn at(&self, seat: Seat) -> &Member {
+        &self.members[usize::from(seat.0)]
+    }
+
+    fn at_mut(&mut self, seat: Seat) -> &mut Member {
+        &mut self.members[usize::from(seat.0)]
+    }
+}

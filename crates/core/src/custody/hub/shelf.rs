@@ -1,0 +1,369 @@
+//! The objects that are at this hub, and the line for each.
+//!
+//! A line holds what the directory sent down, in that order: turns of this cell's members, and orders to give
+//! or lend. A turn is *cleared* on an object once only turns that can hand it on are ahead: readers run side
+//! by side, and anyone may follow a writer by relay.
+//!
+//! Invariant: a writer is cleared only when this hub has the original and no copy exists. An object that a
+//! member keeps is recalled before anything in its line may conflict with that.
+
+use super::gathering::Gathering;
+use super::roster::{Roster, Seat};
+use crate::client::{Mode, Want};
+use crate::custody::{Parcel, ToHub};
+use crate::directory::{CellId, Claim, Destination, Ticket};
+use crate::inspect::Sighting;
+use crate::io::Io;
+use crate::planted::Bug;
+use crate::table::{Map, Table};
+use crate::views::View;
+use crate::{ObjectId, Value};
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry as MapEntry;
+use std::sync::Arc;
+
+/// Larger objects rest at the hub, so that a member stays small.
+const MAX_KEPT_BYTES: usize = 16 << 10;
+/// What a slot costs beyond its value, roughly.
+const SLOT_BYTES: usize = 100;
+
+pub(super) struct Shelf {
+    view: Arc<View>,
+    cell: CellId,
+    slots: Table<Slot>,
+    /// Only those that are not empty.
+    lines: Map<ObjectId, Line>,
+    /// By object and turn. Objects travel by other links than admissions, so they may come first.
+    arrivals: Map<(ObjectId, u64), Gathering>,
+    /// Lines that may be able to move.
+    stirred: VecDeque<ObjectId>,
+    value_bytes: usize,
+}
+
+#[derive(Default)]
+struct Slot {
+    /// The directory's arrow: how much this cell will hold once the line is done.
+    reach: Option<Mode>,
+    parcel: Option<Parcel>,
+    last_user: Option<Seat>,
+    /// How `last_user` keeps it, and in which session. Fencing so frees any number of objects at a stroke.
+    kept: Option<(Mode, u32)>,
+    /// Whether it has had a turn since eviction last came by.
+    used: bool,
+}
+
+#[derive(Default)]
+struct Line {
+    entries: VecDeque<Entry>,
+    /// How many at the front are cleared turns.
+    cleared: usize,
+    /// The last of those that writes.
+    writer: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+enum Entry {
+    Turn { number: u64, mode: Mode },
+    Give { to: Destination, hot: bool },
+    Lend { to: Ticket, hot: bool },
+}
+
+pub(super) struct Cleared {
+    pub turn: u64,
+    pub object: ObjectId,
+    /// The unfinished turn whose write it must see.
+    pub after: Option<u64>,
+}
+
+impl Slot {
+    fn keeper(&self, roster: &Roster) -> Option<(Seat, Mode)> {
+        let (seat, (mode, session)) = self.last_user.zip(self.kept)?;
+        (roster.session(seat) == session).then_some((seat, mode))
+    }
+}
+
+impl Shelf {
+    pub fn new(view: Arc<View>, cell: CellId) -> Shelf {
+        Shelf {
+            view,
+            cell,
+            slots: Table::default(),
+            lines: Map::default(),
+            arrivals: Map::default(),
+            stirred: VecDeque::new(),
+            value_bytes: 0,
+        }
+    }
+
+    pub fn covers(&self, claim: &Claim) -> bool {
+        self.slots.get(claim.object).is_some_and(|slot| slot.reach >= Some(claim.mode))
+    }
+
+    pub fn line_up(&mut self, object: ObjectId, number: u64, mode: Mode) {
+        let slot = self.slots.entry(object).or_default();
+        slot.reach = slot.reach.max(Some(mode));
+        slot.used = true;
+        self.append(object, Entry::Turn { number, mode });
+    }
+
+    pub fn give(&mut self, io: &mut Io, object: ObjectId, to: Destination, hot: bool, roster: &Roster) {
+        let MapEntry::Occupied(mut slot) = self.slots.entry(object) else {
+            return io.nonsense("a hub was told to give what it does not have");
+        };
+        if self.lines.contains_key(&object) || slot.get().keeper(roster).is_some() {
+            slot.get_mut().reach = None;
+            self.append(object, Entry::Give { to, hot });
+        } else {
+            let parcel = slot.remove().parcel;
+            self.send_away(io, object, parcel, to, hot);
+        }
+    }
+
+    pub fn lend(&mut self, io: &mut Io, object: ObjectId, to: Ticket, hot: bool) {
+        let Some(slot) = self.slots.get_mut(object) else {
+            return io.nonsense("a hub was told to lend what it does not have");
+        };
+        slot.reach = Some(Mode::Read);
+        self.append(object, Entry::Lend { to, hot });
+    }
+
+    fn append(&mut self, object: ObjectId, entry: Entry) {
+        self.lines.entry(object).or_default().entries.push_back(entry);
+        self.stir(object);
+    }
+
+    pub fn arrive(&mut self, object: ObjectId, turn: u64, parcel: Parcel) {
+        self.arrivals.entry((object, turn)).or_default().add(parcel);
+        self.stir(object);
+    }
+
+    pub fn stir(&mut self, object: ObjectId) {
+        self.stirred.push_back(object);
+    }
+
+    /// Moves the stirred lines along, and returns as soon as a turn is cleared on one.
+    pub fn next_cleared(&mut self, io: &mut Io, roster: &mut Roster) -> Option<Cleared> {
+        while let Some(&object) = self.stirred.front() {
+            if let Some(cleared) = self.advance(io, object, roster) {
+                return Some(cleared);
+            }
+            self.stirred.pop_front();
+        }
+        None
+    }
+
+    fn advance(&mut self, io: &mut Io, object: ObjectId, roster: &mut Roster) -> Option<Cleared> {
+        loop {
+            let line = self.lines.get(&object)?;
+            let next = *line.entries.get(line.cleared)?;
+            let ahead = line.cleared.checked_sub(1).map(|index| line.entries[index]);
+            let may_go = match (ahead, next) {
+                (None, _) => self.prepare_head(io, object, next, roster),
+                (Some(Entry::Turn { mode: ahead, .. }), Entry::Turn { mode, .. }) => ahead >= mode,
+                _ => false,
+            };
+            if !may_go {
+                return None;
+            }
+            let line = self.lines.get_mut(&object)?;
+            if let Entry::Turn { number, mode } = next {
+                line.cleared += 1;
+                let after = if mode == Mode::Write { line.writer.replace(number) } else { line.writer };
+                return Some(Cleared { turn: number, object, after });
+            }
+            line.entries.pop_front();
+            if line.entries.is_empty() {
+                self.lines.remove(&object);
+            }
+            self.obey(io, object, next);
+        }
+    }
+
+    /// Gets the object ready for the entry at the head of its line. Returns whether it is.
+    fn prepare_head(&mut self, io: &mut Io, object: ObjectId, head: Entry, roster: &mut Roster) -> bool {
+        let Some(slot) = self.slots.get_mut(object) else { return false };
+        let only_reads = matches!(head, Entry::Lend { .. } | Entry::Turn { mode: Mode::Read, .. });
+        if let Some((keeper, kept_for)) = slot.keeper(roster)
+            && !(only_reads && kept_for == Mode::Read)
+        {
+            roster.recall(io, keeper, object);
+            return false;
+        }
+        let Entry::Turn { number, mode } = head else { return true };
+        if slot.parcel.as_ref().is_some_and(|parcel| only_reads || is_sole(parcel)) {
+            return true;
+        }
+        let MapEntry::Occupied(mut gathering) = self.arrivals.entry((object, number)) else { return false };
+        if mode == Mode::Write {
+            if let Some(own) = slot.parcel.take() {
+                self.value_bytes -= own.value.len();
+                gathering.get_mut().add(own);
+            }
+            let hasty = io.planted(Bug::WriteDespiteCopies) && gathering.get().has_original();
+            if !gathering.get().is_whole() && !hasty {
+                return false;
+            }
+        }
+        self.value_bytes += slot.parcel.insert(gathering.remove().into_parcel()).value.len();
+        true
+    }
+
+    fn obey(&mut self, io: &mut Io, object: ObjectId, order: Entry) {
+        let MapEntry::Occupied(mut slot) = self.slots.entry(object) else { return };
+        match (order, &mut slot.get_mut().parcel) {
+            (Entry::Lend { to, hot }, Some(parcel)) => {
+                parcel.lent = parcel.lent.iter().copied().chain([to.cell]).collect();
+                let copy = Parcel { copy_of: Some(to.cell), lent: Box::default(), ..parcel.clone() };
+                send_parcel(io, &self.view, object, copy, Destination::Turn(to), hot);
+            }
+            (Entry::Give { to, hot }, parcel) => {
+                let parcel = parcel.take();
+                slot.get_mut().last_user = None;
+                slot.get_mut().kept = None;
+                if !self.lines.contains_key(&object) {
+                    slot.remove();
+                }
+                self.send_away(io, object, parcel, to, hot);
+            }
+            _ => io.nonsense("a hub was told to lend what it has given away"),
+        }
+    }
+
+    fn send_away(&mut self, io: &mut Io, object: ObjectId, parcel: Option<Parcel>, to: Destination, hot: bool) {
+        let Some(mut parcel) = parcel else {
+            return io.nonsense("a hub was told to give what it has given away");
+        };
+        debug_assert!(parcel.copy_of.is_none_or(|cell| cell == self.cell));
+        self.value_bytes -= parcel.value.len();
+        // A writer takes its value from the original, and a home has it already.
+        if parcel.copy_of.is_some() || matches!(to, Destination::Home(_)) {
+            parcel.value = Value::ABSENT;
+        }
+        send_parcel(io, &self.view, object, parcel, to, hot);
+    }
+
+    pub fn leave_line(&mut self, object: ObjectId, turn: u64) {
+        let line = self.lines.get_mut(&object).expect("a turn is in line until it leaves");
+        let mut cleared = line.entries.iter().take(line.cleared);
+        let place = cleared.position(|entry| matches!(entry, Entry::Turn { number, .. } if *number == turn));
+        line.entries.remove(place.expect("only a cleared turn ends"));
+        line.cleared -= 1;
+        line.writer.take_if(|writer| *writer == turn);
+        if line.entries.is_empty() {
+            self.lines.remove(&object);
+        } else {
+            self.stir(object);
+        }
+    }
+
+    pub fn has(&self, object: ObjectId) -> bool {
+        self.slots.get(object).is_some_and(|slot| slot.parcel.is_some())
+    }
+
+    /// Of an object that a turn is cleared on.
+    pub fn value(&self, object: ObjectId) -> &Value {
+        &self.slots.get(object).and_then(|slot| slot.parcel.as_ref()).expect("a cleared object is here").value
+    }
+
+    /// Returns the new version.
+    pub fn write(&mut self, object: ObjectId, value: Value) -> u64 {
+        let slot = self.slots.get_mut(object);
+        let parcel = slot.and_then(|slot| slot.parcel.as_mut()).expect("a written object is here");
+        self.value_bytes = self.value_bytes + value.len() - parcel.value.len();
+        parcel.value = value;
+        parcel.version = parcel.version.saturating_add(1);
+        parcel.version
+    }
+
+    /// A member has committed a turn on the object. It may keep it if it also had the last, and nobody waits.
+    pub fn offer_to_keep(&mut self, want: Want, seat: Seat, roster: &Roster) -> Option<Value> {
+        let slot = self.slots.get_mut(want.object)?;
+        if slot.keeper(roster).is_some() {
+            return None;
+        }
+        slot.kept = None;
+        let again = slot.last_user.replace(seat) == Some(seat);
+        let value = &slot.parcel.as_ref()?.value;
+        let keeps = again && value.len() <= MAX_KEPT_BYTES && !self.lines.contains_key(&want.object);
+        keeps.then(|| {
+            slot.kept = Some((want.mode, roster.session(seat)));
+            value.clone()
+        })
+    }
+
+    pub fn is_kept_for_writing(&self, object: ObjectId, seat: Seat, roster: &Roster) -> bool {
+        self.slots.get(object).is_some_and(|slot| slot.keeper(roster) == Some((seat, Mode::Write)))
+    }
+
+    pub fn take_back(&mut self, object: ObjectId, seat: Seat, roster: &mut Roster) {
+        if let Some(slot) = self.slots.get_mut(object).filter(|slot| slot.last_user == Some(seat)) {
+            slot.kept = None;
+            self.stir(object);
+        }
+        roster.returned(seat, object);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.value_bytes + self.slots.len() * SLOT_BYTES
+    }
+
+    pub fn is_absent(&self, object: ObjectId) -> bool {
+        self.has(object) && self.value(object).is_empty()
+    }
+
+    /// The objects in one part of the table that nobody has used since the last call for that part.
+    pub fn take_idle(&mut self, part: usize, roster: &Roster) -> Vec<ObjectId> {
+        let slots = self.slots.part_mut(part).iter_mut();
+        let idle = slots.filter_map(|(&object, slot)| {
+            (!std::mem::take(&mut slot.used) && slot.keeper(roster).is_none()).then_some(object)
+        });
+        idle.collect()
+    }
+}
+
+/// Looking, without touching.
+impl Shelf {
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn writable(&self) -> impl Iterator<Item = ObjectId> {
+        let slots = self.slots.parts().iter().flatten();
+        slots.filter(|(_, slot)| slot.parcel.as_ref().is_some_and(is_sole)).map(|(&object, _)| object)
+    }
+
+    pub fn turns_in_line(&self, object: ObjectId) -> impl Iterator<Item = u64> {
+        self.lines.get(&object).into_iter().flat_map(|line| &line.entries).filter_map(|entry| match entry {
+            Entry::Turn { number, .. } => Some(*number),
+            Entry::Give { .. } | Entry::Lend { .. } => None,
+        })
+    }
+
+    pub fn sighting(&self, object: ObjectId, roster: &Roster) -> Sighting {
+        let Some(slot @ Slot { parcel: Some(parcel), .. }) = self.slots.get(object) else {
+            return Sighting::default();
+        };
+        Sighting {
+            original: parcel.copy_of.is_none(),
+            copy: parcel.copy_of.is_some(),
+            member: slot.last_user.map(|seat| roster.id(seat)),
+            kept: slot.keeper(roster).is_some(),
+            ..Sighting::default()
+        }
+    }
+}
+
+fn is_sole(parcel: &Parcel) -> bool {
+    parcel.copy_of.is_none() && parcel.lent.is_empty()
+}
+
+/// Objects go straight from hub to hub, whatever way their orders came.
+pub(super) fn send_parcel(io: &mut Io, view: &View, object: ObjectId, parcel: Parcel, to: Destination, hot: bool) {
+    let hub = match to {
+        Destination::Turn(ticket) => view.cells.get(usize::from(ticket.cell)).map(|cell| cell.hub),
+        Destination::Home(_) => Some(view.home_of(object)),
+    };
+    let Some(hub) = hub else { return io.nonsense("an object is bound for a cell that does not exist") };
+    io.counters.object_hops += u64::from(hub != io.me);
+    io.send_if(hot, hub, ToHub::Move { object, to, parcel });
+}

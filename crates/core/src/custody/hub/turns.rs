@@ -1,0 +1,369 @@
+//! Each request of this cell, from its arrival until its turn is over.
+//!
+//! A turn may be granted while the writers ahead of it still run. Their members are told to *pass* each
+//! object straight to its member, which saves the way through the hub. That is only a hint: the hub accepts
+//! records in line order, and supplies whatever was not passed.
+//!
+//! Invariant: a grant that may have been fed by a turn that is dropped is void, and so are those that it may
+//! have fed. Each is granted afresh under a new id, so no body ever mixes values from before and after.
+
+use super::roster::{Roster, Seat};
+use super::shelf::{Cleared, Shelf};
+use crate::client::Mode;
+use crate::custody::{Allowance, Grant, GrantId, Record, Report, Request, ToMember};
+use crate::directory::{Claim, Level};
+use crate::inspect::{HotObject, Waiter};
+use crate::io::Io;
+use crate::table::Map;
+use crate::{ObjectId, Round, Time};
+use smallvec::SmallVec;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// How long a relay has to show its effect, before the hub assumes that it was lost.
+const RELAY_GRACE: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(super) struct Turns {
+    turns: Map<u64, Turn>,
+    last_number: u64,
+    /// Turns that may be able to take their next step.
+    stirred: VecDeque<u64>,
+    /// Ready, but the open round has no room for their writes.
+    postponed: Vec<u64>,
+    deadlines: BTreeSet<(Time, u64)>,
+    /// Relays to make up for, if their turn is still open by then.
+    relays: VecDeque<(Time, GrantId, ObjectId)>,
+    /// Turns whose deadline stands still until a round is durable.
+    confirming: VecDeque<(Round, u64)>,
+}
+
+pub(super) struct Turn {
+    pub seat: Seat,
+    pub request: Request,
+    pub counted_by: Option<Level>,
+    stage: Stage,
+    /// How many lines it is not yet cleared on. `None` until it is admitted.
+    uncleared: Option<usize>,
+    /// Unfinished turns whose writes it must see.
+    after: SmallVec<[(ObjectId, u64); 1]>,
+    /// Turns that have this one in `after`.
+    followers: SmallVec<[u64; 1]>,
+    /// The `Pass` orders given under the current grant, in order.
+    passes: SmallVec<[(ObjectId, GrantId); 1]>,
+    attempt: u32,
+    deadline: Option<Time>,
+    hot: bool,
+    admitted: Time,
+    last_arrival: Time,
+}
+
+enum Stage {
+    Waiting,
+    Granted,
+    /// Held until the turns in `after` are accepted.
+    Reported(Report),
+    /// It runs empty. It must still wait for its objects and their copies, or the next writer never gets them.
+    Dropped,
+}
+
+pub(super) enum Next {
+    Wait,
+    Grant,
+    Confirm(Seat, Record),
+    Finish,
+}
+
+impl Turn {
+    pub fn mode_of(&self, object: ObjectId) -> Option<Mode> {
+        let wants = &self.request.wants;
+        wants.binary_search_by_key(&object, |want| want.object).ok().map(|index| wants[index].mode)
+    }
+
+    fn is_out(&self) -> bool {
+        matches!(self.stage, Stage::Granted | Stage::Reported(_))
+    }
+
+    /// A relay can cost a retry, so only a first try risks one.
+    fn takes_relays(&self) -> bool {
+        self.attempt == 0 && self.request.retries == 0
+    }
+}
+
+impl Turns {
+    pub fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    pub fn open(&mut self, number: u64, seat: Seat, request: Request) {
+        let turn = Turn {
+            seat,
+            request,
+            counted_by: None,
+            stage: Stage::Waiting,
+            uncleared: None,
+            after: SmallVec::new(),
+            followers: SmallVec::new(),
+            passes: SmallVec::new(),
+            attempt: 0,
+            deadline: None,
+            hot: false,
+            admitted: Time(0),
+            last_arrival: Time(0),
+        };
+        self.turns.insert(number, turn);
+    }
+
+    /// Returns false if the claims are not those of a request that awaits admission.
+    pub fn admit(&mut self, now: Time, number: u64, claims: &[Claim], counted_by: Option<Level>) -> bool {
+        let Some(turn) = self.turns.get_mut(&number).filter(|turn| turn.uncleared.is_none()) else { return false };
+        let wanted = turn.request.wants.iter().map(|want| (want.object, want.mode));
+        if !wanted.eq(claims.iter().map(|claim| (claim.object, claim.mode))) {
+            return false;
+        }
+        (turn.uncleared, turn.counted_by, turn.admitted) = (Some(claims.len()), counted_by, now);
+        turn.hot = claims.iter().any(|claim| claim.hot);
+        if claims.is_empty() {
+            self.stirred.push_back(number);
+        }
+        true
+    }
+
+    pub fn refuse(&mut self, io: &mut Io, number: u64, roster: &Roster) {
+        if self.turns.get(&number).is_some_and(|turn| turn.uncleared.is_none())
+            && let Some(Turn { stage: Stage::Waiting, seat, request, .. }) = self.turns.remove(&number)
+        {
+            io.send(roster.id(seat), ToMember::Refused(request.ask));
+        }
+    }
+
+    pub fn note_arrival(&mut self, now: Time, number: u64) {
+        if let Some(turn) = self.turns.get_mut(&number) {
+            turn.last_arrival = now;
+        }
+    }
+
+    pub fn clear(&mut self, cleared: Cleared) {
+        if let Some(ahead) = cleared.after {
+            self.get(ahead).followers.push(cleared.turn);
+        }
+        let turn = self.get(cleared.turn);
+        turn.after.extend(cleared.after.map(|ahead| (cleared.object, ahead)));
+        turn.uncleared = turn.uncleared.map(|lines| lines - 1);
+        if turn.uncleared == Some(0) {
+            self.stirred.push_back(cleared.turn);
+        }
+    }
+
+    pub fn next_stirred(&mut self) -> Option<u64> {
+        self.stirred.pop_front()
+    }
+
+    pub fn postpone(&mut self, number: u64) {
+        self.postponed.push(number);
+    }
+
+    pub fn wake_postponed(&mut self) {
+        self.stirred.extend(self.postponed.drain(..));
+    }
+
+    pub fn next_step(&mut self, io: &Io, number: u64) -> Next {
+        let Some(turn) = self.turns.get(&number).filter(|turn| turn.uncleared == Some(0)) else {
+            return Next::Wait;
+        };
+        match &turn.stage {
+            Stage::Waiting => {
+                let can_pass = |&(_, ahead): &(ObjectId, u64)| {
+                    let ahead = &self.turns[&ahead];
+                    ahead.is_out() && turn.takes_relays() && (io.settings.relay || ahead.seat == turn.seat)
+                };
+                if turn.after.iter().all(can_pass) { Next::Grant } else { Next::Wait }
+            }
+            _ if !turn.after.is_empty() => Next::Wait,
+            Stage::Granted => Next::Wait,
+            Stage::Reported(Report { record: Some(record), .. }) if record.confirms => {
+                let next = Next::Confirm(turn.seat, record.clone());
+                self.get(number).stage = Stage::Granted;
+                next
+            }
+            Stage::Reported(_) | Stage::Dropped => Next::Finish,
+        }
+    }
+
+    pub fn grant(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
+        let turn = self.turns.get_mut(&number).expect("a turn that is granted is open");
+        turn.stage = Stage::Granted;
+        roster.lend_turn(io.now, turn.seat);
+        let (id, member) = (GrantId { turn: number, attempt: turn.attempt }, roster.id(turn.seat));
+        let at_hand = turn.request.wants.iter().filter(|want| turn.after.iter().all(|ahead| ahead.0 != want.object));
+        let arrived = turn.last_arrival.max(turn.admitted);
+        let grant = Grant {
+            ask: turn.request.ask,
+            id,
+            objects: at_hand.map(|want| (want.object, shelf.value(want.object).clone())).collect(),
+            hot: turn.hot,
+            travel_us: arrived.0 - turn.admitted.0,
+            line_us: io.now.0.saturating_sub(arrived.0),
+        };
+        io.counters.object_hops += if member == io.me { 0 } else { grant.objects.len() as u64 };
+        io.send_if(turn.hot, member, ToMember::Grant(Box::new(grant)));
+        self.stirred.extend(&turn.followers);
+        let (after, hot) = (turn.after.clone(), turn.hot);
+        for &(object, ahead_number) in &after {
+            let ahead = self.get(ahead_number);
+            ahead.passes.push((object, id));
+            let from = GrantId { turn: ahead_number, attempt: ahead.attempt };
+            io.send_if(hot, roster.id(ahead.seat), ToMember::Pass { from, object, member, to: id });
+        }
+        self.start_deadline(io, number);
+    }
+
+    /// Time spent waiting for objects does not count, so the clock starts only when nobody is ahead.
+    fn start_deadline(&mut self, io: &Io, number: u64) {
+        let Some(turn) = self.turns.get_mut(&number) else { return };
+        if matches!(turn.stage, Stage::Granted) && turn.after.is_empty() && turn.deadline.is_none() {
+            let timing = &io.settings.timing;
+            let allowed = match turn.request.allowance {
+                Allowance::Short => timing.turn_deadline,
+                Allowance::Long => timing.turn_deadline * 5,
+                Allowance::Full => timing.body_limit + timing.turn_deadline * 10,
+            };
+            self.deadlines.insert((*turn.deadline.insert(io.now + allowed), number));
+        }
+    }
+
+    fn stop_deadline(&mut self, number: u64) {
+        if let Some(deadline) = self.get(number).deadline.take() {
+            self.deadlines.remove(&(deadline, number));
+        }
+    }
+
+    /// The turn, if this grant is its current one and has not been reported on.
+    pub fn granted(&self, grant: GrantId, seat: Seat) -> Option<&Turn> {
+        let turn = self.turns.get(&grant.turn)?;
+        (matches!(turn.stage, Stage::Granted) && turn.attempt == grant.attempt && turn.seat == seat).then_some(turn)
+    }
+
+    pub fn hold_report(&mut self, number: u64, report: Report) {
+        self.stop_deadline(number);
+        self.get(number).stage = Stage::Reported(report);
+        self.stirred.push_back(number);
+    }
+
+    pub fn await_round(&mut self, number: u64, round: Round) {
+        self.confirming.push_back((round, number));
+    }
+
+    pub fn resume_confirmed(&mut self, io: &Io, watermark: Round) {
+        while let Some((_, number)) = self.confirming.pop_front_if(|(round, _)| *round <= watermark) {
+            self.start_deadline(io, number);
+        }
+    }
+
+    pub fn close(&mut self, number: u64, roster: &mut Roster) -> (Turn, Option<Report>) {
+        let mut turn = self.turns.remove(&number).expect("a turn that ends is open");
+        match std::mem::replace(&mut turn.stage, Stage::Dropped) {
+            Stage::Reported(report) => {
+                roster.end_turn(turn.seat);
+                (turn, Some(report))
+            }
+            _ => (turn, None),
+        }
+    }
+
+    /// Lets the followers of a closed turn go on, of which the first `passed` have had their relay sent.
+    pub fn hand_on(&mut self, io: &mut Io, number: u64, turn: &Turn, passed: u32, shelf: &Shelf, roster: &Roster) {
+        for (index, &(object, to)) in turn.passes.iter().enumerate() {
+            if index >= passed as usize {
+                self.supply(io, to, object, shelf, roster);
+            } else if self.turns.get(&to.turn).is_some_and(|follower| follower.seat != turn.seat) {
+                self.relays.push_back((io.now + RELAY_GRACE, to, object));
+            }
+        }
+        for &follower in &turn.followers {
+            self.get(follower).after.retain(|&mut (_, ahead)| ahead != number);
+            self.start_deadline(io, follower);
+            self.stirred.push_back(follower);
+        }
+    }
+
+    /// Returns when it next needs a call.
+    pub fn supply_late(&mut self, io: &mut Io, shelf: &Shelf, roster: &Roster) -> Time {
+        while let Some(&(due, to, object)) = self.relays.front() {
+            if due > io.now && self.turns.contains_key(&to.turn) {
+                return due;
+            }
+            self.relays.pop_front();
+            self.supply(io, to, object, shelf, roster);
+        }
+        Time::NEVER
+    }
+
+    fn supply(&self, io: &mut Io, to: GrantId, object: ObjectId, shelf: &Shelf, roster: &Roster) {
+        if let Some(turn) = self.turns.get(&to.turn).and_then(|turn| self.granted(to, turn.seat)) {
+            let member = roster.id(turn.seat);
+            io.counters.object_hops += u64::from(member != io.me);
+            io.send_if(turn.hot, member, ToMember::Supply { to, object, value: shelf.value(object).clone() });
+        }
+    }
+
+    /// A member that has been probed is left for the roster to judge: it may be silent, not slow.
+    pub fn revoke_overdue(&mut self, io: &mut Io, roster: &mut Roster) {
+        let overdue: Vec<u64> = self.deadlines.range(..=(io.now, u64::MAX)).map(|&(_, number)| number).collect();
+        for number in overdue {
+            let turn = &self.turns[&number];
+            if !roster.is_probed(turn.seat) {
+                io.counters.revocations += 1;
+                io.send_now(roster.id(turn.seat), ToMember::Revoked(turn.request.ask));
+                self.drop_turn(io, number, roster);
+            }
+        }
+    }
+
+    pub fn drop_all_of(&mut self, io: &mut Io, seat: Seat, roster: &mut Roster) {
+        let own: Vec<u64> = self.turns.iter().filter(|(_, turn)| turn.seat == seat).map(|(&number, _)| number).collect();
+        for number in own {
+            self.drop_turn(io, number, roster);
+        }
+    }
+
+    fn drop_turn(&mut self, io: &mut Io, number: u64, roster: &mut Roster) {
+        let mut void = vec![number];
+        while let Some(next) = void.pop() {
+            self.stop_deadline(next);
+            let turn = self.get(next);
+            if turn.is_out() {
+                roster.end_turn(turn.seat);
+                (turn.stage, turn.attempt) = (Stage::Waiting, turn.attempt + 1);
+                turn.passes.clear();
+                void.extend(&turn.followers);
+                if next != number {
+                    io.reached("hub: a relayed turn falls with the one before");
+                }
+            }
+        }
+        self.get(number).stage = Stage::Dropped;
+        self.stirred.push_back(number);
+    }
+
+    fn get(&mut self, number: u64) -> &mut Turn {
+        self.turns.get_mut(&number).expect("a turn that is referred to is open")
+    }
+}
+
+/// Looking, without touching.
+impl Turns {
+    pub fn waiter(&self, now: Time, number: u64, object: ObjectId, roster: &Roster) -> Option<Waiter> {
+        let turn = self.turns.get(&number)?;
+        let running = turn.is_out() && turn.after.is_empty();
+        Some(Waiter { node: roster.id(turn.seat), mode: turn.mode_of(object)?, running, waited: now - turn.admitted })
+    }
+
+    pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
+        self.turns.values().filter(|turn| turn.uncleared.is_some()).flat_map(move |turn| {
+            let wants = turn.request.wants.iter();
+            wants.map(move |want| HotObject { object: want.object, waiting: 1, longest_wait: now - turn.admitted })
+        })
+    }
+}

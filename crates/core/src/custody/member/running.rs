@@ -1,0 +1,281 @@
+//! The loop that takes a transaction from its request to its record.
+//!
+//! A declared transaction goes round once: ask, run, report. A body that discovers an object hands its turn
+//! back and asks for the larger set, so it never holds one object while it waits for another.
+//!
+//! The bound on retries: a turn is revoked twice at most, and a relay is risked only on a first try. Every
+//! other retry is a conflict of a body that strayed, and retry [`PINNED_FROM`] runs under the pin token.
+
+use super::Member;
+use super::session::Stage;
+use super::txn::{Hold, PINNED_FROM, Run, State, Turn, Txn, value_in};
+use crate::client::{Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want};
+use crate::custody::{Grant, GrantId, Report, ToHub, ToMember};
+use crate::io::Io;
+use crate::scheduler::rivals::{self, AfterConflict};
+use crate::{ObjectId, Value};
+use std::time::Duration;
+
+/// From this retry on, a body that strays waits a random time first, so that a herd spreads out.
+const DELAYED_FROM: u8 = 3;
+
+impl Member {
+    pub fn body_stepped(&mut self, io: &mut Io, run_id: RunId, step: Step) {
+        let id = run_id.txn;
+        let Some(txn) = self.txns.get_mut(&id) else { return };
+        let running = |run: &&mut Run| run.id == run_id && matches!(run.state, State::Running { .. });
+        let Some(run) = txn.run.as_mut().filter(running) else { return };
+        let needed;
+        (run.read, needed, run.state) = match step {
+            Step::Need { read, wants } => (read, wants, State::NeedsObjects),
+            Step::Confirm { read } => (read, Default::default(), State::NeedsConfirmation),
+            Step::Finished { read, writes } => {
+                let written = writes.iter().map(|&(object, _)| Want { object, mode: Mode::Write }).collect();
+                (read, written, State::Finished(writes))
+            }
+        };
+        let ran = txn.lap(io.now);
+        txn.trace.body += ran;
+        if !needed.iter().all(|&want| txn.has(want)) {
+            self.let_go(io, id);
+            let txn = self.txn(id);
+            txn.want_more(needed.into_iter());
+            if txn.wants.len() > MAX_OBJECTS {
+                return self.fail(io, id, Failure::TooLarge);
+            }
+        }
+        self.proceed(io, id);
+    }
+
+    /// Takes the transaction's next step, if it can take one.
+    pub(super) fn proceed(&mut self, io: &mut Io, id: TxnId) {
+        let Some(txn) = self.txns.get_mut(&id) else { return };
+        let state = txn.run.as_ref().map(|run| &run.state);
+        if matches!(txn.hold, Hold::Nothing) {
+            if self.session.stage() == Stage::Serving && !matches!(state, Some(State::Running { .. })) {
+                self.acquire(io, id);
+            }
+            return;
+        }
+        let Some(objects) = txn.objects() else { return };
+        match state {
+            _ if txn.run.as_ref().is_some_and(|run| !run.agrees_with(objects)) => self.conflict(io, id),
+            None | Some(State::NeedsObjects) => self.run_body(io, id),
+            Some(State::Running { .. }) => {}
+            Some(State::NeedsConfirmation) => self.confirm(io, id),
+            Some(State::Finished(_)) => self.commit(io, id),
+        }
+    }
+
+    fn acquire(&mut self, io: &mut Io, id: TxnId) {
+        let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
+        if !txn.pins
+            && let Some(objects) = self.kept.borrow(id, &txn.wants)
+        {
+            txn.hold = Hold::Kept(objects);
+            return self.proceed(io, id);
+        }
+        // The hub would only have to recall them.
+        self.kept.give_back_conflicting(io, &self.session, &txn.wants);
+        self.session.send(io, false, ToHub::Request(Box::new(txn.ask(io.now))));
+    }
+
+    fn run_body(&mut self, io: &mut Io, id: TxnId) {
+        let txn = self.txn(id);
+        txn.run_body(io);
+        if txn.optimistic && matches!(txn.hold, Hold::Turn(_)) {
+            self.let_go(io, id);
+        }
+    }
+
+    /// Something that the run has read has changed since.
+    fn conflict(&mut self, io: &mut Io, id: TxnId) {
+        let txn = self.txn(id);
+        txn.abandon_run(io);
+        txn.count_retry(io);
+        txn.conflicts += 1;
+        if txn.optimistic {
+            match rivals::after_conflict(io.settings.scheduler, &io.settings.timing, txn.conflicts, &mut io.rng) {
+                AfterConflict::RetryNow => self.run_body(io, id),
+                AfterConflict::Prevail => {
+                    txn.optimistic = false;
+                    self.run_body(io, id);
+                }
+                AfterConflict::Wait(delay) => self.sleep(io, id, delay).want_all_as(Mode::Read),
+            }
+        } else if !txn.strayed || txn.pins || txn.trace.retries < DELAYED_FROM {
+            self.run_body(io, id);
+        } else if txn.trace.retries < PINNED_FROM {
+            let window = (io.settings.timing.widest_rtt + io.settings.timing.link_pace) * txn.trace.retries.into();
+            let delay = window.mul_f64(io.rng.f64());
+            self.sleep(io, id, delay);
+        } else {
+            io.reached("member: a body resorts to the pin token");
+            let txn = self.sleep(io, id, Duration::ZERO);
+            txn.pins = true;
+            txn.want_all_as(Mode::Write);
+        }
+    }
+
+    fn sleep(&mut self, io: &mut Io, id: TxnId, delay: Duration) -> &mut Txn {
+        self.let_go(io, id);
+        self.sleepers.insert((io.now + delay, id));
+        let txn = self.txn(id);
+        txn.hold = Hold::Asleep;
+        txn
+    }
+
+    fn confirm(&mut self, io: &mut Io, id: TxnId) {
+        let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
+        if txn.record.is_none() {
+            let record = self.session.record(Some(id), Vec::new(), true);
+            txn.record = Some(record.number);
+            let grant = txn.hold.turn_mut().map(|turn| turn.id);
+            self.session.send(io, true, ToHub::Report(Box::new(Report { grant, passed: 0, record: Some(record) })));
+        }
+    }
+
+    fn commit(&mut self, io: &mut Io, id: TxnId) {
+        let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
+        let (Some(Run { state: State::Finished(writes), .. }), Some(objects)) = (&txn.run, txn.objects()) else {
+            unreachable!("only a finished run with its objects in hand commits");
+        };
+        let bytes: usize = writes.iter().map(|(_, value)| value.len()).sum();
+        if bytes > MAX_WRITE_BYTES || writes.iter().any(|(_, value)| value.len() > MAX_OBJECT_BYTES) {
+            return self.fail(io, id, Failure::TooLarge);
+        }
+        let replaced = writes.iter().filter_map(|&(object, _)| value_in(objects, object)).map(|value| value.len());
+        if self.memory_full && bytes > replaced.sum() {
+            return self.fail(io, id, Failure::OutOfMemory);
+        }
+        let record = self.session.record(Some(id), writes.clone(), false);
+        txn.record = Some(record.number);
+        self.intake.note_bytes_settled(std::mem::replace(&mut txn.recorded_bytes, bytes));
+        self.intake.note_bytes_recorded(bytes);
+        let pins = txn.pins;
+        match std::mem::replace(&mut txn.hold, Hold::Reported) {
+            Hold::Turn(turn) => self.end_turn(io, turn, Some(record)),
+            Hold::Kept(objects) => {
+                io.counters.local_commits += 1;
+                self.kept.write(&record.writes);
+                let report = Report { grant: None, passed: 0, record: Some(record) };
+                self.session.send(io, false, ToHub::Report(Box::new(report)));
+                self.kept.release(io, &self.session, &objects);
+            }
+            _ => unreachable!("objects are in hand"),
+        }
+        if pins {
+            self.session.send(io, false, ToHub::Unpin(id));
+        }
+    }
+
+    /// Gives up whatever it holds, having changed nothing.
+    pub(super) fn let_go(&mut self, io: &mut Io, id: TxnId) {
+        let txn = self.txns.get_mut(&id).expect("a transaction that lets go is open");
+        self.session.void(txn.record.take());
+        match std::mem::replace(&mut txn.hold, Hold::Nothing) {
+            Hold::Turn(turn) => self.end_turn(io, turn, None),
+            Hold::Kept(objects) => self.kept.release(io, &self.session, &objects),
+            Hold::Nothing | Hold::Asleep | Hold::Asked | Hold::Reported => {}
+        }
+    }
+
+    fn end_turn(&mut self, io: &mut Io, turn: Turn, record: Option<crate::custody::Record>) {
+        self.grants.remove(&turn.id.turn);
+        let writes = record.as_ref().map_or(&[][..], |record| &record.writes);
+        let relays: Vec<_> = (turn.passes.iter())
+            .map_while(|&(object, member, to)| {
+                let written = writes.iter().find(|(written, _)| *written == object).map(|(_, value)| value);
+                Some((member, to, object, written.or(value_in(&turn.objects, object))?.clone()))
+            })
+            .collect();
+        let report = Report { grant: Some(turn.id), passed: relays.len() as u32, record };
+        // While the object stays with this member, the hub can do nothing with the news.
+        let stays = !relays.is_empty() && relays.iter().all(|&(member, ..)| member == io.me);
+        for (member, to, object, value) in relays {
+            if member != io.me {
+                io.counters.relays += 1;
+                io.counters.object_hops += 1;
+            }
+            io.send_now(member, ToMember::Supply { to, object, value });
+        }
+        self.session.send(io, turn.hot && !stays, ToHub::Report(Box::new(report)));
+    }
+
+    pub(super) fn take_grant(&mut self, io: &mut Io, grant: Grant) {
+        let id = grant.ask.txn;
+        if !self.is_current(grant.ask) {
+            return self.hand_back(io, grant.id);
+        }
+        let txn = self.txns.get_mut(&id).expect("a current request is of an open transaction");
+        self.session.void(txn.record.take());
+        let waited = txn.lap(io.now);
+        let travel = Duration::from_micros(grant.travel_us).min(waited);
+        let line = Duration::from_micros(grant.line_us).min(waited - travel);
+        txn.trace.travel += travel;
+        txn.trace.line += line;
+        txn.trace.directory += waited - travel - line;
+        txn.hold = Hold::Turn(Turn { id: grant.id, objects: grant.objects, passes: Vec::new(), hot: grant.hot });
+        self.grants.insert(grant.id.turn, id);
+        self.proceed(io, id);
+        for (object, value) in self.stray_relays.remove(&grant.id).unwrap_or_default() {
+            self.supply(io, grant.id, object, value);
+        }
+    }
+
+    pub(super) fn supply(&mut self, io: &mut Io, to: GrantId, object: ObjectId, value: Value) {
+        let Some(id) = self.turn_of(to) else {
+            if !self.txns.is_empty() {
+                self.stray_relays.entry(to).or_default().push((object, value));
+            }
+            return;
+        };
+        let txn = self.txn(id);
+        let wanted = txn.has(Want { object, mode: Mode::Read });
+        let objects = &mut txn.hold.turn_mut().expect("it has this turn").objects;
+        if let (true, Err(place)) = (wanted, objects.binary_search_by_key(&object, |(id, _)| *id)) {
+            objects.insert(place, (object, value));
+            let waited = txn.lap(io.now);
+            txn.trace.line += waited;
+            self.proceed(io, id);
+        }
+    }
+
+    /// The body is left to run: if nothing has changed when the transaction next has a turn, it has lost nothing.
+    pub(super) fn revoked(&mut self, io: &mut Io, id: TxnId) {
+        io.reached("member: a turn is revoked");
+        let txn = self.txns.get_mut(&id).expect("a current request is of an open transaction");
+        self.session.void(txn.record.take());
+        if let Hold::Turn(turn) = std::mem::replace(&mut txn.hold, Hold::Nothing) {
+            self.grants.remove(&turn.id.turn);
+        }
+        txn.count_revocation(io);
+        self.proceed(io, id);
+    }
+
+    /// Fails bodies that have overrun the limit, and takes recalled objects from those that are slow.
+    pub(super) fn stop_overrun_bodies(&mut self, io: &mut Io, elapsed: Duration) {
+        let mut overrun = Vec::new();
+        for txn in self.txns.values_mut() {
+            if let Some(Run { state: State::Running { since }, spent, .. }) = &mut txn.run {
+                *spent += elapsed.min(io.now - *since);
+                if *spent > io.settings.timing.body_limit {
+                    overrun.push(txn.id);
+                }
+            }
+        }
+        for id in overrun {
+            self.fail(io, id, Failure::TimeLimit);
+        }
+        for id in self.kept.overdue_borrowers(io) {
+            io.reached("member: a slow body loses kept objects");
+            self.let_go(io, id);
+            self.txn(id).count_revocation(io);
+            self.proceed(io, id);
+        }
+    }
+
+    fn txn(&mut self, id: TxnId) -> &mut Txn {
+        self.txns.get_mut(&id).expect("the transaction is open")
+    }
+}

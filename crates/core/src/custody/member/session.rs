@@ -1,0 +1,154 @@
+//! A member's link to its hub, and the records whose fate it does not yet know.
+//!
+//! Invariant: no record is made until those of earlier sessions are settled. So all unsettled records are of
+//! one view, and the outcome that the log holds for this member is never overwritten while it is needed.
+
+use crate::client::TxnId;
+use crate::custody::outcome::Outcome;
+use crate::custody::{Record, Report, ToHub};
+use crate::io::Io;
+use crate::{Incarnation, NodeId, ObjectId, Time, Value, ViewId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const FIRST_RETRY: Duration = Duration::from_millis(20);
+const LONGEST_RETRY: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(super) struct Session {
+    hub: Option<NodeId>,
+    stage: Stage,
+    attempt: u32,
+    /// When to send `Attach` next, and how long to wait after that.
+    retry: Option<(Time, Duration)>,
+    last_record: u64,
+    unsettled: BTreeMap<u64, TxnId>,
+    /// The view in which those were made.
+    recorded_in: ViewId,
+    /// How long transactions have been open with no sign that the cluster commits anything.
+    stalled: Duration,
+    cut_off: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Stage {
+    #[default]
+    Attaching,
+    /// It has records of an earlier view, and has asked the log about them.
+    Settling,
+    Serving,
+}
+
+impl Session {
+    pub fn hub(&self) -> Option<NodeId> {
+        self.hub
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.cut_off
+    }
+
+    pub fn send(&self, io: &mut Io, urgent: bool, message: ToHub) {
+        if let Some(hub) = self.hub {
+            io.send_if(urgent, hub, message);
+        }
+    }
+
+    pub fn leave_view(&mut self) {
+        (self.hub, self.stage, self.retry) = (None, Stage::Attaching, None);
+    }
+
+    pub fn join(&mut self, io: &Io, hub: NodeId) {
+        self.hub = Some(hub);
+        self.retry = Some((io.now, io.settings.timing.turn_deadline));
+    }
+
+    /// Attaches anew. Returns whether there was a session to lose.
+    pub fn restart(&mut self, io: &Io) -> bool {
+        let was_attached = self.stage != Stage::Attaching;
+        if was_attached {
+            self.stage = Stage::Attaching;
+            self.retry = Some((io.now + FIRST_RETRY, io.settings.timing.turn_deadline));
+        }
+        was_attached
+    }
+
+    /// Returns when it next needs a call.
+    pub fn tick(&mut self, io: &mut Io) -> Time {
+        if let Some((_, wait)) = self.retry.filter(|&(due, _)| due <= io.now) {
+            self.attempt += 1;
+            self.send(io, true, ToHub::Attach { incarnation: io.incarnation, attempt: self.attempt });
+            self.retry = Some((io.now + wait, (wait * 3 / 2).min(LONGEST_RETRY)));
+        }
+        self.retry.map_or(Time::NEVER, |(due, _)| due)
+    }
+
+    /// Takes the hub's answer, if it is to the latest attempt.
+    pub fn confirm(&mut self, io: &Io, attempt: u32, incarnation: Incarnation) -> bool {
+        if self.stage != Stage::Attaching || (attempt, incarnation) != (self.attempt, io.incarnation) {
+            return false;
+        }
+        (self.retry, self.cut_off) = (None, false);
+        if self.unsettled.is_empty() || self.recorded_in == io.post.view() {
+            self.settled(io);
+        } else {
+            self.stage = Stage::Settling;
+        }
+        true
+    }
+
+    pub fn settled(&mut self, io: &Io) {
+        (self.stage, self.recorded_in) = (Stage::Serving, io.post.view());
+    }
+
+    pub fn record(&mut self, txn: Option<TxnId>, writes: Vec<(ObjectId, Value)>, confirms: bool) -> Record {
+        assert!(self.stage == Stage::Serving, "earlier records are settled before another is made");
+        self.last_record += 1;
+        self.unsettled.extend(txn.map(|txn| (self.last_record, txn)));
+        let settled_below = self.unsettled.first_key_value().map_or(self.last_record, |(&number, _)| number);
+        Record { number: self.last_record, settled_below, writes, confirms }
+    }
+
+    /// Forgets a record that the hub has refused, or whose fate no longer matters.
+    pub fn void(&mut self, record: Option<u64>) {
+        if let Some(number) = record {
+            self.unsettled.remove(&number);
+        }
+    }
+
+    /// Settles the records that `outcome` covers, or else those that it does not.
+    pub fn take_records(&mut self, io: &Io, outcome: &Outcome, covered: bool) -> Vec<TxnId> {
+        let through = if covered { outcome.through } else { u64::MAX };
+        let taken = self.unsettled.extract_if(..=through, |&number, _| outcome.covers(io.incarnation, number) == covered);
+        taken.map(|(_, txn)| txn).collect()
+    }
+
+    /// The cluster has made something durable, or nobody is waiting for it to.
+    pub fn note_progress(&mut self) {
+        (self.stalled, self.cut_off) = (Duration::ZERO, false);
+    }
+
+    /// Returns whether to give up on every open transaction. Those may just be waiting in a long line, so it
+    /// is an empty record, which waits for nothing but the ledger, that tests the cluster.
+    pub fn has_stalled(&mut self, io: &mut Io, elapsed: Duration) -> bool {
+        let limit = io.settings.timing.give_up_after;
+        let eighths = |stalled: Duration| (stalled * 8).div_duration_f64(limit) as u64;
+        let before = self.stalled;
+        self.stalled += elapsed;
+        if eighths(self.stalled) > eighths(before) {
+            if self.stage == Stage::Serving {
+                let record = Some(self.record(None, Vec::new(), false));
+                self.send(io, true, ToHub::Report(Box::new(Report { grant: None, passed: 0, record })));
+            } else if self.stage == Stage::Settling {
+                // If the link has lost something, the hub sees the gap.
+                self.send(io, true, ToHub::Pong);
+            }
+        }
+        self.cut_off |= self.stalled >= limit;
+        self.stalled >= limit
+    }
+}

@@ -1,0 +1,255 @@
+//! One transaction at its member: what it wants, what it holds, and how far its body has got.
+//!
+//! A run outlives the turn that it began in. Whenever the transaction has its objects again, what the run
+//! has read is compared with them, by value: if nothing has changed it goes on, or commits, and otherwise
+//! it starts over. That one rule serves discovery, revocation, fencing and view changes alike.
+
+use crate::client::{Call, MAX_RETRIES, Mode, Objects, RunId, Trace, TxnId, Want, Wants};
+use crate::custody::{Allowance, Ask, GrantId, Request};
+use crate::io::Io;
+use crate::scheduler::rivals;
+use crate::{Effect, NodeId, ObjectId, Time, Value};
+use std::cmp::Reverse;
+use std::time::Duration;
+
+/// From this retry on, no turn is revoked.
+const UNHURRIED_FROM: u8 = 5;
+/// This retry runs under the pin token, where it cannot fail. One more is slack.
+pub(super) const PINNED_FROM: u8 = MAX_RETRIES - 1;
+
+pub(super) struct Txn {
+    pub id: TxnId,
+    declared: Wants,
+    /// What it has asked for, or will. Sorted, each object once.
+    pub wants: Wants,
+    pub hold: Hold,
+    pub run: Option<Run>,
+    /// The number of its unsettled record.
+    pub record: Option<u64>,
+    pub recorded_bytes: usize,
+    asks: u32,
+    runs: u32,
+    revocations: u8,
+    pub conflicts: u32,
+    /// A revocation has already been counted as the retry that is to come.
+    retry_counted: bool,
+    /// Whether it has ever wanted more than it had asked for.
+    pub strayed: bool,
+    pub pins: bool,
+    /// Under a rival scheduler, it runs outside its turns.
+    pub optimistic: bool,
+    pub submitted: Time,
+    pub trace: Trace,
+    last_lap: Time,
+}
+
+pub(super) enum Hold {
+    Nothing,
+    /// It waits out a delay before it asks again.
+    Asleep,
+    Asked,
+    Turn(Turn),
+    /// It uses kept objects, which these are.
+    Kept(Objects),
+    /// Its last record is with the hub.
+    Reported,
+}
+
+pub(super) struct Turn {
+    pub id: GrantId,
+    /// Sorted. Fewer than it wants, while relays are on their way.
+    pub objects: Objects,
+    /// Objects to hand on at its end, to whom, and for which grant.
+    pub passes: Vec<(ObjectId, NodeId, GrantId)>,
+    pub hot: bool,
+}
+
+pub(super) struct Run {
+    pub id: RunId,
+    /// What the body was last handed.
+    given: Objects,
+    /// Which of those it has looked at, as of its last step.
+    pub read: Vec<ObjectId>,
+    pub state: State,
+    pub spent: Duration,
+}
+
+pub(super) enum State {
+    Running { since: Time },
+    NeedsObjects,
+    NeedsConfirmation,
+    Finished(Vec<(ObjectId, Value)>),
+}
+
+impl Hold {
+    pub fn turn_mut(&mut self) -> Option<&mut Turn> {
+        if let Hold::Turn(turn) = self { Some(turn) } else { None }
+    }
+}
+
+impl Txn {
+    pub fn new(io: &Io, id: TxnId, declared: Wants) -> Txn {
+        let only_reads = !declared.is_empty() && declared.iter().all(|want| want.mode == Mode::Read);
+        let mut txn = Txn {
+            id,
+            wants: declared.clone(),
+            declared,
+            hold: Hold::Nothing,
+            run: None,
+            record: None,
+            recorded_bytes: 0,
+            asks: 0,
+            runs: 0,
+            revocations: 0,
+            conflicts: 0,
+            retry_counted: false,
+            strayed: false,
+            pins: false,
+            optimistic: rivals::is_optimistic(io.settings.scheduler) && !only_reads,
+            submitted: io.now,
+            trace: Trace::default(),
+            last_lap: io.now,
+        };
+        if txn.optimistic {
+            txn.want_all_as(Mode::Read);
+        }
+        txn
+    }
+
+    pub fn want_all_as(&mut self, mode: Mode) {
+        self.wants.iter_mut().for_each(|want| want.mode = mode);
+    }
+
+    pub fn has(&self, want: Want) -> bool {
+        let place = self.wants.binary_search_by_key(&want.object, |want| want.object);
+        place.is_ok_and(|place| self.wants[place].mode >= want.mode)
+    }
+
+    /// From now on it wants what it declared, what its run has read, and `more`. The rest is of an older run.
+    pub fn want_more(&mut self, more: impl Iterator<Item = Want>) {
+        let read = self.run.iter().flat_map(|run| &run.read).map(|&object| {
+            let write = Want { object, mode: Mode::Write };
+            if self.has(write) { write } else { Want { object, mode: Mode::Read } }
+        });
+        self.wants = tidy(self.declared.iter().copied().chain(read).chain(more).collect());
+        self.strayed = true;
+        if self.pins {
+            self.want_all_as(Mode::Write);
+        }
+    }
+
+    pub fn ask(&mut self, now: Time) -> Request {
+        self.asks += 1;
+        self.hold = Hold::Asked;
+        let allowance = match self.revocations {
+            _ if self.trace.retries >= UNHURRIED_FROM => Allowance::Full,
+            0 => Allowance::Short,
+            1 => Allowance::Long,
+            _ => Allowance::Full,
+        };
+        Request {
+            ask: Ask { txn: self.id, number: self.asks },
+            wants: self.wants.to_vec(),
+            retries: self.trace.retries,
+            allowance,
+            pins: self.pins,
+            age_us: now.0.saturating_sub(self.submitted.0),
+        }
+    }
+
+    /// Whether that request still stands.
+    pub fn has_asked(&self, ask: Ask) -> bool {
+        ask.number == self.asks && matches!(self.hold, Hold::Asked | Hold::Turn(_) | Hold::Reported)
+    }
+
+    /// All that it wants, if it has that in hand.
+    pub fn objects(&self) -> Option<&Objects> {
+        match &self.hold {
+            Hold::Turn(Turn { objects, .. }) | Hold::Kept(objects) if objects.len() == self.wants.len() => Some(objects),
+            _ => None,
+        }
+    }
+
+    /// Starts the body on the objects in hand, or lets a waiting one go on with them.
+    pub fn run_body(&mut self, io: &mut Io) {
+        let given = self.objects().expect("a body runs only with its objects in hand").clone();
+        let state = State::Running { since: io.now };
+        let call = match &mut self.run {
+            Some(run) => {
+                (run.given, run.state) = (given.clone(), state);
+                Call::Resume(run.id, given)
+            }
+            None => {
+                self.runs += 1;
+                let id = RunId { txn: self.id, run: self.runs };
+                self.run = Some(Run { id, given: given.clone(), read: Vec::new(), state, spent: Duration::ZERO });
+                Call::Run(id, given)
+            }
+        };
+        io.effects.push(Effect::Client(call));
+    }
+
+    /// What its run has read is now durable.
+    pub fn resume_confirmed(&mut self, io: &mut Io) {
+        let waited = self.lap(io.now);
+        self.trace.ledger += waited;
+        self.run_body(io);
+    }
+
+    pub fn abandon_run(&mut self, io: &mut Io) {
+        if let Some(run) = self.run.take() {
+            io.effects.push(Effect::Client(Call::Abandon(run.id)));
+        }
+    }
+
+    pub fn count_revocation(&mut self, io: &mut Io) {
+        self.revocations = self.revocations.saturating_add(1);
+        self.retry_counted = false;
+        self.count_retry(io);
+        self.retry_counted = true;
+    }
+
+    pub fn count_retry(&mut self, io: &mut Io) {
+        if !std::mem::take(&mut self.retry_counted) {
+            self.trace.retries = self.trace.retries.saturating_add(1);
+            io.counters.retries += 1;
+        }
+    }
+
+    pub fn may_have_written(&self) -> bool {
+        let writes = matches!(&self.run, Some(Run { state: State::Finished(writes), .. }) if !writes.is_empty());
+        writes && self.record.is_some()
+    }
+
+    /// The time since the last call, for the caller to book on one stage of the trace.
+    pub fn lap(&mut self, now: Time) -> Duration {
+        now - std::mem::replace(&mut self.last_lap, now)
+    }
+
+    pub fn close_trace(&mut self, now: Time) -> Trace {
+        let rest = self.lap(now);
+        *(if matches!(self.hold, Hold::Reported) { &mut self.trace.ledger } else { &mut self.trace.directory }) += rest;
+        self.trace
+    }
+}
+
+impl Run {
+    /// Whether all that it has seen, or may be seeing, is the same in `objects`.
+    pub fn agrees_with(&self, objects: &Objects) -> bool {
+        match self.state {
+            State::Running { .. } => self.given == *objects,
+            _ => self.read.iter().all(|&object| value_in(&self.given, object) == value_in(objects, object)),
+        }
+    }
+}
+
+pub(super) fn value_in(objects: &Objects, object: ObjectId) -> Option<&Value> {
+    objects.binary_search_by_key(&object, |(id, _)| *id).ok().map(|place| &objects[place].1)
+}
+
+/// Sorts, and leaves each object once, in its stronger mode.
+pub(super) fn tidy(mut wants: Wants) -> Wants {
+    wants.sort_unstable_by_key(|want| (want.object, Reverse(want.mode)));
+    wants.dedup_by_key(|want| want.object);
+    wants
+}

@@ -1,0 +1,136 @@
+//! Custody: what passes between a hub and its members, and between hubs.
+//!
+//! On its turn a member gets the objects in one `Grant`, runs the body, and sends one `Report` back. The hub
+//! stamps the record, updates its own copy, and passes the objects on without waiting for the disk.
+//!
+//! Invariant: a write counts only once its hub has accepted the record. Whatever else a member does, with
+//! objects that it keeps or relays, the hub can undo by refusing records. So the hub can always carry on from
+//! its own copies, and a member's failure is its hub's business alone.
+
+pub(crate) mod hub;
+pub(crate) mod member;
+mod outcome;
+
+use crate::client::{Mode, Objects, TxnId, Want};
+use crate::directory::{CellId, Destination};
+use crate::{Incarnation, NodeId, ObjectId, Value};
+use outcome::Outcome;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToHub {
+    /// Ends any earlier session. The member sends nothing more until this attempt is answered.
+    Attach { incarnation: Incarnation, attempt: u32 },
+    Request(Box<Request>),
+    /// Ends a turn, or with no turn, reports a run on kept objects.
+    Report(Box<Report>),
+    /// Gives back a kept object. It follows every record that used the object.
+    Return(ObjectId),
+    Unpin(TxnId),
+    Pong,
+    /// From another hub, or from a home.
+    Move { object: ObjectId, to: Destination, parcel: Parcel },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToMember {
+    /// `accepted` settles every record of earlier sessions in this view: what it does not cover never will be.
+    Attached { attempt: u32, accepted: Box<Outcome>, durable: Box<Outcome> },
+    /// The session is over. Nothing is kept, and no request stands.
+    Fenced,
+    /// A second grant for one request voids the first, and any record made under it.
+    Grant(Box<Grant>),
+    /// When `from` ends, hand `object` straight to the member that has the next turn.
+    Pass { from: GrantId, object: ObjectId, member: NodeId, to: GrantId },
+    /// An object that a grant left out: relayed by the member before, or else sent by the hub.
+    Supply { to: GrantId, object: ObjectId, value: Value },
+    /// The turn ran past its deadline. Any record made under it is void.
+    Revoked(Ask),
+    /// The request was not admitted, because an object that it wants is overloaded.
+    Refused(Ask),
+    Keep(ObjectId, Mode, Value),
+    Recall(ObjectId),
+    /// These records are durable.
+    Committed(Box<Outcome>),
+    MemoryFull(bool),
+    Ping,
+}
+
+/// One of a transaction's requests for a turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    txn: TxnId,
+    number: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    ask: Ask,
+    /// Sorted by object, each once.
+    wants: Vec<Want>,
+    retries: u8,
+    allowance: Allowance,
+    /// Whether it runs under the pin token.
+    pins: bool,
+    age_us: u64,
+}
+
+/// How long a turn may last. Each revocation earns the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Allowance {
+    Short,
+    Long,
+    /// Beyond the body's time limit, so that the body fails before the turn is revoked.
+    Full,
+}
+
+/// Unique within a hub and a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct GrantId {
+    turn: u64,
+    attempt: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    ask: Ask,
+    id: GrantId,
+    /// Sorted. Those of the request's objects that are missing here come by `Supply`.
+    objects: Objects,
+    /// Others are waiting: report at once.
+    hot: bool,
+    travel_us: u64,
+    line_us: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    grant: Option<GrantId>,
+    /// How many `Pass` orders the member carried out. The hub makes up for the rest.
+    passed: u32,
+    /// `None` if the turn is just handed back.
+    record: Option<Record>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Record {
+    /// Rises through a member's incarnation, across sessions and views.
+    number: u64,
+    /// The member knows the fate of all its records below this one.
+    settled_below: u64,
+    writes: Vec<(ObjectId, Value)>,
+    /// The body goes on: it only wants to know when what it has read is durable. There are no writes.
+    confirms: bool,
+}
+
+/// An object, or a copy of it, as it leaves a hub.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    value: Value,
+    /// Counts writes, so that a home can order those of one round.
+    version: u64,
+    /// For a copy, the cell that held it. `None` for the original.
+    copy_of: Option<CellId>,
+    /// Cells that were lent a copy from this one.
+    lent: Box<[CellId]>,
+}

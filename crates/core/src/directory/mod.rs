@@ -1,0 +1,103 @@
+//! The directory: arrows on one tree, turned for all of a transaction's objects at once.
+//!
+//! A request climbs to the lowest vertex that covers all its objects. There it is admitted in one step and
+//! flows down: `Admit` toward the requester, `Give` or `Lend` toward the holders. Hubs, the leaves, append
+//! what comes down to each object's line.
+//!
+//! Invariant: every vertex keeps its parent's order, and interleaves only work that is wholly its own. So all
+//! lines agree with one total order, and no transaction ever waits in a cycle or aborts.
+
+mod arrows;
+mod gate;
+mod token;
+mod tree;
+mod vertex;
+
+pub(crate) use gate::{Decision, Gate};
+pub(crate) use tree::{Level, Link, Tree};
+pub(crate) use vertex::Vertex;
+
+use crate::client::Mode;
+use crate::{NodeId, ObjectId};
+use serde::{Deserialize, Serialize};
+
+/// An index into `View::cells`.
+pub(crate) type CellId = u16;
+
+/// Names a request for the length of a view. Its hub deals the numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    pub cell: CellId,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub ticket: Ticket,
+    pub member: NodeId,
+    /// Sorted by object, each once.
+    pub claims: Vec<Claim>,
+    /// Rises with each retry.
+    pub priority: u8,
+    /// How long it had waited before it came to this vertex.
+    pub age_us: u64,
+    /// Set if its transaction holds the pin token, or wants it: the ticket of the first such request.
+    pub pin: Option<Ticket>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub object: ObjectId,
+    pub mode: Mode,
+    /// Others wait for this object, so every message that carries it leaves at once.
+    pub hot: bool,
+}
+
+/// Where an object is bound.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Destination {
+    Turn(Ticket),
+    /// Back to its home. The root numbers these returns.
+    Home(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Up {
+    Request(Box<Request>),
+    /// A turn is over. It climbs as far as the vertex that admitted it, whose scheduler is counting.
+    Done(Ticket, Level),
+    /// The hub would like to be rid of this idle object. The root may ignore it.
+    Evict(ObjectId),
+    /// Climbs to the root and comes back down, so that it follows every request that pinned.
+    Unpin(Ticket),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Down {
+    /// `counted_by` is the vertex that wants to hear `Done`.
+    Admit { ticket: Ticket, claims: Box<[Claim]>, counted_by: Option<Level>, pins: bool },
+    Refuse(Ticket),
+    /// Give up the object, and every copy of it.
+    Give { object: ObjectId, to: Destination, hot: bool },
+    /// Send a read-only copy.
+    Lend { object: ObjectId, to: Ticket, hot: bool },
+    Unpin,
+    /// From the root straight to a home: no arrow names this object, so send it from the shard.
+    Fetch { object: ObjectId, to: Ticket },
+    /// From the root straight to a home: it is on its way back, and later fetches must wait for it.
+    Expect { object: ObjectId, number: u64 },
+}
+
+/// One node may hold vertices of several levels, so a message names the one that it is for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Up(Level, Up),
+    Down(Level, Down),
+}
+
+impl Message {
+    pub fn level(&self) -> Level {
+        let (Message::Up(level, _) | Message::Down(level, _)) = self;
+        *level
+    }
+}

@@ -1,0 +1,213 @@
+//! A site or the root: arrows and a scheduler. It never sees a value, and holds nothing durable.
+
+use super::arrows::{Arrows, Child, Lender};
+use super::token::Token;
+use super::{CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Message, Request, Ticket, Tree, Up};
+use crate::ObjectId;
+use crate::client::Mode;
+use crate::io::Io;
+use crate::views::View;
+use std::sync::Arc;
+
+pub(crate) struct Vertex {
+    view: Arc<View>,
+    level: Level,
+    /// `None` at the root.
+    parent: Option<Link>,
+    children: Vec<Link>,
+    /// By cell: the child on the way there.
+    toward: Vec<Option<Child>>,
+    arrows: Arrows,
+    pub gate: Gate,
+    /// The child through which the token's holder has pinned.
+    pinned_toward: Option<Child>,
+    token: Token,
+    returns: u64,
+}
+
+impl Vertex {
+    /// This node's vertex of that level, if the view gives it one.
+    pub fn new(io: &Io, view: &Arc<View>, level: Level) -> Option<Vertex> {
+        let (tree, mut children) = (Tree(view), Vec::new());
+        let toward = (0..view.cells.len() as CellId)
+            .map(|cell| {
+                let child = tree.toward(Link { node: io.me, level }, cell)?;
+                if !children.contains(&child) {
+                    children.push(child);
+                }
+                children.iter().position(|&known| known == child).map(|index| index as Child)
+            })
+            .collect();
+        (!children.is_empty()).then(|| Vertex {
+            view: view.clone(),
+            level,
+            parent: (level != Level::Root).then(|| tree.root()),
+            children,
+            toward,
+            arrows: Arrows::default(),
+            gate: Gate::new(io, level),
+            pinned_toward: None,
+            token: Token::default(),
+            returns: 0,
+        })
+    }
+
+    pub fn receive(&mut self, io: &mut Io, message: Message) {
+        match message {
+            Message::Up(_, message) => self.going_up(io, message),
+            Message::Down(_, message) => self.going_down(io, message),
+        }
+    }
+
+    /// Admits whatever the scheduler lets go.
+    pub fn tick(&mut self, io: &mut Io) {
+        let is_root = self.parent.is_none();
+        while let Some(decision) = self.gate.release(io, |claim| is_root || self.arrows.covers(claim)) {
+            self.carry_out(io, decision);
+        }
+    }
+
+    fn going_up(&mut self, io: &mut Io, message: Up) {
+        match (message, self.parent) {
+            (Up::Request(request), parent) => {
+                let covers = |claim: &Claim| parent.is_none() || self.arrows.covers(claim);
+                if let Some(decision) = self.gate.arrive(io, request, covers) {
+                    self.carry_out(io, decision);
+                }
+            }
+            (Up::Done(ticket, level), _) if level == self.level => self.gate.scheduler.done(io.now, ticket),
+            (message, Some(parent)) => parent.send_up(io, message),
+            (Up::Evict(object), None) => self.send_home(io, object),
+            (Up::Unpin(pin), None) => self.take_back_token(io, pin),
+            (Up::Done(..), None) => {}
+        }
+    }
+
+    fn going_down(&mut self, io: &mut Io, message: Down) {
+        match message {
+            Down::Admit { ticket, claims, counted_by, pins } => self.admit(io, ticket, claims, counted_by, pins),
+            Down::Refuse(ticket) => self.refuse(io, ticket),
+            Down::Give { object, to, hot } => {
+                for child in self.arrows.give_up(object) {
+                    self.send(io, child, Down::Give { object, to, hot });
+                }
+            }
+            Down::Lend { object, .. } => match self.arrows.lend(object) {
+                Some(child) => self.send(io, child, message),
+                None => io.nonsense("a vertex was told to lend what it does not have"),
+            },
+            Down::Unpin => self.unpin(io),
+            Down::Fetch { .. } | Down::Expect { .. } => io.nonsense("a vertex was taken for a home"),
+        }
+    }
+
+    fn carry_out(&mut self, io: &mut Io, decision: Decision) {
+        match (decision, self.parent) {
+            (Decision::Admit(request, counted_by), _) => {
+                self.admit(io, request.ticket, request.claims.into(), counted_by, false);
+            }
+            (Decision::Refuse(ticket), _) => self.refuse(io, ticket),
+            (Decision::Climb(request), Some(parent)) => parent.send_up(io, Up::Request(request)),
+            (Decision::Climb(request), None) => {
+                let pin = request.pin.expect("the root covers everything, so only pinning makes a request climb");
+                if let Some(request) = self.token.ask(io.now, pin, request) {
+                    self.admit_holder(io, *request);
+                }
+            }
+        }
+    }
+
+    fn admit(&mut self, io: &mut Io, ticket: Ticket, claims: Box<[Claim]>, counted_by: Option<Level>, pins: bool) {
+        let Some(toward) = self.child_toward(io, ticket) else { return };
+        for &Claim { object, mode, hot } in &claims {
+            let was_outside = match mode {
+                Mode::Write => {
+                    let holders = self.arrows.turn_for_write(object, toward);
+                    for &child in holders.iter().filter(|&&child| child != toward) {
+                        self.send(io, child, Down::Give { object, to: Destination::Turn(ticket), hot });
+                    }
+                    holders.is_empty()
+                }
+                Mode::Read => match self.arrows.turn_for_read(object, toward) {
+                    Lender::Outside => true,
+                    Lender::Nobody => false,
+                    Lender::Child(child) => {
+                        self.send(io, child, Down::Lend { object, to: ticket, hot });
+                        false
+                    }
+                },
+            };
+            if was_outside && self.parent.is_none() {
+                self.home_of(object).send_down(io, Down::Fetch { object, to: ticket });
+            }
+        }
+        if pins {
+            self.gate.pin(&claims);
+            self.pinned_toward = Some(toward);
+        }
+        self.send(io, toward, Down::Admit { ticket, claims, counted_by, pins });
+    }
+
+    fn refuse(&mut self, io: &mut Io, ticket: Ticket) {
+        if let Some(toward) = self.child_toward(io, ticket) {
+            self.send(io, toward, Down::Refuse(ticket));
+        }
+    }
+
+    fn admit_holder(&mut self, io: &mut Io, request: Request) {
+        self.admit(io, request.ticket, request.claims.into(), None, true);
+    }
+
+    fn take_back_token(&mut self, io: &mut Io, pin: Ticket) {
+        if self.token.release(pin) {
+            self.unpin(io);
+            if let Some(request) = self.token.next_holder() {
+                io.reached("directory: the pin token passes down its queue");
+                self.admit_holder(io, *request);
+            }
+        } else if let Some(request) = self.token.withdraw(pin) {
+            self.refuse(io, request.ticket);
+        }
+    }
+
+    /// Those who waited are admitted before anything else, the token's next holder included.
+    fn unpin(&mut self, io: &mut Io) {
+        if let Some(child) = self.pinned_toward.take() {
+            self.send(io, child, Down::Unpin);
+        }
+        self.gate.unpin();
+        self.tick(io);
+    }
+
+    /// Drops every arrow for an idle object: "no arrow" at the root means "at home".
+    fn send_home(&mut self, io: &mut Io, object: ObjectId) {
+        if self.gate.is_pinned(object) || self.gate.scheduler.is_wanted(object) {
+            return;
+        }
+        let holders = self.arrows.give_up(object);
+        if holders.is_empty() {
+            return;
+        }
+        self.returns += 1;
+        self.home_of(object).send_down(io, Down::Expect { object, number: self.returns });
+        for child in holders {
+            self.send(io, child, Down::Give { object, to: Destination::Home(self.returns), hot: false });
+        }
+    }
+
+    fn child_toward(&self, io: &mut Io, ticket: Ticket) -> Option<Child> {
+        let child = self.toward.get(usize::from(ticket.cell)).copied().flatten();
+        if child.is_none() {
+            io.nonsense("a request names a cell outside this subtree");
+        }
+        child
+    }
+
+    fn home_of(&self, object: ObjectId) -> Link {
+        Link { node: self.view.home_of(object), level: Level::Hub }
+    }
+
+    fn send(&self, io: &mut Io, child: Child, message: Down) {
+        self.children[usize::from(child)].send_down(io, message);
+    }
+}

@@ -1,0 +1,45 @@
+//! The contention managers that the sweep is measured against. The default scheduler uses nothing here.
+//!
+//! `naive`, `backoff` and `window` are optimistic: a body runs on copies, outside any turn, and then takes
+//! a turn only to check what it read and to write. They differ in what follows a failed check. All use
+//! the same directory, batching and ledger as the sweep, with no parking; `fifo` is just that, and no more.
+
+use crate::settings::{Scheduler, Timing};
+use std::time::Duration;
+
+pub(crate) enum AfterConflict {
+    /// Run again at once, outside the turn, on the values that the failed check brought.
+    RetryNow,
+    /// Wait, then read afresh.
+    Wait(Duration),
+    /// It has the priority to win: run again inside this turn.
+    Prevail,
+}
+
+pub(crate) fn is_optimistic(scheduler: Scheduler) -> bool {
+    matches!(scheduler, Scheduler::Naive | Scheduler::Backoff | Scheduler::Window)
+}
+
+pub(crate) fn after_conflict(
+    scheduler: Scheduler,
+    timing: &Timing,
+    conflicts: u32,
+    rng: &mut fastrand::Rng,
+) -> AfterConflict {
+    // The time that an undisturbed attempt takes: the unit of every delay.
+    let attempt = (timing.widest_rtt + timing.link_pace) * 3 + Duration::from_millis(1);
+    match scheduler {
+        Scheduler::Backoff => AfterConflict::Wait((attempt / 4 * (1 << conflicts.min(10))).mul_f64(rng.f64())),
+        // After Sharma, Estrade and Busch. A transaction has low priority, and loses conflicts, until a frame
+        // drawn at random from its window; then high priority, and wins them. Each miss doubles the guess at
+        // contention, and so the window, as in their adaptive variant.
+        Scheduler::Window if conflicts > WINDOW_DRAWS => AfterConflict::Prevail,
+        Scheduler::Window => AfterConflict::Wait(attempt * rng.u32(0..WINDOW_FRAMES << (conflicts - 1))),
+        Scheduler::Naive => AfterConflict::RetryNow,
+        Scheduler::Sweep | Scheduler::Fifo => AfterConflict::Prevail,
+    }
+}
+
+/// The paper's constants would give frames of 44 seconds here. These were tuned on the main job.
+const WINDOW_FRAMES: u32 = 4;
+const WINDOW_DRAWS: u32 = 2;
