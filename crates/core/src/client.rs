@@ -72,6 +72,9 @@ pub enum Call {
 pub enum Step {
     /// It cannot go on without further objects.
     Need { read: Vec<ObjectId>, wants: Wants },
+    /// It is about to reveal what it has read, and keeps its turn meanwhile. `Resume` comes once all of that
+    /// is durable, and was still current at some moment after this step.
+    Confirm { read: Vec<ObjectId> },
     /// It returned. A body that failed or panicked finishes with no writes: its error reveals state, so it
     /// commits like any reader. `writes` may name objects that it was not given, each once.
     Finished { read: Vec<ObjectId>, writes: Vec<(ObjectId, Value)> },

@@ -23,6 +23,8 @@ pub struct Counters {
     pub parked: u64,
     pub revocations: u64,
     pub fencings: u64,
+    /// Messages that broke the protocol. Each is a bug, here or in the sender.
+    pub nonsense: u64,
     /// Rare paths, by name.
     pub rare: BTreeMap<&'static str, u64>,
 }

@@ -17,6 +17,8 @@ pub(crate) struct Io {
     pub post: Post,
     /// Reasons why the current view cannot go on, for `views` to act on.
     pub complaints: Vec<views::Complaint>,
+    /// Set once a role holder has missed a message, or had one that makes no sense. It then sits out the view.
+    pub halted: bool,
     next_op: u64,
 }
 
@@ -31,6 +33,7 @@ impl Io {
             effects: Vec::new(),
             post: Post::new(settings.id, incarnation),
             complaints: Vec::new(),
+            halted: false,
             next_op: 0,
             settings,
         }
@@ -44,6 +47,18 @@ impl Io {
     /// Like [`Io::send`], but the packet leaves at once. Each such packet wakes a process.
     pub fn send_now(&mut self, to: NodeId, message: impl Into<Message>) {
         self.post.push(to, message.into(), true);
+    }
+
+    pub fn send_if(&mut self, urgent: bool, to: NodeId, message: impl Into<Message>) {
+        self.post.push(to, message.into(), urgent);
+    }
+
+    /// A peer has broken the protocol. Roles hold nothing that a new view cannot rebuild, so end this one.
+    pub fn nonsense(&mut self, what: &'static str) {
+        self.counters.nonsense += 1;
+        self.reached(what);
+        self.halted = true;
+        self.complaints.push(views::Complaint::Stalled);
     }
 
     /// Sends outside any view, over a link that no data can clog. The message may be lost.

@@ -4,6 +4,8 @@
 //! `ARCHITECTURE.md` is the map. Each part of the design has a folder here, and owns its state.
 
 pub mod client;
+mod custody;
+mod directory;
 pub mod disk;
 pub mod ids;
 pub mod inspect;
@@ -12,6 +14,8 @@ pub mod ledger;
 mod node;
 pub mod planted;
 mod post;
+mod roles;
+mod scheduler;
 pub mod settings;
 mod table;
 pub mod views;

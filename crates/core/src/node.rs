@@ -1,17 +1,20 @@
 //! One node: routes each input to the part that owns it.
 
 use crate::client::{Call, Failure, RunId, Step, TxnId, Wants};
+use crate::custody;
 use crate::disk::{File, Op, OpId, OpResult};
 use crate::inspect::{Counters, HotObject, Sighting, Status};
 use crate::io::Io;
-use crate::ledger::{Ledger, Page, Scan, ScanId};
+use crate::ledger::{self, Cut, Ledger, Page, Scan, ScanId};
 use crate::post::{Body, Message};
+use crate::roles::Roles;
 use crate::views::{self, Command, Complaint, Member, View, Views};
 use crate::{Incarnation, Lane, NodeId, ObjectId, Packet, Settings, Time};
 use std::sync::Arc;
 
-/// Packets from peers that entered a view before this node did, at most. Dropping more shows as a gap.
+/// Any more are dropped, which shows as a gap.
 const EARLY_PACKETS: usize = 4096;
+const MESSAGES_BEFORE_LIVE: usize = 1 << 20;
 
 /// Give it any number of inputs, then call [`Node::poll`] and carry out the effects.
 /// Equal inputs give equal effects.
@@ -20,9 +23,13 @@ pub struct Node {
     views: Views,
     ledger: Ledger,
     view: Option<Arc<View>>,
-    /// Set once this role holder has missed a message from another: it sits out the rest of the view.
-    halted: bool,
+    member: custody::member::Member,
+    /// `None` until the view is live.
+    roles: Option<Roles>,
+    /// From peers that entered a view before this node did.
     early: Vec<(NodeId, Packet)>,
+    /// From peers that learned before this node that the view is live.
+    before_live: Vec<(NodeId, Message)>,
 }
 
 /// What the driver knows at a start.
@@ -49,12 +56,20 @@ pub enum Effect {
     Stop(String),
 }
 
-#[allow(unused_variables)]
 impl Node {
     pub fn new(now: Time, settings: Settings, boot: Boot) -> Node {
         let mut io = Io::new(now, settings, boot.incarnation, boot.seed);
         let (views, ledger) = (Views::new(&mut io, &boot.files), Ledger::new(&mut io, &boot.files));
-        Node { io, views, ledger, view: None, halted: false, early: Vec::new() }
+        Node {
+            io,
+            views,
+            ledger,
+            view: None,
+            member: Default::default(),
+            roles: None,
+            early: Vec::new(),
+            before_live: Vec::new(),
+        }
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, packet: Packet) {
@@ -97,12 +112,14 @@ impl Node {
 
     /// Accepts a transaction, or refuses it at once. `declared` may be in any order, repeat objects, or be empty.
     pub fn submit(&mut self, now: Time, declared: Wants) -> Result<TxnId, Failure> {
-        todo!()
+        self.io.now = now;
+        self.member.submit(&mut self.io, declared)
     }
 
     /// Reports what a body did with its `Run` or `Resume`.
     pub fn body_stepped(&mut self, now: Time, run: RunId, step: Step) {
-        todo!()
+        self.io.now = now;
+        self.member.body_stepped(&mut self.io, run, step);
     }
 
     pub fn scan(&mut self, now: Time, scan: Scan, max_objects: usize) -> ScanId {
@@ -119,13 +136,17 @@ impl Node {
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.io.now = now;
         let wake = loop {
-            let wake = self.views.tick(&mut self.io).min(self.ledger.tick(&mut self.io));
+            let mut wake = self.views.tick(&mut self.io).min(self.member.tick(&mut self.io));
+            wake = wake.min(self.ledger.tick(&mut self.io));
+            if let Some(roles) = self.roles.as_mut().filter(|_| !self.io.halted) {
+                wake = wake.min(roles.tick(&mut self.io, &self.ledger));
+            }
             if !self.pass_between_parts() {
                 break wake;
             }
         };
         effects.append(&mut self.io.effects);
-        wake.min(self.io.post.flush(now, self.io.settings.timing.link_pace, effects))
+        wake.min(self.io.post.flush(now, self.io.settings.timing.link_pace, &mut self.io.counters, effects))
     }
 
     /// Returns whether there was anything to pass.
@@ -135,7 +156,7 @@ impl Node {
             passed = true;
             match event {
                 views::Event::Entered(view) => self.enter(view),
-                views::Event::Live(cut) => self.ledger.go_live(&mut self.io, &cut),
+                views::Event::Live(cut) => self.go_live(&cut),
             }
         }
         while let Some(message) = self.io.post.next_to_self() {
@@ -157,9 +178,14 @@ impl Node {
     fn enter(&mut self, view: Arc<View>) {
         self.io.post.enter(view.id);
         self.io.complaints.clear();
+        self.before_live.clear();
+        self.member.leave_view();
+        if let Some(roles) = self.roles.take().filter(|roles| !roles.is_empty()) {
+            self.io.effects.push(Effect::Discard(Box::new(roles)));
+        }
         // A role belongs to an incarnation: one that restarted has lost what the role must remember.
-        self.halted = view.holders.get(&self.io.me).is_some_and(|&holder| holder != self.io.incarnation);
-        if !self.halted {
+        self.io.halted = view.holders.get(&self.io.me).is_some_and(|&holder| holder != self.io.incarnation);
+        if !self.io.halted {
             self.ledger.enter(&mut self.io, &view);
         }
         self.view = Some(view);
@@ -168,28 +194,63 @@ impl Node {
         }
     }
 
-    fn deliver(&mut self, from: NodeId, message: Message) {
-        if self.halted {
-            return;
+    fn go_live(&mut self, cut: &Cut) {
+        let Some(view) = self.view.as_ref().filter(|_| !self.io.halted) else { return };
+        self.ledger.go_live(&mut self.io, cut);
+        self.roles = Some(Roles::new(&self.io, view, cut.first_round));
+        if let Some(cell) = view.cell_of(self.io.me) {
+            self.member.join(&self.io, view.cells[cell].hub);
         }
-        match message {
-            Message::Ledger(message) => self.ledger.receive(&mut self.io, from, message),
+        for (from, message) in std::mem::take(&mut self.before_live) {
+            self.deliver(from, message);
+        }
+    }
+
+    fn deliver(&mut self, from: NodeId, message: Message) {
+        let io = &mut self.io;
+        match (message, &mut self.roles) {
+            _ if io.halted => {}
+            (
+                Message::Ledger(ledger::Message::Closed { round, writes }),
+                Some(Roles { hub: Some(hub), .. }),
+            ) => {
+                hub.witness(io, from, round);
+                self.ledger.receive(io, from, ledger::Message::Closed { round, writes });
+            }
+            (Message::Ledger(message), _) if !matches!(message, ledger::Message::Closed { .. }) => {
+                self.ledger.receive(io, from, message);
+            }
+            (Message::Member(message), _) => self.member.receive(io, from, message),
+            (Message::Directory(message), Some(roles)) => roles.receive(io, message),
+            (Message::Hub(message), Some(Roles { hub: Some(hub), .. })) => hub.receive(io, from, message),
+            (_, Some(_)) => io.nonsense("a message came for a hub that is not here"),
+            (message, None) if self.before_live.len() < MESSAGES_BEFORE_LIVE => {
+                self.before_live.push((from, message))
+            }
+            (_, None) => self.halt(from),
         }
     }
 
     fn lose_messages(&mut self, peer: NodeId) {
-        let Some(view) = &self.view else { return };
+        let Some(view) = self.view.as_ref().filter(|_| !self.io.halted) else { return };
         if view.holders.contains_key(&peer) && view.holders.contains_key(&self.io.me) {
-            self.halted = true;
-            self.io.complaints.push(Complaint::Link(peer));
-        } else if !self.halted {
-            self.ledger.link_broken(&mut self.io, peer);
+            return self.halt(peer);
         }
+        self.ledger.link_broken(&mut self.io, peer);
+        self.member.link_broken(&mut self.io, peer);
+        if let Some(Roles { hub: Some(hub), .. }) = &mut self.roles {
+            hub.link_broken(&mut self.io, peer);
+        }
+    }
+
+    /// The directory and the rounds rely on every message between roles, so one that is lost ends the view.
+    fn halt(&mut self, lost: NodeId) {
+        self.io.halted = true;
+        self.io.complaints.push(Complaint::Link(lost));
     }
 }
 
 /// Looking, without touching.
-#[allow(unused_variables)]
 impl Node {
     /// Where to reach a node that this one sends to.
     pub fn member(&self, id: NodeId) -> Option<&Member> {
@@ -205,20 +266,32 @@ impl Node {
     }
 
     pub fn status(&self) -> Status {
-        todo!()
+        let at_hub = self.hub().map_or(0, |hub| hub.objects_held());
+        Status {
+            id: self.io.me,
+            serving: self.member.is_serving() && !self.io.halted,
+            open_txns: self.member.open_count(),
+            objects_held: self.member.objects_kept() + at_hub,
+            views: self.views.status(),
+            ledger: self.ledger.status(),
+        }
     }
 
     pub fn sighting(&self, object: ObjectId) -> Sighting {
-        todo!()
+        self.roles.as_ref().map(|roles| roles.sighting(self.io.now, object)).unwrap_or_default()
     }
 
     /// The objects with the most waiters at this node, most first.
     pub fn hot_objects(&self, most: usize) -> Vec<HotObject> {
-        todo!()
+        self.roles.as_ref().map(|roles| roles.hot_objects(self.io.now, most)).unwrap_or_default()
     }
 
     /// Objects that this node, as a hub of its view, could accept a write to now. It walks them all.
     pub fn writable_objects(&self) -> Vec<ObjectId> {
-        todo!()
+        self.hub().map(|hub| hub.writable_objects()).unwrap_or_default()
+    }
+
+    fn hub(&self) -> Option<&custody::hub::Hub> {
+        self.roles.as_ref()?.hub.as_deref()
     }
 }

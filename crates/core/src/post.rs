@@ -3,8 +3,9 @@
 //! Invariant: parts see a peer's messages of the current view in order, and are told of a gap before
 //! anything that follows it. This holds whatever the driver loses, so long as it does not reorder.
 
+use crate::inspect::Counters;
 use crate::table::Map;
-use crate::{Effect, Incarnation, NodeId, Time, ViewId, ledger, views};
+use crate::{Effect, Incarnation, NodeId, Time, ViewId, custody, directory, ledger, views};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -49,6 +50,9 @@ macro_rules! messages {
 }
 
 messages! {
+    Directory(directory::Message),
+    Hub(custody::ToHub),
+    Member(custody::ToMember),
     Ledger(ledger::Message),
 }
 
@@ -120,7 +124,13 @@ impl Post {
     }
 
     /// Sends what is due, and returns when the rest will be. A link that has been quiet sends at once.
-    pub fn flush(&mut self, now: Time, pace: Duration, effects: &mut Vec<Effect>) -> Time {
+    pub fn flush(
+        &mut self,
+        now: Time,
+        pace: Duration,
+        counters: &mut Counters,
+        effects: &mut Vec<Effect>,
+    ) -> Time {
         // All links share one grid of times, so that one wake-up serves them all.
         let step = (pace.as_micros() as u64).max(1);
         let next_beat = if pace.is_zero() { now } else { Time((now.0 / step + 1) * step) };
@@ -130,6 +140,8 @@ impl Post {
                 return true;
             }
             let messages = std::mem::take(&mut link.messages);
+            counters.packets_sent += 1;
+            counters.messages_sent += messages.len() as u64;
             let body = Body::Data { view: self.view, number: link.sent, messages };
             effects.push(Effect::Send(to, Packet { sender: self.incarnation, body }));
             (link.sent, link.urgent, link.quiet_until) = (link.sent + 1, false, next_beat);

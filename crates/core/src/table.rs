@@ -35,6 +35,15 @@ impl<V> Table<V> {
         self.parts[Self::part_of(object)].entry(object)
     }
 
+    pub fn insert(&mut self, object: ObjectId, value: V) -> Option<V> {
+        self.parts[Self::part_of(object)].insert(object, value)
+    }
+
+    /// The count of parts wraps around.
+    pub fn part_mut(&mut self, part: usize) -> &mut Map<ObjectId, V> {
+        &mut self.parts[part % PARTS]
+    }
+
     pub fn remove(&mut self, object: ObjectId) -> Option<V> {
         self.parts[Self::part_of(object)].remove(&object)
     }

@@ -20,7 +20,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToHub {
     /// Ends any earlier session. The member sends nothing more until this attempt is answered.
-    Attach { incarnation: Incarnation, attempt: u32 },
+    Attach {
+        incarnation: Incarnation,
+        attempt: u32,
+    },
     Request(Box<Request>),
     /// Ends a turn, or with no turn, reports a run on kept objects.
     Report(Box<Report>),
@@ -29,21 +32,38 @@ pub(crate) enum ToHub {
     Unpin(TxnId),
     Pong,
     /// From another hub, or from a home.
-    Move { object: ObjectId, to: Destination, parcel: Parcel },
+    Move {
+        object: ObjectId,
+        to: Destination,
+        parcel: Parcel,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMember {
     /// `accepted` settles every record of earlier sessions in this view: what it does not cover never will be.
-    Attached { attempt: u32, accepted: Box<Outcome>, durable: Box<Outcome> },
+    Attached {
+        attempt: u32,
+        accepted: Box<Outcome>,
+        durable: Box<Outcome>,
+    },
     /// The session is over. Nothing is kept, and no request stands.
     Fenced,
     /// A second grant for one request voids the first, and any record made under it.
     Grant(Box<Grant>),
     /// When `from` ends, hand `object` straight to the member that has the next turn.
-    Pass { from: GrantId, object: ObjectId, member: NodeId, to: GrantId },
+    Pass {
+        from: GrantId,
+        object: ObjectId,
+        member: NodeId,
+        to: GrantId,
+    },
     /// An object that a grant left out: relayed by the member before, or else sent by the hub.
-    Supply { to: GrantId, object: ObjectId, value: Value },
+    Supply {
+        to: GrantId,
+        object: ObjectId,
+        value: Value,
+    },
     /// The turn ran past its deadline. Any record made under it is void.
     Revoked(Ask),
     /// The request was not admitted, because an object that it wants is overloaded.

@@ -12,7 +12,7 @@ pub(crate) struct Gate {
     pub scheduler: Scheduler,
     /// Objects that only the holder of the pin token may be admitted for.
     pinned: Set<ObjectId>,
-    blocked: Vec<Box<Request>>,
+    blocked: VecDeque<Box<Request>>,
     /// They have waited out one holder of the token, so they do not park, or the next could overtake them.
     unblocked: VecDeque<Box<Request>>,
 }
@@ -30,7 +30,7 @@ impl Gate {
             level,
             scheduler: Scheduler::new(io, level),
             pinned: Set::default(),
-            blocked: Vec::new(),
+            blocked: VecDeque::new(),
             unblocked: VecDeque::new(),
         }
     }
@@ -80,7 +80,7 @@ impl Gate {
             return Some(request);
         }
         io.reached("directory: a request waits for a pin");
-        self.blocked.push(request);
+        self.blocked.push_back(request);
         None
     }
 
@@ -90,7 +90,7 @@ impl Gate {
 
     pub fn unpin(&mut self) {
         self.pinned.clear();
-        self.unblocked.extend(self.blocked.drain(..));
+        self.unblocked.append(&mut self.blocked);
     }
 
     pub fn is_pinned(&self, object: ObjectId) -> bool {

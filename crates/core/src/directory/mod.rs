@@ -75,17 +75,36 @@ pub(crate) enum Up {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Down {
     /// `counted_by` is the vertex that wants to hear `Done`.
-    Admit { ticket: Ticket, claims: Box<[Claim]>, counted_by: Option<Level>, pins: bool },
+    Admit {
+        ticket: Ticket,
+        claims: Box<[Claim]>,
+        counted_by: Option<Level>,
+        pins: bool,
+    },
     Refuse(Ticket),
     /// Give up the object, and every copy of it.
-    Give { object: ObjectId, to: Destination, hot: bool },
+    Give {
+        object: ObjectId,
+        to: Destination,
+        hot: bool,
+    },
     /// Send a read-only copy.
-    Lend { object: ObjectId, to: Ticket, hot: bool },
+    Lend {
+        object: ObjectId,
+        to: Ticket,
+        hot: bool,
+    },
     Unpin,
     /// From the root straight to a home: no arrow names this object, so send it from the shard.
-    Fetch { object: ObjectId, to: Ticket },
+    Fetch {
+        object: ObjectId,
+        to: Ticket,
+    },
     /// From the root straight to a home: it is on its way back, and later fetches must wait for it.
-    Expect { object: ObjectId, number: u64 },
+    Expect {
+        object: ObjectId,
+        number: u64,
+    },
 }
 
 /// One node may hold vertices of several levels, so a message names the one that it is for.

@@ -2,7 +2,9 @@
 
 use super::arrows::{Arrows, Child, Lender};
 use super::token::Token;
-use super::{CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Message, Request, Ticket, Tree, Up};
+use super::{
+    CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Message, Request, Ticket, Tree, Up,
+};
 use crate::ObjectId;
 use crate::client::Mode;
 use crate::io::Io;
@@ -85,7 +87,9 @@ impl Vertex {
 
     fn going_down(&mut self, io: &mut Io, message: Down) {
         match message {
-            Down::Admit { ticket, claims, counted_by, pins } => self.admit(io, ticket, claims, counted_by, pins),
+            Down::Admit { ticket, claims, counted_by, pins } => {
+                self.admit(io, ticket, claims, counted_by, pins)
+            }
             Down::Refuse(ticket) => self.refuse(io, ticket),
             Down::Give { object, to, hot } => {
                 for child in self.arrows.give_up(object) {
@@ -109,7 +113,8 @@ impl Vertex {
             (Decision::Refuse(ticket), _) => self.refuse(io, ticket),
             (Decision::Climb(request), Some(parent)) => parent.send_up(io, Up::Request(request)),
             (Decision::Climb(request), None) => {
-                let pin = request.pin.expect("the root covers everything, so only pinning makes a request climb");
+                let pin =
+                    request.pin.expect("the root covers everything, so only pinning makes a request climb");
                 if let Some(request) = self.token.ask(io.now, pin, request) {
                     self.admit_holder(io, *request);
                 }
@@ -117,7 +122,14 @@ impl Vertex {
         }
     }
 
-    fn admit(&mut self, io: &mut Io, ticket: Ticket, claims: Box<[Claim]>, counted_by: Option<Level>, pins: bool) {
+    fn admit(
+        &mut self,
+        io: &mut Io,
+        ticket: Ticket,
+        claims: Box<[Claim]>,
+        counted_by: Option<Level>,
+        pins: bool,
+    ) {
         let Some(toward) = self.child_toward(io, ticket) else { return };
         for &Claim { object, mode, hot } in &claims {
             let was_outside = match mode {

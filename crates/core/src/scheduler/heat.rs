@@ -57,10 +57,11 @@ impl Heat {
 
     /// The hottest of the marked objects, and its tour.
     fn hottest(&self, claims: &[Claim]) -> Option<(ObjectId, ObjectId)> {
-        let ranked = claims.iter().filter(|claim| claim.hot).map(|claim| match self.touring.get(&claim.object) {
-            Some(touring) => (touring.requests, claim.object, touring.tour),
-            None => (0, claim.object, claim.object),
-        });
+        let ranked =
+            claims.iter().filter(|claim| claim.hot).map(|claim| match self.touring.get(&claim.object) {
+                Some(touring) => (touring.requests, claim.object, touring.tour),
+                None => (0, claim.object, claim.object),
+            });
         ranked.max().map(|(_, object, tour)| (object, tour))
     }
 

@@ -29,7 +29,9 @@ pub(crate) fn after_conflict(
     // The time that an undisturbed attempt takes: the unit of every delay.
     let attempt = (timing.widest_rtt + timing.link_pace) * 3 + Duration::from_millis(1);
     match scheduler {
-        Scheduler::Backoff => AfterConflict::Wait((attempt / 4 * (1 << conflicts.min(10))).mul_f64(rng.f64())),
+        Scheduler::Backoff => {
+            AfterConflict::Wait((attempt / 4 * (1 << conflicts.min(10))).mul_f64(rng.f64()))
+        }
         // After Sharma, Estrade and Busch. A transaction has low priority, and loses conflicts, until a frame
         // drawn at random from its window; then high priority, and wins them. Each miss doubles the guess at
         // contention, and so the window, as in their adaptive variant.

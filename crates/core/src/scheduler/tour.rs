@@ -140,7 +140,12 @@ impl Tour {
         let long_waited = |parked: &Parked| now - parked.since > OVERLOAD / 2;
         self.parked > BATCH_SIZES.1
             && self.service.saturating_mul(self.parked as u32) > OVERLOAD
-            && self.stops.values().filter_map(|stop| stop.first()).chain(self.visiting.back()).any(long_waited)
+            && self
+                .stops
+                .values()
+                .filter_map(|stop| stop.first())
+                .chain(self.visiting.back())
+                .any(long_waited)
     }
 
     pub fn is_over(&self) -> bool {

@@ -19,7 +19,9 @@ mod shelf;
 mod turns;
 
 use super::{Request, ToHub, ToMember};
-use crate::directory::{self, CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Ticket, Tree, Up};
+use crate::directory::{
+    self, CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Ticket, Tree, Up,
+};
 use crate::inspect::{HotObject, Sighting};
 use crate::io::Io;
 use crate::ledger::Ledger;
@@ -153,7 +155,8 @@ impl Hub {
             return self.fence(io, seat);
         }
         let ticket = Ticket { cell: self.cell, number: self.turns.next_number() };
-        let claims = request.wants.iter().map(|want| Claim { object: want.object, mode: want.mode, hot: false });
+        let claims =
+            request.wants.iter().map(|want| Claim { object: want.object, mode: want.mode, hot: false });
         let climbing = Box::new(directory::Request {
             ticket,
             member: self.roster.id(seat),
@@ -176,7 +179,9 @@ impl Hub {
 
     fn carry_out(&mut self, io: &mut Io, decision: Decision) {
         match decision {
-            Decision::Admit(request, counted_by) => self.admit(io, request.ticket, &request.claims, counted_by),
+            Decision::Admit(request, counted_by) => {
+                self.admit(io, request.ticket, &request.claims, counted_by)
+            }
             Decision::Climb(request) => self.parent.send_up(io, Up::Request(request)),
             Decision::Refuse(ticket) => self.turns.refuse(io, ticket.number, &self.roster),
         }
@@ -240,7 +245,10 @@ impl Hub {
     }
 
     pub fn sighting(&self, now: Time, object: ObjectId) -> Sighting {
-        let line = self.shelf.turns_in_line(object).filter_map(|turn| self.turns.waiter(now, turn, object, &self.roster));
+        let line = self
+            .shelf
+            .turns_in_line(object)
+            .filter_map(|turn| self.turns.waiter(now, turn, object, &self.roster));
         Sighting { line: line.collect(), ..self.shelf.sighting(object, &self.roster) }
     }
 

@@ -58,7 +58,10 @@ impl Debts {
 
 impl Roster {
     pub fn new(members: &[NodeId]) -> Roster {
-        Roster { members: members.iter().map(|&id| Member { id, ..Member::default() }).collect(), memory_full: false }
+        Roster {
+            members: members.iter().map(|&id| Member { id, ..Member::default() }).collect(),
+            memory_full: false,
+        }
     }
 
     pub fn seat_of(&self, id: NodeId) -> Option<Seat> {
@@ -191,7 +194,8 @@ impl Roster {
                     io.send_now(member.id, ToMember::Ping);
                 }
                 Some(probed) if io.now - probed >= (deadline * 3 / 4) * (1 << member.doublings) => {
-                    (member.doublings, member.last_silence) = (MAX_DOUBLINGS.min(member.doublings + 1), io.now);
+                    (member.doublings, member.last_silence) =
+                        (MAX_DOUBLINGS.min(member.doublings + 1), io.now);
                     silent.push(Seat(index as u16));
                 }
                 _ => {}

@@ -42,7 +42,8 @@ pub(super) struct Rounds {
 
 impl Rounds {
     pub fn new(view: Arc<View>, cell: CellId, first: Round) -> Rounds {
-        let cell_of = |home| view.cells.iter().position(|cell| cell.hub == home).expect("every home is a hub");
+        let cell_of =
+            |home| view.cells.iter().position(|cell| cell.hub == home).expect("every home is a hub");
         Rounds {
             homes: view.shards.iter().map(|shard| cell_of(shard.home)).collect(),
             writes: vec![Vec::new(); view.cells.len()],

@@ -229,7 +229,14 @@ impl Shelf {
         }
     }
 
-    fn send_away(&mut self, io: &mut Io, object: ObjectId, parcel: Option<Parcel>, to: Destination, hot: bool) {
+    fn send_away(
+        &mut self,
+        io: &mut Io,
+        object: ObjectId,
+        parcel: Option<Parcel>,
+        to: Destination,
+        hot: bool,
+    ) {
         let Some(mut parcel) = parcel else {
             return io.nonsense("a hub was told to give what it has given away");
         };
@@ -358,7 +365,14 @@ fn is_sole(parcel: &Parcel) -> bool {
 }
 
 /// Objects go straight from hub to hub, whatever way their orders came.
-pub(super) fn send_parcel(io: &mut Io, view: &View, object: ObjectId, parcel: Parcel, to: Destination, hot: bool) {
+pub(super) fn send_parcel(
+    io: &mut Io,
+    view: &View,
+    object: ObjectId,
+    parcel: Parcel,
+    to: Destination,
+    hot: bool,
+) {
     let hub = match to {
         Destination::Turn(ticket) => view.cells.get(usize::from(ticket.cell)).map(|cell| cell.hub),
         Destination::Home(_) => Some(view.home_of(object)),

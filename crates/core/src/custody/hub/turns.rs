@@ -117,7 +117,9 @@ impl Turns {
 
     /// Returns false if the claims are not those of a request that awaits admission.
     pub fn admit(&mut self, now: Time, number: u64, claims: &[Claim], counted_by: Option<Level>) -> bool {
-        let Some(turn) = self.turns.get_mut(&number).filter(|turn| turn.uncleared.is_none()) else { return false };
+        let Some(turn) = self.turns.get_mut(&number).filter(|turn| turn.uncleared.is_none()) else {
+            return false;
+        };
         let wanted = turn.request.wants.iter().map(|want| (want.object, want.mode));
         if !wanted.eq(claims.iter().map(|claim| (claim.object, claim.mode))) {
             return false;
@@ -196,7 +198,8 @@ impl Turns {
         turn.stage = Stage::Granted;
         roster.lend_turn(io.now, turn.seat);
         let (id, member) = (GrantId { turn: number, attempt: turn.attempt }, roster.id(turn.seat));
-        let at_hand = turn.request.wants.iter().filter(|want| turn.after.iter().all(|ahead| ahead.0 != want.object));
+        let at_hand =
+            turn.request.wants.iter().filter(|want| turn.after.iter().all(|ahead| ahead.0 != want.object));
         let arrived = turn.last_arrival.max(turn.admitted);
         let grant = Grant {
             ask: turn.request.ask,
@@ -242,7 +245,8 @@ impl Turns {
     /// The turn, if this grant is its current one and has not been reported on.
     pub fn granted(&self, grant: GrantId, seat: Seat) -> Option<&Turn> {
         let turn = self.turns.get(&grant.turn)?;
-        (matches!(turn.stage, Stage::Granted) && turn.attempt == grant.attempt && turn.seat == seat).then_some(turn)
+        (matches!(turn.stage, Stage::Granted) && turn.attempt == grant.attempt && turn.seat == seat)
+            .then_some(turn)
     }
 
     pub fn hold_report(&mut self, number: u64, report: Report) {
@@ -273,7 +277,15 @@ impl Turns {
     }
 
     /// Lets the followers of a closed turn go on, of which the first `passed` have had their relay sent.
-    pub fn hand_on(&mut self, io: &mut Io, number: u64, turn: &Turn, passed: u32, shelf: &Shelf, roster: &Roster) {
+    pub fn hand_on(
+        &mut self,
+        io: &mut Io,
+        number: u64,
+        turn: &Turn,
+        passed: u32,
+        shelf: &Shelf,
+        roster: &Roster,
+    ) {
         for (index, &(object, to)) in turn.passes.iter().enumerate() {
             if index >= passed as usize {
                 self.supply(io, to, object, shelf, roster);
@@ -310,7 +322,8 @@ impl Turns {
 
     /// A member that has been probed is left for the roster to judge: it may be silent, not slow.
     pub fn revoke_overdue(&mut self, io: &mut Io, roster: &mut Roster) {
-        let overdue: Vec<u64> = self.deadlines.range(..=(io.now, u64::MAX)).map(|&(_, number)| number).collect();
+        let overdue: Vec<u64> =
+            self.deadlines.range(..=(io.now, u64::MAX)).map(|&(_, number)| number).collect();
         for number in overdue {
             let turn = &self.turns[&number];
             if !roster.is_probed(turn.seat) {
@@ -322,7 +335,8 @@ impl Turns {
     }
 
     pub fn drop_all_of(&mut self, io: &mut Io, seat: Seat, roster: &mut Roster) {
-        let own: Vec<u64> = self.turns.iter().filter(|(_, turn)| turn.seat == seat).map(|(&number, _)| number).collect();
+        let own: Vec<u64> =
+            self.turns.iter().filter(|(_, turn)| turn.seat == seat).map(|(&number, _)| number).collect();
         for number in own {
             self.drop_turn(io, number, roster);
         }
@@ -357,13 +371,22 @@ impl Turns {
     pub fn waiter(&self, now: Time, number: u64, object: ObjectId, roster: &Roster) -> Option<Waiter> {
         let turn = self.turns.get(&number)?;
         let running = turn.is_out() && turn.after.is_empty();
-        Some(Waiter { node: roster.id(turn.seat), mode: turn.mode_of(object)?, running, waited: now - turn.admitted })
+        Some(Waiter {
+            node: roster.id(turn.seat),
+            mode: turn.mode_of(object)?,
+            running,
+            waited: now - turn.admitted,
+        })
     }
 
     pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
         self.turns.values().filter(|turn| turn.uncleared.is_some()).flat_map(move |turn| {
             let wants = turn.request.wants.iter();
-            wants.map(move |want| HotObject { object: want.object, waiting: 1, longest_wait: now - turn.admitted })
+            wants.map(move |want| HotObject {
+                object: want.object,
+                waiting: 1,
+                longest_wait: now - turn.admitted,
+            })
         })
     }
 }

@@ -41,7 +41,9 @@ impl Kept {
     /// All of `wants`, or nothing.
     pub fn borrow(&mut self, txn: TxnId, wants: &[Want]) -> Option<Objects> {
         let free = |want: &Want| {
-            self.objects.get(&want.object).is_some_and(|kept| kept.mode >= want.mode && kept.borrower.is_none())
+            self.objects
+                .get(&want.object)
+                .is_some_and(|kept| kept.mode >= want.mode && kept.borrower.is_none())
         };
         if !wants.iter().all(free) {
             return None;
@@ -66,7 +68,8 @@ impl Kept {
         for &(object, _) in borrowed {
             let kept = self.objects.get_mut(&object).expect("a borrowed object is kept");
             kept.borrower = None;
-            if self.recalled.remove(&object).is_some() || kept.value.is_empty() || self.bytes > 2 * MAX_BYTES {
+            if self.recalled.remove(&object).is_some() || kept.value.is_empty() || self.bytes > 2 * MAX_BYTES
+            {
                 self.give_back(io, session, object);
             }
         }
@@ -94,8 +97,12 @@ impl Kept {
 
     /// Transactions that have held up a recall for too long.
     pub fn overdue_borrowers(&self, io: &Io) -> Vec<TxnId> {
-        let overdue = self.recalled.iter().filter(|&(_, &since)| io.now - since >= io.settings.timing.turn_deadline / 2);
-        let mut borrowers: Vec<_> = overdue.filter_map(|(object, _)| self.objects.get(object)?.borrower).collect();
+        let overdue = self
+            .recalled
+            .iter()
+            .filter(|&(_, &since)| io.now - since >= io.settings.timing.turn_deadline / 2);
+        let mut borrowers: Vec<_> =
+            overdue.filter_map(|(object, _)| self.objects.get(object)?.borrower).collect();
         borrowers.sort_unstable();
         borrowers.dedup();
         borrowers

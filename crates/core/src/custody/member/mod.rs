@@ -76,7 +76,7 @@ impl Member {
         self.lose_session();
     }
 
-    pub fn join(&mut self, io: &mut Io, hub: NodeId) {
+    pub fn join(&mut self, io: &Io, hub: NodeId) {
         self.session.join(io, hub);
     }
 
@@ -104,7 +104,8 @@ impl Member {
             ToMember::Grant(grant) if grant.ask.txn == OWN_BUSINESS => self.settle_from_log(io, &grant),
             ToMember::Grant(grant) => self.take_grant(io, *grant),
             ToMember::Pass { from, object, member, to } => {
-                if let Some(turn) = self.turn_of(from).and_then(|id| self.txns.get_mut(&id)?.hold.turn_mut()) {
+                if let Some(turn) = self.turn_of(from).and_then(|id| self.txns.get_mut(&id)?.hold.turn_mut())
+                {
                     turn.passes.push((object, member, to));
                 }
             }
@@ -113,12 +114,15 @@ impl Member {
             ToMember::Keep(object, mode, value) => self.kept.insert(io, &self.session, object, mode, value),
             ToMember::Recall(object) => self.kept.give_back(io, &self.session, object),
             ToMember::Committed(outcome) => {
- self.session.note_progress();
- self.acknowledge(io, &outcome);
-}
+                self.session.note_progress();
+                self.acknowledge(io, &outcome);
+            }
             ToMember::MemoryFull(full) => self.memory_full = full,
             ToMember::Ping => self.session.send(io, true, ToHub::Pong),
-            ToMember::Revoked(_) | ToMember::Refused(_) | ToMember::Supply { .. } | ToMember::Attached { .. } => {}
+            ToMember::Revoked(_)
+            | ToMember::Refused(_)
+            | ToMember::Supply { .. }
+            | ToMember::Attached { .. } => {}
         }
     }
 
@@ -250,7 +254,11 @@ impl Member {
 
     /// Ends a turn that no transaction has a use for.
     fn hand_back(&self, io: &mut Io, grant: GrantId) {
-        self.session.send(io, false, ToHub::Report(Box::new(Report { grant: Some(grant), passed: 0, record: None })));
+        self.session.send(
+            io,
+            false,
+            ToHub::Report(Box::new(Report { grant: Some(grant), passed: 0, record: None })),
+        );
     }
 
     fn is_current(&self, ask: Ask) -> bool {

@@ -9,7 +9,9 @@
 use super::Member;
 use super::session::Stage;
 use super::txn::{Hold, PINNED_FROM, Run, State, Turn, Txn, value_in};
-use crate::client::{Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want};
+use crate::client::{
+    Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want,
+};
 use crate::custody::{Grant, GrantId, Report, ToHub, ToMember};
 use crate::io::Io;
 use crate::scheduler::rivals::{self, AfterConflict};
@@ -95,7 +97,12 @@ impl Member {
         txn.count_retry(io);
         txn.conflicts += 1;
         if txn.optimistic {
-            match rivals::after_conflict(io.settings.scheduler, &io.settings.timing, txn.conflicts, &mut io.rng) {
+            match rivals::after_conflict(
+                io.settings.scheduler,
+                &io.settings.timing,
+                txn.conflicts,
+                &mut io.rng,
+            ) {
                 AfterConflict::RetryNow => self.run_body(io, id),
                 AfterConflict::Prevail => {
                     txn.optimistic = false;
@@ -106,7 +113,8 @@ impl Member {
         } else if !txn.strayed || txn.pins || txn.trace.retries < DELAYED_FROM {
             self.run_body(io, id);
         } else if txn.trace.retries < PINNED_FROM {
-            let window = (io.settings.timing.widest_rtt + io.settings.timing.link_pace) * txn.trace.retries.into();
+            let window =
+                (io.settings.timing.widest_rtt + io.settings.timing.link_pace) * txn.trace.retries.into();
             let delay = window.mul_f64(io.rng.f64());
             self.sleep(io, id, delay);
         } else {
@@ -131,20 +139,26 @@ impl Member {
             let record = self.session.record(Some(id), Vec::new(), true);
             txn.record = Some(record.number);
             let grant = txn.hold.turn_mut().map(|turn| turn.id);
-            self.session.send(io, true, ToHub::Report(Box::new(Report { grant, passed: 0, record: Some(record) })));
+            self.session.send(
+                io,
+                true,
+                ToHub::Report(Box::new(Report { grant, passed: 0, record: Some(record) })),
+            );
         }
     }
 
     fn commit(&mut self, io: &mut Io, id: TxnId) {
         let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
-        let (Some(Run { state: State::Finished(writes), .. }), Some(objects)) = (&txn.run, txn.objects()) else {
+        let (Some(Run { state: State::Finished(writes), .. }), Some(objects)) = (&txn.run, txn.objects())
+        else {
             unreachable!("only a finished run with its objects in hand commits");
         };
         let bytes: usize = writes.iter().map(|(_, value)| value.len()).sum();
         if bytes > MAX_WRITE_BYTES || writes.iter().any(|(_, value)| value.len() > MAX_OBJECT_BYTES) {
             return self.fail(io, id, Failure::TooLarge);
         }
-        let replaced = writes.iter().filter_map(|&(object, _)| value_in(objects, object)).map(|value| value.len());
+        let replaced =
+            writes.iter().filter_map(|&(object, _)| value_in(objects, object)).map(|value| value.len());
         if self.memory_full && bytes > replaced.sum() {
             return self.fail(io, id, Failure::OutOfMemory);
         }
@@ -215,7 +229,8 @@ impl Member {
         txn.trace.travel += travel;
         txn.trace.line += line;
         txn.trace.directory += waited - travel - line;
-        txn.hold = Hold::Turn(Turn { id: grant.id, objects: grant.objects, passes: Vec::new(), hot: grant.hot });
+        txn.hold =
+            Hold::Turn(Turn { id: grant.id, objects: grant.objects, passes: Vec::new(), hot: grant.hot });
         self.grants.insert(grant.id.turn, id);
         self.proceed(io, id);
         for (object, value) in self.stray_relays.remove(&grant.id).unwrap_or_default() {

@@ -123,7 +123,9 @@ impl Session {
     /// Settles the records that `outcome` covers, or else those that it does not.
     pub fn take_records(&mut self, io: &Io, outcome: &Outcome, covered: bool) -> Vec<TxnId> {
         let through = if covered { outcome.through } else { u64::MAX };
-        let taken = self.unsettled.extract_if(..=through, |&number, _| outcome.covers(io.incarnation, number) == covered);
+        let taken = self
+            .unsettled
+            .extract_if(..=through, |&number, _| outcome.covers(io.incarnation, number) == covered);
         taken.map(|(_, txn)| txn).collect()
     }
 

@@ -165,7 +165,9 @@ impl Txn {
     /// All that it wants, if it has that in hand.
     pub fn objects(&self) -> Option<&Objects> {
         match &self.hold {
-            Hold::Turn(Turn { objects, .. }) | Hold::Kept(objects) if objects.len() == self.wants.len() => Some(objects),
+            Hold::Turn(Turn { objects, .. }) | Hold::Kept(objects) if objects.len() == self.wants.len() => {
+                Some(objects)
+            }
             _ => None,
         }
     }
@@ -182,7 +184,8 @@ impl Txn {
             None => {
                 self.runs += 1;
                 let id = RunId { txn: self.id, run: self.runs };
-                self.run = Some(Run { id, given: given.clone(), read: Vec::new(), state, spent: Duration::ZERO });
+                self.run =
+                    Some(Run { id, given: given.clone(), read: Vec::new(), state, spent: Duration::ZERO });
                 Call::Run(id, given)
             }
         };
@@ -217,7 +220,8 @@ impl Txn {
     }
 
     pub fn may_have_written(&self) -> bool {
-        let writes = matches!(&self.run, Some(Run { state: State::Finished(writes), .. }) if !writes.is_empty());
+        let writes =
+            matches!(&self.run, Some(Run { state: State::Finished(writes), .. }) if !writes.is_empty());
         writes && self.record.is_some()
     }
 
@@ -228,7 +232,11 @@ impl Txn {
 
     pub fn close_trace(&mut self, now: Time) -> Trace {
         let rest = self.lap(now);
-        *(if matches!(self.hold, Hold::Reported) { &mut self.trace.ledger } else { &mut self.trace.directory }) += rest;
+        *(if matches!(self.hold, Hold::Reported) {
+            &mut self.trace.ledger
+        } else {
+            &mut self.trace.directory
+        }) += rest;
         self.trace
     }
 }

@@ -1,0 +1,78 @@
+//! The roles that a live view deals to this node. They hold nothing that outlasts the view.
+
+use crate::custody::hub::Hub;
+use crate::directory::{self, Gate, Level, Vertex};
+use crate::inspect::{HotObject, Sighting};
+use crate::io::Io;
+use crate::ledger::Ledger;
+use crate::table::Map;
+use crate::views::View;
+use crate::{ObjectId, Round, Time};
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub(crate) struct Roles {
+    pub hub: Option<Box<Hub>>,
+    site: Option<Box<Vertex>>,
+    root: Option<Box<Vertex>>,
+}
+
+impl Roles {
+    pub fn new(io: &Io, view: &Arc<View>, first_round: Round) -> Roles {
+        Roles {
+            hub: Hub::new(io, view, first_round).map(Box::new),
+            site: Vertex::new(io, view, Level::Site).map(Box::new),
+            root: Vertex::new(io, view, Level::Root).map(Box::new),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.hub.is_none() && self.site.is_none() && self.root.is_none()
+    }
+
+    pub fn receive(&mut self, io: &mut Io, message: directory::Message) {
+        match (message.level(), &mut self.hub, &mut self.site, &mut self.root, message) {
+            (Level::Hub, Some(hub), _, _, directory::Message::Down(_, message)) => {
+                hub.going_down(io, message)
+            }
+            (Level::Site, _, Some(vertex), _, message) | (Level::Root, _, _, Some(vertex), message) => {
+                vertex.receive(io, message);
+            }
+            _ => io.nonsense("a message came for a vertex that is not here"),
+        }
+    }
+
+    /// Returns when it next needs a call.
+    pub fn tick(&mut self, io: &mut Io, ledger: &Ledger) -> Time {
+        self.root.iter_mut().chain(&mut self.site).for_each(|vertex| vertex.tick(io));
+        self.hub.as_mut().map_or(Time::NEVER, |hub| hub.tick(io, ledger))
+    }
+
+    pub fn sighting(&self, now: Time, object: ObjectId) -> Sighting {
+        Sighting {
+            parked: self.gates().flat_map(|gate| gate.scheduler.parked_for(now, object)).collect(),
+            pinned: self.gates().any(|gate| gate.is_pinned(object)),
+            ..self.hub.as_ref().map(|hub| hub.sighting(now, object)).unwrap_or_default()
+        }
+    }
+
+    pub fn hot_objects(&self, now: Time, most: usize) -> Vec<HotObject> {
+        let parked = self.gates().flat_map(|gate| gate.scheduler.waits(now));
+        let mut totals = Map::<ObjectId, HotObject>::default();
+        for wait in parked.chain(self.hub.iter().flat_map(|hub| hub.waits(now))) {
+            let total = totals.entry(wait.object).or_insert(HotObject { waiting: 0, ..wait });
+            total.waiting += wait.waiting;
+            total.longest_wait = total.longest_wait.max(wait.longest_wait);
+        }
+        let mut hottest: Vec<_> = totals.into_values().filter(|hot| !hot.object.is_internal()).collect();
+        hottest.sort_unstable_by_key(|hot| (Reverse((hot.waiting, hot.longest_wait)), hot.object));
+        hottest.truncate(most);
+        hottest
+    }
+
+    fn gates(&self) -> impl Iterator<Item = &Gate> {
+        let vertices = self.root.iter().chain(&self.site).map(|vertex| &vertex.gate);
+        vertices.chain(self.hub.iter().map(|hub| &hub.gate))
+    }
+}
