@@ -1,6 +1,10 @@
 //! The `harbor` program. Each subcommand is a module with its own `Args` and `run`.
 
 mod bench;
+mod cluster;
+mod node;
+mod operate;
+mod progress;
 mod sim;
 
 use clap::{Parser, Subcommand};
@@ -16,6 +20,24 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run one node in the foreground. With no flags: a durable one-node cluster on loopback
+    Node(node::Args),
+    /// Start, stop, change or break a cluster
+    Cluster(cluster::Args),
+    /// Make the certificates, passwords and cluster file for nodes on real machines
+    Init(operate::init::Args),
+    /// Say how the cluster is, how many more failures it can take, and what to do
+    Status(operate::status::Args),
+    /// Say where an object is, and who waits for it
+    Why(operate::why::Args),
+    /// Show the hottest objects and the longest waits, live
+    Top(operate::top::Args),
+    /// List the latest slow transactions, and where their time went
+    Slow(operate::slow::Args),
+    /// Save one consistent state of a running cluster to a file
+    Backup(operate::backup::BackupArgs),
+    /// Load a backup into an empty cluster, of any size
+    Restore(operate::backup::RestoreArgs),
     /// Start a cluster, run a workload file on it, verify every answer, and stop it
     Bench(bench::Args),
     /// Run a workload file, or random workloads and faults, in the deterministic simulator
@@ -24,6 +46,15 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
+        Command::Node(args) => node::run(args),
+        Command::Cluster(args) => cluster::run(args),
+        Command::Init(args) => operate::init::run(args),
+        Command::Status(args) => operate::status::run(args),
+        Command::Why(args) => operate::why::run(args),
+        Command::Top(args) => operate::top::run(args),
+        Command::Slow(args) => operate::slow::run(args),
+        Command::Backup(args) => operate::backup::save(args),
+        Command::Restore(args) => operate::backup::restore(args),
         Command::Bench(args) => bench::run(args),
         Command::Sim(args) => sim::run(args),
     };

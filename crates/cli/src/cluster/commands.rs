@@ -1,0 +1,286 @@
+//! `harbor cluster ...`
+
+use super::membership::Newcomers;
+use super::{CONFIG_FILE, Cluster, preflight};
+use crate::operate::Dir;
+use crate::progress;
+use anyhow::{Context, Result, bail, ensure};
+use harbor::NodeId;
+use harbor::config::{Network, RoundTrips};
+use harbor_observe::words::{self, count};
+use harbor_workload::{Action, Target, Topology};
+use std::time::{Duration, Instant};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start a test cluster on this machine, or bring a stopped one back with its data
+    Up(Up),
+    /// Restart one stopped node, at its old addresses, on whatever its data directory holds
+    Start {
+        #[command(flatten)]
+        dir: Dir,
+        #[arg(long)]
+        node: u16,
+    },
+    /// Stop all nodes on this machine, and keep their data
+    Down(Dir),
+    /// Do something bad to a test cluster, or heal it
+    Fault(FaultArgs),
+    /// Add members while the cluster serves
+    Add(Add),
+    /// Remove members, running or not, while the cluster serves
+    Remove {
+        #[command(flatten)]
+        dir: Dir,
+        /// One id, or several with commas
+        #[arg(long, required = true, value_delimiter = ',')]
+        node: Vec<u16>,
+    },
+    /// Add a member in another's rack, and then remove that other
+    Replace {
+        #[command(flatten)]
+        dir: Dir,
+        #[arg(long)]
+        node: u16,
+        /// The new member's machine, as for `harbor init`; by default, this one
+        #[arg(long)]
+        host: Option<String>,
+    },
+    /// Start a cluster that waits for members that will not come back. This can lose data
+    ForceStart {
+        #[command(flatten)]
+        dir: Dir,
+        /// Without this, the command only says what it would risk
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct Up {
+    #[command(flatten)]
+    dir: Dir,
+    /// How many processes. May be left out for a cluster that exists
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    sites: u16,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    racks_per_site: u16,
+    /// Round trips to inject: within a rack, between racks, and between sites
+    #[arg(long, value_name = "RACK,SITE,WIDE", value_parser = parse_round_trips)]
+    rtt_ms: Option<RoundTrips>,
+    /// How long to wait for the nodes to serve
+    #[arg(long, default_value_t = 60)]
+    wait_s: u64,
+}
+
+#[derive(clap::Args)]
+struct FaultArgs {
+    #[command(flatten)]
+    dir: Dir,
+    /// kill, wipe, rewind (to the disk of the cluster's first second), pause, isolate or slow;
+    /// or heal, which ends the last three
+    action: String,
+    /// nodes:A-B (B left out), rack:N, site:N, random:COUNT, minority, all, holder:OBJECT, busiest:COUNT
+    /// or role:NAME
+    target: Option<Target>,
+    /// What `slow` adds to each link
+    #[arg(long, default_value = "50", value_parser = |text: &str| parse_span(text, 1e-3))]
+    delay_ms: Duration,
+    /// Wait this long, and then restart, resume or heal the targets
+    #[arg(long, value_parser = |text: &str| parse_span(text, 1.0))]
+    for_s: Option<Duration>,
+    /// For the targets that are drawn at random
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+#[derive(clap::Args)]
+struct Add {
+    #[command(flatten)]
+    dir: Dir,
+    /// How many processes to add on this machine
+    #[arg(long, conflicts_with = "hosts")]
+    nodes: Option<usize>,
+    /// Other machines, as for `harbor init`
+    #[arg(long, value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// By default, the site and the rack with fewest nodes
+    #[arg(long)]
+    site: Option<u16>,
+    #[arg(long, default_value_t = 0, requires = "site")]
+    rack: u16,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match args.command {
+        Command::Up(args) => up(args),
+        Command::Start { dir, node } => start(&dir.open()?, NodeId(node)),
+        Command::Down(dir) => dir.open()?.down(),
+        Command::Fault(args) => fault(args),
+        Command::Add(args) => {
+            let newcomers = args.nodes.map_or(Newcomers::Hosts(args.hosts), Newcomers::Local);
+            add(&mut args.dir.open()?, &newcomers, args.site.map(|site| (site, args.rack)))
+        }
+        Command::Remove { dir, node } => {
+            remove(&mut dir.open()?, &Vec::from_iter(node.into_iter().map(NodeId)))
+        }
+        Command::Replace { dir, node, host } => {
+            let mut cluster = dir.open()?;
+            let old = cluster.config().node(NodeId(node))?.clone();
+            let newcomer = host.map_or(Newcomers::Local(1), |host| Newcomers::Hosts(vec![host]));
+            add(&mut cluster, &newcomer, Some((old.site, old.rack)))?;
+            remove(&mut cluster, &[old.id])
+        }
+        Command::ForceStart { dir, accept_data_loss } => {
+            dir.open()?.force_start(accept_data_loss)?;
+            println!(
+                "The cluster serves. Wipe the missing nodes before you start them again, or remove them."
+            );
+            Ok(())
+        }
+    }
+}
+
+fn up(args: Up) -> Result<()> {
+    let is_new = !args.dir.path.join(CONFIG_FILE).exists();
+    let cluster = if is_new { create(&args)? } else { reopen(&args)? };
+    let nodes = cluster.local_nodes();
+    let bar = progress::bar("starting nodes", nodes.len() as u64);
+    let started = cluster.start(nodes).and_then(|()| {
+        cluster.wait_until_serving(Duration::from_secs(args.wait_s), |ready| bar.set_position(ready as u64))
+    });
+    drop(bar);
+    match started {
+        Ok(()) if is_new => cluster.save_disks(nodes)?,
+        Ok(()) => {}
+        Err(error) if is_new => return cluster.down().and(Err(error)),
+        // They may only be slow, and any remedy needs them.
+        Err(error) => bail!("{error:#}\nThe other nodes keep running; `harbor cluster down` stops them."),
+    }
+
+    let first = &cluster.config().nodes[0];
+    println!("Serving: {} in {}", count(nodes.len(), "node"), cluster.dir().display());
+    println!(
+        "  Redis protocol  {}  (`harbor status --nodes` lists the others)",
+        first.resp.as_deref().unwrap_or("-")
+    );
+    println!("  Web page        {}", crate::operate::page_address(cluster.config(), first));
+    Ok(())
+}
+
+fn create(args: &Up) -> Result<Cluster> {
+    let nodes = args
+        .nodes
+        .context("there is no cluster in that directory yet; say how many --nodes it is to have")?;
+    let topology = Topology {
+        nodes: nodes.into(),
+        sites: args.sites.into(),
+        racks_per_site: args.racks_per_site.into(),
+    };
+    Cluster::create(&args.dir.path, topology, None, |config| {
+        config.network = args.rtt_ms.map(|rtt_ms| Network { rtt_ms, jitter: 0.0 });
+    })
+}
+
+fn reopen(args: &Up) -> Result<Cluster> {
+    let cluster = args.dir.open()?;
+    let size = cluster.config().nodes.len();
+    ensure!(
+        cluster.local_nodes().len() == size,
+        "this cluster's nodes are on other machines; start them there"
+    );
+    ensure!(
+        args.nodes.is_none_or(|nodes| usize::from(nodes) == size),
+        "{} holds a cluster of {}. Leave out --nodes to bring it back, and then use `harbor cluster add` or `remove`",
+        cluster.dir().display(),
+        count(size, "node")
+    );
+    preflight::check(cluster.dir(), size, size)?;
+    cluster.heal()?;
+    Ok(cluster)
+}
+
+fn start(cluster: &Cluster, node: NodeId) -> Result<()> {
+    cluster.config().node(node)?;
+    ensure!(cluster.local_nodes().contains(&node), "node {node} is on another machine; start it there");
+    // Whoever has just signalled it need not wait for it to go.
+    if let Some(old) =
+        cluster.process(node).filter(|old| !old.exits_by(Instant::now() + Duration::from_secs(5)))
+    {
+        bail!(
+            "node {node} is still there, as process {}{}",
+            old.pid(),
+            if old.is_paused() { ", paused" } else { "" }
+        );
+    }
+    cluster.start(&[node])?;
+    let pid = cluster.pid(node);
+    cluster.wait_for(&[node], |report| Some(report.pid) == pid, Duration::from_secs(30), |_| ())
+}
+
+fn fault(args: FaultArgs) -> Result<()> {
+    let cluster = args.dir.open()?;
+    ensure!(
+        cluster.config().test_cluster,
+        "only a test cluster, such as `harbor cluster up` makes, obeys faults"
+    );
+    if args.action == "heal" {
+        ensure!(args.target.is_none(), "`heal` takes no target: it ends all faults");
+        return cluster.heal();
+    }
+    let action: Action = args.action.parse().map_err(|problem| anyhow::anyhow!("{problem}, heal"))?;
+    let target = args.target.context("say which nodes, such as nodes:0-2 or role:hub")?;
+    let nodes = cluster.resolve(&target, args.seed.unwrap_or_else(|| fastrand::u64(..)))?;
+    cluster.strike(action, &nodes, args.delay_ms)?;
+    println!("{}: {}", action.name(), words::nodes(nodes.clone()));
+    if let Some(span) = args.for_s {
+        std::thread::sleep(span);
+        cluster.undo(action, &nodes, args.delay_ms)?;
+    }
+    Ok(())
+}
+
+fn add(cluster: &mut Cluster, newcomers: &Newcomers, place: Option<(u16, u16)>) -> Result<()> {
+    let added = cluster.add(newcomers, place)?;
+    println!("Added {}.", words::nodes(added));
+    remind_to_copy(cluster);
+    Ok(())
+}
+
+fn remove(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<()> {
+    cluster.remove(nodes)?;
+    println!(
+        "Removed {}. Nothing on a removed node's disk is needed any more.",
+        words::nodes(nodes.to_vec())
+    );
+    remind_to_copy(cluster);
+    Ok(())
+}
+
+fn remind_to_copy(cluster: &Cluster) {
+    if cluster.local_nodes().len() < cluster.config().nodes.len() {
+        println!(
+            "Now copy {CONFIG_FILE} to every host: a node that loses its disk relies on it. None needs a restart."
+        );
+    }
+}
+
+fn parse_round_trips(text: &str) -> Result<RoundTrips, &'static str> {
+    match text.split(',').map(|ms| ms.trim().parse().ok()).collect::<Vec<_>>()[..] {
+        [Some(rack), Some(site), Some(wide)] => Ok(RoundTrips { rack, site, wide }),
+        _ => Err("give three numbers, such as 0.2,0.5,4"),
+    }
+}
+
+fn parse_span(text: &str, unit_s: f64) -> Result<Duration, &'static str> {
+    let span = text.parse().ok().and_then(|units: f64| Duration::try_from_secs_f64(units * unit_s).ok());
+    span.ok_or("give a number that is not negative")
+}

@@ -1,0 +1,126 @@
+//! A node's process, found again from its pid file.
+//!
+//! Pids are recycled, so the file also says when the process started, and in which boot of the machine. We
+//! open a pidfd first and compare afterwards: a signal sent through it then reaches that process or none.
+
+use anyhow::{Context, Result};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
+};
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
+use std::process::Command;
+use std::sync::{LazyLock, mpsc};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+pub struct Process {
+    pid: u32,
+    handle: OwnedFd,
+}
+
+impl Process {
+    pub fn spawn(command: Command, pid_file: &Path) -> Result<()> {
+        let pid = spawn_from_lasting_thread(command).context("cannot start a process")?;
+        let identity = identity(pid).context("cannot read /proc; local clusters need Linux")?;
+        fs::write(pid_file, format!("{pid}\n{identity}\n"))
+            .with_context(|| format!("cannot write {}", pid_file.display()))
+    }
+
+    /// `None` unless the process that the file names is still there, running or paused.
+    pub fn find(pid_file: &Path) -> Option<Process> {
+        let text = fs::read_to_string(pid_file).ok()?;
+        let (pid, recorded) = text.trim_end().split_once('\n')?;
+        let pid: u32 = pid.parse().ok()?;
+        let handle = pidfd_open(Pid::from_raw(pid.try_into().ok()?)?, PidfdFlags::empty()).ok()?;
+        let process = Process { pid, handle };
+        (identity(pid)? == recorded && !process.exits_by(Instant::now())).then_some(process)
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        // It can only fail if the process has just exited, and then nothing is left to do.
+        let _ = pidfd_send_signal(&self.handle, signal);
+    }
+
+    /// Once this is true every thread is gone, and so the node's ports and its data directory are free.
+    pub fn exits_by(&self, deadline: Instant) -> bool {
+        let exited = loop {
+            let left = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
+            match poll(&mut [PollFd::new(&self.handle, PollFlags::IN)], left.as_ref()) {
+                Err(rustix::io::Errno::INTR) => continue,
+                ready => break ready == Ok(1),
+            }
+        };
+        if exited {
+            // Reaps it, if it is our child.
+            let _ = waitid(WaitId::PidFd(self.handle.as_fd()), WaitIdOptions::EXITED | WaitIdOptions::NOHANG);
+        }
+        exited
+    }
+
+    pub fn is_paused(&self) -> bool {
+        stat_field(self.pid, 3).is_some_and(|state| state == "T")
+    }
+}
+
+/// Processor time that a process has used so far, over all its threads.
+pub fn cpu_time(pid: u32) -> Option<Duration> {
+    let ticks = |field| stat_field(pid, field)?.parse::<u64>().ok();
+    Some(Duration::from_millis((ticks(14)? + ticks(15)?) * 1000 / rustix::param::clock_ticks_per_second()))
+}
+
+fn identity(pid: u32) -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    Some(format!("started at tick {} of boot {}", stat_field(pid, 22)?, boot.trim()).trim_end().to_owned())
+}
+
+/// Fields are numbered as in proc(5). The second is the program's name, which may hold anything.
+fn stat_field(pid: u32, field: usize) -> Option<String> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    Some(stat.rsplit_once(')')?.1.split_whitespace().nth(field - 3)?.to_owned())
+}
+
+/// To Linux, the parent that a child dies with is the *thread* that started it. This one never ends.
+fn spawn_from_lasting_thread(command: Command) -> io::Result<u32> {
+    type Job = (Command, mpsc::SyncSender<io::Result<u32>>);
+    static SPAWNER: LazyLock<mpsc::SyncSender<Job>> = LazyLock::new(|| {
+        let (sender, jobs) = mpsc::sync_channel::<Job>(0);
+        thread::spawn(move || {
+            for (mut command, reply) in jobs {
+                let _ = reply.send(command.spawn().map(|child| child.id()));
+            }
+        });
+        sender
+    });
+    let (reply, pid) = mpsc::sync_channel(1);
+    SPAWNER.send((command, reply)).expect("the spawner never ends");
+    pid.recv().expect("the spawner answers every job")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recycled_pid_is_not_mistaken_for_the_node() {
+        let dir = tempfile::tempdir().unwrap();
+        let (real, stale) = (dir.path().join("real.pid"), dir.path().join("stale.pid"));
+        let mut sleep = Command::new("sleep");
+        sleep.arg("60");
+        Process::spawn(sleep, &real).unwrap();
+        let process = Process::find(&real).expect("it has just started");
+
+        fs::write(&stale, fs::read_to_string(&real).unwrap().replace("tick ", "tick 1")).unwrap();
+        let mistaken = Process::find(&stale).is_some();
+
+        process.signal(Signal::KILL);
+        assert!(process.exits_by(Instant::now() + Duration::from_secs(30)));
+        assert!(!mistaken);
+        assert!(Process::find(&real).is_none());
+    }
+}

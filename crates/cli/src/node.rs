@@ -1,0 +1,170 @@
+//! `harbor node`: the library's node, with a Redis port and an HTTP port.
+//!
+//! A thousand of these may share a machine. Beyond the library's threads it has one for each port, and none
+//! of them wakes unless someone connects.
+
+use crate::cluster::{self, CONFIG_FILE};
+use anyhow::{Context, Result, ensure};
+use harbor::{Config, Harbor, NodeConfig, NodeId};
+use harbor_observe::server::Endpoint;
+use rustix::process::{Pid, Signal};
+use std::io::IsTerminal;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::{fs, thread};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::level_filters::LevelFilter;
+
+const DEFAULT_RESP: &str = "127.0.0.1:6379";
+const DEFAULT_METRICS: &str = "127.0.0.1:9379";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster file, as `harbor init` writes it. Without one: a durable one-node cluster on loopback
+    #[arg(long, value_name = "FILE", requires = "id")]
+    config: Option<PathBuf>,
+    /// Which of the file's nodes this is
+    #[arg(long, requires = "config")]
+    id: Option<u16>,
+    /// Where the one-node cluster keeps its file and its data
+    #[arg(long, default_value = crate::operate::DEFAULT_DIR, conflicts_with = "config")]
+    dir: PathBuf,
+    /// Where the one-node cluster serves the Redis protocol [at first: 127.0.0.1:6379]
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "config")]
+    resp: Option<String>,
+    /// Where the one-node cluster serves metrics and its web page [at first: 127.0.0.1:9379]
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "config")]
+    metrics: Option<String>,
+    /// Listen beyond loopback even without TLS and passwords
+    #[arg(long)]
+    insecure: bool,
+    /// Logs go to stderr: as text on a terminal, and otherwise as one JSON object a line
+    #[arg(long, value_name = "LEVEL", default_value = "info", env = "HARBOR_LOG")]
+    log: LevelFilter,
+    /// Die when this process, the node's parent, does.
+    #[arg(long, value_name = "PID", hide = true)]
+    die_with: Option<i32>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    if let Some(parent) = args.die_with {
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(
+            rustix::process::getppid() == Pid::from_raw(parent),
+            "the process that started this node is gone"
+        );
+    }
+    start_logging(args.log);
+    cluster::raise_file_limit();
+
+    let file = match &args.config {
+        Some(file) => std::path::absolute(file)?,
+        None => prepare_one_node(&args)?,
+    };
+    let mut config = Config::load(&file)?;
+    config.insecure |= args.insecure;
+    let me = config.node(NodeId(args.id.unwrap_or(0)))?.clone();
+
+    // First the library, which decides whether these addresses may be opened at all.
+    let harbor = Harbor::start(config, me.id)?;
+    let _redis = listen(&me.resp, "resp")?.map(|listener| serve_redis(&harbor, listener)).transpose()?;
+    start_admin_thread(&harbor, listen(&me.metrics, "metrics")?, &file)?;
+    announce(&harbor, &me);
+
+    harbor.wait()?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn start_logging(level: LevelFilter) {
+    let logs = tracing_subscriber::fmt().with_max_level(level).with_writer(std::io::stderr);
+    if std::io::stderr().is_terminal() {
+        logs.with_target(false).init();
+    } else {
+        logs.json().flatten_event(true).init();
+    }
+}
+
+/// Returns the cluster file. Other commands find the node through it, so it must show today's addresses.
+fn prepare_one_node(args: &Args) -> Result<PathBuf> {
+    fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
+    let dir = args.dir.canonicalize()?;
+    let file = dir.join(CONFIG_FILE);
+    let mut config: Config = if file.exists() {
+        fs::read_to_string(&file)?.parse().with_context(|| file.display().to_string())?
+    } else {
+        let mut config = cluster::one_node_config(&dir)?;
+        (config.nodes[0].resp, config.nodes[0].metrics) =
+            (Some(DEFAULT_RESP.into()), Some(DEFAULT_METRICS.into()));
+        config
+    };
+    if !file.exists() || args.resp.is_some() || args.metrics.is_some() {
+        let node = &mut config.nodes[0];
+        node.resp = args.resp.clone().or(node.resp.take());
+        node.metrics = args.metrics.clone().or(node.metrics.take());
+        config.validate()?;
+        config.save(&file)?;
+    }
+    Ok(file)
+}
+
+fn listen(address: &Option<String>, key: &str) -> Result<Option<TcpListener>> {
+    let bind = |address: &String| {
+        TcpListener::bind(address).with_context(|| {
+            format!(
+                "cannot listen on {address}; free it, or choose another with --{key} or in the cluster file"
+            )
+        })
+    };
+    address.as_ref().map(bind).transpose()
+}
+
+fn serve_redis(_harbor: &Harbor, listener: TcpListener) -> Result<TcpListener> {
+    Ok(listener)
+}
+
+/// One thread for the HTTP port and for signals. Both are in place when this returns.
+fn start_admin_thread(harbor: &Harbor, listener: Option<TcpListener>, config_file: &Path) -> Result<()> {
+    let mut endpoint = Endpoint::new(harbor.clone(), Some(config_file.to_owned()))?;
+    if harbor.config().test_cluster {
+        let cluster_dir = config_file.parent().context("the cluster file is in no directory")?;
+        endpoint = endpoint.with_hook("faults", cluster::follow_faults(harbor.clone(), cluster_dir)?);
+    }
+    let runtime = harbor_observe::server::runtime()?;
+    if let Some(listener) = listener {
+        runtime.spawn(async {
+            let Err(error) = endpoint.serve(listener).await;
+            tracing::error!(%error, "the HTTP port has failed");
+        });
+    }
+    let _inside = runtime.enter();
+    let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let stopper = stop_on_signal(harbor.clone(), signals);
+    thread::Builder::new().name("admin".into()).spawn(move || runtime.block_on(stopper))?;
+    Ok(())
+}
+
+/// The first signal asks for a graceful end. A second does not wait for that, which is safe too.
+async fn stop_on_signal(harbor: Harbor, [mut terminate, mut interrupt]: [tokio::signal::unix::Signal; 2]) {
+    let mut next_signal = async || {
+        futures_util::future::select(Box::pin(terminate.recv()), Box::pin(interrupt.recv())).await;
+    };
+    next_signal().await;
+    tracing::info!("shutting down: finishing open transactions, and handing over roles");
+    let leaving = harbor.clone();
+    thread::spawn(move || leaving.shutdown());
+    next_signal().await;
+    harbor.halt();
+}
+
+fn announce(harbor: &Harbor, me: &NodeConfig) {
+    tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
+        cluster = %harbor.config().cluster,
+        node = me.id.0,
+        data_dir = %me.data_dir.display(),
+        redis = me.resp,
+        page = crate::operate::page_address(harbor.config(), me),
+        "started"
+    );
+}

@@ -1,0 +1,120 @@
+//! `harbor init`: all that a cluster on real machines needs before its first start.
+
+use crate::cluster::CONFIG_FILE;
+use anyhow::{Context, Result, ensure};
+use harbor::config::{Role, Tls, User};
+use harbor::{Config, NodeConfig, NodeId};
+use harbor_observe::words::count;
+use harbor_workload::Topology;
+use std::collections::BTreeSet;
+use std::fs::{DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+/// For the Redis protocol, for other nodes, and for HTTP.
+const USUAL_PORTS: [u16; 3] = [6379, 7379, 9379];
+const USERS: [(&str, Role); 3] =
+    [("admin", Role::Admin), ("app", Role::ReadWrite), ("viewer", Role::ReadOnly)];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A new directory for the cluster file, the certificates and the passwords
+    #[arg(long)]
+    dir: PathBuf,
+    /// A name or address for each node, in order. A node uses the ports 6379 (Redis), 7379 (other nodes) and
+    /// 9379 (HTTP); or, given as HOST:PORT, that port and the next two
+    #[arg(long, required = true, value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// The hosts are dealt evenly, in order, to sites and then to racks
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    sites: u16,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    racks_per_site: u16,
+    /// On each host, the directory under which its node keeps its data
+    #[arg(long, default_value = "/var/lib/harbor")]
+    data_dir: PathBuf,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let mut config = Config::new(place_nodes(&args)?);
+    config.validate()?;
+    let file = args.dir.join(CONFIG_FILE);
+    ensure!(
+        !file.exists(),
+        "{} exists, and new secrets would lock its nodes out; use a new directory",
+        file.display()
+    );
+    DirBuilder::new().recursive(true).mode(0o700).create(&args.dir).context("cannot create the directory")?;
+
+    let passwords = args.dir.join("passwords");
+    let mut list = File::options()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(&passwords)
+        .with_context(|| format!("cannot create {}", passwords.display()))?;
+    for (name, role) in USERS {
+        let password = User::random_password();
+        writeln!(list, "{name} {password}")?;
+        config.users.push(User::new(name, &password, role));
+    }
+    list.sync_all()?;
+
+    // Relative paths, so that the directory can be copied to any place on any host.
+    let dir = args.dir.canonicalize()?;
+    let tls = harbor::tls::generate(&config, &dir.join("tls"))?;
+    let [ca, cert, key] =
+        [tls.ca, tls.cert, tls.key].map(|path| path.strip_prefix(&dir).unwrap_or(&path).to_owned());
+    config.tls = Some(Tls { ca, cert, key, clients: true });
+    config.save(&file)?;
+
+    println!("Made a cluster of {} in {}:", count(config.nodes.len(), "node"), args.dir.display());
+    println!("  {CONFIG_FILE}  for every host. Whoever can read it is the cluster's operator");
+    println!(
+        "  tls/          ca.pem for every host and client; node-I.* for host I alone; ca.key for nobody"
+    );
+    println!("  passwords     of the users admin, app and viewer. No host needs it");
+    println!("On host I, run: harbor node --config {CONFIG_FILE} --id I");
+    Ok(())
+}
+
+fn place_nodes(args: &Args) -> Result<Vec<NodeConfig>> {
+    let (sites, racks_per_site) = (args.sites.into(), args.racks_per_site.into());
+    let topology = Topology { nodes: args.hosts.len(), sites, racks_per_site };
+    let place = |(index, host): (usize, &String)| {
+        let node = node_on(host, NodeId(index.try_into()?), &args.data_dir.join("node"))?;
+        let (site, rack) =
+            (topology.site_of(index) as u16, (topology.rack_of(index) % racks_per_site) as u16);
+        Ok(NodeConfig { site, rack, ..node })
+    };
+    let nodes: Vec<NodeConfig> = args.hosts.iter().enumerate().map(place).collect::<Result<_>>()?;
+    let mut taken = BTreeSet::new();
+    for address in nodes.iter().flat_map(|node| [&node.resp, &node.peer, &node.metrics]).flatten() {
+        ensure!(
+            taken.insert(address),
+            "two nodes would listen on {address}; give each a HOST:PORT, 3 ports apart"
+        );
+    }
+    Ok(nodes)
+}
+
+/// A node on `host`, with its data in a directory beside `sibling`.
+pub fn node_on(host: &str, id: NodeId, sibling: &Path) -> Result<NodeConfig> {
+    let (name, ports) = match host.rsplit_once(':').filter(|_| !host.ends_with(']')) {
+        Some((name, port)) => {
+            let first =
+                port.parse().ok().filter(|port| (1..u16::MAX - 1).contains(port) && !name.ends_with(':'));
+            let first: u16 = first.with_context(|| format!("`{host}` is not HOST or HOST:PORT"))?;
+            (name, [first, first + 1, first + 2])
+        }
+        None => (host, USUAL_PORTS),
+    };
+    let [resp, peer, metrics] = ports.map(|port| Some(format!("{name}:{port}")));
+    Ok(NodeConfig {
+        resp,
+        peer,
+        metrics,
+        ..NodeConfig::new(id, sibling.with_file_name(format!("node-{id}")))
+    })
+}

@@ -1,0 +1,70 @@
+//! `harbor status`
+
+use super::{Dir, show, show_json, table};
+use anyhow::Result;
+use harbor_observe::survey::{ClusterStatus, Diagnosis, Health, NodeStatus};
+use harbor_observe::words::{count, thousands};
+use indicatif::HumanBytes;
+
+/// In a cluster larger than this, nodes with no role are listed only on request.
+const FITS_A_SCREEN: usize = 30;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    dir: Dir,
+    #[arg(long)]
+    json: bool,
+    /// List every node, however many
+    #[arg(long, conflicts_with = "json")]
+    nodes: bool,
+}
+
+/// Succeeds whenever it can say how the cluster is, even if that is badly.
+pub fn run(args: Args) -> Result<()> {
+    let status = args.dir.open()?.status();
+    if args.json {
+        return show_json(&status);
+    }
+    show(describe(&status.diagnosis))?;
+    if status.diagnosis.health != Health::Unavailable {
+        let ClusterStatus { view, objects, object_bytes, .. } = status;
+        show(format_args!(
+            "\nView {view}. About {} in {}.",
+            count(objects, "object"),
+            HumanBytes(object_bytes)
+        ))?;
+    }
+    let everyone = args.nodes || status.nodes.len() <= FITS_A_SCREEN;
+    let listed = Vec::from_iter(status.nodes.iter().filter(|node| everyone || !node.roles.is_empty()));
+    let headings = [">NODE", "STATE", ">SITE", ">RACK", "ROLES", ">HOLDS", ">PID", "REDIS", "HTTP"];
+    show(format_args!("\n{}", table(headings, listed.iter().map(|node| row(node)))))?;
+    if !everyone {
+        show(format_args!(" and {} with no role (--nodes lists them)", status.nodes.len() - listed.len()))?;
+    }
+    Ok(())
+}
+
+pub fn describe(diagnosis: &Diagnosis) -> String {
+    let mut lines = vec![diagnosis.summary.clone()];
+    for problem in &diagnosis.problems {
+        lines.push(format!("  - {}", problem.what));
+        lines.extend(problem.advice.iter().map(|advice| format!("    {advice}")));
+    }
+    lines.join("\n")
+}
+
+fn row(node: &NodeStatus) -> [String; 9] {
+    let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".to_owned());
+    [
+        node.id.to_string(),
+        node.state.name().to_owned(),
+        node.site.to_string(),
+        node.rack.to_string(),
+        Vec::from_iter(node.roles.iter().map(|role| role.name())).join(" "),
+        thousands(node.objects_held as u64),
+        or_dash(node.pid.map(|pid| pid.to_string())),
+        or_dash(node.resp.clone()),
+        or_dash(node.metrics.clone()),
+    ]
+}

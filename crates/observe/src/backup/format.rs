@@ -1,0 +1,138 @@
+//! The backup file: a line that names the format, then frames.
+//!
+//! ```text
+//! frame = length (4 bytes) | checksum (4 bytes) | a `Frame`, in postcard
+//! ```
+//!
+//! Each checksum runs on from the one before, so a frame that is missing, repeated, out of place or from
+//! another backup shows like any other damage. A file is complete only if it stops right after `End`.
+//! It holds keys and values, and nothing of the cluster's size, secret or shards.
+
+use anyhow::{Context, Result, bail, ensure};
+use harbor::Entry;
+use serde::{Deserialize, Serialize};
+use std::io::Read;
+
+const MAGIC: &[u8] = b"Harbor backup, format 1\n";
+/// Far above any frame that we write; a damaged length must not make us read without bound.
+const MAX_FRAME_BYTES: u32 = 64 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Frame {
+    Entries(Vec<Entry>),
+    End,
+    /// The node could not finish, for this reason.
+    Failed(String),
+}
+
+#[derive(Default)]
+pub(super) struct Encoder {
+    /// `None` before the first frame.
+    checksum: Option<u32>,
+}
+
+impl Encoder {
+    pub fn encode(&mut self, frame: &Frame) -> Vec<u8> {
+        let payload = postcard::to_stdvec(frame).expect("frames can always be encoded");
+        let magic = if self.checksum.is_none() { MAGIC } else { &[] };
+        let checksum = *self.checksum.insert(run_on(self.checksum.unwrap_or(0), &payload));
+        [magic, &(payload.len() as u32).to_le_bytes(), &checksum.to_le_bytes(), &payload].concat()
+    }
+}
+
+pub(super) struct Decoder<R> {
+    source: R,
+    checksum: u32,
+    offset: u64,
+}
+
+impl<R: Read> Decoder<R> {
+    pub fn new(source: R) -> Result<Decoder<R>> {
+        let mut decoder = Decoder { source, checksum: 0, offset: 0 };
+        let known = decoder.take(MAGIC.len() as u32).is_ok_and(|magic| magic == MAGIC);
+        ensure!(known, "it is not a backup that this version of Harbor can read");
+        Ok(decoder)
+    }
+
+    /// `None` at the end of a complete file.
+    pub fn next_entries(&mut self) -> Result<Option<Vec<Entry>>> {
+        let start = self.offset;
+        let damaged = || format!("it is damaged, in the frame at byte {start}");
+        let (length, checksum) = (self.take_number()?, self.take_number()?);
+        ensure!(length <= MAX_FRAME_BYTES, damaged());
+        let payload = self.take(length)?;
+        self.checksum = run_on(self.checksum, &payload);
+        ensure!(self.checksum == checksum, damaged());
+        match postcard::from_bytes(&payload).with_context(damaged)? {
+            Frame::Entries(entries) => Ok(Some(entries)),
+            Frame::Failed(reason) => bail!("the node could not finish it: {reason}"),
+            Frame::End => {
+                ensure!(self.source.read(&mut [0])? == 0, "it goes on past its end");
+                Ok(None)
+            }
+        }
+    }
+
+    fn take_number(&mut self) -> Result<u32> {
+        Ok(u32::from_le_bytes(self.take(4)?.try_into().expect("four bytes were taken")))
+    }
+
+    fn take(&mut self, length: u32) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.offset += self.source.by_ref().take(length.into()).read_to_end(&mut bytes)? as u64;
+        ensure!(bytes.len() == length as usize, "it is cut short, at byte {}", self.offset);
+        Ok(bytes)
+    }
+}
+
+fn run_on(checksum: u32, payload: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+    hasher.update(payload);
+    hasher.finalize()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn entry(key: &str) -> Entry {
+        Entry { key: key.into(), value: b"value".into(), hidden: false }
+    }
+
+    fn frames() -> Vec<Vec<u8>> {
+        let mut encoder = Encoder::default();
+        let entries = ["a", "b", "c"].map(|key| Frame::Entries(vec![entry(key)]));
+        entries.iter().chain([&Frame::End]).map(|frame| encoder.encode(frame)).collect()
+    }
+
+    fn read(file: &[u8]) -> Result<Vec<Entry>> {
+        let (mut decoder, mut all) = (Decoder::new(file)?, Vec::new());
+        while let Some(entries) = decoder.next_entries()? {
+            all.extend(entries);
+        }
+        Ok(all)
+    }
+
+    #[test]
+    fn every_flipped_bit_and_every_cut_is_refused() {
+        let file = frames().concat();
+        assert_eq!(read(&file).unwrap(), ["a", "b", "c"].map(entry));
+        for bit in 0..8 * file.len() {
+            let mut damaged = file.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(read(&damaged).is_err(), "bit {bit} went unnoticed");
+        }
+        for length in 0..file.len() {
+            assert!(read(&file[..length]).is_err(), "a cut at {length} went unnoticed");
+        }
+    }
+
+    #[test]
+    fn whole_frames_cannot_be_dropped_repeated_or_swapped() {
+        let frames = frames();
+        for order in [&[0, 2, 3][..], &[0, 1, 1, 2, 3], &[0, 2, 1, 3], &[0, 1, 2, 3, 3]] {
+            let file: Vec<u8> = order.iter().flat_map(|&index| frames[index].clone()).collect();
+            assert!(read(&file).is_err(), "{order:?} went unnoticed");
+        }
+    }
+}

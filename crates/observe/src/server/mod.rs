@@ -1,0 +1,119 @@
+//! A node's HTTP port. [`routes`](Endpoint::answer) lists all that it serves.
+//!
+//! It runs on the caller's single-threaded runtime, and wakes only for a request. Calls into the node block,
+//! so they run on threads that end when they have been idle for a moment.
+
+mod access;
+mod page;
+mod routes;
+
+pub(crate) use access::token_for;
+
+use crate::survey::Watch;
+use anyhow::Result;
+use harbor::Harbor;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsAcceptor;
+
+const MAX_CONNECTIONS: usize = 128;
+/// How long a connection may take over its handshake, or sit between requests.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Endpoint {
+    harbor: Harbor,
+    tls: Option<TlsAcceptor>,
+    watch: Watch,
+    hooks: BTreeMap<&'static str, Hook>,
+}
+
+/// Answers `POST /api/test/NAME`. It may block.
+pub type Hook = Arc<dyn Fn(&[u8]) -> Result<Vec<u8>, String> + Send + Sync>;
+
+impl Endpoint {
+    /// `config_file` is read again when it changes, to learn the addresses of nodes that joined later.
+    pub fn new(harbor: Harbor, config_file: Option<PathBuf>) -> Result<Endpoint> {
+        let tls = harbor::tls::acceptor(harbor.config(), harbor.id())?.map(TlsAcceptor::from);
+        Ok(Endpoint { watch: Watch::new(config_file), tls, hooks: BTreeMap::new(), harbor })
+    }
+
+    /// Only the nodes of a test cluster run hooks.
+    pub fn with_hook(mut self, name: &'static str, hook: Hook) -> Endpoint {
+        self.hooks.insert(name, hook);
+        self
+    }
+
+    pub async fn serve(self, listener: std::net::TcpListener) -> Result<Infallible> {
+        listener.set_nonblocking(true)?;
+        let listener = TcpListener::from_std(listener)?;
+        let (endpoint, room) = (Arc::new(self), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+        loop {
+            let place = room.clone().acquire_owned().await?;
+            match listener.accept().await {
+                Ok((stream, _)) => {
+                    let endpoint = endpoint.clone();
+                    tokio::spawn(async move {
+                        if let Err(error) = endpoint.greet(stream).await {
+                            tracing::debug!(%error, "an HTTP connection failed");
+                        }
+                        drop(place);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+            }
+        }
+    }
+
+    async fn greet(self: Arc<Self>, stream: TcpStream) -> Result<()> {
+        stream.set_nodelay(true)?;
+        match self.tls.clone() {
+            Some(tls) => self.converse(tokio::time::timeout(PATIENCE, tls.accept(stream)).await??).await,
+            None => self.converse(stream).await,
+        }
+    }
+
+    async fn converse(self: Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
+        let service = service_fn(|request| async { Ok::<_, Infallible>(self.answer(request).await) });
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(PATIENCE)
+            .max_buf_size(64 << 10)
+            // A node that was paused must still act on what it was told meanwhile, though the teller has left.
+            .half_close(true)
+            .serve_connection(TokioIo::new(stream), service)
+            .await?;
+        Ok(())
+    }
+}
+
+/// A runtime for an [`Endpoint`] or a [`Client`](crate::Client). It keeps no thread of its own.
+pub fn runtime() -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(16)
+        .thread_keep_alive(Duration::from_secs(3))
+        .thread_name("admin-call")
+        .build()
+}
+
+/// Calls into the node without holding up other requests.
+pub(crate) async fn with_node<T: Send + 'static>(
+    harbor: &Harbor,
+    call: impl FnOnce(&Harbor) -> T + Send + 'static,
+) -> Result<T> {
+    let harbor = harbor.clone();
+    Ok(tokio::task::spawn_blocking(move || call(&harbor)).await?)
+}

@@ -1,0 +1,173 @@
+//! In plain words: what is wrong, how much more the cluster can take, and what to do.
+
+use super::{NodeStatus, State, Survey};
+use crate::words::{self, count};
+use harbor::{Config, NodeId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Of the different things that nodes say, how many are worth showing.
+const MOST_QUOTED: usize = 4;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Diagnosis {
+    pub health: Health,
+    pub summary: String,
+    /// How many more nodes may fail, disks and all, while the rest keep serving.
+    pub can_lose: usize,
+    pub problems: Vec<Problem>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Health {
+    Healthy,
+    Degraded,
+    Unavailable,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Problem {
+    pub what: String,
+    pub advice: Option<String>,
+}
+
+impl Diagnosis {
+    pub(super) fn new(survey: &Survey, config: &Config, nodes: &[NodeStatus]) -> Diagnosis {
+        let members = nodes.iter().filter(|node| node.member).count();
+        let up = nodes.iter().filter(|node| node.member && node.state == State::Up).count();
+        let needed = members - members.saturating_sub(1) / 2;
+        let answering = nodes.iter().filter(|node| node.member && node.state != State::Down).count();
+        // A node that has lost the majority takes a moment to notice.
+        let serving = answering >= needed && nodes.iter().any(|node| node.serving);
+        let can_lose = if serving { up.saturating_sub(needed) } else { 0 };
+
+        let mut problems = missing_nodes(survey, nodes);
+        problems.extend(quoted_troubles(survey, nodes));
+        problems.extend(strays(survey, config, nodes));
+        if serving {
+            problems.extend(fragile_site(nodes, can_lose));
+        }
+
+        let tally = if up == members {
+            format!(
+                "{} up",
+                if members == 1 { "its one node is".into() } else { format!("all {members} nodes are") }
+            )
+        } else {
+            format!("{up} of {members} nodes {} up", if up == 1 { "is" } else { "are" })
+        };
+        let margin = match can_lose {
+            0 => "The next failure will stop it.".to_owned(),
+            _ => format!(
+                "It can lose {} and carry on.",
+                count(can_lose, if up == members { "node" } else { "more node" })
+            ),
+        };
+        let (health, summary) = match serving {
+            true if up == members => (Health::Healthy, format!("Healthy: {tally}. {margin}")),
+            true => (Health::Degraded, format!("Serving, but only {tally}. {margin}")),
+            false if survey.reports.is_empty() => {
+                (Health::Unavailable, "Not serving: no node answers.".into())
+            }
+            false if answering < needed => (
+                Health::Unavailable,
+                format!(
+                    "Not serving: it takes {needed} of the {members} nodes, and only {answering} can be counted on."
+                ),
+            ),
+            false => {
+                (Health::Unavailable, format!("Not serving yet: {answering} of {members} nodes answer."))
+            }
+        };
+        Diagnosis { health, summary, can_lose, problems }
+    }
+}
+
+fn missing_nodes(survey: &Survey, nodes: &[NodeStatus]) -> Vec<Problem> {
+    let mut groups = BTreeMap::<(String, &str), Vec<NodeId>>::new();
+    for node in nodes.iter().filter(|node| node.member && node.state != State::Up) {
+        let group = match (node.state, survey.silent.get(&node.id)) {
+            (State::CatchingUp, _) => (
+                "Catching up".to_owned(),
+                "This ends by itself. Until it does, stop no other node that you can help stopping.",
+            ),
+            (_, None) => (
+                "Running, but cut off from the majority".to_owned(),
+                "Check the network between the `peer` addresses. Nothing needs restarting once it is back.",
+            ),
+            (_, Some(reason)) if reason.starts_with("no answer") => (
+                "Not answering (paused, overloaded, or behind a broken network)".to_owned(),
+                "Look at the machine. It is safe to kill the process and start it again.",
+            ),
+            (_, Some(reason)) if reason.starts_with("Connection refused") => (
+                "Not running".to_owned(),
+                "Read the end of the log, and start the node again, on an empty disk if need be. \
+                 If a machine is gone for good: `harbor cluster replace` or `harbor cluster remove`.",
+            ),
+            (_, Some(reason)) => (
+                format!("Out of reach ({reason})"),
+                "Check the machine, and that this cluster file is the one that the node runs on.",
+            ),
+        };
+        groups.entry(group).or_default().push(node.id);
+    }
+    let problem = |((what, advice), ids): ((String, &str), Vec<NodeId>)| Problem {
+        what: format!("{what}: {}.", words::nodes(ids)),
+        advice: Some(advice.to_owned()),
+    };
+    groups.into_iter().map(problem).collect()
+}
+
+/// The protocol knows best why it is stuck, and its words include the remedy.
+fn quoted_troubles(survey: &Survey, nodes: &[NodeStatus]) -> Vec<Problem> {
+    let mut sayers = BTreeMap::<&str, Vec<NodeId>>::new();
+    for status in nodes.iter().filter_map(|node| Some(&survey.reports.get(&node.id)?.status)) {
+        for trouble in [&status.views.trouble, &status.ledger.trouble].into_iter().flatten() {
+            sayers.entry(trouble).or_default().push(status.id);
+        }
+    }
+    let leader = survey.leader();
+    let mut troubles = Vec::from_iter(sayers);
+    troubles
+        .sort_by_key(|(_, ids)| std::cmp::Reverse((leader.is_some_and(|id| ids.contains(&id)), ids.len())));
+    let problem =
+        |(trouble, ids)| Problem { what: format!("From {}: {trouble}", words::nodes(ids)), advice: None };
+    troubles.into_iter().take(MOST_QUOTED).map(problem).collect()
+}
+
+/// Where the cluster file and the membership disagree.
+fn strays(survey: &Survey, config: &Config, nodes: &[NodeStatus]) -> Vec<Problem> {
+    let is_member = |id| nodes.binary_search_by_key(&id, |node| node.id).is_ok_and(|at| nodes[at].member);
+    let outside =
+        |joiner| config.nodes.iter().filter(move |node| node.joiner == joiner && !is_member(node.id));
+    let unlisted = nodes.iter().filter(|node| node.data_dir.is_none()).map(|node| node.id).collect();
+    let groups: [(Vec<NodeId>, &str, &str); 3] = [
+        (outside(true).map(|node| node.id).collect(), "Waiting to join", "Finish with `harbor cluster add`."),
+        (
+            outside(false).map(|node| node.id).collect(),
+            "In the cluster file, but evicted or removed",
+            "`harbor cluster remove` takes a node out of the file.",
+        ),
+        (unlisted, "Missing from this cluster file", "Copy the newest file here."),
+    ];
+    let found = groups.into_iter().filter(|(ids, ..)| survey.view.is_some() && !ids.is_empty());
+    let problem = |(ids, what, advice): (Vec<NodeId>, &str, &str)| Problem {
+        what: format!("{what}: {}.", words::nodes(ids)),
+        advice: Some(advice.to_owned()),
+    };
+    found.map(problem).collect()
+}
+
+/// Someone who spreads a cluster over three sites or more means it to outlive any one of them.
+fn fragile_site(nodes: &[NodeStatus], can_lose: usize) -> Option<Problem> {
+    let mut up = BTreeMap::<u16, usize>::new();
+    for node in nodes.iter().filter(|node| node.member) {
+        *up.entry(node.site).or_default() += usize::from(node.state == State::Up);
+    }
+    let (site, &largest) = up.iter().max_by_key(|&(_, up)| up)?;
+    (up.len() >= 3 && largest > can_lose && can_lose > 0).then(|| Problem {
+        what: format!("Losing site {site}, with {} up, would stop the cluster.", count(largest, "node")),
+        advice: Some("Bring back or add nodes in the other sites.".to_owned()),
+    })
+}

@@ -1,0 +1,223 @@
+//! Which nodes are up, and who plays which role.
+
+use super::{Diagnosis, NodeReport};
+use crate::Client;
+use futures_util::future::select_ok;
+use harbor::{Config, NodeId, View};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// Together, and with time to start and to print, these keep `harbor status` under two seconds.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1100);
+const VIEW_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// What every node of the cluster file answered.
+pub struct Survey {
+    pub reports: BTreeMap<NodeId, NodeReport>,
+    /// Why the others did not.
+    pub silent: BTreeMap<NodeId, String>,
+    /// The newest that any node has entered.
+    pub view: Option<View>,
+}
+
+/// The output of `harbor status --json`. Scripts rely on these names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub view: u64,
+    #[serde(flatten)]
+    pub diagnosis: Diagnosis,
+    pub objects: u64,
+    pub object_bytes: u64,
+    /// The members, and any running node that is about to become one.
+    pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub pid: Option<u32>,
+    pub state: State,
+    pub roles: BTreeSet<Role>,
+    pub site: u16,
+    pub rack: u16,
+    pub resp: Option<String>,
+    pub metrics: Option<String>,
+    pub data_dir: Option<PathBuf>,
+    pub objects_held: usize,
+    /// The hub of its cell.
+    pub hub: Option<NodeId>,
+    pub member: bool,
+    pub serving: bool,
+    pub open_txns: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    /// It counts toward the majority, and serves if the cluster does.
+    Up,
+    CatchingUp,
+    /// Dead, paused or cut off.
+    Down,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    Hub,
+    Site,
+    Root,
+    Home,
+    Deputy,
+    Leader,
+}
+
+impl Survey {
+    pub async fn take(client: &Client) -> Survey {
+        let mut survey = Survey { reports: BTreeMap::new(), silent: BTreeMap::new(), view: None };
+        for (node, answer) in client.get_each(client.nodes(), "/api/node", REPORT_TIMEOUT).await {
+            match answer {
+                Ok(report) => drop(survey.reports.insert(node, report)),
+                Err(error) => drop(survey.silent.insert(node, error.root_cause().to_string())),
+            }
+        }
+        // A view lists every member, which is too much to have from each. Two witnesses, in case one dies.
+        let witnesses = survey.in_newest_view().take(2);
+        let asked = witnesses.map(|report| Box::pin(client.get(report.status.id, "/api/view", VIEW_TIMEOUT)));
+        let asked = Vec::from_iter(asked);
+        if !asked.is_empty() {
+            survey.view = select_ok(asked).await.ok().and_then(|(view, _)| view);
+        }
+        survey
+    }
+
+    pub fn status(&self, config: &Config) -> ClusterStatus {
+        let mut nodes = self.list_nodes(config);
+        self.deal_roles(&mut nodes);
+        let nodes: Vec<NodeStatus> = nodes.into_values().collect();
+        let homes = nodes.iter().filter(|node| node.roles.contains(&Role::Home));
+        let ledgers = homes.filter_map(|home| Some(&self.reports.get(&home.id)?.status.ledger));
+        ClusterStatus {
+            view: self.in_newest_view().next().map_or(0, |report| report.status.views.view.0),
+            diagnosis: Diagnosis::new(self, config, &nodes),
+            objects: ledgers.clone().map(|ledger| ledger.objects).sum(),
+            object_bytes: ledgers.map(|ledger| ledger.object_bytes).sum(),
+            nodes,
+        }
+    }
+
+    /// Whoever most nodes of the newest view follow: one that is cut off may still believe that it leads.
+    pub fn leader(&self) -> Option<NodeId> {
+        let mut followers = BTreeMap::<NodeId, usize>::new();
+        for leader in self.in_newest_view().filter_map(|report| report.status.views.leader) {
+            *followers.entry(leader).or_default() += 1;
+        }
+        followers.into_iter().max_by_key(|&(_, count)| count).map(|(leader, _)| leader)
+    }
+
+    fn in_newest_view(&self) -> impl Iterator<Item = &NodeReport> {
+        let newest = self.reports.values().map(|report| report.status.views.view).max();
+        self.reports.values().filter(move |report| Some(report.status.views.view) == newest)
+    }
+
+    fn list_nodes(&self, config: &Config) -> BTreeMap<NodeId, NodeStatus> {
+        let members = match &self.view {
+            Some(view) => view.members.clone(),
+            None => config.nodes.iter().filter(|node| !node.joiner).map(|node| node.member()).collect(),
+        };
+        let leader = self.leader().and_then(|leader| self.reports.get(&leader));
+        let unheard = leader.map(|leader| BTreeSet::from_iter(&leader.status.views.down));
+        let too_few = 2 * members.iter().filter(|member| self.reports.contains_key(&member.id)).count()
+            <= members.len();
+
+        let files: BTreeMap<NodeId, _> = config.nodes.iter().map(|node| (node.id, node)).collect();
+        let joining = config.nodes.iter().filter(|node| node.joiner && self.reports.contains_key(&node.id));
+        let joining = joining.map(|node| (node.member(), false));
+        let listed = joining.chain(members.into_iter().map(|member| (member, true))).map(|(node, member)| {
+            let (file, report) = (files.get(&node.id), self.reports.get(&node.id));
+            let heard = unheard.as_ref().map(|unheard| !unheard.contains(&node.id));
+            let state = match report {
+                Some(report) => State::of(&report.status, heard, too_few),
+                // Our file is out of date, so we cannot ask it, and take the leader's word.
+                None if file.is_none() && heard == Some(true) => State::Up,
+                None => State::Down,
+            };
+            let status = NodeStatus {
+                id: node.id,
+                pid: report.map(|report| report.pid),
+                state,
+                roles: BTreeSet::new(),
+                site: node.site,
+                rack: node.rack,
+                resp: file.and_then(|file| file.resp.clone()),
+                metrics: file.and_then(|file| file.metrics.clone()),
+                data_dir: file.map(|file| file.data_dir.clone()),
+                objects_held: report.map_or(0, |report| report.status.objects_held),
+                hub: None,
+                member,
+                serving: report.is_some_and(|report| report.status.serving),
+                open_txns: report.map_or(0, |report| report.status.open_txns),
+            };
+            (node.id, status)
+        });
+        listed.collect()
+    }
+
+    fn deal_roles(&self, nodes: &mut BTreeMap<NodeId, NodeStatus>) {
+        let mut roles = Vec::from_iter(self.leader().map(|leader| (leader, Role::Leader)));
+        if let Some(view) = &self.view {
+            roles.push((view.root, Role::Root));
+            roles.extend(view.sites.iter().map(|&site| (site, Role::Site)));
+            roles.extend(view.shards.iter().map(|shard| (shard.home, Role::Home)));
+            roles.extend(view.shards.iter().filter_map(|shard| Some((shard.deputy?, Role::Deputy))));
+            for cell in &view.cells {
+                roles.push((cell.hub, Role::Hub));
+                for member in &cell.members {
+                    nodes.entry(*member).and_modify(|node| node.hub = Some(cell.hub));
+                }
+            }
+        }
+        for (holder, role) in roles {
+            nodes.entry(holder).and_modify(|node| node.roles.extend([role]));
+        }
+    }
+}
+
+impl State {
+    /// `heard`: whether the leader hears from the node, if there is a leader to ask.
+    fn of(status: &harbor::Status, heard: Option<bool>, too_few_to_serve: bool) -> State {
+        let counts = status.views.admitted && status.ledger.whole;
+        if counts && too_few_to_serve {
+            State::Up
+        } else if counts && heard == Some(false) {
+            State::Down
+        } else if counts && status.serving {
+            State::Up
+        } else {
+            State::CatchingUp
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            State::Up => "up",
+            State::CatchingUp => "catching-up",
+            State::Down => "down",
+        }
+    }
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::Hub => "hub",
+            Role::Site => "site",
+            Role::Root => "root",
+            Role::Home => "home",
+            Role::Deputy => "deputy",
+            Role::Leader => "leader",
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! A node that surveys the cluster on behalf of the web page or `harbor top`, for as long as they keep asking.
+
+use super::hot::HotList;
+use super::{ClusterStatus, Hot, NodeReport, Slow, Survey, Why};
+use crate::Client;
+use crate::server::with_node;
+use crate::words::in_ms;
+use anyhow::{Context, Result};
+use harbor::{Config, Harbor, Latencies, NodeId};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use tokio::sync::Mutex;
+
+const SAMPLES_KEPT: usize = 300;
+const SLOWEST_SHOWN: usize = 8;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    /// Asking again sooner returns the same.
+    pub period_ms: f64,
+    pub status: ClusterStatus,
+    /// Oldest first, with gaps wherever nobody was looking.
+    pub history: VecDeque<Sample>,
+    /// Commits a second on each node, over the last sample.
+    pub rates: BTreeMap<NodeId, f64>,
+    pub hot: Vec<Hot>,
+    /// The slowest of the last minute, at most one from each node.
+    pub slow: Vec<Slow>,
+}
+
+/// The whole cluster, between two surveys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    /// Seconds since 1970.
+    pub at: f64,
+    pub commits_per_s: f64,
+    pub failures_per_s: f64,
+    /// Estimated from histogram buckets.
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+}
+
+pub(crate) struct Watch {
+    config_file: Option<PathBuf>,
+    /// With the time at which the file that it came from was changed.
+    client: Mutex<Option<(Option<SystemTime>, Client)>>,
+    /// Held throughout a survey, so that any number of viewers cost the cluster no more than one.
+    past: Mutex<Past>,
+}
+
+#[derive(Default)]
+struct Past {
+    last: Option<(Instant, Arc<Overview>)>,
+    reports: BTreeMap<NodeId, NodeReport>,
+    hot: HotList,
+}
+
+impl Watch {
+    pub fn new(config_file: Option<PathBuf>) -> Watch {
+        Watch { config_file, client: Mutex::default(), past: Mutex::default() }
+    }
+
+    pub async fn why(&self, harbor: &Harbor, key: Vec<u8>) -> Result<Why> {
+        let view = with_node(harbor, Harbor::view).await?.context("this node is in no view yet")?;
+        Ok(Why::ask(&self.client(harbor).await?, &view, &key, harbor.object_id(&key)).await)
+    }
+
+    pub async fn overview(&self, harbor: &Harbor) -> Result<Arc<Overview>> {
+        let client = self.client(harbor).await?;
+        // However large the cluster, about 300 requests a second.
+        let period =
+            Duration::from_millis(3 * client.config().nodes.len() as u64).max(Duration::from_secs(1));
+        let mut past = self.past.lock().await;
+        if let Some((_, overview)) = past.last.as_ref().filter(|(at, _)| at.elapsed() < period.mul_f64(0.9)) {
+            return Ok(overview.clone());
+        }
+
+        let now = Instant::now();
+        let survey = Survey::take(&client).await;
+        let hot = match &survey.view {
+            Some(view) => past.hot.ask(&client, view).await,
+            None => Vec::new(),
+        };
+        let mut slow =
+            Vec::from_iter(survey.reports.values().filter_map(|report| report.slowest_lately.clone()));
+        slow.sort_by(|a, b| b.total_ms.total_cmp(&a.total_ms));
+        slow.truncate(SLOWEST_SHOWN);
+
+        let (mut history, mut rates) = (VecDeque::new(), BTreeMap::new());
+        if let Some((then, last)) = &past.last {
+            history.extend(
+                last.history.iter().skip((last.history.len() + 1).saturating_sub(SAMPLES_KEPT)).cloned(),
+            );
+            if now - *then < 10 * period {
+                history.push_back(Sample::between(&past.reports, &survey.reports, now - *then, &mut rates));
+            }
+        }
+        let status = survey.status(client.config());
+        let overview = Arc::new(Overview { period_ms: in_ms(period), status, history, rates, hot, slow });
+        (past.last, past.reports) = (Some((now, overview.clone())), survey.reports);
+        Ok(overview)
+    }
+
+    async fn client(&self, harbor: &Harbor) -> Result<Client> {
+        let changed = self.config_file.as_ref().and_then(|file| file.metadata().ok()?.modified().ok());
+        let mut cached = self.client.lock().await;
+        if let Some((_, client)) = cached.as_ref().filter(|(as_of, _)| *as_of == changed) {
+            return Ok(client.clone());
+        }
+        let on_disk = self.config_file.as_ref().and_then(|file| Config::load(file).ok());
+        let client = Client::new(on_disk.unwrap_or_else(|| harbor.config().clone()))?;
+        Ok(cached.insert((changed, client)).1.clone())
+    }
+}
+
+impl Sample {
+    /// Node by node, for a node that restarted or fell silent would make a difference of sums meaningless.
+    fn between(
+        before: &BTreeMap<NodeId, NodeReport>,
+        after: &BTreeMap<NodeId, NodeReport>,
+        span: Duration,
+        rates: &mut BTreeMap<NodeId, f64>,
+    ) -> Sample {
+        let per_s = |new: u64, old: u64| new.saturating_sub(old) as f64 / span.as_secs_f64();
+        let (mut failures_per_s, mut counts) = (0.0, Latencies::default().counts);
+        for (node, new) in after {
+            let Some(old) = before.get(node).filter(|old| old.pid == new.pid) else { continue };
+            rates.insert(*node, per_s(new.committed, old.committed));
+            failures_per_s += per_s(new.failed, old.failed);
+            for (bucket, count) in counts.iter_mut().enumerate() {
+                *count += new.latencies.counts[bucket].saturating_sub(old.latencies.counts[bucket]);
+            }
+        }
+        let bounds = Latencies::BOUNDS.map(in_ms);
+        Sample {
+            at: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
+            commits_per_s: rates.values().sum(),
+            failures_per_s,
+            p50_ms: quantile(&bounds, &counts, 0.5),
+            p99_ms: quantile(&bounds, &counts, 0.99),
+        }
+    }
+}
+
+/// As Prometheus does it: evenly spread within a bucket, and the highest bound for anything beyond that.
+fn quantile(bounds: &[f64], counts: &[u64], fraction: f64) -> Option<f64> {
+    let mut rank = fraction * counts.iter().sum::<u64>() as f64;
+    let mut low = 0.0;
+    for (&high, &count) in bounds.iter().zip(counts) {
+        if count > 0 && rank <= count as f64 {
+            return Some(low + (high - low) * rank / count as f64);
+        }
+        (rank, low) = (rank - count as f64, high);
+    }
+    (rank > 0.0).then_some(low)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::quantile;
+
+    #[test]
+    fn quantiles_fall_within_their_bucket() {
+        let bounds = [10.0, 20.0];
+        assert_eq!(quantile(&bounds, &[0, 0, 0], 0.5), None);
+        assert_eq!(quantile(&bounds, &[2, 4, 2], 0.5), Some(15.0));
+        assert_eq!(quantile(&bounds, &[2, 4, 2], 0.99), Some(20.0));
+    }
+}
