@@ -33,7 +33,7 @@ struct Args {
     #[arg(long, value_delimiter = ',')]
     directories: Vec<Contender>,
     /// How long the greedy manager lets a younger transaction keep an older one waiting
-    #[arg(long, default_value_t = 2.0)]
+    #[arg(long, default_value_t = 0.0)]
     patience_ms: f64,
     #[arg(long, default_value_t = 0.5)]
     warmup_s: f64,
@@ -78,7 +78,7 @@ impl Contender {
     }
 }
 
-const COLUMNS: &str = "workload,nodes,directory,stream,p50_ms,p99_ms,max_ms,\
+const COLUMNS: &str = "workload,nodes,rate,patience_ms,directory,stream,p50_ms,p99_ms,max_ms,\
     hops_per_move,ms_per_move,aborts_per_commit,packets_per_commit,busiest_packets_per_s";
 
 fn main() -> anyhow::Result<()> {
@@ -102,11 +102,13 @@ fn main() -> anyhow::Result<()> {
         let traffic = Traffic::new(&workload, args.seed)?;
         let run = |contender: &Contender| contender.run(&traffic, (args.patience_ms * 1e6) as Nanos);
         let scores: Vec<Score> = contenders.par_iter().map(run).collect();
+        let rate: f64 = workload.streams.iter().filter_map(|stream| stream.rate).sum();
+        let setting = format!("{},{nodes},{rate:.0},{}", workload.name, args.patience_ms);
         for (contender, score) in contenders.iter().zip(scores) {
             let name = contender.to_possible_value().expect("none is hidden");
             for (index, stream) in workload.streams.iter().enumerate() {
                 let (waits, costs) = (waits(&traffic, &score, index as u16), costs(&traffic, &score));
-                println!("{},{nodes},{},{},{waits},{costs}", workload.name, name.get_name(), stream.name);
+                println!("{setting},{},{},{waits},{costs}", name.get_name(), stream.name);
             }
         }
     }
