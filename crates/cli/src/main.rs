@@ -2,6 +2,7 @@
 
 mod bench;
 mod cluster;
+mod html;
 mod node;
 mod operate;
 mod progress;
@@ -42,6 +43,8 @@ enum Command {
     Bench(bench::Args),
     /// Run a workload file, or random workloads and faults, in the deterministic simulator
     Sim(sim::Args),
+    /// Show saved runs side by side, in one HTML file
+    Report(html::Args),
 }
 
 fn main() -> ExitCode {
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
         Command::Restore(args) => operate::backup::restore(args),
         Command::Bench(args) => bench::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::Report(args) => html::run(args),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

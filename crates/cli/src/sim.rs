@@ -24,6 +24,9 @@ pub struct Args {
     /// Also write the report here. Several seeds of a file give a list of reports
     #[arg(long, value_name = "OUT")]
     json: Option<PathBuf>,
+    /// Also draw the report, as one HTML file
+    #[arg(long, value_name = "OUT", requires = "file")]
+    html: Option<PathBuf>,
     /// How many seeds to run at once [default: one for each core; with a file, one]
     #[arg(long)]
     threads: Option<usize>,
@@ -116,6 +119,7 @@ fn run_file(args: &Args, workload: &Workload) -> anyhow::Result<()> {
         [report] => args.write_json(report)?,
         reports => args.write_json(&reports)?,
     }
+    args.html.iter().try_for_each(|path| crate::html::write(path, &reports))?;
     if let Some(report) = reports.iter().find(|report| !report.verified) {
         bail!("seed {} did not verify: {}", report.seed, report.violation.as_deref().unwrap_or_default());
     }

@@ -19,17 +19,24 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let reports: Vec<Report> = args.runs.iter().map(|path| read(path)).collect::<Result<_>>()?;
-    let labels = args.runs.iter().map(|path| path.file_stem().unwrap_or_default().to_string_lossy().into_owned());
+    let labels =
+        args.runs.iter().map(|path| path.file_stem().unwrap_or_default().to_string_lossy().into_owned());
     save(&args.html, &labels.zip(&reports).collect::<Vec<_>>())
 }
 
-/// Writes the page for one run.
-pub fn write(path: &Path, report: &Report) -> Result<()> {
-    save(path, &[(report.workload.clone(), report)])
+/// Writes the page for one run, or for several seeds of one workload.
+pub fn write(path: &Path, reports: &[Report]) -> Result<()> {
+    let label = |report: &Report| match reports {
+        [_] => report.workload.clone(),
+        _ => format!("seed {}", report.seed),
+    };
+    save(path, &reports.iter().map(|report| (label(report), report)).collect::<Vec<_>>())
 }
 
 fn read(path: &Path) -> Result<Report> {
-    let not_a_report = || format!("{} is not a report from `harbor bench --json` or `harbor sim FILE --json`", path.display());
+    let not_a_report = || {
+        format!("{} is not a report from `harbor bench --json` or `harbor sim FILE --json`", path.display())
+    };
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let report: Report = serde_json::from_slice(&bytes).with_context(not_a_report)?;
     ensure!(!report.streams.is_empty(), not_a_report());
