@@ -1,7 +1,9 @@
 //! The `harbor` program. Each subcommand is a module with its own `Args` and `run`.
 
 mod bench;
+mod changes;
 mod cluster;
+mod demo;
 mod html;
 mod node;
 mod operate;
@@ -21,6 +23,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// See it work: a local cluster, a shift change, a storm on one berth and a killed node, all verified
+    Demo(demo::Args),
     /// Run one node in the foreground. With no flags: a durable one-node cluster on loopback
     Node(node::Args),
     /// Start, stop, change or break a cluster
@@ -49,6 +53,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
+        Command::Demo(args) => demo::run(args),
         Command::Node(args) => node::run(args),
         Command::Cluster(args) => cluster::run(args),
         Command::Init(args) => operate::init::run(args),

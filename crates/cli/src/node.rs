@@ -3,6 +3,7 @@
 //! A thousand of these may share a machine. Beyond the library's threads it has one for each port, and none
 //! of them wakes unless someone connects.
 
+use crate::bench::agent::{self, Agent};
 use crate::cluster::{self, CONFIG_FILE};
 use anyhow::{Context, Result, ensure};
 use harbor::{Config, Harbor, NodeConfig, NodeId};
@@ -11,6 +12,7 @@ use rustix::process::{Pid, Signal};
 use std::io::IsTerminal;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, thread};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
@@ -129,6 +131,8 @@ fn start_admin_thread(harbor: &Harbor, listener: Option<TcpListener>, config_fil
     if harbor.config().test_cluster {
         let cluster_dir = config_file.parent().context("the cluster file is in no directory")?;
         endpoint = endpoint.with_hook("faults", cluster::follow_faults(harbor.clone(), cluster_dir)?);
+        let agent = Agent::new(harbor.clone());
+        endpoint = endpoint.with_hook(agent::HOOK, Arc::new(move |request| agent.answer(request)));
     }
     let runtime = harbor_observe::server::runtime()?;
     if let Some(listener) = listener {

@@ -1,17 +1,15 @@
 //! `harbor sim`: a workload file, or random workloads and faults, in the deterministic simulator.
 
+use crate::changes::{Size, Tuning, departures};
 use anyhow::{Context, bail, ensure};
-use harbor_core::settings::Scheduler;
 use harbor_sim::Setup;
 use harbor_sim::experiment::{self, Progress};
 use harbor_sim::random::{Campaign, Failed, Passed};
 use harbor_workload::{Report, Workload};
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use rayon::prelude::*;
-use serde::de::{Deserialize, IntoDeserializer, value};
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -39,63 +37,14 @@ pub struct Args {
     tuning: Tuning,
 }
 
-#[derive(clap::Args)]
-#[command(next_help_heading = "Changes to the file")]
-struct Size {
-    #[arg(long, requires = "file")]
-    nodes: Option<usize>,
-    /// Multiply every rate, but no burst, and no stream that comes from a single node
-    #[arg(long, value_name = "X", requires = "file")]
-    rate_scale: Option<f64>,
-    #[arg(long, value_name = "SECONDS", requires = "file")]
-    duration: Option<f64>,
-    #[arg(long, value_name = "SECONDS", requires = "file")]
-    warmup: Option<f64>,
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Changes to the nodes' settings")]
-struct Tuning {
-    /// sweep, or a rival: fifo, naive, backoff, window
-    #[arg(long, value_name = "NAME", value_parser = parse_scheduler)]
-    scheduler: Option<Scheduler>,
-    /// Members to a hub
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    cell_size: Option<u16>,
-    /// The most fragments that it may take to rebuild a block
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    max_k: Option<u16>,
-    /// Members never hand an object straight to each other
-    #[arg(long)]
-    no_relay: bool,
-    /// Members return every object to their hub
-    #[arg(long)]
-    no_keep: bool,
-    #[arg(long, value_name = "MICROSECONDS")]
-    link_pace_us: Option<u64>,
-    #[arg(long, value_name = "MICROSECONDS")]
-    round_pace_us: Option<u64>,
-}
-
 pub fn run(args: Args) -> anyhow::Result<()> {
     // A file at full size takes several gigabytes for each seed.
     let threads = args.threads.unwrap_or(usize::from(args.file.is_some() || args.trace));
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
     pool.install(|| match &args.file {
-        Some(file) => run_file(&args, &read_workload(file, &args.size)?),
+        Some(file) => run_file(&args, &args.size.read_workload(file)?),
         None => run_random(&args),
     })
-}
-
-fn read_workload(file: &Path, size: &Size) -> anyhow::Result<Workload> {
-    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let mut workload = Workload::parse(&text).with_context(|| format!("in {}", file.display()))?;
-    size.nodes.into_iter().for_each(|nodes| workload.resize(nodes));
-    size.rate_scale.into_iter().for_each(|factor| workload.scale_rates(factor));
-    size.duration.into_iter().for_each(|seconds| workload.set_duration(seconds));
-    workload.warmup_s = size.warmup.unwrap_or(workload.warmup_s);
-    workload.validate().context("with the changes on the command line")?;
-    Ok(workload)
 }
 
 fn run_file(args: &Args, workload: &Workload) -> anyhow::Result<()> {
@@ -109,7 +58,8 @@ fn run_file(args: &Args, workload: &Workload) -> anyhow::Result<()> {
             bar.set_length(total);
             bar.set_position(done);
         });
-        report.settings = args.departures();
+        report.settings = departures(&args.size, &args.tuning);
+        report.settings.insert("simulated".into(), "true".into());
         bar.finish_and_clear();
         bars.suspend(|| println!("{report}"));
         report
@@ -157,27 +107,6 @@ impl Args {
         timing.round_pace = tuning.round_pace_us.map_or(timing.round_pace, Duration::from_micros);
     }
 
-    /// How the run departs from its file and from the defaults, for the report.
-    fn departures(&self) -> BTreeMap<String, String> {
-        fn text(value: Option<impl std::fmt::Debug>) -> Option<String> {
-            value.map(|value| format!("{value:?}").to_lowercase())
-        }
-        let (size, tuning) = (&self.size, &self.tuning);
-        let departures = [
-            ("simulated", text(Some(true))),
-            ("rate_scale", text(size.rate_scale)),
-            ("warmup_s", text(size.warmup)),
-            ("scheduler", text(tuning.scheduler)),
-            ("cell_size", text(tuning.cell_size)),
-            ("max_k", text(tuning.max_k)),
-            ("relay", text(tuning.no_relay.then_some(false))),
-            ("keep", text(tuning.no_keep.then_some(false))),
-            ("link_pace_us", text(tuning.link_pace_us)),
-            ("round_pace_us", text(tuning.round_pace_us)),
-        ];
-        departures.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()
-    }
-
     fn write_json(&self, report: &impl serde::Serialize) -> anyhow::Result<()> {
         let Some(path) = &self.json else { return Ok(()) };
         let json = serde_json::to_string_pretty(report)?;
@@ -193,8 +122,4 @@ fn progress_bar(total: u64) -> ProgressBar {
 fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
     let range = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
     range.filter(|range| !range.is_empty()).ok_or_else(|| "give A..B with A below B; 7..8 is seed 7".into())
-}
-
-fn parse_scheduler(name: &str) -> Result<Scheduler, value::Error> {
-    Scheduler::deserialize(name.into_deserializer())
 }

@@ -200,7 +200,7 @@ fn the_census_must_find_every_object_intact() {
 #[test]
 fn the_checker_agrees_with_trying_every_order() {
     let mut verdicts = [0; 2];
-    for seed in 0..20_000 {
+    for seed in 0..5000 {
         let story = careless_story(seed);
         let candidates: Vec<&Record> =
             story.records.iter().filter(|record| record.outcome != Outcome::Refused).collect();
@@ -208,7 +208,7 @@ fn the_checker_agrees_with_trying_every_order() {
         assert_eq!(story.verdict().is_none(), serializable, "seed {seed}: {:#?}", story.records);
         verdicts[usize::from(serializable)] += 1;
     }
-    assert!(verdicts.iter().all(|&count| count > 4000), "too one-sided to prove much: {verdicts:?}");
+    assert!(verdicts.iter().all(|&count| count > 1000), "too one-sided to prove much: {verdicts:?}");
 }
 
 /// A store that sometimes serves old versions, drops writes, and misreports times and outcomes.

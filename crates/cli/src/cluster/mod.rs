@@ -23,7 +23,7 @@ mod process;
 pub use commands::{Args, run};
 pub use faults::follow_faults;
 pub use layout::{Hosts, one_node_config};
-pub use preflight::raise_file_limit;
+pub use preflight::{available_memory, raise_file_limit};
 pub use process::cpu_time;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -216,7 +216,7 @@ impl Cluster {
         }
     }
 
-    fn last_words(&self, node: NodeId) -> String {
+    pub fn last_words(&self, node: NodeId) -> String {
         let log = fs::read(self.log_file(node)).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<&str> = log.lines().collect();

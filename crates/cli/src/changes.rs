@@ -1,0 +1,89 @@
+//! The flags with which `bench` and `sim` depart from a workload file, and from the nodes' defaults.
+
+use anyhow::{Context, Result, ensure};
+use harbor::Scheduler;
+use harbor_workload::Workload;
+use serde::de::{Deserialize, IntoDeserializer, value};
+use std::collections::BTreeMap;
+use std::path::Path;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Changes to the file")]
+pub struct Size {
+    /// Ranges of nodes in the file keep their relative place
+    #[arg(long, value_name = "N", requires = "file", value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+    /// Multiply every rate, but no burst, and no stream that comes from a single node
+    #[arg(long, value_name = "X", requires = "file")]
+    rate_scale: Option<f64>,
+    /// Streams and faults that would begin later are dropped
+    #[arg(long, value_name = "SECONDS", requires = "file")]
+    duration: Option<f64>,
+    #[arg(long, value_name = "SECONDS", requires = "file")]
+    warmup: Option<f64>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Changes to the nodes' settings")]
+pub struct Tuning {
+    /// sweep, or a rival: fifo, naive, backoff, window
+    #[arg(long, value_name = "NAME", value_parser = parse_scheduler)]
+    pub scheduler: Option<Scheduler>,
+    /// Members to a hub
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub cell_size: Option<u16>,
+    /// The most fragments that it may take to rebuild a block
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub max_k: Option<u16>,
+    /// Members never hand an object straight to each other
+    #[arg(long)]
+    pub no_relay: bool,
+    /// Members return every object to their hub
+    #[arg(long)]
+    pub no_keep: bool,
+    /// The least time between two packets on a busy link
+    #[arg(long, value_name = "MICROSECONDS")]
+    pub link_pace_us: Option<u64>,
+    /// The least time between two rounds of the ledger
+    #[arg(long, value_name = "MICROSECONDS")]
+    pub round_pace_us: Option<u64>,
+}
+
+impl Size {
+    pub fn read_workload(&self, file: &Path) -> Result<Workload> {
+        let text =
+            std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let mut workload = Workload::parse(&text).with_context(|| format!("in {}", file.display()))?;
+        ensure!(self.rate_scale.is_none_or(|factor| factor > 0.0), "--rate-scale must be above 0");
+        // Rates first: resizing may leave a stream with a single node.
+        workload.scale_rates(self.rate_scale.unwrap_or(1.0));
+        workload.resize(self.nodes.map_or(workload.nodes, usize::from));
+        self.duration.into_iter().for_each(|seconds| workload.set_duration(seconds));
+        workload.warmup_s = self.warmup.unwrap_or(workload.warmup_s);
+        workload.validate().context("with the changes on the command line")?;
+        Ok(workload)
+    }
+}
+
+/// For the report. It gives the nodes and the duration anyway.
+pub fn departures(size: &Size, tuning: &Tuning) -> BTreeMap<String, String> {
+    fn text(value: Option<impl std::fmt::Debug>) -> Option<String> {
+        value.map(|value| format!("{value:?}").to_lowercase())
+    }
+    let departures = [
+        ("rate_scale", text(size.rate_scale)),
+        ("warmup_s", text(size.warmup)),
+        ("scheduler", text(tuning.scheduler)),
+        ("cell_size", text(tuning.cell_size)),
+        ("max_k", text(tuning.max_k)),
+        ("relay", text(tuning.no_relay.then_some(false))),
+        ("keep", text(tuning.no_keep.then_some(false))),
+        ("link_pace_us", text(tuning.link_pace_us)),
+        ("round_pace_us", text(tuning.round_pace_us)),
+    ];
+    departures.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()
+}
+
+fn parse_scheduler(name: &str) -> Result<Scheduler, value::Error> {
+    Scheduler::deserialize(name.into_deserializer())
+}
