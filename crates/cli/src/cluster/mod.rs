@@ -23,6 +23,7 @@ mod process;
 pub use commands::{Args, run};
 pub use faults::follow_faults;
 pub use layout::{Hosts, one_node_config};
+pub use ports::FIRST_HOST_PORT;
 pub use preflight::{available_memory, raise_file_limit};
 pub use process::cpu_time;
 

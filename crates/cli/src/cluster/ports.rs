@@ -16,7 +16,9 @@ const BLOCK: u16 = 30;
 /// Below this lie the ports of well-known services.
 const FIRST_PORT: u16 = 10_020;
 /// For clusters that span hosts, which must agree on ports without asking each other. Never claimed.
-pub const AGREED: Range<u16> = 29_700..32_760;
+pub const AGREED: Range<u16> = 13_320..FIRST_HOST_PORT;
+/// Where the first of those hosts waits for the others. It shares the last agreed block.
+pub const FIRST_HOST_PORT: u16 = 16_379;
 
 /// Claims `count` free ports for the cluster in `owner`, which must be an absolute path.
 pub fn claim(owner: &Path, count: usize) -> Result<Vec<u16>> {

@@ -1,6 +1,7 @@
 //! The connection from the first host to another, and the offset between their clocks.
 
 use crate::bench::clock::uptime;
+use crate::cluster::FIRST_HOST_PORT as PORT;
 use anyhow::{Context, Result, bail, ensure};
 use harbor_workload::Micros;
 use serde::{Serialize, de::DeserializeOwned};
@@ -9,8 +10,6 @@ use std::io::{self, Read, Seek, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
-/// Where the first host listens: just above the nodes' ports.
-const PORT: u16 = 16_380;
 /// How long hosts wait for each other to be started.
 const GATHERING: Duration = Duration::from_secs(300);
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;

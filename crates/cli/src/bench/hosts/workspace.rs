@@ -5,11 +5,11 @@
 use crate::cluster::{CONFIG_FILE, Cluster};
 use anyhow::{Context, Result};
 use futures_util::future::select_all;
-use tokio::signal::unix::{SignalKind, signal};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use tokio::signal::unix::{SignalKind, signal};
 
 /// A run holds a lock on this file.
 const MARK: &str = "made-by-harbor-bench";
