@@ -1,36 +1,69 @@
 //! The ledger: every round, erasure-coded over all members.
+//!
+//! ```text
+//! hubs ─Closed─► home ─Piece─► hubs ─Store─► members ─Stored─► hubs ─Counts─► hubs
+//!                  └─Block─► deputy
+//! ```
+//!
+//! With N members and f = ⌊(N-1)/2⌋, a [`home`] codes each round's block of its shard into N fragments, any k
+//! of which rebuild it. Each [`hub`] bundles its members' fragments, each member's [`keeper`] syncs its
+//! bundle, and the round is durable once k + f have: lose any f, and k remain. Checkpoints are ordinary writes
+//! in the same log. Every view begins with [`recovery`], which decides what counts of the views before.
+
+mod block;
+mod code;
+mod deputy;
+mod history;
+mod home;
+mod hub;
+mod keeper;
+mod message;
+mod objects;
+mod recovery;
+mod replica;
+mod scan;
+mod steward;
+mod store;
+
+pub use history::{Cut, History};
+pub(crate) use message::{Message, Write};
+pub use scan::{Page, Scan, ScanId};
 
 use crate::disk::{File, OpId};
 use crate::io::Io;
-use crate::views::{Member, View};
-use crate::{NodeId, ObjectId, Round, Time, Value};
+use crate::views::View;
+use crate::{Effect, NodeId, ObjectId, Round, Time, Value};
+use deputy::Deputy;
+use history::Tag;
+use keeper::Keeper;
+use recovery::Coordinator;
+use replica::Replicas;
+use scan::Scans;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use steward::Steward;
 
-pub(crate) struct Ledger {}
+/// What all disks together should be given in one round, at most, and what one should.
+const CLUSTER_ROUND_BYTES: usize = 128 << 20;
+const MEMBER_ROUND_BYTES: usize = 2 << 20;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Write {
-    pub object: ObjectId,
-    /// Orders the writes to one object within one round. Across rounds it means nothing.
-    pub version: u64,
-    pub value: Value,
+pub(crate) struct Ledger {
+    keeper: Keeper,
+    replicas: Replicas,
+    roles: Option<Roles>,
+    scans_begun: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Message {
-    /// The sender has closed `round`, and these are its writes for the receiver's shards. Every hub sends
-    /// this to every hub, itself included, for every round, in order.
-    Closed { round: Round, writes: Vec<Write> },
-}
-
-/// Which rounds of earlier views count, once and for all. `views` stores it and does not look inside.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Cut {
-    /// The membership under which everything through this cut is durable.
-    pub members: Vec<Member>,
-    /// The first round that hubs stamp in the view that this cut opens.
-    pub first_round: Round,
+/// All that ends with the view.
+struct Roles {
+    view: Arc<View>,
+    live: bool,
+    /// On the root, until it has a cut.
+    coordinator: Option<Box<Coordinator>>,
+    /// On a hub.
+    steward: Option<Box<Steward>>,
+    deputy: Deputy,
+    scans: Scans,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,79 +80,201 @@ pub struct Status {
     pub trouble: Option<String>,
 }
 
-/// A walk over all objects, page by page. Harbor's internal objects are left out.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Scan {
-    /// Goes on from a cursor (0 at first) on any node, in any view. It returns every object that exists
-    /// throughout, at least as fresh as what this node had acknowledged when it asked.
-    Live { cursor: u64 },
-    /// Starts a walk over one consistent state, which includes all that this node has acknowledged.
-    Snapshot,
-    /// Goes on with a `Snapshot`, from the cursor of its last page.
-    SnapshotFrom { cursor: u64 },
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Page {
-    pub objects: Vec<(ObjectId, Value)>,
-    /// `None` at the end.
-    pub cursor: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ScanId(pub u64);
-
-#[allow(unused_variables)]
 impl Ledger {
     pub fn new(io: &mut Io, files: &[(File, u64)]) -> Ledger {
-        todo!()
+        Ledger { keeper: Keeper::new(io, files), replicas: Replicas::default(), roles: None, scans_begun: 0 }
     }
+
     /// Seals older views and starts recovery, which ends in [`Ledger::take_cut`] on one node.
     pub fn enter(&mut self, io: &mut Io, view: &Arc<View>) {
-        todo!()
+        if let Some(mut old) = self.roles.take() {
+            old.scans.fail_all(io);
+            if let Some(progress) = old.steward.and_then(|steward| steward.hub.progress()) {
+                self.keeper.note(progress);
+            }
+        }
+        let (live, durable) =
+            view.previous.as_ref().map(|cut| (cut.history.tag(), cut.progress().durable)).unwrap_or_default();
+        self.replicas.settle(io, live, durable);
+        self.keeper.enter(io, view);
+        let cell = view.cells.iter().position(|cell| cell.hub == io.me);
+        self.roles = Some(Roles {
+            view: view.clone(),
+            live: false,
+            coordinator: (view.root == io.me).then(Box::default),
+            steward: cell.map(|cell| Box::new(Steward::new(io, view, cell))),
+            deputy: Deputy::default(),
+            scans: Scans::default(),
+        });
     }
+
     pub fn take_cut(&mut self) -> Option<Cut> {
-        todo!()
+        let roles = self.roles.as_mut()?;
+        let cut = roles.coordinator.as_ref()?.cut(&roles.view)?;
+        roles.coordinator = None;
+        Some(cut)
     }
+
     /// From here on, a home can [`Ledger::read`] its shards. Its messages may arrive before this call.
     pub fn go_live(&mut self, io: &mut Io, cut: &Cut) {
-        todo!()
+        let Some(roles) = self.roles.as_mut().filter(|roles| Tag::of(&roles.view) == cut.history.tag())
+        else {
+            return;
+        };
+        roles.live = true;
+        self.keeper.go_live(cut);
+        let (me, shards) = (io.me, &roles.view.shards);
+        self.replicas.retain(io, |shard, count, _| {
+            count == shards.len() && (shards[shard].home == me || shards[shard].deputy == Some(me))
+        });
+        if let Some(steward) = &mut roles.steward {
+            steward.go_live(io, &roles.view, &mut self.replicas, cut);
+        }
     }
+
     pub fn receive(&mut self, io: &mut Io, from: NodeId, message: Message) {
-        todo!()
+        let Some(Roles { view, coordinator, steward, deputy, scans, .. }) = &mut self.roles else { return };
+        let replicas = &mut self.replicas;
+        match (message, steward) {
+            (Message::Member(message), _) => self.keeper.receive(io, from, message),
+            (Message::Deputy(message), _) => deputy.receive(io, view, replicas, from, message),
+            (Message::Root(message), _) => {
+                if let Some(coordinator) = coordinator {
+                    coordinator.receive(view, from, message);
+                }
+            }
+            (Message::Scan(message), steward) => {
+                let rounds = steward.as_ref().and_then(|steward| steward.rounds());
+                scans.receive(io, view, replicas, rounds, from, message);
+            }
+            (Message::Copy(request), _) => {
+                let copied = replicas.copy(io, view.shards.len(), &request);
+                io.send_now(from, copied);
+            }
+            (Message::Copied(copied), _)
+                if view.shards.get(copied.shard).is_some_and(|shard| shard.home != io.me) =>
+            {
+                deputy.copied(io, view, replicas, *copied);
+            }
+            (message, Some(steward)) => steward.receive(io, view, replicas, from, message),
+            (_, None) => {}
+        }
     }
+
     /// Messages to or from `peer` may have been lost. If both hold roles, the node ends the view itself.
     pub fn link_broken(&mut self, io: &mut Io, peer: NodeId) {
-        todo!()
+        let Some(roles) = &mut self.roles else { return };
+        self.keeper.link_broken(io, peer);
+        if let Some(steward) = &mut roles.steward {
+            steward.hub.link_broken(io, peer);
+        }
+        if peer == hub_of(&roles.view, io.me) {
+            roles.scans.fail_all(io);
+        }
     }
+
     pub fn disk_done(&mut self, io: &mut Io, op: OpId, data: Vec<u8>) {
-        todo!()
+        self.keeper.disk_done(io, op, &data);
     }
+
     /// Called after every batch of inputs, so it must be cheap. Returns when it next needs a call.
     pub fn tick(&mut self, io: &mut Io) -> Time {
-        todo!()
+        let mut wake = self.keeper.tick(io, &self.replicas);
+        let Some(Roles { view, live, coordinator, steward, deputy, scans }) = &mut self.roles else {
+            return wake;
+        };
+        if let Some(coordinator) = coordinator {
+            wake = wake.min(coordinator.tick(io, view));
+        }
+        if let Some(steward) = steward {
+            wake = wake.min(steward.tick(io, view, &mut self.replicas, self.keeper.store()));
+        }
+        if *live {
+            wake = wake.min(deputy.tick(io, view)).min(scans.tick(io, view, &self.replicas));
+        }
+        wake
     }
+
     /// On a hub: every round through this one is durable, and applied to this node's shards.
     pub fn watermark(&self) -> Round {
-        todo!()
+        self.steward().and_then(Steward::rounds).map_or(Round(0), |rounds| rounds.durable)
     }
+
     /// On a hub: whether the ledger wants another round for its own upkeep, though no transaction does.
     pub fn wants_round(&self) -> bool {
-        todo!()
+        let Some((roles, steward)) = self.roles.as_ref().zip(self.steward()) else { return false };
+        steward.rounds().is_some_and(|rounds| {
+            (steward.hub.has_needy_member() && rounds.durable >= rounds.closed)
+                || roles.scans.waits_for_round_after(rounds.closed)
+        })
     }
+
+    /// On a hub: how many bytes of writes it should put in one round. With a bare majority every member
+    /// stores everything, and this is the throttle.
+    pub fn round_allowance(&self) -> usize {
+        self.roles.as_ref().map_or(0, |Roles { view, .. }| {
+            (CLUSTER_ROUND_BYTES / view.members.len()).min(MEMBER_ROUND_BYTES) * view.k / view.cells.len()
+        })
+    }
+
     /// On a hub: whether some home is over `Settings::memory_limit`.
     pub fn memory_full(&self) -> bool {
-        todo!()
+        self.steward().is_some_and(|steward| steward.hub.any_full())
     }
+
     /// On a home: the object as of the watermark.
     pub fn read(&self, object: ObjectId) -> Value {
-        todo!()
+        let view = &self.roles.as_ref().filter(|roles| roles.live).expect("reads wait for a live view").view;
+        let replica = self.replicas.get(view.shard_of(object), view.shards.len());
+        replica.expect("only an object's home reads it").read(object)
     }
+
     /// Answered by `Effect::Page`; with `None` if the view ends first or this node is cut off.
     pub fn scan(&mut self, io: &mut Io, scan: Scan, max_objects: usize) -> ScanId {
-        todo!()
+        // Counted from the incarnation, so that an answer meant for an earlier one matches nothing.
+        self.scans_begun += 1;
+        let id = ScanId((io.incarnation.0 >> 1) + self.scans_begun);
+        match self.roles.as_mut().filter(|roles| roles.live) {
+            Some(roles) => roles.scans.ask(io, &roles.view, id, scan, max_objects),
+            None => io.effects.push(Effect::Page(id, None)),
+        }
+        id
     }
+
     pub fn status(&self) -> Status {
-        todo!()
+        let store = self.keeper.store();
+        let tables = self.roles.as_ref().zip(self.steward());
+        let (objects, object_bytes) =
+            tables.map(|(roles, steward)| steward.size(&roles.view, &self.replicas)).unwrap_or_default();
+        Status {
+            whole: self.keeper.is_whole(),
+            watermark: self.watermark().max(store.progress().durable),
+            k: self.roles.as_ref().map_or(0, |roles| roles.view.k),
+            disk_bytes: store.disk_bytes(),
+            objects,
+            object_bytes,
+            trouble: self.roles.as_ref().and_then(Roles::trouble),
+        }
     }
+
+    fn steward(&self) -> Option<&Steward> {
+        self.roles.as_ref()?.steward.as_deref()
+    }
+}
+
+impl Roles {
+    fn trouble(&self) -> Option<String> {
+        let recovery = self.coordinator.as_ref().and_then(|coordinator| coordinator.trouble());
+        recovery.or_else(|| self.steward.as_ref()?.trouble(&self.view))
+    }
+}
+
+/// The hub that a node deals with. One that this view removes is in no cell, but may hold needed fragments.
+fn hub_of(view: &View, member: NodeId) -> NodeId {
+    view.cells[view.cell_of(member).unwrap_or(usize::from(member.0) % view.cells.len())].hub
+}
+
+/// How much one member reads, writes or sends in one step of bulk work.
+fn batch_bytes(io: &Io) -> usize {
+    (io.settings.limits.segment_bytes as usize / 8).max(1)
 }

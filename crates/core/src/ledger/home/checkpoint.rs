@@ -1,0 +1,155 @@
+//! The rolling checkpoint, which keeps the log short.
+//!
+//! A *pass* walks a shard's table and logs again, as ordinary writes, every object that was last logged
+//! before some target round. After that the shard needs nothing before the target. The target is near the
+//! log's old end, where most objects have been overwritten since, so a pass adds few bytes.
+
+use crate::io::Io;
+use crate::ledger::block::{Block, weight};
+use crate::ledger::history::ENDLESS;
+use crate::ledger::objects::PARTS;
+use crate::ledger::replica::Replica;
+use crate::ledger::store::Store;
+use crate::table::Set;
+use crate::views::View;
+use crate::{ObjectId, Round, disk};
+
+/// How large the log may grow, as a multiple of the objects in it. `journal/ledger.md` has the trade-off.
+const LOG_GROWTH: f64 = 2.5;
+/// How many objects that need no logging a pass looks at in one round, about.
+const SKIPS_PER_ROUND: usize = 8192;
+/// What all disks together are given in a round that only a hurried pass fills.
+const HURRIED_ROUND_BYTES: usize = 12 << 20;
+
+/// One shard's.
+pub(super) struct Checkpoint {
+    /// The blocks from this round on rebuild the shard.
+    pub base: Round,
+    pass: Option<Pass>,
+}
+
+struct Pass {
+    target: Round,
+    next_part: usize,
+    /// What is left of the part before that.
+    due: Vec<ObjectId>,
+    /// Bytes that it may still log. One large object can overdraw it.
+    credit: isize,
+}
+
+/// How far the log should be trimmed, and how fast.
+#[derive(Default)]
+pub(super) struct Pace {
+    target: Round,
+    /// The log's base when `target` was chosen. All homes see it move together, and so choose together.
+    chosen_at: Option<Round>,
+    /// By what fraction the log is over its budget.
+    excess: f64,
+    /// The base that would make all members whole.
+    needed: Round,
+}
+
+impl Checkpoint {
+    pub fn new(base: Round) -> Checkpoint {
+        Checkpoint { base, pass: None }
+    }
+
+    /// Logs every object, for a new lineage.
+    pub fn rewriting(base: Round) -> Checkpoint {
+        Checkpoint { base, pass: Some(Pass::to(ENDLESS)) }
+    }
+
+    /// Adds a slice of the table to a block of writes.
+    pub fn advance(&mut self, io: &mut Io, view: &View, pace: &Pace, replica: &Replica, block: &mut Block) {
+        // Waiting blocks must lie beyond the target, since the pass leaves their objects out.
+        let targets =
+            [pace.target, pace.needed].into_iter().filter(|&target| target <= replica.through.next());
+        if let Some(target) = targets.max().filter(|&target| target > self.base) {
+            self.pass.get_or_insert_with(|| Pass::to(target));
+        }
+        let Some(pass) = &mut self.pass else { return };
+        let written = block.iter().map(|(_, value)| weight(value)).sum();
+        if pass.slice(replica, pace.allowance(io, view, written, self.base), block) {
+            io.reached("ledger: a pass finished");
+            self.base = pass.target;
+            self.pass = None;
+        }
+    }
+
+    /// The next `bytes` of a rewrite, or a little more.
+    pub fn rewrite(&mut self, replica: &Replica, bytes: usize) -> Block {
+        let mut block = Block::new();
+        self.pass.take_if(|pass| pass.slice(replica, bytes, &mut block));
+        block
+    }
+}
+
+impl Pass {
+    fn to(target: Round) -> Pass {
+        Pass { target, next_part: 0, due: Vec::new(), credit: 0 }
+    }
+
+    /// Returns whether the pass is over.
+    fn slice(&mut self, replica: &Replica, allowance: usize, block: &mut Block) -> bool {
+        self.credit = self.credit.min(0).saturating_add_unsigned(allowance);
+        // The table's value of an object with a write on its way is old, and must not follow it into the log.
+        let mut written: Option<Set<ObjectId>> = None;
+        let mut skipped = 0;
+        loop {
+            let Some(&object) = self.due.last() else {
+                if self.next_part == PARTS || skipped > SKIPS_PER_ROUND {
+                    return self.next_part == PARTS;
+                }
+                let part = replica.objects.part(self.next_part);
+                self.due
+                    .extend(part.iter().filter(|(_, entry)| entry.logged < self.target).map(|(&id, _)| id));
+                skipped += part.len() - self.due.len();
+                self.next_part += 1;
+                continue;
+            };
+            if self.credit <= 0 {
+                return false;
+            }
+            self.due.pop();
+            let written = written
+                .get_or_insert_with(|| replica.pending().chain(block.iter().map(|&(id, _)| id)).collect());
+            let entry = replica.objects.get(object);
+            if let Some(entry) =
+                entry.filter(|entry| entry.logged < self.target && !written.contains(&object))
+            {
+                self.credit -= weight(&entry.value) as isize;
+                block.push((object, entry.value.clone()));
+            }
+        }
+    }
+}
+
+impl Pace {
+    /// A home is a member too, and all members store about the same, so its own disk is the measure.
+    pub fn update(&mut self, io: &Io, view: &View, store: &Store, table_bytes: u64, needed: Option<Round>) {
+        let floor = 2 * io.settings.limits.segment_bytes;
+        let budget = LOG_GROWTH * table_bytes as f64 / view.k as f64 + floor as f64;
+        self.excess = store.log_bytes() as f64 / budget - 1.0;
+        self.needed = needed.unwrap_or_default();
+        let base = Some(store.synced_progress().base);
+        if self.excess > 0.0 && self.chosen_at != base {
+            self.chosen_at = base;
+            self.target = store.base_to_free(((self.excess + 0.125) * budget) as u64);
+        }
+    }
+
+    /// How many bytes a pass may add to a block of `written`.
+    fn allowance(&self, io: &Io, view: &View, written: usize, base: Round) -> usize {
+        // However empty a round, it takes a page on every disk.
+        let cost = written.max(disk::ALIGN * view.k / view.shards.len());
+        let steady = (cost as f64 * (0.125 + 2.0 * self.excess.clamp(0.0, 1.0))) as usize;
+        let hurried = hurried_bytes(io, view).saturating_sub(written).max(written / 4);
+        if self.needed > base { steady.max(hurried) } else { steady }.max(1)
+    }
+}
+
+/// What one shard logs in a round when nothing else waits.
+pub(super) fn hurried_bytes(io: &Io, view: &View) -> usize {
+    let per_member = (HURRIED_ROUND_BYTES / view.members.len()).min(crate::ledger::batch_bytes(io));
+    (per_member * view.k).div_ceil(view.shards.len())
+}

@@ -1,0 +1,164 @@
+//! One shard's objects in memory.
+
+use super::block::weight;
+use crate::table::Map;
+use crate::{ObjectId, Round, Value};
+use std::ops::RangeInclusive;
+
+pub(super) const PARTS: usize = 256;
+
+/// Like [`crate::table::Table`] it grows one part at a time, and so never stalls the node. Here the parts
+/// are ranges of ids, so that one id is a cursor that stays good on any node and for any number of shards.
+pub(super) struct Objects {
+    shards: u64,
+    parts: Vec<Map<ObjectId, Entry>>,
+    len: u64,
+    bytes: u64,
+}
+
+#[derive(Clone)]
+pub(super) struct Entry {
+    pub value: Value,
+    /// The log has this value in this round, or in a later one.
+    pub logged: Round,
+}
+
+/// The most that one page may hold. It may always hold one object.
+#[derive(Clone, Copy)]
+pub(super) struct PageSize {
+    pub objects: usize,
+    pub bytes: usize,
+}
+
+/// The ids in one of so many shards.
+pub(super) fn range_of(shard: usize, shards: usize) -> RangeInclusive<ObjectId> {
+    let start = |shard: usize| ((shard as u128) << 64).div_ceil(shards as u128);
+    ObjectId(start(shard) as u64)..=ObjectId((start(shard + 1) - 1) as u64)
+}
+
+/// Which of `others` shards have ids in common with one of `shards`.
+pub(super) fn overlapping(shard: usize, shards: usize, others: usize) -> RangeInclusive<usize> {
+    let range = range_of(shard, shards);
+    range.start().shard(others)..=range.end().shard(others)
+}
+
+impl Objects {
+    /// For any one of this many shards.
+    pub fn new(shards: usize) -> Objects {
+        Objects {
+            shards: shards as u64,
+            parts: (0..PARTS).map(|_| Map::default()).collect(),
+            len: 0,
+            bytes: 0,
+        }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    /// What they would take in blocks.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn get(&self, object: ObjectId) -> Option<&Entry> {
+        self.parts[self.part_of(object)].get(&object)
+    }
+
+    pub fn part(&self, part: usize) -> &Map<ObjectId, Entry> {
+        &self.parts[part]
+    }
+
+    /// Writes an object, or deletes it if the value is empty. Returns what it held.
+    pub fn write(&mut self, object: ObjectId, entry: Entry) -> Value {
+        if !entry.value.is_empty() {
+            return self.insert(object, entry);
+        }
+        let part = self.part_of(object);
+        let part = &mut self.parts[part];
+        let old = part.remove(&object);
+        if part.len() < part.capacity() / 8 {
+            part.shrink_to(2 * part.len());
+        }
+        self.forget(old)
+    }
+
+    /// Keeps even an empty value.
+    pub fn insert(&mut self, object: ObjectId, entry: Entry) -> Value {
+        self.len += 1;
+        self.bytes += weight(&entry.value) as u64;
+        let part = self.part_of(object);
+        let old = self.parts[part].insert(object, entry);
+        self.forget(old)
+    }
+
+    /// The first objects in `range`, which lies within the shard, in order; and where the rest begin.
+    pub fn page(
+        &self,
+        range: RangeInclusive<ObjectId>,
+        size: PageSize,
+    ) -> (Vec<(ObjectId, &Entry)>, Option<ObjectId>) {
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        for part in self.part_of(*range.start())..=self.part_of(*range.end()) {
+            let found = self.parts[part].iter().filter(|(object, _)| range.contains(object));
+            let mut found: Vec<_> = found.map(|(&object, entry)| (object, entry)).collect();
+            let room = size.objects.max(1) - page.len();
+            if found.len() > room {
+                found.select_nth_unstable_by_key(room, |&(object, _)| object);
+                found.truncate(room + 1);
+            }
+            found.sort_unstable_by_key(|&(object, _)| object);
+            for (object, entry) in found {
+                if !page.is_empty() && (page.len() >= size.objects || bytes >= size.bytes) {
+                    return (page, Some(object));
+                }
+                bytes += weight(&entry.value);
+                page.push((object, entry));
+            }
+        }
+        (page, None)
+    }
+
+    /// The product's high half is the shard, so its low half is the place within the shard.
+    fn part_of(&self, object: ObjectId) -> usize {
+        (object.0.wrapping_mul(self.shards) >> (64 - PARTS.ilog2())) as usize
+    }
+
+    fn forget(&mut self, old: Option<Entry>) -> Value {
+        let Some(Entry { value, .. }) = old else { return Value::ABSENT };
+        self.len -= 1;
+        self.bytes -= weight(&value) as u64;
+        value
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pages_walk_every_shard_in_order() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (shard, shards) in [(0, 1), (0, 3), (2, 3), (11, 24)] {
+            let range = range_of(shard, shards);
+            assert_eq!(overlapping(shard, shards, shards), shard..=shard);
+            let mut ids: Vec<_> =
+                (0..3000).map(|_| ObjectId(rng.u64(range.start().0..=range.end().0))).collect();
+            ids.extend([range.start(), range.end()]);
+            ids.sort();
+            let mut objects = Objects::new(shards);
+            for &id in &ids {
+                objects.write(id, Entry { value: b"x"[..].into(), logged: Round(1) });
+            }
+            let (mut walked, mut cursor) = (Vec::new(), Some(*range.start()));
+            while let Some(from) = cursor {
+                let size = PageSize { objects: rng.usize(0..40), bytes: rng.usize(0..600) };
+                let (page, next) = objects.page(from..=*range.end(), size);
+                walked.extend(page.iter().map(|&(id, _)| id));
+                cursor = next;
+            }
+            assert_eq!(walked, ids);
+        }
+    }
+}

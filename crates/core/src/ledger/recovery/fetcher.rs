@@ -1,0 +1,117 @@
+//! The root has members read the log back, a batch of rounds at a time, as fast as the slowest home takes it.
+//!
+//! A member's record holds all shards' fragments, so one read serves every home.
+
+use super::survey::Survey;
+use crate::io::Io;
+use crate::ledger::history::{Cut, Span};
+use crate::ledger::hub_of;
+use crate::ledger::message::{Fetch, Plan, ToHub};
+use crate::views::{Complaint, View};
+use crate::{NodeId, Round, Time};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Batches on their way at once.
+pub(super) const WINDOW: usize = 4;
+/// Repeats without progress before it asks for a new view, and so for fresh reports.
+const ATTEMPTS: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    /// The last round of each batch on its way.
+    batches: VecDeque<Round>,
+    /// The first round that some home lacks.
+    slowest: Round,
+    deadline: Time,
+    /// Deadlines missed in all, and since the last progress.
+    misses: u32,
+    attempts: u32,
+}
+
+impl Fetcher {
+    /// `wants` lists the next round that some home lacks of some old shard.
+    pub fn tick(
+        &mut self,
+        io: &mut Io,
+        view: &View,
+        plan: &Plan,
+        survey: &Survey,
+        wants: &[(usize, Round)],
+    ) -> Time {
+        let (Some(previous), Some(slowest)) = (&view.previous, wants.iter().map(|want| want.1).min()) else {
+            return Time::NEVER;
+        };
+        if slowest > self.slowest {
+            self.batches.retain(|&last| last >= slowest);
+            (self.slowest, self.attempts) = (slowest, 0);
+        } else if io.now >= self.deadline {
+            io.reached("ledger: a fetch timed out");
+            self.batches.clear();
+            (self.misses, self.attempts) = (self.misses + 1, self.attempts + 1);
+            if self.attempts >= ATTEMPTS {
+                io.complaints.push(Complaint::Stalled);
+            }
+        } else {
+            return self.deadline;
+        }
+        while self.batches.len() < WINDOW {
+            let first = plan.first_kept(self.batches.back().map_or(slowest, |last| last.next()));
+            let Some((rounds, members)) = self.choose(previous, plan, survey, first) else { break };
+            let mut shards: Vec<usize> =
+                wants.iter().filter(|want| want.1 <= rounds.last).map(|want| want.0).collect();
+            shards.sort_unstable();
+            shards.dedup();
+            let mut by_hub: BTreeMap<NodeId, Vec<NodeId>> = BTreeMap::new();
+            members
+                .into_iter()
+                .for_each(|member| by_hub.entry(hub_of(view, member)).or_default().push(member));
+            for (hub, members) in by_hub {
+                io.send_now(hub, ToHub::Fetch(members, Box::new(Fetch { rounds, shards: shards.clone() })));
+            }
+            self.batches.push_back(rounds.last);
+        }
+        self.deadline = io.now + io.settings.timing.suspect_after * 2;
+        self.deadline
+    }
+
+    /// A batch that begins at `first`, and who is to read it: k members and some spares, more after each miss.
+    fn choose(
+        &self,
+        previous: &Cut,
+        plan: &Plan,
+        survey: &Survey,
+        first: Round,
+    ) -> Option<(Span, Vec<NodeId>)> {
+        let k = previous.history.epoch_of(first).filter(|_| first <= plan.last)?.k;
+        let mut holders: Vec<(NodeId, &[Span])> = Vec::new();
+        for member in &previous.members {
+            let runs = survey.runs_of(member.id);
+            let runs = &runs[runs.partition_point(|run| run.last < first)..];
+            holders.extend(runs.first().is_some_and(|run| run.contains(first)).then_some((member.id, runs)));
+        }
+        // One run is small enough to read at once, and lies within one epoch.
+        let limit = holders.iter().map(|(_, runs)| runs[0].last).max()?.min(plan.last);
+        let mut reach: Vec<(NodeId, Round)> =
+            holders.iter().map(|&(id, runs)| (id, reach(runs, limit))).collect();
+        // The sort is stable, so early members are preferred. Their fragments need no decoding.
+        reach.sort_by_key(|&(_, last)| Reverse(last));
+        reach.truncate(k + ((k / 8 + 1) << (2 * self.misses.min(8))));
+        Some((Span { first, last: reach.last()?.1 }, reach.into_iter().map(|(member, _)| member).collect()))
+    }
+}
+
+/// How far these runs go without a gap, up to `limit`.
+fn reach(runs: &[Span], limit: Round) -> Round {
+    let joined =
+        runs.windows(2).take_while(|pair| pair[0].last < limit && pair[0].last.next() == pair[1].first);
+    joined.last().map_or(runs[0].last, |pair| pair[1].last).min(limit)
+}
+
+impl Plan {
+    /// The first round at or after this one that a forced start has not given up.
+    pub(super) fn first_kept(&self, round: Round) -> Round {
+        let gaps = self.losses.iter().flatten();
+        gaps.fold(round, |round, gap| if gap.contains(round) { gap.last.next() } else { round })
+    }
+}

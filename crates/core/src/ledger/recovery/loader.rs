@@ -1,0 +1,227 @@
+//! A home's part of recovery: tables as of the last round known durable, and the tail's blocks beside them.
+//!
+//! It starts from the best table to be had (its own, a copy of another node's, or an empty one) and replays
+//! the log from there. If the number of shards changes, each new shard draws on the old ones that overlap it.
+
+use super::stream::{Garbled, Stream};
+use crate::io::Io;
+use crate::ledger::block::Block;
+use crate::ledger::history::{Tag, before};
+use crate::ledger::home::Home;
+use crate::ledger::message::{Copied, CopyRequest, Plan, ToRoot};
+use crate::ledger::objects::overlapping;
+use crate::ledger::replica::Replicas;
+use crate::views::{Complaint, View};
+use crate::{NodeId, ObjectId, Round, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+pub(in crate::ledger) struct Loader {
+    pub plan: Plan,
+    /// By this node's shards.
+    pub tails: BTreeMap<usize, VecDeque<Block>>,
+    copying: BTreeMap<usize, Copying>,
+    /// By old shard. They begin once all copying is over.
+    streams: Option<BTreeMap<usize, Stream>>,
+    /// Whether fragments have arrived since the last tick.
+    fresh: bool,
+}
+
+struct Copying {
+    /// The old shards still to copy, with who has them; the current one last.
+    sources: Vec<(usize, NodeId)>,
+    from: ObjectId,
+    asked: bool,
+    /// When to ask for the next page or, having asked, to give up.
+    until: Time,
+}
+
+impl Loader {
+    pub fn new(io: &mut Io, view: &View, replicas: &mut Replicas, plan: Plan) -> Option<Loader> {
+        let old_shards = view.previous.as_ref().map_or(0, |cut| cut.history.shards);
+        if plan.sources.len() != old_shards || plan.last < plan.durable {
+            return None;
+        }
+        let mut loader =
+            Loader { plan, tails: BTreeMap::new(), copying: BTreeMap::new(), streams: None, fresh: false };
+        let me = io.me;
+        for shard in (0..view.shards.len()).filter(|&shard| view.shards[shard].home == me) {
+            let tail = (loader.plan.durable.0..loader.plan.last.0).map(|_| Block::new());
+            loader.tails.insert(shard, tail.collect());
+            loader.find_table(io, view, replicas, shard);
+        }
+        Some(loader)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.streams.as_ref().is_some_and(BTreeMap::is_empty)
+    }
+
+    pub fn copied(
+        &mut self,
+        io: &mut Io,
+        view: &View,
+        replicas: &mut Replicas,
+        from: NodeId,
+        copied: Copied,
+    ) {
+        let copying = self.copying.get_mut(&copied.shard);
+        let Some(copying) = copying.filter(|copying| copying.asked && copying.source().1 == from) else {
+            return;
+        };
+        let Some(through) = copied.through.filter(|through| through.next() >= self.plan.base) else {
+            return self.start_empty(io, view, replicas, copied.shard);
+        };
+        let replica = replicas.own(copied.shard, view.shards.len());
+        // Replaying a round that part of the table has seen does no harm, since the later ones follow.
+        replica.through = replica.through.min(through);
+        replica.fill(copied.objects);
+        // The source may be this very node, which must get back to its loop between pages.
+        (copying.asked, copying.until) = (false, io.now + Duration::from_micros(1));
+        copying.from = copied.next.unwrap_or_default();
+        if copied.next.is_none() && copying.sources.pop().is_some() && copying.sources.is_empty() {
+            self.copying.remove(&copied.shard);
+        }
+    }
+
+    pub fn add_fragments(&mut self, view: &View, member: NodeId, shard: usize, first: Round, bundle: &[u8]) {
+        if let Some(previous) = &view.previous
+            && let Ok(index) = previous.members.binary_search_by_key(&member, |member| member.id)
+            && let Some(stream) = self.streams.as_mut().and_then(|streams| streams.get_mut(&shard))
+        {
+            stream.add(&previous.history, &self.plan, index, first, bundle);
+            self.fresh = true;
+        }
+    }
+
+    pub fn tick(&mut self, io: &mut Io, view: &View, replicas: &mut Replicas) -> Time {
+        if self.streams.is_none() {
+            let wake = self.copy(io, view, replicas);
+            if !self.copying.is_empty() {
+                return wake;
+            }
+            self.streams = Some(self.open_streams(view, replicas));
+            self.tell_root(io, view, replicas);
+        } else if std::mem::take(&mut self.fresh) && !self.is_done() {
+            match self.replay(view, replicas) {
+                Ok(true) => self.tell_root(io, view, replicas),
+                Ok(false) => {}
+                Err(Garbled) => io.complaints.push(Complaint::Stalled),
+            }
+        }
+        Time::NEVER
+    }
+
+    fn find_table(&mut self, io: &mut Io, view: &View, replicas: &mut Replicas, shard: usize) {
+        let shards = view.shards.len();
+        let Some(history) = view.previous.as_ref().map(|cut| &cut.history) else {
+            return replicas.reset(io, shard, shards, Tag::of(view), Round(0));
+        };
+        let lineage = self.lineage(view);
+        if let Some(own) = replicas.get_mut(shard, shards).filter(|own| own.lineage == history.lineage) {
+            own.apply(self.plan.durable);
+            if own.through.next() >= self.plan.base && own.through <= self.plan.durable {
+                own.lineage = lineage;
+                return;
+            }
+            io.reached("ledger: a home's own table was too old");
+        }
+        let sources =
+            overlapping(shard, shards, history.shards).map(|old| Some((old, self.plan.sources[old]?)));
+        let Some(sources) = sources.collect() else { return self.start_empty(io, view, replicas, shard) };
+        io.reached("ledger: a home copied a table");
+        replicas.reset(io, shard, shards, lineage, self.plan.durable);
+        self.copying.insert(shard, Copying { sources, from: ObjectId(0), asked: false, until: io.now });
+    }
+
+    fn start_empty(&mut self, io: &mut Io, view: &View, replicas: &mut Replicas, shard: usize) {
+        io.reached("ledger: a shard was rebuilt from fragments");
+        self.copying.remove(&shard);
+        replicas.reset(io, shard, view.shards.len(), self.lineage(view), before(self.plan.base));
+    }
+
+    /// That of the loaded tables. It is the old one if they would serve the old history, should this view fail.
+    fn lineage(&self, view: &View) -> Tag {
+        let history = view.previous.as_ref().map(|cut| &cut.history);
+        let same =
+            history.filter(|history| history.shards == view.shards.len() && self.plan.losses.is_none());
+        same.map_or(Tag::of(view), |history| history.lineage)
+    }
+
+    fn copy(&mut self, io: &mut Io, view: &View, replicas: &mut Replicas) -> Time {
+        let mut given_up = Vec::new();
+        let now = io.now;
+        for (&shard, copying) in self.copying.iter_mut().filter(|(_, copying)| copying.until <= now) {
+            if copying.asked {
+                given_up.push(shard);
+                continue;
+            }
+            let (old, source) = copying.source();
+            let table = (old, self.plan.sources.len());
+            io.send_now(
+                source,
+                CopyRequest { shard, source: table, from: copying.from, durable: self.plan.durable },
+            );
+            (copying.asked, copying.until) = (true, now + io.settings.timing.suspect_after * 2);
+        }
+        for shard in given_up {
+            io.reached("ledger: a table's source fell silent");
+            self.start_empty(io, view, replicas, shard);
+        }
+        self.copying.values().map(|copying| copying.until).min().unwrap_or(Time::NEVER)
+    }
+
+    fn open_streams(&self, view: &View, replicas: &mut Replicas) -> BTreeMap<usize, Stream> {
+        let mut streams = BTreeMap::new();
+        for &shard in self.tails.keys() {
+            let next = self.plan.first_kept(replicas.own(shard, view.shards.len()).through.next());
+            if next <= self.plan.last {
+                for old in overlapping(shard, view.shards.len(), self.plan.sources.len()) {
+                    let stream = streams.entry(old).or_insert(Stream::new(next));
+                    stream.next = stream.next.min(next);
+                }
+            }
+        }
+        streams
+    }
+
+    /// Returns whether it got any further.
+    fn replay(&mut self, view: &View, replicas: &mut Replicas) -> Result<bool, Garbled> {
+        let (Some(previous), Some(streams)) = (&view.previous, &mut self.streams) else { return Ok(false) };
+        let (plan, shards, mut advanced) = (&self.plan, view.shards.len(), false);
+        for (&old, stream) in streams.iter_mut() {
+            for (round, mut block) in stream.rebuild(previous, plan)? {
+                advanced = true;
+                for (&shard, tail) in self.tails.range_mut(overlapping(old, plan.sources.len(), shards)) {
+                    let writes = block.extract_if(.., |(object, _)| object.shard(shards) == shard);
+                    match round.0.checked_sub(plan.durable.next().0) {
+                        Some(index) => tail[index as usize].extend(writes),
+                        None => replicas.own(shard, shards).replay(round, writes),
+                    }
+                }
+            }
+        }
+        streams.retain(|_, stream| stream.next <= plan.last);
+        Ok(advanced)
+    }
+
+    fn tell_root(&self, io: &mut Io, view: &View, replicas: &mut Replicas) {
+        if !self.is_done() {
+            let wants = self.streams.iter().flatten().map(|(&old, stream)| (old, stream.next));
+            return io.send_now(view.root, ToRoot::Loading(wants.collect()));
+        }
+        let mut rewrite_rounds = 0;
+        for &shard in self.tails.keys() {
+            let replica = replicas.own(shard, view.shards.len());
+            (replica.complete, replica.through) = (true, self.plan.durable);
+            rewrite_rounds = rewrite_rounds.max(Home::rewrite_rounds(io, view, replica.objects.bytes()));
+        }
+        io.send_now(view.root, ToRoot::Loaded { rewrite_rounds });
+    }
+}
+
+impl Copying {
+    fn source(&self) -> (usize, NodeId) {
+        *self.sources.last().expect("copying ends with its last source")
+    }
+}

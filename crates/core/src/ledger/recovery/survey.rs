@@ -1,0 +1,206 @@
+//! From the members' reports to a plan.
+//!
+//! A durable round was synced by k + f members. If at most f members are missing or not whole, k of those
+//! have reported it. So every round that fewer than k report was never durable, and having sealed, those
+//! members see to it that it never will be.
+
+use crate::io::Io;
+use crate::ledger::history::{Cut, Span, before};
+use crate::ledger::message::{Plan, Report};
+use crate::planted::Bug;
+use crate::views::{Member, View};
+use crate::{NodeId, Round, Time};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Survey {
+    reports: BTreeMap<NodeId, Report>,
+    /// Whether there is anything to think over again.
+    changed: bool,
+    /// How long it waits for more reports than it needs, and whether that time has come.
+    grace: Option<(Time, bool)>,
+    trouble: Option<String>,
+}
+
+const FORCE: &str = "or force a start, which may lose acknowledged writes";
+
+impl Survey {
+    pub fn add(&mut self, member: NodeId, report: Report) {
+        self.reports.insert(member, report);
+        self.changed = true;
+    }
+
+    pub fn runs_of(&self, member: NodeId) -> &[Span] {
+        self.reports.get(&member).map_or(&[], |report| &report.runs)
+    }
+
+    pub fn trouble(&self) -> Option<&str> {
+        self.trouble.as_deref()
+    }
+
+    pub fn wake(&self) -> Time {
+        self.grace.filter(|&(_, over)| !over).map_or(Time::NEVER, |(until, _)| until)
+    }
+
+    pub fn plan(&mut self, io: &mut Io, view: &View) -> Option<Plan> {
+        if let Some((_, over @ false)) = self.grace.as_mut().filter(|(until, _)| io.now >= *until) {
+            (*over, self.changed) = (true, true);
+        }
+        // Role holders have the newest tables and watermarks. If one is dead, the view is over anyway.
+        let changed = std::mem::take(&mut self.changed);
+        if !changed || !view.holders.keys().all(|holder| self.reports.contains_key(holder)) {
+            return None;
+        }
+        let verdict = self.judge(io, view);
+        self.trouble = verdict.as_ref().err().filter(|_| !view.forced).cloned();
+        let timing = &io.settings.timing;
+        let (plan, grace) = match (verdict, &view.previous) {
+            (Ok(plan), None) => return Some(plan),
+            (Ok(plan), _) if plan.sources.iter().all(Option::is_some) => return Some(plan),
+            // A straggler's table would save a rebuild.
+            (Ok(plan), _) => (plan, timing.widest_rtt * 2 + timing.suspect_after / 8),
+            (Err(_), _) if !view.forced => return None,
+            (Err(_), None) => (founding(), timing.suspect_after * 2),
+            (Err(_), Some(previous)) => {
+                let (plan, gaps) = self.read_log(view, previous);
+                (Plan { rewrite: true, losses: Some(gaps), ..plan }, timing.suspect_after * 2)
+            }
+        };
+        let (_, over) = *self.grace.get_or_insert((io.now + grace, false));
+        let everyone = view.previous.as_ref().is_none_or(|cut| self.missing(&cut.members) == 0);
+        if plan.losses.is_some() {
+            io.reached("ledger: a forced start");
+        }
+        (over || everyone).then_some(plan)
+    }
+
+    /// A plan that certainly loses nothing, or why there is none.
+    fn judge(&self, io: &mut Io, view: &View) -> Result<Plan, String> {
+        let last_live = view.previous.as_ref().map(|cut| cut.history.tag().view).unwrap_or_default();
+        if let Some((member, _)) = self.reports.iter().find(|(_, report)| report.progress.view > last_live) {
+            return Err(format!(
+                "node {member} holds writes from a later view than the cluster remembers, so too many disks \
+                 are gone or old; bring them back, {FORCE}"
+            ));
+        }
+        if let Some(previous) = view.previous.as_ref().filter(|_| !io.planted(Bug::SkipSeal)) {
+            self.check_quorum(io, &previous.members)?;
+        }
+        let (missing, members) = (self.missing(&view.members), view.members.len());
+        if missing > view.f() && !io.planted(Bug::SkipSeal) {
+            return Err(format!("{missing} of {members} members have not reported; start them"));
+        }
+        let Some(previous) = &view.previous else { return Ok(founding()) };
+        match self.read_log(view, previous) {
+            (plan, gaps) if gaps.is_empty() => Ok(plan),
+            (_, gaps) => Err(format!(
+                "too many disks are gone or damaged: rounds {} to {} of the log cannot be rebuilt; bring the \
+                 disks back, restore a backup, {FORCE}",
+                gaps[0].first.0, gaps[0].last.0
+            )),
+        }
+    }
+
+    fn check_quorum(&self, io: &mut Io, members: &[Member]) -> Result<(), String> {
+        let (n, f, missing) = (members.len(), (members.len() - 1) / 2, self.missing(members));
+        let doubtful = self.reports_of(members).filter(|(_, report)| !report.whole).count();
+        let wiped = self.reports_of(members).filter(|(_, report)| report.wiped).count();
+        if missing + doubtful <= f {
+            Ok(())
+        } else if wiped > f {
+            Err(format!(
+                "{wiped} of {n} members have lost their disks, and the cluster survives {f}; bring the disks \
+                 back, restore a backup, {FORCE}"
+            ))
+        } else if missing > 0 {
+            let absent = members.iter().filter(|member| !self.reports.contains_key(&member.id));
+            let names: Vec<String> = absent.take(8).map(|member| member.id.to_string()).collect();
+            Err(format!(
+                "waiting for {missing} of {n} members (node {}{}): {doubtful} others have restarted and cannot \
+                 vouch for their disks; start the missing ones, {FORCE}",
+                names.join(", "),
+                if missing > names.len() { ", ..." } else { "" },
+            ))
+        } else {
+            // Nobody can vouch for a disk, but if at most f are bad, the others are among these reports.
+            io.reached("ledger: cut on all members' reports");
+            Ok(())
+        }
+    }
+
+    /// The plan, and the needed rounds of which too few fragments were reported.
+    fn read_log(&self, view: &View, previous: &Cut) -> (Plan, Vec<Span>) {
+        let history = &previous.history;
+        let mut progress = previous.progress();
+        let mut tables: Vec<Option<(Round, NodeId)>> = vec![None; history.shards];
+        for (&member, report) in &self.reports {
+            if report.progress.lineage == history.lineage {
+                progress.merge(report.progress);
+            }
+            for &(shard, through) in report.tables.iter().filter(|&&(shard, _)| shard < history.shards) {
+                // Of equals, a role holder: its link cannot fail without the view ending.
+                let rank = |(through, member)| (through, view.holders.contains_key(&member));
+                if tables[shard].is_none_or(|best| rank(best) < rank((through, member))) {
+                    tables[shard] = Some((through, member));
+                }
+                progress.durable = progress.durable.max(through);
+            }
+        }
+        let (base, durable) = (progress.base, progress.durable);
+        let (mut next, mut gaps) = (base, Vec::new());
+        for span in self.rebuildable(previous).into_iter().filter(|span| span.last >= base) {
+            if span.first > next.max(durable.next()) {
+                break;
+            }
+            gaps.extend((span.first > next).then(|| Span { first: next, last: before(span.first) }));
+            next = span.last.next();
+        }
+        gaps.extend((next <= durable).then_some(Span { first: next, last: durable }));
+        let sources =
+            tables.iter().map(|table| table.filter(|table| table.0.next() >= base).map(|table| table.1));
+        let rewrite = view.shards.len() != history.shards
+            || !view
+                .members
+                .iter()
+                .map(|member| member.id)
+                .eq(previous.members.iter().map(|member| member.id));
+        let last = before(next).max(durable);
+        (Plan { base, durable, last, sources: sources.collect(), rewrite, losses: None }, gaps)
+    }
+
+    /// The rounds of which k fragments were reported, in order.
+    fn rebuildable(&self, previous: &Cut) -> Vec<Span> {
+        let mut changes: BTreeMap<Round, isize> =
+            previous.history.epochs.iter().map(|epoch| (epoch.first, 0)).collect();
+        for run in self.reports_of(&previous.members).flat_map(|(_, report)| &report.runs) {
+            *changes.entry(run.first).or_default() += 1;
+            *changes.entry(Round(run.last.0.saturating_add(1))).or_default() -= 1;
+        }
+        let mut holders = 0;
+        let steps = changes.iter().zip(changes.keys().skip(1)).filter_map(|((&first, change), &end)| {
+            holders += change;
+            let k = previous.history.epoch_of(first)?.k;
+            (holders >= k as isize).then_some(Span { first, last: before(end) })
+        });
+        steps.collect()
+    }
+
+    fn reports_of<'a>(&'a self, members: &'a [Member]) -> impl Iterator<Item = (&'a NodeId, &'a Report)> {
+        members.iter().filter_map(|member| self.reports.get_key_value(&member.id))
+    }
+
+    fn missing(&self, members: &[Member]) -> usize {
+        members.len() - self.reports_of(members).count()
+    }
+}
+
+fn founding() -> Plan {
+    Plan {
+        base: Round(1),
+        durable: Round(0),
+        last: Round(0),
+        sources: Vec::new(),
+        rewrite: false,
+        losses: None,
+    }
+}

@@ -1,0 +1,201 @@
+//! The tables that a node holds as a home or a deputy. They outlast views, which makes recovery quick.
+//!
+//! Invariant: a complete table is its shard's state as of a round that is known to be durable, so it is good
+//! in any later view of its lineage. Blocks beyond that wait beside it, and can be dropped.
+
+use super::block::Block;
+use super::history::{History, Tag};
+use super::message::{Copied, CopyRequest};
+use super::objects::{Entry, Objects, PageSize, range_of};
+use crate::io::Io;
+use crate::{Effect, NodeId, ObjectId, Round, Value};
+use std::collections::{BTreeMap, VecDeque};
+
+/// By shard and number of shards: while that number changes, a node may hold tables of both kinds.
+#[derive(Default)]
+pub(super) struct Replicas(BTreeMap<(usize, usize), Replica>);
+
+pub(super) struct Replica {
+    pub objects: Objects,
+    pub lineage: Tag,
+    pub through: Round,
+    /// False while it is being copied or rebuilt.
+    pub complete: bool,
+    /// The blocks of the rounds that follow `through`.
+    pending: VecDeque<Block>,
+    /// The view that they come from, and its lineage.
+    source: (Tag, Tag),
+    snapshots: BTreeMap<SnapshotId, Snapshot>,
+}
+
+/// The hub that asked for it, and that hub's number for it.
+pub(super) type SnapshotId = (NodeId, u32);
+
+struct Snapshot {
+    round: Round,
+    /// The values as of `round`, of objects that have been written since.
+    before: Objects,
+}
+
+impl Replicas {
+    pub fn get(&self, shard: usize, shards: usize) -> Option<&Replica> {
+        self.0.get(&(shard, shards))
+    }
+
+    pub fn get_mut(&mut self, shard: usize, shards: usize) -> Option<&mut Replica> {
+        self.0.get_mut(&(shard, shards))
+    }
+
+    /// One that this node's role guarantees.
+    pub fn own(&mut self, shard: usize, shards: usize) -> &mut Replica {
+        self.get_mut(shard, shards).expect("a shard's table is set up before its first block")
+    }
+
+    /// Replaces the table with an empty, incomplete one.
+    pub fn reset(&mut self, io: &mut Io, shard: usize, shards: usize, lineage: Tag, through: Round) {
+        let replica = Replica {
+            objects: Objects::new(shards),
+            lineage,
+            through,
+            complete: false,
+            pending: VecDeque::new(),
+            source: Default::default(),
+            snapshots: BTreeMap::new(),
+        };
+        discard(io, self.0.insert((shard, shards), replica));
+    }
+
+    pub fn retain(&mut self, io: &mut Io, keep: impl Fn(usize, usize, &Replica) -> bool) {
+        for ((shard, shards), replica) in std::mem::take(&mut self.0) {
+            if keep(shard, shards, &replica) {
+                self.0.insert((shard, shards), replica);
+            } else {
+                discard(io, Some(replica));
+            }
+        }
+    }
+
+    /// At a new view. Blocks of the last live one, `live`, may yet turn out durable; those through `durable` are.
+    pub fn settle(&mut self, io: &mut Io, live: Tag, durable: Round) {
+        self.retain(io, |_, _, replica| replica.complete);
+        for replica in self.0.values_mut() {
+            std::mem::take(&mut replica.snapshots).into_values().for_each(|old| discard(io, Some(old)));
+            if replica.source.0 != live {
+                replica.pending.clear();
+            }
+            replica.apply(durable);
+        }
+    }
+
+    pub fn tables_of(&self, history: &History) -> Vec<(usize, Round)> {
+        let usable = self.0.iter().filter(|&(&(_, shards), replica)| {
+            shards == history.shards && replica.complete && replica.lineage == history.lineage
+        });
+        usable.map(|(&(shard, _), replica)| (shard, replica.through)).collect()
+    }
+
+    /// One page of a table, for the holder of one of `shards`.
+    pub fn copy(&mut self, io: &Io, shards: usize, request: &CopyRequest) -> Copied {
+        let mut copied = Copied { shard: request.shard, through: None, objects: Vec::new(), next: None };
+        let (source, source_shards) = request.source;
+        let replica = self.get_mut(source, source_shards);
+        let Some(replica) = replica.filter(|replica| replica.complete && request.shard < shards) else {
+            return copied;
+        };
+        replica.apply(request.durable);
+        let (have, want) = (range_of(source, source_shards), range_of(request.shard, shards));
+        let range = request.from.max(*have.start()).max(*want.start())..=*have.end().min(want.end());
+        let size = PageSize { objects: 4096, bytes: 2 * super::batch_bytes(io) };
+        let (page, next) = replica.objects.page(range, size);
+        copied.objects =
+            page.into_iter().map(|(id, entry)| (id, entry.logged, entry.value.clone())).collect();
+        (copied.through, copied.next) = (Some(replica.through), next);
+        copied
+    }
+}
+
+impl Replica {
+    pub fn read(&self, object: ObjectId) -> Value {
+        self.objects.get(object).map(|entry| entry.value.clone()).unwrap_or_default()
+    }
+
+    /// Drops the waiting blocks. Those to come are of view `tag`, in `lineage`.
+    pub fn follow(&mut self, tag: Tag, lineage: Tag) {
+        self.pending.clear();
+        self.source = (tag, lineage);
+    }
+
+    pub fn push(&mut self, block: Block) {
+        self.pending.push_back(block);
+    }
+
+    pub fn pending(&self) -> impl Iterator<Item = ObjectId> {
+        self.pending.iter().flatten().map(|&(object, _)| object)
+    }
+
+    /// Applies the waiting blocks through a round that is known to be durable.
+    pub fn apply(&mut self, durable: Round) {
+        while self.through < durable
+            && let Some(block) = self.pending.pop_front()
+        {
+            self.lineage = self.source.1;
+            self.replay(self.through.next(), block);
+        }
+    }
+
+    pub fn replay(&mut self, round: Round, block: impl IntoIterator<Item = (ObjectId, Value)>) {
+        self.through = round;
+        for (object, value) in block {
+            let old = self.objects.write(object, Entry { value, logged: round });
+            for snapshot in self.snapshots.values_mut() {
+                if snapshot.round < round && snapshot.before.get(object).is_none() {
+                    snapshot.before.insert(object, Entry { value: old.clone(), logged: snapshot.round });
+                }
+            }
+        }
+    }
+
+    pub fn fill(&mut self, copied: Vec<(ObjectId, Round, Value)>) {
+        for (object, logged, value) in copied {
+            self.objects.write(object, Entry { value, logged });
+        }
+    }
+
+    /// Keeps the state as of `round`, unless the table is past it.
+    pub fn pin(&mut self, id: SnapshotId, round: Round, shards: usize) {
+        if self.through <= round {
+            self.snapshots.insert(id, Snapshot { round, before: Objects::new(shards) });
+        }
+    }
+
+    pub fn unpin(&mut self, io: &mut Io, id: SnapshotId) {
+        discard(io, self.snapshots.remove(&id));
+    }
+
+    /// A page of the table or of a snapshot, and where the next begins. `None` if there is no such snapshot.
+    pub fn page(
+        &self,
+        range: std::ops::RangeInclusive<ObjectId>,
+        size: PageSize,
+        snapshot: Option<SnapshotId>,
+    ) -> Option<(Block, Option<ObjectId>)> {
+        let (mut page, mut next) = self.objects.page(range.clone(), size);
+        if let Some(id) = snapshot {
+            let (mut older, next_older) = self.snapshots.get(&id)?.before.page(range, size);
+            next = next.into_iter().chain(next_older).min();
+            // The sort is stable, so of two values for one object the older comes first, and stays.
+            older.append(&mut page);
+            older.sort_by_key(|&(object, _)| object);
+            older.dedup_by_key(|&mut (object, _)| object);
+            older.retain(|&(object, entry)| !entry.value.is_empty() && next.is_none_or(|next| object < next));
+            next = older.get(size.objects.max(1)).map(|&(object, _)| object).or(next);
+            older.truncate(size.objects.max(1));
+            page = older;
+        }
+        Some((page.into_iter().map(|(object, entry)| (object, entry.value.clone())).collect(), next))
+    }
+}
+
+fn discard<T: Send + 'static>(io: &mut Io, garbage: Option<T>) {
+    io.effects.extend(garbage.map(|garbage| Effect::Discard(Box::new(garbage))));
+}

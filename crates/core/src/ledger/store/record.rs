@@ -1,0 +1,132 @@
+//! The disk format. A segment is a series of records, each written at once and padded to whole pages:
+//!
+//! ```text
+//! magic │ checksum │ version │ length │ head │ bundle │ bundle │ ... │ zeros
+//!                   └─────────────── checksummed ──────────────────┘
+//! ```
+//!
+//! The first four fields are the same in every version. A record stands alone, so damage to one costs no
+//! other, and those left over in a recycled segment are merely old.
+
+use crate::Round;
+use crate::disk::ALIGN;
+use crate::ledger::history::{Horizon, Progress, Tag};
+use serde::{Deserialize, Serialize};
+
+const MAGIC: u32 = u32::from_le_bytes(*b"HbLg");
+pub(super) const VERSION: u32 = 1;
+const PREFIX: usize = 16;
+
+pub(super) struct Record<'a> {
+    pub offset: usize,
+    /// With its padding.
+    pub len: usize,
+    pub label: Label,
+    pub bundles: Vec<(Key, &'a [u8])>,
+}
+
+pub(super) type Key = (Tag, Round);
+
+/// What the disk says of itself. Every record repeats it, so trimming never loses it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Label {
+    /// Counts records.
+    pub serial: u64,
+    /// Where the log stood when this disk was found empty.
+    pub born: Option<Horizon>,
+    pub progress: Progress,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    label: Label,
+    bundles: Vec<(Key, usize)>,
+}
+
+/// An intact record, of a format that this program does not know.
+#[derive(Debug)]
+pub(super) struct OtherVersion(pub u32);
+
+pub(super) fn write(label: Label, bundles: &[(Key, Vec<u8>)]) -> Vec<u8> {
+    let head = Head { label, bundles: bundles.iter().map(|(key, bundle)| (*key, bundle.len())).collect() };
+    let room = 128 + bundles.iter().map(|(_, bundle)| 40 + bundle.len()).sum::<usize>();
+    let mut bytes = Vec::with_capacity(room.next_multiple_of(ALIGN));
+    bytes.resize(PREFIX, 0);
+    postcard::to_io(&head, &mut bytes).expect("a vector takes any write");
+    bundles.iter().for_each(|(_, bundle)| bytes.extend_from_slice(bundle));
+    let len = u32::try_from(bytes.len()).expect("the queue of bundles is bounded");
+    set_field(&mut bytes, 0, MAGIC);
+    set_field(&mut bytes, 2, VERSION);
+    set_field(&mut bytes, 3, len);
+    let checksum = crc32fast::hash(&bytes[8..]);
+    set_field(&mut bytes, 1, checksum);
+    bytes.resize(bytes.len().next_multiple_of(ALIGN), 0);
+    bytes
+}
+
+/// Every intact record in these pages.
+pub(super) fn read_all(pages: &[u8]) -> Result<Vec<Record<'_>>, OtherVersion> {
+    let (mut records, mut offset) = (Vec::new(), 0);
+    while offset < pages.len() {
+        let record = match intact(&pages[offset..]) {
+            Some((VERSION, bytes)) => parse(offset, bytes),
+            Some((version, _)) => return Err(OtherVersion(version)),
+            None => None,
+        };
+        offset += record.as_ref().map_or(ALIGN, |record| record.len);
+        records.extend(record);
+    }
+    Ok(records)
+}
+
+fn intact(pages: &[u8]) -> Option<(u32, &[u8])> {
+    let field = |index: usize| pages.get(4 * index..)?.first_chunk().map(|&bytes| u32::from_le_bytes(bytes));
+    let bytes = pages.get(..field(3)? as usize).filter(|bytes| bytes.len() >= PREFIX)?;
+    (field(0)? == MAGIC && field(1)? == crc32fast::hash(&bytes[8..])).then_some((field(2)?, bytes))
+}
+
+fn parse(offset: usize, bytes: &[u8]) -> Option<Record<'_>> {
+    let (head, mut rest) = postcard::take_from_bytes::<Head>(&bytes[PREFIX..]).ok()?;
+    let bundles = head.bundles.iter().map(|&(key, len)| Some((key, rest.split_off(..len)?)));
+    let bundles = bundles.collect::<Option<_>>()?;
+    Some(Record { offset, len: bytes.len().next_multiple_of(ALIGN), label: head.label, bundles })
+}
+
+fn set_field(bytes: &mut [u8], index: usize, value: u32) {
+    bytes[4 * index..][..4].copy_from_slice(&value.to_le_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record(round: u64, len: usize) -> Vec<u8> {
+        write(Label::default(), &[((Tag::default(), Round(round)), vec![7; len])])
+    }
+
+    fn rounds(pages: &[u8]) -> Vec<u64> {
+        read_all(pages).unwrap().iter().map(|record| record.bundles[0].0.1.0).collect()
+    }
+
+    #[test]
+    fn damage_to_any_byte_costs_that_record_and_no_other() {
+        let pages = [record(1, 10), record(2, 5000), record(3, 10)].concat();
+        assert_eq!(rounds(&pages), [1, 2, 3]);
+        for at in ALIGN..ALIGN + 5000 {
+            let mut pages = pages.clone();
+            pages[at] ^= 1;
+            assert_eq!(rounds(&pages), [1, 3]);
+        }
+        assert_eq!(rounds(&pages[..2 * ALIGN + 3]), [1]);
+    }
+
+    #[test]
+    fn another_version_is_told_from_damage() {
+        let mut pages = record(1, 10);
+        set_field(&mut pages, 2, VERSION + 1);
+        assert!(rounds(&pages).is_empty());
+        let checksum = crc32fast::hash(&pages[8..pages[12] as usize]);
+        set_field(&mut pages, 1, checksum);
+        assert!(read_all(&pages).is_err());
+    }
+}

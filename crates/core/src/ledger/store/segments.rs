@@ -1,0 +1,104 @@
+//! The files that hold records: which to write next, and which to reuse or remove.
+//!
+//! Overwriting a file is about twice as fast as growing one, so segments are allocated ahead and recycled.
+
+use crate::disk::{File, Op};
+use crate::io::Io;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Segments {
+    files: BTreeMap<u32, Segment>,
+    /// Where the next record goes. A restarted node begins a new segment rather than look for the old end.
+    end: Option<(u32, u64)>,
+    /// Whether a segment has been made ready to follow the current one.
+    prepared: bool,
+}
+
+#[derive(Default)]
+struct Segment {
+    len: u64,
+    /// Needed bundles in it, and one more if it has the newest label. Without any, it is free.
+    uses: usize,
+}
+
+impl Segments {
+    pub fn found(&mut self, segment: u32, len: u64) {
+        self.files.insert(segment, Segment { len, uses: 0 });
+    }
+
+    pub fn retain(&mut self, segment: u32) {
+        self.file(segment).uses += 1;
+    }
+
+    pub fn release(&mut self, segment: u32) {
+        self.file(segment).uses -= 1;
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files.values().map(|file| file.len).sum()
+    }
+
+    /// Finds room for a record. One that is larger than a segment gets a file to itself.
+    pub fn place(&mut self, io: &Io, len: u64) -> (u32, u64) {
+        let room = self.end.filter(|&(_, offset)| offset + len <= io.settings.limits.segment_bytes);
+        let (segment, offset) = room.unwrap_or_else(|| {
+            self.prepared = false;
+            let free = self.free().next();
+            (free.unwrap_or_else(|| self.create()), 0)
+        });
+        self.end = Some((segment, offset + len));
+        let file = self.file(segment);
+        file.len = file.len.max(offset + len);
+        (segment, offset)
+    }
+
+    /// Allocates ahead. Call it after a write, so that the write does not wait for it.
+    pub fn prepare(&mut self, io: &mut Io) {
+        let Some((segment, offset)) = self.end else { return };
+        self.allocate(io, segment);
+        if !self.prepared && offset > io.settings.limits.segment_bytes / 2 {
+            self.prepared = true;
+            let free = self.free().next();
+            let next = free.unwrap_or_else(|| self.create());
+            self.allocate(io, next);
+        }
+    }
+
+    /// Removes free segments that are oversized, or more than the log is likely to fill again soon.
+    pub fn shed(&mut self, io: &mut Io) {
+        let free: Vec<u32> = self.free().collect();
+        let spare = ((self.files.len() - free.len()) / 2).max(3);
+        for (index, segment) in free.into_iter().enumerate() {
+            if index >= spare || self.file(segment).len > 2 * io.settings.limits.segment_bytes {
+                self.files.remove(&segment);
+                io.disk(File::Segment(segment), Op::Remove);
+            }
+        }
+    }
+
+    fn allocate(&mut self, io: &mut Io, segment: u32) {
+        let (file, len) = (self.file(segment), io.settings.limits.segment_bytes);
+        if file.len < len {
+            file.len = len;
+            io.disk(File::Segment(segment), Op::Allocate { len });
+        }
+    }
+
+    fn free(&self) -> impl Iterator<Item = u32> {
+        let current = self.end.map(|(segment, _)| segment);
+        let free =
+            self.files.iter().filter(move |&(&segment, file)| file.uses == 0 && Some(segment) != current);
+        free.map(|(&segment, _)| segment)
+    }
+
+    fn create(&mut self) -> u32 {
+        let segment = (0..).find(|segment| !self.files.contains_key(segment)).expect("some number is free");
+        self.found(segment, 0);
+        segment
+    }
+
+    fn file(&mut self, segment: u32) -> &mut Segment {
+        self.files.get_mut(&segment).expect("a segment in use is not removed")
+    }
+}
