@@ -209,14 +209,6 @@ impl Ledger {
         })
     }
 
-    /// On a hub: how many bytes of writes it should put in one round. With a bare majority every member
-    /// stores everything, and this is the throttle.
-    pub fn round_allowance(&self) -> usize {
-        self.roles.as_ref().map_or(0, |Roles { view, .. }| {
-            (CLUSTER_ROUND_BYTES / view.members.len()).min(MEMBER_ROUND_BYTES) * view.k / view.cells.len()
-        })
-    }
-
     /// On a hub: whether some home is over `Settings::memory_limit`.
     pub fn memory_full(&self) -> bool {
         self.steward().is_some_and(|steward| steward.hub.any_full())
@@ -267,6 +259,12 @@ impl Roles {
         let recovery = self.coordinator.as_ref().and_then(|coordinator| coordinator.trouble());
         recovery.or_else(|| self.steward.as_ref()?.trouble(&self.view))
     }
+}
+
+/// How many bytes of writes one hub should put in one round. With a bare majority every member stores
+/// everything, and this is the throttle.
+pub(crate) fn round_allowance(view: &View) -> usize {
+    (CLUSTER_ROUND_BYTES / view.members.len()).min(MEMBER_ROUND_BYTES) * view.k / view.cells.len()
 }
 
 /// The hub that a node deals with. One that this view removes is in no cell, but may hold needed fragments.

@@ -17,8 +17,6 @@ use crate::{NodeId, ObjectId, Round, Time, Value};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// A round this large closes ahead of the pace. If it cannot, no more turns are granted until it has.
-const FULL_BYTES: usize = 2 << 20;
 /// What a write costs beyond its value, roughly.
 const WRITE_BYTES: usize = 16;
 
@@ -31,6 +29,8 @@ pub(super) struct Rounds {
     /// The open round's, by the cell of their home.
     writes: Vec<Vec<Write>>,
     bytes: usize,
+    /// A round this large closes ahead of the pace. If it cannot, no more turns are granted until it has.
+    full_bytes: usize,
     /// Members with a record in the open round.
     seats: Vec<Seat>,
     /// Something other than a record waits for the open round.
@@ -47,6 +47,7 @@ impl Rounds {
         Rounds {
             homes: view.shards.iter().map(|shard| cell_of(shard.home)).collect(),
             writes: vec![Vec::new(); view.cells.len()],
+            full_bytes: ledger::round_allowance(&view).min(2 << 20),
             view,
             cell,
             open: first,
@@ -63,7 +64,7 @@ impl Rounds {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes >= FULL_BYTES
+        self.bytes >= self.full_bytes
     }
 
     pub fn append(&mut self, object: ObjectId, version: u64, value: Value) {
