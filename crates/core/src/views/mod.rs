@@ -1,20 +1,57 @@
 //! Views: one Raft group of all nodes decides who the members are, who plays which role, and each cut.
+//!
+//! | | |
+//! |---|---|
+//! | [`consensus`] | The Raft group, its state, and its log on disk |
+//! | [`admission`] | How a node, which cannot trust its disk, gets a seat in that group |
+//! | [`convener`] | The cold start, which founds a group when there is none |
+//! | [`follower`], [`errands`] | Watching the leader, replacing it, and asking things of it |
+//! | [`leader`] | Watching everybody, and deciding when a view is over |
+//! | [`deal`], [`layout`] | Who gets which role |
+//!
+//! `journal/views.md` has the safety argument.
 
+mod admission;
+mod consensus;
+mod context;
+mod control;
+mod convener;
+mod deal;
+mod errands;
+mod follower;
+mod layout;
+mod leader;
+mod message;
+#[cfg(test)]
+mod tests;
 mod view;
 
+pub(crate) use message::Message;
 pub use view::{Cell, Member, Shard, View};
 
 use crate::disk::{File, OpId};
 use crate::io::Io;
 use crate::ledger::Cut;
-use crate::{Incarnation, NodeId, Time, ViewId};
+use crate::{Effect, Incarnation, NodeId, Time, ViewId};
+use consensus::{Log, Store};
+use context::{Clock, Context};
+use control::Control;
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-pub(crate) struct Views {}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Message {}
+pub(crate) struct Views {
+    me: NodeId,
+    clock: Clock,
+    store: Store,
+    control: Control,
+    /// What the rest of the node has been told.
+    view: ViewId,
+    live: bool,
+    events: VecDeque<Event>,
+    /// Unless an input comes first, ticks have nothing to do until then.
+    quiet_until: Time,
+}
 
 /// What `Views` tells the rest of the node, in order. Nothing comes until this incarnation is admitted.
 pub(crate) enum Event {
@@ -56,43 +93,149 @@ pub struct Status {
     pub trouble: Option<String>,
 }
 
-#[allow(unused_variables)]
 impl Views {
     pub fn new(io: &mut Io, files: &[(File, u64)]) -> Views {
-        todo!()
+        let (store, mut clock) = (Store::open(io, files), Clock::default());
+        let has_fragments = files.iter().any(|(file, _)| matches!(file, File::Segment(_)));
+        let knows_of_a_cluster = has_fragments || !io.settings.founder;
+        let genesis = Log::genesis(&io.settings.members);
+        let mut cx = Context::new(io, &mut clock, genesis.state.members().len());
+        Views {
+            me: cx.io.me,
+            control: Control::new(&mut cx, genesis, knows_of_a_cluster),
+            clock,
+            store,
+            view: ViewId(0),
+            live: false,
+            events: VecDeque::new(),
+            quiet_until: Time(0),
+        }
     }
+
+    /// Lets `act` work on the control plane, and then delivers what that has sent to itself.
+    fn act<T>(&mut self, io: &mut Io, act: impl FnOnce(&mut Control, &mut Context, &mut Store) -> T) -> T {
+        let mut cx = Context::new(io, &mut self.clock, self.control.state().members().len());
+        let result = act(&mut self.control, &mut cx, &mut self.store);
+        let incarnation = cx.io.incarnation;
+        while let Some(message) = cx.to_self.pop_front() {
+            self.control.receive(&mut cx, &mut self.store, self.me, incarnation, message);
+        }
+        self.quiet_until = Time(0);
+        result
+    }
+
     pub fn receive(&mut self, io: &mut Io, from: NodeId, sender: Incarnation, message: Message) {
-        todo!()
+        if !self.store.is_loading() && from != self.me {
+            self.act(io, |control, cx, store| control.receive(cx, store, from, sender, message));
+        }
     }
+
     /// A connection to `peer`, on either lane, closed or could not be made: a hint that it is down.
     pub fn link_broken(&mut self, io: &mut Io, peer: NodeId) {
-        todo!()
+        self.act(io, |control, cx, _| control.link_broken(cx, peer));
     }
+
     pub fn disk_done(&mut self, io: &mut Io, op: OpId, data: Vec<u8>) {
-        todo!()
+        self.act(io, |control, cx, store| {
+            if let Err(error) = store.disk_done(cx.io.me, op, &data) {
+                cx.io.effects.push(Effect::Stop(error));
+            } else if let Some(log) = store.take_loaded().filter(|log| log.era > 0) {
+                control.admission.resume(cx, log);
+            }
+        });
     }
+
     pub fn complain(&mut self, io: &mut Io, view: ViewId, complaint: Complaint) {
-        todo!()
+        self.act(io, |control, _, _| control.errands.complain(view, complaint));
     }
+
     /// Asks for `cut` to open `view`. It commits only while that view is the newest. Retried until then.
     pub fn propose_cut(&mut self, io: &mut Io, view: ViewId, cut: Cut) {
-        todo!()
+        self.act(io, |control, _, _| control.errands.propose_cut(view, cut));
     }
+
     pub fn command(&mut self, io: &mut Io, command: Command) {
-        todo!()
+        self.act(io, |control, cx, _| match command {
+            Command::StepDown => control.retire(cx),
+            command => control.errands.command(command, cx.now + 4 * cx.pace.calm),
+        });
     }
+
     /// Called after every batch of inputs, so it must be cheap. Returns when it next needs a call.
     pub fn tick(&mut self, io: &mut Io) -> Time {
-        todo!()
+        if self.store.is_loading() {
+            return Time::NEVER;
+        }
+        if self.clock.read(io.now) >= self.quiet_until {
+            self.quiet_until = loop {
+                let (wake, settled) = self.act(io, |control, cx, store| {
+                    let wake = control.tick(cx, store);
+                    (wake, cx.to_self.is_empty() && wake > cx.now)
+                });
+                if !self.publish() && settled {
+                    break wake;
+                }
+            };
+        }
+        self.clock.set_alarm(self.quiet_until)
     }
+
+    /// Turns changes of state into events. Returns whether there may have been any.
+    fn publish(&mut self) -> bool {
+        if !std::mem::take(&mut self.control.changed) {
+            return false;
+        }
+        let state = self.control.state();
+        let Some(newest) = state.deal().map(|deal| deal.id).filter(|_| self.control.admission.admitted)
+        else {
+            return true;
+        };
+        // A joiner has nothing to do with the views before its first.
+        let concerned =
+            state.is_member(self.me) || state.view_members().iter().any(|member| member.id == self.me);
+        if newest > self.view && concerned {
+            let view = state.view().expect("there is a view");
+            let previous = view.previous.iter().flat_map(|cut| &cut.members);
+            let leaving =
+                previous.filter(|member| view.members.binary_search_by_key(&member.id, |m| m.id).is_err());
+            leaving.for_each(|member| self.control.remember(member));
+            (self.view, self.live) = (newest, false);
+            self.control.errands.enter(newest);
+            self.events.push_back(Event::Entered(Arc::new(view)));
+        }
+        let state = self.control.state();
+        if newest == self.view && !self.live && state.is_live() {
+            self.live = true;
+            self.events.push_back(Event::Live(state.cut().expect("a live view has its cut")));
+            self.control.errands.go_live();
+        }
+        true
+    }
+
     pub fn next_event(&mut self) -> Option<Event> {
-        todo!()
+        self.events.pop_front()
     }
+
     /// Any node that this one may need to reach: a member, a former one, or one that is joining.
     pub fn member(&self, id: NodeId) -> Option<&Member> {
-        todo!()
+        self.control.address(id)
     }
+
     pub fn status(&self) -> Status {
-        todo!()
+        let (now, admitted) = (self.clock.last_read(), self.control.admission.admitted);
+        let is_newest = self.control.state().deal().is_some_and(|deal| deal.id == self.view);
+        let live = self.live && admitted && is_newest;
+        let changing = || match is_newest {
+            true => format!("view {} has not finished its recovery", self.view.0),
+            false => "waiting for the leader to deal a view".into(),
+        };
+        Status {
+            view: self.view,
+            live,
+            admitted,
+            leader: self.control.leader(self.me, now),
+            down: self.control.down(),
+            trouble: self.control.trouble(self.me, now).or_else(|| (!live).then(changing)),
+        }
     }
 }

@@ -1,0 +1,199 @@
+//! The log on disk: two files, each with a whole copy, overwritten in turn.
+//!
+//! A torn write spoils only the older copy. Soon after each save the other file is brought up to date too,
+//! so that later damage to either loses nothing. Terms and votes are not saved: they belong to a seat, and
+//! a seat does not outlive its process.
+
+use super::log::Log;
+use crate::disk::{File, Op, OpId};
+use crate::io::Io;
+use crate::{NodeId, Time};
+use std::time::Duration;
+
+const MAGIC: [u8; 8] = *b"HRBVIEWS";
+const VERSION: u32 = 1;
+/// The magic, then checksum, version and length (4 bytes each). The checksum covers all that follows it.
+const HEADER: usize = 20;
+const LARGEST_FILE: u64 = 64 << 20;
+/// The second copy waits this long for each member, to stay out of the way of a large view change.
+const MIRROR_DELAY: Duration = Duration::from_millis(2);
+
+/// Saves are numbered. One write serves all that were asked for before it began.
+#[derive(Default)]
+pub(crate) struct Store {
+    reading: Vec<(OpId, u32)>,
+    loaded: Option<Log>,
+    /// Counts writes, across restarts: the copy with the greater count is the newer.
+    sequence: u64,
+    next_file: u32,
+    asked: u64,
+    durable: u64,
+    writing: Option<Writing>,
+    /// Since when the two files have not both been up to date.
+    stale_since: Option<Time>,
+}
+
+struct Writing {
+    op: OpId,
+    serves: u64,
+    since: Time,
+}
+
+impl Store {
+    pub fn open(io: &mut Io, files: &[(File, u64)]) -> Store {
+        let mut store = Store::default();
+        for &(file, len) in files {
+            if let File::Views(number @ (0 | 1)) = file {
+                let read = Op::Read { offset: 0, len: len.min(LARGEST_FILE) as usize };
+                store.reading.push((io.disk(file, read), number));
+            }
+        }
+        store
+    }
+
+    pub fn is_loading(&self) -> bool {
+        !self.reading.is_empty()
+    }
+
+    /// The newer sound copy, once both files are read.
+    pub fn take_loaded(&mut self) -> Option<Log> {
+        self.loaded.take_if(|_| self.reading.is_empty())
+    }
+
+    /// Whether the disk held no log, and none has been given to it since.
+    pub fn is_blank(&self) -> bool {
+        self.sequence == 0 && self.asked == 0
+    }
+
+    /// An error is for the operator: the files are sound, but not ours to use.
+    pub fn disk_done(&mut self, me: NodeId, op: OpId, data: &[u8]) -> Result<(), String> {
+        if let Some(writing) = self.writing.take_if(|writing| writing.op == op) {
+            self.durable = writing.serves;
+        } else if let Some(at) = self.reading.iter().position(|&(read, _)| read == op) {
+            let (_, number) = self.reading.swap_remove(at);
+            if let Some((sequence, log)) = decode(me, data)?.filter(|&(sequence, _)| sequence > self.sequence)
+            {
+                (self.sequence, self.loaded, self.next_file) = (sequence, Some(log), 1 - number);
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks for the log to be saved as it will be at the next [`Store::tick`].
+    pub fn save(&mut self) {
+        self.asked += 1;
+    }
+
+    /// Notes a change that nobody waits for.
+    pub fn save_later(&mut self, now: Time) {
+        self.stale_since.get_or_insert(now);
+    }
+
+    pub fn last_save(&self) -> u64 {
+        self.asked
+    }
+
+    pub fn has_saved(&self, save: u64) -> bool {
+        self.durable >= save
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.has_saved(self.asked)
+    }
+
+    pub fn busy_for(&self, now: Time) -> Duration {
+        self.writing.as_ref().map_or(Duration::ZERO, |writing| now - writing.since)
+    }
+
+    pub fn tick(&mut self, io: &mut Io, now: Time, log: &Log) -> Time {
+        if self.writing.is_some() {
+            return Time::NEVER;
+        }
+        let delay = MIRROR_DELAY * log.state.members().len() as u32;
+        let mirror_at = self.stale_since.map_or(Time::NEVER, |since| since + delay);
+        if self.is_saved() && now < mirror_at {
+            return mirror_at;
+        }
+        self.stale_since = (!self.is_saved()).then_some(now);
+        self.sequence += 1;
+        let write = Op::Write { offset: 0, data: encode(io.me, self.sequence, log), sync: true };
+        let op = io.disk(File::Views(self.next_file), write);
+        self.next_file = 1 - self.next_file;
+        self.writing = Some(Writing { op, serves: self.asked, since: now });
+        Time::NEVER
+    }
+}
+
+fn encode(me: NodeId, sequence: u64, log: &Log) -> Vec<u8> {
+    let mut file = postcard::to_extend(&(me, sequence, log), vec![0; HEADER]).expect("a log can be encoded");
+    let len = (file.len() - HEADER) as u32;
+    file[..8].copy_from_slice(&MAGIC);
+    file[12..16].copy_from_slice(&VERSION.to_le_bytes());
+    file[16..20].copy_from_slice(&len.to_le_bytes());
+    let checksum = crc32fast::hash(&file[12..]);
+    file[8..12].copy_from_slice(&checksum.to_le_bytes());
+    file
+}
+
+/// `None` if the file is torn or damaged.
+fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, Log)>, String> {
+    let Some((version, body)) = unwrap(file) else { return Ok(None) };
+    if version != VERSION {
+        return Err(format!(
+            "the data directory has format {version}, and this program reads format {VERSION}; \
+             run the version of Harbor that wrote it"
+        ));
+    }
+    let Ok((owner, sequence, log)) = postcard::from_bytes::<(NodeId, u64, Log)>(body) else {
+        return Ok(None);
+    };
+    if owner != me {
+        return Err(format!(
+            "the data directory belongs to node {owner}, not to node {me}; check `data_dir`"
+        ));
+    }
+    Ok((log.is_valid() && sequence < super::log::LARGEST).then_some((sequence, log)))
+}
+
+fn unwrap(file: &[u8]) -> Option<(u32, &[u8])> {
+    let word = |at: usize| Some(u32::from_le_bytes(*file.get(at..)?.first_chunk()?));
+    let file = file.get(..HEADER.checked_add(word(16)? as usize)?)?;
+    (file[..8] == MAGIC && word(8)? == crc32fast::hash(&file[12..])).then_some((word(12)?, &file[HEADER..]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::views::Member;
+
+    fn file() -> Vec<u8> {
+        let member = Member { id: NodeId(3), site: 0, rack: 0, address: "here".into() };
+        encode(NodeId(3), 7, &Log::genesis(&[member]))
+    }
+
+    #[test]
+    fn the_tail_of_a_longer_older_copy_is_ignored() {
+        let longer = [file(), vec![0xAB; 100]].concat();
+        assert!(matches!(decode(NodeId(3), &longer), Ok(Some((7, _)))));
+    }
+
+    #[test]
+    fn any_flipped_bit_or_missing_byte_is_noticed() {
+        for at in 0..file().len() {
+            let mut damaged = file();
+            damaged[at] ^= 1 << (at % 8);
+            assert!(matches!(decode(NodeId(3), &damaged), Ok(None)), "byte {at}");
+            assert!(matches!(decode(NodeId(3), &file()[..at]), Ok(None)), "length {at}");
+        }
+    }
+
+    #[test]
+    fn another_nodes_file_and_another_format_are_refused() {
+        assert!(decode(NodeId(4), &file()).unwrap_err().contains("belongs to node 3"));
+        let mut newer = file();
+        newer[12] = 2;
+        let checksum = crc32fast::hash(&newer[12..]);
+        newer[8..12].copy_from_slice(&checksum.to_le_bytes());
+        assert!(decode(NodeId(3), &newer).unwrap_err().contains("format 2"));
+    }
+}

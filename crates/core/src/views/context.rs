@@ -1,0 +1,110 @@
+//! What every piece of the control plane is handed: its own clock, its timeouts, and a way to send.
+
+use super::{Member, Message};
+use crate::io::Io;
+use crate::settings::Timing;
+use crate::{NodeId, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+pub(super) struct Context<'a> {
+    pub io: &'a mut Io,
+    /// By the [`Clock`], not by `io.now`.
+    pub now: Time,
+    pub pace: Pace,
+    pub to_self: VecDeque<Message>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(io: &'a mut Io, clock: &mut Clock, members: usize) -> Context<'a> {
+        let (now, pace) = (clock.read(io.now), Pace::new(&io.settings.timing, members));
+        Context { io, now, pace, to_self: VecDeque::new() }
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.io.me {
+            self.to_self.push_back(message);
+        } else {
+            self.io.send_control(to, message);
+        }
+    }
+
+    /// This node's address goes with every message that may be the first that a peer hears of it.
+    pub fn me(&self) -> Member {
+        let me = self.io.settings.members.iter().find(|member| member.id == self.io.me);
+        me.expect("a node's settings list the node itself").clone()
+    }
+}
+
+/// Time that this node was there to see. It stands still while the node is paused or starved, and ignores
+/// jumps, so a node never takes its own absence for the silence of others.
+#[derive(Default)]
+pub(super) struct Clock {
+    awake: Time,
+    outside: Time,
+    /// The clock goes no further than this before the next tick.
+    alarm: Time,
+}
+
+impl Clock {
+    pub fn read(&mut self, outside: Time) -> Time {
+        self.awake = (self.awake + (outside - self.outside)).min(self.alarm);
+        self.outside = outside;
+        self.awake
+    }
+
+    pub fn last_read(&self) -> Time {
+        self.awake
+    }
+
+    /// Returns the alarm in the driver's time.
+    pub fn set_alarm(&mut self, alarm: Time) -> Time {
+        self.alarm = alarm.max(self.awake);
+        self.outside + (self.alarm - self.awake)
+    }
+}
+
+/// Every span of the control plane, as a multiple of [`Timing::suspect_after`].
+#[derive(Clone, Copy)]
+pub(super) struct Pace {
+    /// How long a node may leave a question unanswered.
+    pub patience: Duration,
+    /// The same, once there is other evidence against it. Also the gap between two ranks' campaigns.
+    pub grace: Duration,
+    /// Between heartbeats to the few whose failure, or whose help, cannot wait.
+    pub fast_beat: Duration,
+    /// Between heartbeats to everybody else. It grows with the cluster, to bound the cost of idling.
+    pub slow_beat: Duration,
+    /// How long things must be quiet before a view is changed merely to improve it.
+    pub calm: Duration,
+}
+
+impl Pace {
+    pub fn new(timing: &Timing, members: usize) -> Pace {
+        let unit = timing.suspect_after.max(Duration::from_millis(1));
+        Pace {
+            patience: unit + timing.widest_rtt,
+            grace: unit / 4 + timing.widest_rtt,
+            fast_beat: unit / 8,
+            slow_beat: unit / 8 * (members as u32 / 60).clamp(2, 16),
+            calm: unit * 10,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_clock_skips_pauses_and_jumps() {
+        let mut clock = Clock::default();
+        assert_eq!(clock.read(Time(7_000)), Time(0));
+        assert_eq!(clock.set_alarm(Time(50)), Time(7_050));
+        assert_eq!(clock.read(Time(7_020)), Time(20));
+        assert_eq!(clock.read(Time(9_000_000)), Time(50), "a pause counts only up to the alarm");
+        clock.set_alarm(Time(100));
+        assert_eq!(clock.read(Time(5)), Time(50), "a jump back counts for nothing");
+        assert_eq!(clock.read(Time(15)), Time(60));
+    }
+}

@@ -1,0 +1,280 @@
+//! The cold start: founding a Raft group when there is none, or too few of its seats are left alive.
+//!
+//! The member with the lowest id convenes it, in three steps:
+//! 1. A *census* finds the most advanced log, and waits until all of that log's members are here. It disturbs
+//!    nothing, and refuses to go on if too many disks are blank.
+//! 2. A *roll call* has each leave its seat and draw one that only the convener knows.
+//! 3. Each *confirms* that it still has that seat and no other.
+//!
+//! Between steps 2 and 3, then, there was a moment when no member sat in any group, and all logs were as
+//! reported. Every committed entry was on a majority of disks, of which only a minority can have been lost or
+//! put back, so the most advanced log has them all. It opens the next era.
+
+use super::consensus::{Log, Position, Seat};
+use super::context::Context;
+use super::message::{ColdMessage, Presence};
+use super::{Member, Message};
+use crate::{NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Every node without a leader has one, so that it can convene should it turn out to be the one.
+#[derive(Default)]
+pub(super) struct Convener {
+    present: BTreeMap<NodeId, (Presence, Time)>,
+    best: Option<Best>,
+    attempt: Option<Attempt>,
+    /// Since when everybody has been here, and since when the operator has wanted a start without them.
+    complete_since: Option<Time>,
+    forced_since: Option<Time>,
+    news: bool,
+    next_decision: Time,
+    next_census: Time,
+    next_fetch: Time,
+    pub verdict: Option<String>,
+}
+
+/// The most advanced log so far, with every entry applied, as a new leader would commit them.
+struct Best {
+    log: Log,
+    /// Each set of nodes that may have decided anything in it, the final members last.
+    electorates: Vec<BTreeSet<NodeId>>,
+    /// Those, and any who were just leaving: all who may still hold a seat that counts.
+    needed: BTreeSet<NodeId>,
+}
+
+struct Attempt {
+    nonce: u64,
+    deadline: Time,
+    called: BTreeSet<NodeId>,
+    pledges: BTreeMap<NodeId, Presence>,
+    confirmed: BTreeSet<NodeId>,
+    forced: bool,
+}
+
+impl Best {
+    fn new(mut log: Log) -> Best {
+        let nodes = |seats: &[Seat]| seats.iter().map(|seat| seat.node()).collect::<BTreeSet<_>>();
+        let mut electorates = vec![nodes(&log.state.seating.voters)];
+        let mut needed = nodes(&log.state.seating.outgoing);
+        while log.apply_next() {
+            needed.extend(nodes(&log.state.seating.voters));
+        }
+        electorates.push(log.state.members().iter().map(|member| member.id).collect());
+        electorates.retain(|nodes| !nodes.is_empty());
+        needed.extend(electorates.iter().flatten());
+        Best { log, electorates, needed }
+    }
+}
+
+impl Convener {
+    pub fn address(&self, node: NodeId) -> Option<&Member> {
+        self.best.as_ref()?.log.state.address(node)
+    }
+
+    /// Whose task it is, as far as this node knows.
+    pub fn rightful(&self) -> Option<NodeId> {
+        Some(self.best.as_ref()?.log.state.members()[0].id)
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ColdMessage) {
+        match message {
+            ColdMessage::Present(presence) => {
+                self.news |= self.present.insert(from, (presence, cx.now)).is_none();
+                if let Some(verdict) = self.verdict.clone().filter(|_| self.rightful() == Some(cx.io.me)) {
+                    send(cx, from, ColdMessage::Verdict(verdict));
+                }
+            }
+            ColdMessage::Fetched(log) if log.is_valid() => self.consider(&log),
+            ColdMessage::Pledged { nonce, presence } => self.hear_pledge(cx, from, nonce, presence),
+            ColdMessage::Confirmed(seat) => self.hear_confirmation(cx, from, seat),
+            _ => {}
+        }
+    }
+
+    fn consider(&mut self, log: &Log) {
+        if self.attempt.is_none() && self.best.as_ref().is_none_or(|best| log.end() > best.log.end()) {
+            (self.best, self.news, self.next_census) = (Some(Best::new(log.clone())), true, Time(0));
+        }
+    }
+
+    /// `own` is this node's log. `unprompted`: no leader is likely to call, so asking around is worth it.
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        own: &Log,
+        me: impl Fn(&Context) -> Presence,
+        unprompted: bool,
+        force: bool,
+    ) -> Time {
+        if let Some(attempt) = &self.attempt {
+            if cx.now < attempt.deadline {
+                return attempt.deadline;
+            }
+            self.abandon(cx);
+        }
+        if !std::mem::take(&mut self.news) && cx.now < self.next_decision {
+            return self.next_decision;
+        }
+        self.next_decision = cx.now + cx.pace.grace;
+        self.consider(own);
+        self.forced_since = force.then(|| self.forced_since.unwrap_or(cx.now));
+        self.present.retain(|_, (_, heard)| cx.now - *heard < 4 * cx.pace.patience);
+        self.present.insert(cx.io.me, (me(cx), cx.now));
+        if !self.fetch_better_log(cx) {
+            self.decide(cx, unprompted || force || self.present.len() > 1);
+        }
+        self.next_decision
+    }
+
+    /// Returns whether there is one.
+    fn fetch_better_log(&mut self, cx: &mut Context) -> bool {
+        let have = self.best.as_ref().map_or(Position::default(), |best| best.log.end());
+        let furthest = self.present.iter().max_by_key(|(_, (presence, _))| presence.position);
+        let Some((&node, _)) = furthest.filter(|(_, (presence, _))| presence.position > have) else {
+            return false;
+        };
+        if cx.now >= self.next_fetch {
+            self.next_fetch = cx.now + cx.pace.fast_beat;
+            send(cx, node, ColdMessage::Fetch);
+        }
+        true
+    }
+
+    fn decide(&mut self, cx: &mut Context, ask_around: bool) {
+        let Some(best) = &self.best else { return };
+        if !best.log.state.is_member(cx.io.me)
+            || self.rightful() != Some(cx.io.me) && self.forced_since.is_none()
+        {
+            return;
+        }
+        let here = best.needed.iter().filter_map(|node| Some((*node, self.present.get(node)?.0.clone())));
+        let here: BTreeMap<NodeId, Presence> = here.collect();
+        if ask_around && cx.now >= self.next_census {
+            self.next_census = cx.now + cx.pace.patience;
+            let fresh = |node| {
+                self.present.get(node).is_some_and(|(_, heard)| cx.now - *heard < 2 * cx.pace.patience)
+            };
+            let (me, unheard) = (cx.me(), best.needed.iter().filter(|node| !fresh(node)).collect::<Vec<_>>());
+            unheard.into_iter().for_each(|&node| send(cx, node, ColdMessage::Census(me.clone())));
+        }
+        let forced = self
+            .forced_since
+            .is_some_and(|since| cx.now - since >= 2 * (cx.pace.patience + cx.pace.slow_beat));
+        self.verdict = objection(best, &here, forced);
+        self.complete_since = self.verdict.is_none().then(|| self.complete_since.unwrap_or(cx.now));
+        let Some(since) = self.complete_since else { return };
+        // If enough seats seem to be alive, an ordinary election gets its chance first.
+        let alive = |seat: Seat| here.get(&seat.node()).is_some_and(|presence| presence.seat == seat);
+        if !best.log.state.seating.has_majority(alive) || cx.now - since >= cx.pace.calm {
+            self.call_the_roll(cx, here.into_keys().collect(), forced);
+        }
+    }
+
+    fn call_the_roll(&mut self, cx: &mut Context, called: BTreeSet<NodeId>, forced: bool) {
+        let (nonce, convener) = (cx.io.rng.u64(..), cx.me());
+        called
+            .iter()
+            .for_each(|&node| send(cx, node, ColdMessage::RollCall { nonce, convener: convener.clone() }));
+        let deadline = cx.now + 3 * cx.pace.patience + 2 * cx.pace.slow_beat;
+        let (pledges, confirmed) = Default::default();
+        self.attempt = Some(Attempt { nonce, deadline, called, pledges, confirmed, forced });
+    }
+
+    fn abandon(&mut self, cx: &mut Context) {
+        cx.io.reached("views: a cold start was abandoned");
+        *self = Convener { best: self.best.take(), forced_since: self.forced_since, ..Convener::default() };
+    }
+
+    fn hear_pledge(&mut self, cx: &mut Context, from: NodeId, nonce: u64, presence: Presence) {
+        let (Some(attempt), Some(best)) = (&mut self.attempt, &self.best) else { return };
+        if attempt.nonce != nonce || !attempt.called.contains(&from) || attempt.pledges.contains_key(&from) {
+            return;
+        }
+        attempt.pledges.insert(from, presence);
+        if attempt.pledges.len() < attempt.called.len() {
+            return;
+        }
+        // The census was only a guess. The pledges are what counts.
+        let outdone = attempt.pledges.values().any(|presence| presence.position > best.log.end());
+        if outdone || objection(best, &attempt.pledges, attempt.forced).is_some() {
+            return self.abandon(cx);
+        }
+        for (&node, presence) in &attempt.pledges {
+            send(cx, node, ColdMessage::Confirm { seat: presence.seat, enrol: best.log.era == 0 });
+        }
+    }
+
+    fn hear_confirmation(&mut self, cx: &mut Context, from: NodeId, seat: Seat) {
+        let (Some(attempt), Some(best)) = (&mut self.attempt, &self.best) else { return };
+        let seat_of = |node: NodeId| attempt.pledges.get(&node).map(|presence| presence.seat);
+        if seat_of(from) != Some(seat)
+            || !attempt.confirmed.insert(from)
+            || attempt.confirmed != attempt.called
+        {
+            return;
+        }
+        cx.io.reached(if attempt.forced { "views: forced a cold start" } else { "views: cold start" });
+        let mut state = best.log.state.clone();
+        state.refound(seat_of, attempt.forced);
+        let log = Arc::new(Log::begin(best.log.era + 1, state));
+        let from = seat_of(cx.io.me).expect("the convener is a member");
+        for &to in log.state.seating.voters.iter().filter(|seat| attempt.called.contains(&seat.node())) {
+            cx.send(to.node(), Message::Welcome { from, to, term: 1, log: log.clone() });
+        }
+    }
+}
+
+/// Why the cluster must not start with those who are `here`, in words for the operator.
+fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, forced: bool) -> Option<String> {
+    let foreign =
+        |presence: &Presence| presence.lineage.is_some() && presence.lineage != best.log.state.lineage;
+    let foreigners: Vec<NodeId> = here.iter().filter(|(_, p)| foreign(p)).map(|(&node, _)| node).collect();
+    if !foreigners.is_empty() {
+        let nodes = list(&foreigners);
+        return Some(format!(
+            "the members' disks come from two different clusters ({nodes} against the rest); \
+             put the right disks back, or empty those of the cluster that you do not want"
+        ));
+    }
+    if forced {
+        return None;
+    }
+    let founded = best.log.era > 0 || here.values().any(|presence| presence.knows_of_a_cluster);
+    let missing: Vec<NodeId> = best.needed.iter().copied().filter(|node| !here.contains_key(node)).collect();
+    if !missing.is_empty() {
+        let nodes = list(&missing);
+        return Some(if founded {
+            format!(
+                "too many nodes have restarted to trust a majority, so the cluster waits for every member; \
+                 start {nodes}, or force a start, which may lose acknowledged writes"
+            )
+        } else {
+            format!("a new cluster waits for all of its first members; start {nodes}")
+        });
+    }
+    best.electorates.iter().filter(|_| founded).find_map(|nodes| {
+        let blank: Vec<NodeId> =
+            nodes.iter().copied().filter(|node| here[node].blank || best.log.era == 0).collect();
+        (2 * blank.len() >= nodes.len()).then(|| {
+            format!(
+                "refusing to serve: {} of {} disks are empty or damaged ({}), so acknowledged writes may be \
+                 gone; put the disks back, restore a backup, or force a start with what is left",
+                blank.len(),
+                nodes.len(),
+                list(&blank)
+            )
+        })
+    })
+}
+
+fn list(nodes: &[NodeId]) -> String {
+    const SHOWN: usize = 8;
+    let shown: Vec<String> = nodes.iter().take(SHOWN).map(NodeId::to_string).collect();
+    let more = if nodes.len() > SHOWN { format!(" and {} more", nodes.len() - SHOWN) } else { String::new() };
+    format!("{} {}{more}", if nodes.len() == 1 { "node" } else { "nodes" }, shown.join(", "))
+}
+
+fn send(cx: &mut Context, to: NodeId, message: ColdMessage) {
+    cx.send(to, Message::ColdStart(message));
+}

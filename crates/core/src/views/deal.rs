@@ -1,0 +1,316 @@
+//! Dealing out the roles of a view: a pure function of who is up and who had them before.
+//!
+//! Homes and deputies hold shards in memory, which take long to rebuild, so they are dealt first and move
+//! only when they must. Every home is a hub: when a deputy takes over, its group is split between it and
+//! the hub that was there. The other roles hold nothing, and go to whoever has the least to do.
+
+use super::layout::{groups, split_evenly};
+use super::{Cell, Member, Shard, View};
+use crate::ledger::Cut;
+use crate::{Incarnation, NodeId, ViewId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A [`View`] without its members and its cut, which every node has already: a tenth of the bytes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Deal {
+    pub id: ViewId,
+    pub cells: Vec<Cell>,
+    pub sites: Vec<NodeId>,
+    pub root: NodeId,
+    pub shards: Vec<Shard>,
+    pub holders: BTreeMap<NodeId, Incarnation>,
+    pub k: usize,
+    pub forced: bool,
+}
+
+/// All that a deal depends on.
+pub(super) struct Table<'a> {
+    pub id: ViewId,
+    pub members: &'a [Member],
+    /// The members who may be given roles: at least one.
+    pub eligible: &'a BTreeMap<NodeId, Incarnation>,
+    /// How many members can be counted on to store fragments.
+    pub up: usize,
+    pub leader: NodeId,
+    pub last: Option<&'a Deal>,
+    pub cell_size: Option<usize>,
+    pub max_k: Option<usize>,
+    /// The last view has lasted long enough for its deputies to be warm, so shards may move to even the load.
+    pub rebalance: bool,
+    pub forced: bool,
+}
+
+pub(super) fn deal(table: &Table) -> Deal {
+    let groups = groups(table.members, table.cell_size);
+    let mut dealer = Dealer::new(table, &groups);
+    let (homes, deputies) = dealer.inherit_shards();
+    let spares = dealer.inherit_vertices();
+    let hubs = dealer.choose_hubs(&homes);
+    let homes = house_the_homeless(homes, &hubs);
+    let cells = form_cells(&groups, &hubs);
+    let (sites, root) = dealer.choose_vertices(&cells, &spares);
+    let shards = dealer.choose_deputies(&homes, deputies, &hubs.concat());
+    let cells: Vec<Cell> = cells.into_iter().map(|(_, cell)| cell).collect();
+    let mut deal = Deal {
+        id: table.id,
+        cells,
+        sites,
+        root,
+        shards,
+        holders: BTreeMap::new(),
+        k: choose_k(table),
+        forced: table.forced,
+    };
+    deal.holders = deal.roles().map(|node| (node, table.eligible[&node])).collect();
+    deal
+}
+
+/// Half the margin over f goes to coding, and half is slack for members that fail or lag.
+fn choose_k(table: &Table) -> usize {
+    let margin = table.up.saturating_sub((table.members.len() - 1) / 2);
+    // A few members down are no reason to change it.
+    let last = table.last.map_or(0, |last| last.k);
+    let k = if last <= margin * 5 / 8 { last.max(margin / 2) } else { margin / 2 };
+    k.min(table.max_k.unwrap_or(k)).max(1)
+}
+
+struct Dealer<'a> {
+    table: &'a Table<'a>,
+    players: BTreeMap<NodeId, Player>,
+    /// How many roles each group has. A group is often one machine, so roles are spread over them.
+    group_roles: Vec<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Player {
+    id: NodeId,
+    site: u16,
+    group: usize,
+    roles: usize,
+}
+
+impl<'a> Dealer<'a> {
+    fn new(table: &'a Table, groups: &[Vec<&Member>]) -> Dealer<'a> {
+        let players = groups.iter().enumerate().flat_map(|(group, members)| {
+            let eligible = members.iter().filter(|member| table.eligible.contains_key(&member.id));
+            eligible.map(move |m| (m.id, Player { id: m.id, site: m.site, group, roles: 0 }))
+        });
+        let mut dealer = Dealer { table, players: players.collect(), group_roles: vec![0; groups.len()] };
+        assert!(!dealer.players.is_empty(), "some member must be eligible");
+        dealer.give(table.leader);
+        dealer
+    }
+
+    fn give(&mut self, node: NodeId) -> NodeId {
+        if let Some(player) = self.players.get_mut(&node) {
+            player.roles += 1;
+            self.group_roles[player.group] += 1;
+        }
+        node
+    }
+
+    fn pick(&mut self, suits: impl Fn(&Player) -> bool) -> Option<NodeId> {
+        let suitable = self.players.values().filter(|player| suits(player));
+        let best = suitable.min_by_key(|player| (player.roles, self.group_roles[player.group], player.id))?;
+        Some(self.give(best.id))
+    }
+
+    /// Whether a holder of the last view is eligible, and has not restarted since.
+    fn survives(&self, node: NodeId) -> bool {
+        let held_as = self.table.last.and_then(|last| last.holders.get(&node));
+        self.players.contains_key(&node) && held_as == self.table.eligible.get(&node)
+    }
+
+    /// Each shard's home and deputy, as far as they survive. A deputy whose home is gone takes its place.
+    fn inherit_shards(&mut self) -> (Vec<Option<NodeId>>, Vec<Option<NodeId>>) {
+        let count = self.group_roles.len();
+        let Some(last) = self.table.last.filter(|last| last.shards.len() == count) else {
+            return (vec![None; count], vec![None; count]);
+        };
+        let mut loads = last.loads();
+        let mut inherit = |shard: &Shard| {
+            let mut heirs =
+                [Some(shard.home), shard.deputy].into_iter().flatten().filter(|&n| self.survives(n));
+            match (heirs.next(), heirs.next()) {
+                (Some(home), Some(deputy)) if self.table.rebalance && shift(&mut loads, home, deputy) => {
+                    (Some(deputy), Some(home))
+                }
+                pair => pair,
+            }
+        };
+        let (homes, deputies): (Vec<_>, Vec<_>) = last.shards.iter().map(&mut inherit).unzip();
+        homes.iter().chain(&deputies).flatten().for_each(|&node| _ = self.give(node));
+        (homes, deputies)
+    }
+
+    /// The last view's root and site holders, if they are still free for it. The root comes first.
+    fn inherit_vertices(&mut self) -> Vec<Option<NodeId>> {
+        let Some(last) = self.table.last else { return vec![None] };
+        let keep = |&node: &NodeId| {
+            let free = self.survives(node) && self.players[&node].roles == 0;
+            (free && last.cells.iter().all(|cell| cell.hub != node)).then(|| self.give(node))
+        };
+        std::iter::once(&last.root).chain(&last.sites).map(keep).collect()
+    }
+
+    /// For each group: the homes in it, or else one node. None if it has no eligible member.
+    fn choose_hubs(&mut self, homes: &[Option<NodeId>]) -> Vec<Vec<NodeId>> {
+        let mut hubs = vec![Vec::new(); self.group_roles.len()];
+        for home in homes.iter().flatten() {
+            let of_group = &mut hubs[self.players[home].group];
+            if !of_group.contains(home) {
+                of_group.push(*home);
+            }
+        }
+        for cell in self.table.last.iter().flat_map(|last| &last.cells) {
+            if self.survives(cell.hub) && hubs[self.players[&cell.hub].group].is_empty() {
+                hubs[self.players[&cell.hub].group].push(self.give(cell.hub));
+            }
+        }
+        for (group, of_group) in hubs.iter_mut().enumerate() {
+            if of_group.is_empty() {
+                of_group.extend(self.pick(|player| player.group == group));
+            }
+            of_group.sort_unstable();
+        }
+        hubs
+    }
+
+    /// A vertex above a single cell has no work to take off that cell's hub, and would only add a hop.
+    fn choose_vertices(&mut self, cells: &[(u16, Cell)], spares: &[Option<NodeId>]) -> (Vec<NodeId>, NodeId) {
+        let mut sites = Vec::new();
+        for of_site in cells.chunk_by(|a, b| a.0 == b.0) {
+            let (site, hub) = (of_site[0].0, of_site[0].1.hub);
+            let spare = spares[1..].iter().flatten().find(|node| self.players[node].site == site).copied();
+            let holder =
+                if of_site.len() == 1 { None } else { spare.or_else(|| self.pick(|p| p.site == site)) };
+            sites.push(holder.unwrap_or(hub));
+        }
+        let root = if cells.len() == 1 { None } else { spares[0].or_else(|| self.pick(|_| true)) };
+        (sites, root.unwrap_or(cells[0].1.hub))
+    }
+
+    /// A deputy is as far from its home as can be. But a hub with too many shards gets a hub with too few
+    /// for a deputy, so that a later view can hand the shard over warm.
+    fn choose_deputies(
+        &mut self,
+        homes: &[NodeId],
+        deputies: Vec<Option<NodeId>>,
+        hubs: &[NodeId],
+    ) -> Vec<Shard> {
+        let mut loads = count_loads(hubs.iter().copied(), homes.iter().copied());
+        let mut shards: Vec<Shard> =
+            homes.iter().zip(deputies).map(|(&home, deputy)| Shard { home, deputy }).collect();
+        let mut unpromised: Vec<&mut Shard> = shards.iter_mut().collect();
+        unpromised.retain(|shard| !shard.deputy.is_some_and(|deputy| shift(&mut loads, shard.home, deputy)));
+        for shard in unpromised.into_iter().filter(|shard| shard.deputy.is_none() || self.table.rebalance) {
+            let home = self.players[&shard.home];
+            let (&lightest, _) = loads.iter().min_by_key(|&(_, load)| load).expect("there is a hub");
+            if shift(&mut loads, home.id, lightest) {
+                shard.deputy = Some(self.give(lightest));
+            } else if shard.deputy.is_none_or(|deputy| self.players[&deputy].site == home.site) {
+                shard.deputy = (self.pick(|player| player.site != home.site).or(shard.deputy))
+                    .or_else(|| self.pick(|player| player.group != home.group))
+                    .or_else(|| self.pick(|player| player.id != home.id));
+            }
+        }
+        shards
+    }
+}
+
+/// A shard that lost both home and deputy goes to a hub with the fewest, its own group's if possible.
+fn house_the_homeless(homes: Vec<Option<NodeId>>, hubs: &[Vec<NodeId>]) -> Vec<NodeId> {
+    let mut loads = count_loads(hubs.iter().flatten().copied(), homes.iter().flatten().copied());
+    let mut house = |shard: usize| {
+        let best = loads.iter_mut().min_by_key(|(hub, load)| (**load, !hubs[shard].contains(hub)));
+        let (&hub, load) = best.expect("there is a hub");
+        *load += 1;
+        hub
+    };
+    homes.iter().enumerate().map(|(shard, home)| home.unwrap_or_else(|| house(shard))).collect()
+}
+
+/// Each cell with its site. A group is split among its hubs; one with none joins a small cell nearby.
+fn form_cells(groups: &[Vec<&Member>], hubs: &[Vec<NodeId>]) -> Vec<(u16, Cell)> {
+    let mut cells: Vec<(u16, Cell)> = Vec::new();
+    for (group, hubs) in groups.iter().zip(hubs) {
+        let plain: Vec<NodeId> =
+            group.iter().map(|member| member.id).filter(|id| !hubs.contains(id)).collect();
+        for (&hub, share) in hubs.iter().zip(split_evenly(&plain, hubs.len())) {
+            let site = cells.last().map_or(0, |(site, cell)| cell.site + usize::from(*site != group[0].site));
+            cells.push((group[0].site, Cell { hub, site, members: [&[hub], share].concat() }));
+        }
+    }
+    for (group, _) in groups.iter().zip(hubs).filter(|(_, hubs)| hubs.is_empty()) {
+        let nearest =
+            cells.iter_mut().min_by_key(|(site, cell)| (*site != group[0].site, cell.members.len()));
+        nearest.expect("there is a hub").1.members.extend(group.iter().map(|member| member.id));
+    }
+    cells.iter_mut().for_each(|(_, cell)| cell.members.sort_unstable());
+    cells
+}
+
+/// How many shards each hub is home to.
+type Loads = BTreeMap<NodeId, usize>;
+
+fn count_loads(hubs: impl Iterator<Item = NodeId>, homes: impl Iterator<Item = NodeId>) -> Loads {
+    let mut loads: Loads = hubs.map(|hub| (hub, 0)).collect();
+    homes.for_each(|home| *loads.entry(home).or_default() += 1);
+    loads
+}
+
+/// Moves one shard's load from hub to hub, if that makes them more even.
+fn shift(loads: &mut Loads, from: NodeId, to: NodeId) -> bool {
+    let (Some(&more), Some(&fewer)) = (loads.get(&from), loads.get(&to)) else { return false };
+    if more >= fewer + 2 {
+        loads.extend([(from, more - 1), (to, fewer + 1)]);
+    }
+    more >= fewer + 2
+}
+
+impl Deal {
+    fn roles(&self) -> impl Iterator<Item = NodeId> {
+        let of_shards = self.shards.iter().flat_map(|shard| [Some(shard.home), shard.deputy]).flatten();
+        self.cells.iter().map(|cell| cell.hub).chain(self.sites.clone()).chain([self.root]).chain(of_shards)
+    }
+
+    fn loads(&self) -> Loads {
+        count_loads(self.cells.iter().map(|cell| cell.hub), self.shards.iter().map(|shard| shard.home))
+    }
+
+    pub fn is_lopsided(&self) -> bool {
+        let loads = self.loads();
+        loads.values().max() > loads.values().min().map(|fewest| fewest + 1).as_ref()
+    }
+
+    /// Whether it gains enough over `old` to be worth the stall of a view change.
+    pub fn improves_on(&self, old: &Deal) -> bool {
+        let deputies = |deal: &Deal| deal.shards.iter().filter(|shard| shard.deputy.is_some()).count();
+        self.k >= 2 * old.k || self.cells.len() > old.cells.len() || deputies(self) > deputies(old)
+    }
+
+    /// Whether it keeps all that [`View`] promises, for these members.
+    pub fn fits(&self, members: &[Member]) -> bool {
+        let mut in_cells: Vec<NodeId> = self.cells.iter().flat_map(|cell| cell.members.clone()).collect();
+        in_cells.sort_unstable();
+        let sound = |cell: &Cell| {
+            cell.members.is_sorted() && cell.members.contains(&cell.hub) && cell.site < self.sites.len()
+        };
+        members.is_sorted_by(|a, b| a.id < b.id)
+            && in_cells.iter().eq(members.iter().map(|member| &member.id))
+            && self.cells.iter().all(sound)
+            && !self.shards.is_empty()
+            && self.loads().len() == self.cells.len()
+            && self.shards.iter().all(|shard| shard.deputy != Some(shard.home))
+            && self
+                .roles()
+                .all(|node| self.holders.contains_key(&node) && in_cells.binary_search(&node).is_ok())
+            && (1..=members.len() / 2 + 1).contains(&self.k)
+    }
+
+    pub fn into_view(self, members: Vec<Member>, previous: Option<Cut>) -> View {
+        let Deal { id, cells, sites, root, shards, holders, k, forced } = self;
+        View { id, members, cells, sites, root, shards, holders, k, previous, forced }
+    }
+}

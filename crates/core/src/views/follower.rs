@@ -1,0 +1,143 @@
+//! Watching the leader, and standing for election in ranked order when it is gone.
+//!
+//! A candidate must reach every node, so hundreds of them at once would swamp each other. The leader ranks
+//! its followers; the first stands as soon as it misses the leader, and each other only well after the last.
+
+use super::Message;
+use super::consensus::{Group, Kind, RaftMessage, Store};
+use super::context::{Context, Pace};
+use super::message::Rank;
+use crate::{NodeId, Time};
+use std::time::Duration;
+
+/// Requests for a vote that are held at once, at most.
+const DOUBTS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Follower {
+    /// The leader last heard from, even if it has been silent since.
+    pub leader: Option<NodeId>,
+    /// When the leader is taken for gone, unless it is heard again.
+    trusted_until: Time,
+    rank: Rank,
+    next_campaign: Time,
+    campaigns: u32,
+    /// Whether this campaign has been passed on to a node with a better log.
+    deferred: bool,
+    /// Candidates who say that the leader is gone, while this node asks the leader itself. So one node that
+    /// cannot hear the leader cannot depose it.
+    doubts: Vec<RaftMessage>,
+    pinged: bool,
+}
+
+impl Follower {
+    pub fn is_led(&self, now: Time) -> bool {
+        now < self.trusted_until
+    }
+
+    pub fn leaderless_for(&self, now: Time) -> Duration {
+        now - self.trusted_until
+    }
+
+    pub fn hear_leader(&mut self, cx: &Context, leader: NodeId, rank: Rank) {
+        let silence = if rank.officer { cx.pace.patience } else { cx.pace.patience + 2 * cx.pace.slow_beat };
+        let trusted_until = cx.now + silence;
+        let next_campaign = trusted_until + turn(cx.pace, rank);
+        let leader = Some(leader);
+        *self = Follower { leader, trusted_until, rank, next_campaign, ..Follower::default() };
+    }
+
+    /// For a node that has just taken a seat, or given up leading: no leader, and no rank but `number`.
+    pub fn start_over(&mut self, cx: &Context, number: usize) {
+        let rank = Rank { officer: false, number: number as u16 };
+        let next_campaign = cx.now + 2 * cx.pace.patience + turn(cx.pace, rank);
+        *self = Follower { trusted_until: cx.now, rank, next_campaign, ..Follower::default() };
+    }
+
+    pub fn campaign_now(&mut self, now: Time) {
+        self.next_campaign = now;
+    }
+
+    /// A failed candidate has found this node's log to be better than its own.
+    pub fn nominate(&mut self, now: Time) {
+        if !self.is_led(now) && self.campaigns == 0 {
+            self.campaign_now(now);
+        }
+    }
+
+    pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
+        if self.leader == Some(peer) && self.is_led(cx.now) {
+            self.ask_leader(cx);
+            let after_officers = if self.rank.officer { Duration::ZERO } else { 2 * cx.pace.patience };
+            let campaign = self.trusted_until + after_officers + turn(cx.pace, self.rank);
+            self.next_campaign = self.next_campaign.min(campaign);
+        }
+    }
+
+    fn ask_leader(&mut self, cx: &mut Context) {
+        if let (Some(leader), false) = (self.leader, self.pinged) {
+            self.pinged = true;
+            self.trusted_until = self.trusted_until.min(cx.now + cx.pace.grace);
+            cx.send(leader, Message::Ping);
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, group: &mut Group, message: RaftMessage) {
+        match message.kind {
+            Kind::PreVote if self.is_led(cx.now) => {
+                self.ask_leader(cx);
+                if self.doubts.len() < DOUBTS {
+                    self.doubts.push(message);
+                }
+                return;
+            }
+            Kind::PreVote => self.hold_off(cx.now + 2 * cx.pace.grace),
+            Kind::Vote => self.hold_off(cx.now + cx.pace.patience),
+            Kind::PreVoted if message.reject && group.is_canvassing() && !self.deferred => {
+                self.deferred = true;
+                cx.send(message.from.node(), Message::Campaign { handover: false });
+            }
+            _ => {}
+        }
+        let canvassing = group.is_canvassing();
+        group.step(message);
+        if canvassing && !group.is_canvassing() {
+            self.hold_off(cx.now + cx.pace.patience);
+        }
+    }
+
+    /// Gives an election that is under way the time to finish.
+    fn hold_off(&mut self, until: Time) {
+        self.next_campaign = self.next_campaign.max(until);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, group: &mut Group, store: &Store, retiring: bool) -> Time {
+        if self.is_led(cx.now) {
+            // The next heartbeat normally comes first. The alarm is for noticing this node's own pauses.
+            let beat = if self.rank.officer { cx.pace.fast_beat } else { cx.pace.slow_beat };
+            return self.trusted_until.min(cx.now + 2 * beat);
+        }
+        for request in std::mem::take(&mut self.doubts) {
+            self.receive(cx, group, request);
+        }
+        // A node that is about to stop leads only if nobody else will.
+        let due = self.next_campaign + if retiring { 2 * cx.pace.patience } else { Duration::ZERO };
+        if cx.now < due {
+            return due;
+        }
+        if !group.campaign(store, false) {
+            return cx.now + cx.pace.fast_beat;
+        }
+        cx.io.reached("views: campaign");
+        (self.campaigns, self.deferred) = (self.campaigns + 1, false);
+        let pause = (cx.pace.patience + turn(cx.pace, self.rank)) * self.campaigns.min(2);
+        self.next_campaign = cx.now + pause + cx.pace.grace.mul_f32(cx.io.rng.f32());
+        self.next_campaign
+    }
+}
+
+/// The gaps widen, so that even a long time without a majority draws only a few nodes into campaigning.
+fn turn(pace: Pace, rank: Rank) -> Duration {
+    let number = u32::from(rank.number);
+    pace.grace * (number * (number + 1) / 2)
+}

@@ -1,0 +1,37 @@
+//! Groups: the cells that a cluster would have if every member were up. There is one shard for each.
+
+use super::Member;
+
+/// A cluster this small is one group, wherever its members are: more hubs would only add hops.
+const TINY: usize = 8;
+/// One hub serves this many members with ease, so no rack is split into much smaller groups.
+const USUAL_RACK: usize = 25;
+
+/// In tree order. It depends on the membership alone.
+pub(super) fn groups(members: &[Member], cell_size: Option<usize>) -> Vec<Vec<&Member>> {
+    let mut members: Vec<&Member> = members.iter().collect();
+    members.sort_by_key(|member| (member.site, member.rack, member.id));
+    let size = cell_size.map_or(members.len().isqrt().max(TINY), |size| size.max(1));
+    if members.len() <= size {
+        return vec![members];
+    }
+    let mut groups: Vec<Vec<&Member>> = Vec::new();
+    for rack in members.chunk_by(|a, b| (a.site, a.rack) == (b.site, b.rack)) {
+        match groups.last_mut() {
+            Some(last) if last[0].site == rack[0].site && last.len() + rack.len() <= size => {
+                last.extend(rack)
+            }
+            _ => {
+                let usual = size.max(USUAL_RACK);
+                let nearest = ((rack.len() + usual / 2) / usual).max(1);
+                let parts = if cell_size.is_some() { rack.len().div_ceil(size) } else { nearest };
+                groups.extend(split_evenly(rack, parts).map(<[_]>::to_vec));
+            }
+        }
+    }
+    groups
+}
+
+pub(super) fn split_evenly<T>(items: &[T], parts: usize) -> impl Iterator<Item = &[T]> {
+    (0..parts).map(move |part| &items[items.len() * part / parts..items.len() * (part + 1) / parts])
+}

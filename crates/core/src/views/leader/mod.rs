@@ -1,0 +1,232 @@
+//! The Raft leader's duties: watching everybody, admitting nodes, dealing views, and committing cuts.
+//!
+//! It keeps nothing that matters: a new leader learns it all again from the log and from its heartbeats.
+
+mod dealing;
+mod retreat;
+mod watch;
+
+use super::consensus::seats::{self, Reseat};
+use super::consensus::{Entry, Group, Seat, Seating, State, Store};
+use super::context::Context;
+use super::message::Ack;
+use super::{Command, Message};
+use crate::ledger::Cut;
+use crate::{Incarnation, NodeId, Time, ViewId};
+use dealing::Dealing;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use watch::{Peer, Standing, Watch};
+
+const COMMANDS: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Leader {
+    watch: Watch,
+    dealing: Dealing,
+    cut: Option<(ViewId, Cut)>,
+    commands: VecDeque<Command>,
+    /// Deciding takes a pass over all members, so it is done only on news, and at each heartbeat.
+    news: bool,
+    next_decision: Time,
+    next_handover: Time,
+}
+
+impl Leader {
+    pub fn new(cx: &mut Context, group: &Group) -> Leader {
+        cx.io.reached("views: elected");
+        let mut leader = Leader::default();
+        leader.state_changed(cx, group);
+        leader
+    }
+
+    pub fn state_changed(&mut self, cx: &mut Context, group: &Group) {
+        self.news = true;
+        self.dealing.state_changed(cx.now, group.state());
+        self.watch.enrol(cx, group);
+        let seating = &group.state().seating;
+        let knocking = self.watch.peers.values().filter(|peer| peer.standing == Standing::Knocking);
+        let seats = knocking.filter(|peer| !peer.is_down()).filter_map(|peer| Some(peer.identity?.1));
+        welcome(cx, group, seats.filter(|&seat| seating.contains(seat) && !group.has_heard_from(seat)));
+    }
+
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        from: NodeId,
+        sender: Incarnation,
+        message: Message,
+    ) {
+        let Some(peer) = self.watch.peers.get_mut(&from) else {
+            return cx.send(from, Message::Dismissed(group.at()));
+        };
+        match message {
+            Message::Ack(ack) if ack.term == group.term() && ack.seat.node() == from => {
+                self.news |= peer.hear(cx.now, (sender, ack.seat), Standing::of(&ack));
+                self.hear_ack(cx, group, ack);
+            }
+            Message::Knock(seat) if seat.node() == from && seat.0 != 0 => {
+                self.news |= peer.hear(cx.now, (sender, seat), Standing::Knocking);
+                welcome(cx, group, Some(seat).filter(|&seat| group.state().seating.contains(seat)));
+            }
+            Message::Ping => self.watch.beat_one(cx, group, from),
+            Message::Cut(view, cut) if group.state().awaits_cut(view) => {
+                (self.cut, self.news) = (Some((view, cut)), true);
+            }
+            Message::Complaint(view, complaint) => {
+                self.dealing.complain(from, view, complaint);
+                self.news = true;
+            }
+            Message::Command(command)
+                if self.commands.len() < COMMANDS && !self.commands.contains(&command) =>
+            {
+                self.commands.push_back(command);
+                self.news = true;
+            }
+            _ => {}
+        }
+    }
+
+    fn hear_ack(&mut self, cx: &mut Context, group: &mut Group, ack: Ack) {
+        if !group.hear_ack(ack.seat) {
+            cx.io.reached("views: a follower fell behind the log");
+            welcome(cx, group, [ack.seat]);
+        }
+        // In a small cluster the last answer to a survey is worth acting on at once.
+        self.news |= self.dealing.is_surveying() && self.watch.peers.len() < 64;
+    }
+
+    pub fn link_broken(&mut self, cx: &mut Context, group: &Group, peer: NodeId) {
+        self.news |= self.watch.link_broken(cx, group, peer);
+    }
+
+    pub fn note_news(&mut self) {
+        self.news = true;
+    }
+
+    pub fn down(&self) -> Vec<NodeId> {
+        self.watch.peers.iter().filter(|(_, peer)| peer.is_down()).map(|(&node, _)| node).collect()
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, group: &mut Group, store: &Store, retiring: bool) -> Time {
+        if !std::mem::take(&mut self.news) && cx.now < self.next_decision {
+            return self.next_decision;
+        }
+        self.watch.tick(cx, group);
+        let patience = self.dealing.backed_off(cx.pace.patience);
+        self.watch.sweep(cx.now, patience, self.dealing.backed_off(cx.pace.grace));
+        if let Some(me) = self.watch.peers.get_mut(&cx.io.me) {
+            let standing = if retiring { Standing::Retiring } else { Standing::Admitted };
+            me.hear(cx.now, (cx.io.incarnation, group.seat()), standing);
+        }
+        // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
+        let answers = |seat: Seat, peer: &Peer| peer.may_hold(seat) && peer.silent_for(cx.now) < 2 * patience;
+        if !self.has_majority(&group.state().seating, answers) || store.busy_for(cx.now) > cx.pace.calm {
+            cx.io.reached("views: a leader gave up");
+            group.step_down();
+            return cx.now;
+        }
+        let state = group.state();
+        if retiring || state.leaving.contains(&cx.io.me) || !state.is_member(cx.io.me) {
+            self.hand_over(cx, group);
+        }
+        if let Some(entry) = self.next_entry(cx, group) {
+            group.propose(&entry);
+        }
+        let soon = if self.dealing.is_surveying() { cx.now + cx.pace.fast_beat / 5 } else { Time::NEVER };
+        self.next_decision = self.watch.next_beat().min(soon);
+        self.next_decision
+    }
+
+    fn has_majority(&self, seating: &Seating, counts: impl Fn(Seat, &Peer) -> bool) -> bool {
+        seating.has_majority(|seat| self.watch.peers.get(&seat.node()).is_some_and(|peer| counts(seat, peer)))
+    }
+
+    fn hand_over(&mut self, cx: &mut Context, group: &Group) {
+        let state = group.state();
+        let fit = |&(&node, peer): &(&NodeId, &Peer)| {
+            let caught_up =
+                peer.identity.is_some_and(|(_, s)| state.seating.votes(s) && group.has_caught_up(s));
+            let stays = state.is_member(node) && !state.leaving.contains(&node);
+            node != cx.io.me && peer.is_up() && caught_up && stays
+        };
+        let peers = self.watch.peers.iter().filter(fit);
+        let heir =
+            peers.min_by_key(|(_, peer)| (!peer.rank.officer, peer.rank.number)).map(|(&node, _)| node);
+        if let Some(heir) = heir.filter(|_| cx.now >= self.next_handover && group.is_idle()) {
+            cx.io.reached("views: handed over the leadership");
+            self.next_handover = cx.now + cx.pace.patience;
+            cx.send(heir, Message::Campaign { handover: true });
+        }
+    }
+
+    /// The most urgent first: everybody is stalled while a view or its cut is due.
+    fn next_entry(&mut self, cx: &mut Context, group: &Group) -> Option<Entry> {
+        // A new entry would leave the heir behind, and so cost it the election.
+        if cx.now + cx.pace.patience / 2 < self.next_handover {
+            return None;
+        }
+        let state = group.state();
+        if let Some((view, cut)) = self.cut.take_if(|_| group.is_idle())
+            && state.awaits_cut(view)
+        {
+            return Some(Entry::Cut(view, cut));
+        }
+        let view = self.dealing.tick(cx, group, &mut self.watch);
+        if view.is_some() || !group.is_idle() {
+            return view;
+        }
+        if state.seating.is_joint() {
+            return Some(Entry::Settle);
+        }
+        if let Some(change) = self.reseat(group) {
+            cx.io.reached("views: changed seats");
+            return Some(Entry::Reseat(change));
+        }
+        self.commands.retain(|command| !state.heeds(command));
+        self.commands.pop_front().or_else(|| self.evict(cx, state)).map(Entry::Command)
+    }
+
+    /// Every member votes and every joiner learns, each from the newest seat that it has asked for.
+    fn reseat(&self, group: &Group) -> Option<Reseat> {
+        let (state, mut next) = (group.state(), Seating::default());
+        let seating = &state.seating;
+        for (&node, peer) in &self.watch.peers {
+            let asked_for =
+                peer.identity.filter(|_| peer.standing == Standing::Knocking).map(|(_, seat)| seat);
+            if state.is_member(node) {
+                // Only a forced start leaves a member without a seat, and that one is on its way out.
+                let vacant = (!state.leaving.contains(&node)).then_some(Seat::vacant(node));
+                next.voters.extend(asked_for.or(seating.seat_of(node)).or(vacant));
+            } else if state.expects(node) {
+                let seat = asked_for.or(seats::find(&seating.learners, node));
+                next.learners.extend(seat.filter(|&seat| !seating.votes(seat)));
+            }
+        }
+        let workable = self.has_majority(&next, |seat, peer| peer.may_hold(seat) && !peer.is_down());
+        (next != *seating && workable && next.votes(group.seat())).then(|| seating.difference_to(&next))
+    }
+
+    fn evict(&self, cx: &mut Context, state: &State) -> Option<Command> {
+        let limit = cx.io.settings.evict_after.filter(|_| state.is_live())?;
+        let overdue = |(node, peer): &(&NodeId, &Peer)| {
+            peer.down_since.is_some_and(|since| cx.now - since >= limit) && !state.leaving.contains(node)
+        };
+        let nodes: Vec<NodeId> = self.watch.peers.iter().filter(overdue).map(|(&node, _)| node).collect();
+        let nodes: Vec<NodeId> = nodes.into_iter().filter(|&node| state.is_member(node)).collect();
+        let stays = !state.leaving.contains(&cx.io.me) && state.is_member(cx.io.me);
+        (!nodes.is_empty() && stays).then(|| {
+            cx.io.reached("views: evicted");
+            Command::Remove(nodes)
+        })
+    }
+}
+
+fn welcome(cx: &mut Context, group: &Group, seats: impl IntoIterator<Item = Seat>) {
+    let mut log = None;
+    for to in seats {
+        let log = log.get_or_insert_with(|| Arc::new(group.log().clone())).clone();
+        cx.send(to.node(), Message::Welcome { from: group.seat(), to, term: group.term(), log });
+    }
+}

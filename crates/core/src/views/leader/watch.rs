@@ -1,0 +1,229 @@
+//! The leader's failure detector. Silence counts from a question that went unanswered, so it tests the link
+//! both ways, and blames nobody for a heartbeat that the leader was late to send.
+
+use crate::views::Message;
+use crate::views::consensus::{Group, Seat, State};
+use crate::views::context::Context;
+use crate::views::message::{Ack, Beat, Rank};
+use crate::{Incarnation, NodeId, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Followers without a role who are made officers, to be first in line for the leadership.
+const SUCCESSORS: usize = 6;
+
+#[derive(Default)]
+pub(super) struct Watch {
+    /// Everybody who is, or is about to be, a member. The leader too.
+    pub peers: BTreeMap<NodeId, Peer>,
+    next_fast_beat: Time,
+    next_slow_beat: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Peer {
+    /// Who it last said it was.
+    pub identity: Option<(Incarnation, Seat)>,
+    pub standing: Standing,
+    pub answered: Option<Time>,
+    /// The first question since its last answer.
+    asked: Option<Time>,
+    /// A link to it has broken since its last answer.
+    hinted: bool,
+    pub down_since: Option<Time>,
+    pub rank: Rank,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Standing {
+    #[default]
+    Unknown,
+    Knocking,
+    Seated,
+    Admitted,
+    Retiring,
+}
+
+impl Peer {
+    pub fn is_down(&self) -> bool {
+        self.down_since.is_some()
+    }
+
+    /// Whether it can be counted on to store fragments, as far as the leader knows.
+    pub fn is_up(&self) -> bool {
+        !self.is_down() && matches!(self.standing, Standing::Unknown | Standing::Admitted)
+    }
+
+    pub fn silent_for(&self, now: Time) -> Duration {
+        self.asked.map_or(Duration::ZERO, |asked| now - asked)
+    }
+
+    pub fn is_doubtful(&self, now: Time, patience: Duration) -> bool {
+        self.hinted || self.silent_for(now) >= patience / 2
+    }
+
+    /// Whether `seat` may still be alive.
+    pub fn may_hold(&self, seat: Seat) -> bool {
+        self.identity.map_or(seat != Seat::vacant(seat.node()), |(_, own)| own == seat)
+    }
+
+    /// Returns whether that is news.
+    pub fn hear(&mut self, now: Time, identity: (Incarnation, Seat), standing: Standing) -> bool {
+        let news = self.is_down() || (self.identity, self.standing) != (Some(identity), standing);
+        *self = Peer {
+            identity: Some(identity),
+            standing,
+            answered: Some(now),
+            rank: self.rank,
+            ..Peer::default()
+        };
+        news
+    }
+}
+
+impl Standing {
+    pub fn of(ack: &Ack) -> Standing {
+        match (ack.admitted, ack.retiring) {
+            (false, _) => Standing::Seated,
+            (true, false) => Standing::Admitted,
+            (true, true) => Standing::Retiring,
+        }
+    }
+}
+
+impl Watch {
+    /// Follows a change of state, and greets whoever is new.
+    pub fn enrol(&mut self, cx: &mut Context, group: &Group) {
+        let state = group.state();
+        self.peers.retain(|&node, _| state.expects(node) || state.seating.seat_of(node).is_some());
+        let new = |node: &NodeId| !self.peers.contains_key(node) && state.expects(*node);
+        let new: Vec<NodeId> = state.everybody().map(|member| member.id).filter(new).collect();
+        self.peers.extend(new.iter().map(|&node| (node, Peer::default())));
+        self.rank(cx.io.me, state);
+        self.next_fast_beat = self.next_fast_beat.min(cx.now + cx.pace.fast_beat);
+        self.beat(cx, group, |node, _| new.contains(&node));
+    }
+
+    /// Successors come first, then the other officers, then the rest. Neighbours in the line are far apart in
+    /// the cluster, so that no failure of a rack or a site takes many in a row.
+    fn rank(&mut self, me: NodeId, state: &State) {
+        let holds_role = |node: NodeId| state.deal().is_some_and(|deal| deal.holders.contains_key(&node));
+        let may_lead = |node: &NodeId| {
+            *node != me
+                && self.peers.get(node).is_some_and(Peer::is_up)
+                && state.is_member(*node)
+                && !state.leaving.contains(node)
+                && !holds_role(*node)
+        };
+        let mut free: Vec<Vec<NodeId>> = match state.deal() {
+            Some(deal) => deal.cells.iter().map(|cell| cell.members.clone()).collect(),
+            None => vec![state.members().iter().map(|member| member.id).collect()],
+        };
+        free.iter_mut().for_each(|cell| cell.retain(may_lead));
+        let own_cell =
+            state.deal().and_then(|deal| deal.cells.iter().position(|cell| cell.members.contains(&me)));
+        let mut successors: Vec<((usize, u32), NodeId)> = Vec::new();
+        for (index, cell) in free.iter().enumerate() {
+            let away = (index + free.len() - own_cell.unwrap_or(0)) % free.len();
+            let order = spread(away, free.len());
+            successors
+                .extend(cell.iter().take(SUCCESSORS).enumerate().map(|(nth, &node)| ((nth, order), node)));
+        }
+        successors.sort_unstable();
+        successors.truncate(SUCCESSORS);
+
+        let count = self.peers.len();
+        let mut line: Vec<_> =
+            self.peers.iter_mut().enumerate().filter(|(_, (node, _))| **node != me).collect();
+        let place = |node: NodeId| successors.iter().position(|&(_, successor)| successor == node);
+        line.sort_by_cached_key(|(index, (node, peer))| {
+            (
+                place(**node).unwrap_or(SUCCESSORS),
+                !peer.is_up(),
+                !state.is_member(**node),
+                spread(*index, count),
+            )
+        });
+        let mut numbers = [0u16; 2];
+        for (_, (&node, peer)) in line {
+            let officer = place(node).is_some() || holds_role(node);
+            let number = &mut numbers[usize::from(officer)];
+            peer.rank = Rank { officer, number: *number };
+            *number = number.saturating_add(1);
+        }
+    }
+
+    /// Returns whether the hint is news.
+    pub fn link_broken(&mut self, cx: &mut Context, group: &Group, node: NodeId) -> bool {
+        let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.hinted) else { return false };
+        peer.hinted = true;
+        if !peer.is_down() {
+            self.beat_one(cx, group, node);
+        }
+        true
+    }
+
+    /// Marks those who have been silent for too long.
+    pub fn sweep(&mut self, now: Time, patience: Duration, grace: Duration) {
+        for peer in self.peers.values_mut() {
+            if peer.silent_for(now) >= if peer.hinted { grace } else { patience } {
+                peer.down_since.get_or_insert(now);
+            }
+        }
+    }
+
+    pub fn next_beat(&self) -> Time {
+        self.next_fast_beat
+    }
+
+    /// Sends the heartbeats that are due.
+    pub fn tick(&mut self, cx: &mut Context, group: &Group) {
+        if cx.now < self.next_fast_beat {
+            return;
+        }
+        self.next_fast_beat = cx.now + if self.peers.len() > 1 { cx.pace.fast_beat } else { cx.pace.calm };
+        let everybody = cx.now >= self.next_slow_beat;
+        if everybody {
+            self.next_slow_beat = cx.now + cx.pace.slow_beat;
+            self.rank(cx.io.me, group.state());
+        }
+        self.beat(cx, group, |_, peer| everybody || peer.rank.officer && !peer.is_down());
+    }
+
+    pub fn beat_one(&mut self, cx: &mut Context, group: &Group, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            send_beat(cx, group, node, peer);
+        }
+    }
+
+    pub fn beat(&mut self, cx: &mut Context, group: &Group, chosen: impl Fn(NodeId, &Peer) -> bool) {
+        for (&node, peer) in self.peers.iter_mut().filter(|(node, peer)| chosen(**node, peer)) {
+            send_beat(cx, group, node, peer);
+        }
+    }
+}
+
+fn send_beat(cx: &mut Context, group: &Group, node: NodeId, peer: &mut Peer) {
+    if node == cx.io.me {
+        return;
+    }
+    peer.asked.get_or_insert(cx.now);
+    let state = group.state();
+    let to = state.seating.seat_of(node);
+    let beat = Beat {
+        leader: state.address(cx.io.me).cloned().unwrap_or_else(|| cx.me()),
+        from: group.seat(),
+        to,
+        lineage: state.lineage,
+        at: group.at(),
+        commit: to.map_or(0, |seat| group.commit_for(seat)),
+        rank: peer.rank,
+    };
+    cx.send(node, Message::Beat(beat));
+}
+
+/// A sort key that puts the middle of `0..count` first, then the quarters, and so on, with 0 last.
+fn spread(index: usize, count: usize) -> u32 {
+    let place = ((index * count.next_power_of_two()).div_ceil(count)) as u32;
+    place.reverse_bits().wrapping_sub(1)
+}

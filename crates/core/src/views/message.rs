@@ -1,0 +1,112 @@
+//! What nodes say to each other on the control lane. Any of it may be lost, and is then said again.
+
+use super::consensus::{Log, Position, RaftMessage, Seat};
+use super::{Command, Complaint, Member};
+use crate::ledger::Cut;
+use crate::{Incarnation, ViewId};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Raft(RaftMessage),
+
+    // From the leader.
+    Beat(Beat),
+    /// Take the seat `to`, with this log; or, if you have the seat, skip ahead to it.
+    Welcome {
+        from: Seat,
+        to: Seat,
+        term: u64,
+        log: Arc<Log>,
+    },
+    /// As of this entry, you are no member.
+    Dismissed(Position),
+    /// Stand for election now. In a `handover`, the leader itself asks.
+    Campaign {
+        handover: bool,
+    },
+
+    // To the leader.
+    Ack(Ack),
+    /// The answer to a `Beat` from a node with no seat: please admit me to this one.
+    Knock(Seat),
+    /// Are you still there?
+    Ping,
+    /// Without its `members`, which are the view's.
+    Cut(ViewId, Cut),
+    Complaint(ViewId, Complaint),
+    Command(Command),
+
+    ColdStart(ColdMessage),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    pub leader: Member,
+    pub from: Seat,
+    /// The seat that the leader knows the receiver by.
+    pub to: Option<Seat>,
+    pub lineage: Option<Incarnation>,
+    /// The leader's era and term, and the last entry that it has applied.
+    pub at: Position,
+    pub commit: u64,
+    pub rank: Rank,
+}
+
+/// A follower's place in the line of succession.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Rank {
+    /// Officers get fast heartbeats, and all come before those who do not.
+    pub officer: bool,
+    pub number: u16,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub seat: Seat,
+    pub term: u64,
+    pub admitted: bool,
+    /// It is about to stop.
+    pub retiring: bool,
+}
+
+/// Between nodes without a leader and the one that convenes a cold start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ColdMessage {
+    /// Who is there? Carries the asker's address.
+    Census(Member),
+    Present(Presence),
+    /// Why the cluster does not start, for the receiver's status.
+    Verdict(String),
+    Fetch,
+    Fetched(Arc<Log>),
+    /// Leave your seat, and draw one for this roll call alone.
+    RollCall {
+        nonce: u64,
+        convener: Member,
+    },
+    Pledged {
+        nonce: u64,
+        presence: Presence,
+    },
+    /// Have you sat nowhere since? With `enrol`, first put it on your disk that you were here.
+    Confirm {
+        seat: Seat,
+        enrol: bool,
+    },
+    Confirmed(Seat),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Presence {
+    pub member: Member,
+    /// The seat that it has, or would take.
+    pub seat: Seat,
+    pub position: Position,
+    pub lineage: Option<Incarnation>,
+    /// Its disk held no log.
+    pub blank: bool,
+    /// It may not found a cluster: it joined later, or has seen signs that there was one.
+    pub knows_of_a_cluster: bool,
+}

@@ -1,0 +1,116 @@
+use super::harness::{Cluster, Disk, members, ms};
+use crate::views::Command;
+
+fn trouble(cluster: &Cluster, node: usize) -> String {
+    cluster.status(node).trouble.unwrap_or_default()
+}
+
+#[test]
+fn clusters_of_any_size_found_themselves_in_one_view() {
+    for (nodes, sites, racks) in [(1, 1, 1), (2, 1, 1), (3, 3, 1), (9, 3, 1), (60, 3, 2), (600, 3, 8)] {
+        let mut cluster = Cluster::new(1, &members(nodes, sites, racks), nodes, |_| {});
+        cluster.settle(ms(if nodes == 1 { 30 } else { 300 }));
+        cluster.run(ms(10_000));
+        assert_eq!(cluster.views.len(), 1);
+        assert_eq!(cluster.view().k, ((nodes - cluster.view().f()) / 2).max(1));
+        assert_eq!(cluster.links.len(), 2 * (nodes - 1), "only the leader talks to everybody");
+    }
+}
+
+#[test]
+fn a_crash_at_any_moment_of_the_founding_is_no_lost_cluster() {
+    for moment in 0..60 {
+        let mut cluster = Cluster::new(moment, &members(3, 1, 1), 3, |_| {});
+        cluster.run(ms(moment));
+        (0..3).for_each(|node| cluster.restart(node, None));
+        cluster.settle(ms(6000));
+    }
+}
+
+#[test]
+fn after_a_power_cut_a_majority_waits_for_the_rest() {
+    let mut cluster = Cluster::serving(5, 1, 1);
+    (0..5).for_each(|node| cluster.kill(node));
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.run(ms(20_000));
+    assert_eq!(cluster.views.len(), 1);
+    assert!(trouble(&cluster, 2).contains("start node 4"), "{}", trouble(&cluster, 2));
+    cluster.start(4);
+    cluster.settle(ms(500));
+}
+
+#[test]
+fn a_cold_start_finds_the_one_disk_that_has_the_last_view() {
+    let mut cluster = Cluster::serving(3, 1, 1);
+    let hub = cluster.view().cells[0].hub.0 as usize;
+    let old = cluster.machines[0].disk.clone();
+    cluster.kill(hub);
+    cluster.settle(ms(1000));
+    let last = cluster.view().id;
+    cluster.restart(0, Some(old));
+    (1..3).for_each(|node| cluster.restart(node, None));
+    cluster.settle(ms(1000));
+    assert_eq!(cluster.view().previous.as_ref().unwrap().first_round.0, last.0);
+}
+
+#[test]
+fn with_most_disks_gone_it_refuses_until_forced() {
+    let mut cluster = Cluster::serving(5, 1, 1);
+    (0..5).for_each(|node| cluster.restart(node, (node < 3).then(Disk::new)));
+    cluster.run(ms(20_000));
+    assert_eq!(cluster.views.len(), 1);
+    (0..5).for_each(|node| assert!(trouble(&cluster, node).contains("3 of 5 disks are empty")));
+    cluster.command(3, Command::ForceStart);
+    cluster.settle(ms(3000));
+    let view = cluster.view();
+    assert!(view.forced && view.previous.is_some() && view.members.len() == 5);
+}
+
+#[test]
+fn a_forced_minority_becomes_the_whole_cluster() {
+    let mut cluster = Cluster::serving(5, 1, 1);
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.run(ms(3000));
+    cluster.command(4, Command::ForceStart);
+    cluster.settle(ms(3000));
+    assert_eq!(cluster.view().members.len(), 2);
+    assert!(cluster.view().id.0 > 1_000_000, "the absent may know of views that these do not");
+}
+
+#[test]
+fn a_forced_majority_keeps_the_places_of_the_absent() {
+    let mut cluster = Cluster::serving(5, 1, 1);
+    (0..5).for_each(|node| cluster.kill(node));
+    (1..5).for_each(|node| cluster.start(node));
+    cluster.command(2, Command::ForceStart);
+    cluster.settle(ms(3000));
+    cluster.start(0);
+    cluster.settle(ms(1000));
+    assert_eq!((cluster.view().members.len(), cluster.views.len()), (5, 2));
+}
+
+#[test]
+fn damage_to_either_file_loses_nothing() {
+    for file in 0..2 {
+        let mut cluster = Cluster::serving(1, 1, 1);
+        cluster.machines[0].disk.values_mut().nth(file).unwrap()[30] ^= 1;
+        cluster.restart(0, None);
+        cluster.settle(ms(100));
+        assert!(cluster.view().previous.is_some());
+    }
+}
+
+#[test]
+fn a_disk_from_another_cluster_is_neither_used_nor_overwritten() {
+    let mut other = Cluster::new(2, &members(3, 1, 1), 3, |_| {});
+    other.run(ms(1000));
+    let foreign = other.machines[2].disk.clone();
+    let mut cluster = Cluster::serving(3, 1, 1);
+    cluster.restart(2, Some(foreign.clone()));
+    cluster.run(ms(5000));
+    assert!(trouble(&cluster, 2).contains("another cluster"));
+    (0..3).for_each(|node| cluster.restart(node, None));
+    cluster.run(ms(5000));
+    assert!(trouble(&cluster, 0).contains("two different clusters"));
+    assert_eq!(cluster.machines[2].disk, foreign);
+}

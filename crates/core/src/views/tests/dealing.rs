@@ -1,0 +1,99 @@
+use super::harness::members;
+use crate::views::Member;
+use crate::views::deal::{Deal, Table, deal};
+use crate::{Incarnation, NodeId, ViewId};
+use std::collections::BTreeSet;
+
+fn deal_to(members: &[Member], down: &[NodeId], last: Option<&Deal>, cell_size: Option<usize>) -> Deal {
+    let up = members.iter().filter(|member| !down.contains(&member.id));
+    let eligible: std::collections::BTreeMap<_, _> = up.map(|member| (member.id, Incarnation(1))).collect();
+    let dealt = deal(&Table {
+        id: ViewId(1),
+        members,
+        eligible: &eligible,
+        up: eligible.len(),
+        leader: *eligible.keys().next().unwrap(),
+        last,
+        cell_size,
+        max_k: None,
+        rebalance: down.is_empty(),
+        forced: false,
+    });
+    assert!(dealt.fits(members), "{dealt:?}");
+    assert!(dealt.holders.keys().all(|holder| eligible.contains_key(holder)));
+    dealt
+}
+
+#[test]
+fn the_main_job_gets_a_cell_a_rack_and_a_node_for_each_role() {
+    let members = members(600, 3, 8);
+    let dealt = deal_to(&members, &[], None, None);
+    assert_eq!((dealt.cells.len(), dealt.sites.len(), dealt.k), (24, 3, 150));
+    assert_eq!(dealt.holders.len(), 24 + 3 + 1 + 24);
+    assert!(dealt.holders.keys().all(|node| node.0 != 0 && node.0 % 25 < 4));
+    for (shard, cell) in dealt.shards.iter().zip(&dealt.cells) {
+        assert_eq!((shard.home, cell.members.len()), (cell.hub, 25));
+        assert_ne!(shard.home.0 / 200, shard.deputy.unwrap().0 / 200);
+    }
+}
+
+#[test]
+fn cells_follow_the_size_of_the_cluster_or_the_setting() {
+    let cases = [
+        ((3, 3, 1), None, 1),
+        ((9, 1, 1), None, 1),
+        ((9, 3, 1), None, 3),
+        ((150, 3, 2), None, 6),
+        ((600, 1, 1), None, 24),
+        ((600, 3, 40), None, 30),
+        ((1000, 3, 10), None, 30),
+        ((600, 3, 8), Some(1), 600),
+        ((600, 3, 8), Some(5), 120),
+        ((600, 3, 8), Some(100), 6),
+        ((600, 3, 8), Some(600), 1),
+    ];
+    for ((nodes, sites, racks), cell_size, cells) in cases {
+        let dealt = deal_to(&members(nodes, sites, racks), &[], None, cell_size);
+        assert_eq!((dealt.cells.len(), dealt.shards.len()), (cells, cells), "{nodes} {sites} {racks}");
+    }
+}
+
+#[test]
+fn one_failure_moves_only_the_roles_that_it_must() {
+    let members = members(600, 3, 8);
+    let first = deal_to(&members, &[], None, None);
+    for &lost in first.holders.keys() {
+        let next = deal_to(&members, &[lost], Some(&first), None);
+        let holders = |deal: &Deal| deal.holders.keys().copied().collect::<BTreeSet<_>>();
+        assert_eq!(Vec::from_iter(&holders(&first) - &holders(&next)), [lost]);
+        assert!(next.k == first.k && (next.root == first.root || first.root == lost));
+        for (old, new) in first.shards.iter().zip(&next.shards) {
+            assert_eq!(Some(new.home), if old.home == lost { old.deputy } else { Some(old.home) });
+        }
+    }
+}
+
+#[test]
+fn after_any_failures_a_warm_node_is_home_and_calm_spreads_the_homes() {
+    for seed in 0..400 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let members = members(rng.usize(1..120), rng.usize(1..5), rng.usize(1..5));
+        let cell_size = rng.bool().then(|| rng.usize(1..=members.len()));
+        let mut last = deal_to(&members, &[], None, cell_size);
+        for _ in 0..6 {
+            let count = rng.usize(..members.len());
+            let down = rng.choose_multiple(members.iter().map(|member| member.id), count);
+            let next = deal_to(&members, &down, Some(&last), cell_size);
+            for (old, new) in last.shards.iter().zip(&next.shards) {
+                let warm = Vec::from_iter([Some(old.home), old.deputy].into_iter().flatten().filter(|n| !down.contains(n)));
+                assert!(warm.is_empty() || warm.contains(&new.home), "seed {seed}");
+            }
+            last = next;
+        }
+        for _ in 0..3 {
+            last = deal_to(&members, &[], Some(&last), cell_size);
+        }
+        assert!(!last.is_lopsided(), "seed {seed}");
+        assert!(!deal_to(&members, &[], Some(&last), cell_size).improves_on(&last), "seed {seed}");
+    }
+}

@@ -1,0 +1,81 @@
+use super::harness::{Cluster, Disk, members, ms};
+use crate::NodeId;
+use crate::views::Command;
+
+fn has_members(count: usize) -> impl Fn(&Cluster) -> bool {
+    move |cluster| cluster.is_settled(&[]) && cluster.view().members.len() == count
+}
+
+#[test]
+fn it_grows_from_one_to_three_to_fifty_and_shrinks_to_the_last() {
+    let all = members(50, 1, 2);
+    let mut cluster = Cluster::new(1, &all, 1, |_| {});
+    cluster.settle(ms(100));
+    for joiners in [1..3, 3..50] {
+        joiners.clone().for_each(|node| cluster.start(node));
+        cluster.command(0, Command::Add(all[joiners.clone()].to_vec()));
+        cluster.run_until(ms(500), has_members(joiners.end));
+    }
+    assert_eq!(cluster.views.len(), 3);
+    cluster.command(7, Command::Remove((0..49).map(NodeId).collect()));
+    cluster.run_until(ms(1000), has_members(1));
+    cluster.run(ms(10_000));
+    (0..49).for_each(|node| assert!(!cluster.status(node).admitted, "node {node}"));
+    assert!(cluster.status(0).trouble.unwrap().contains("removed"));
+    (0..50).for_each(|node| cluster.restart(node, None));
+    cluster.settle(ms(100));
+}
+
+#[test]
+fn once_a_grown_cluster_is_live_it_can_lose_all_that_it_was() {
+    for seed in 0..20 {
+        let all = members(3, 1, 1);
+        let mut cluster = Cluster::new(seed, &all, 1, |_| {});
+        (1..3).for_each(|node| cluster.start(node));
+        cluster.command(0, Command::Add(all[1..].to_vec()));
+        cluster.run_until(ms(1000), |cluster| cluster.cuts.values().any(|cut| cut.members.len() == 3));
+        cluster.kill(0);
+        cluster.run_until(ms(3000), has_members(3));
+    }
+}
+
+#[test]
+fn a_joiner_that_never_comes_holds_nobody_up() {
+    let all = members(5, 1, 1);
+    let mut cluster = Cluster::new(1, &all, 3, |_| {});
+    cluster.start(3);
+    cluster.command(1, Command::Add(all[3..].to_vec()));
+    cluster.run_until(ms(2000), has_members(4));
+    (0..4).for_each(|node| cluster.restart(node, None));
+    cluster.settle(ms(1000));
+    cluster.start(4);
+    cluster.run_until(ms(2000), has_members(5));
+}
+
+#[test]
+fn the_dead_are_evicted_only_if_the_operator_wishes_and_can_be_added_again() {
+    for (evict_after, left) in [(None, 9), (Some(ms(2000)), 5)] {
+        let all = members(9, 3, 1);
+        let mut cluster = Cluster::new(1, &all, 9, |settings| settings.evict_after = evict_after);
+        cluster.settle(ms(300));
+        (0..4).for_each(|node| cluster.kill(node));
+        cluster.run(ms(6000));
+        assert!(has_members(left)(&cluster));
+        cluster.restart(0, Some(Disk::new()));
+        (1..4).for_each(|node| cluster.start(node));
+        cluster.run(ms(3000));
+        cluster.command(8, Command::Add(all[..4].to_vec()));
+        cluster.run_until(ms(1000), has_members(9));
+    }
+}
+
+#[test]
+fn a_removal_that_would_leave_no_majority_waits() {
+    let mut cluster = Cluster::serving(3, 1, 1);
+    cluster.kill(2);
+    cluster.command(0, Command::Remove(vec![NodeId(1)]));
+    cluster.run(ms(5000));
+    assert!(has_members(3)(&cluster));
+    cluster.start(2);
+    cluster.run_until(ms(1000), has_members(2));
+}

@@ -1,0 +1,8 @@
+//! The control plane by itself. The simulator tests it again together with everything else.
+
+mod chaos;
+mod cold_start;
+mod dealing;
+mod failover;
+mod harness;
+mod membership;
