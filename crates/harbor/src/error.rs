@@ -29,6 +29,8 @@ pub enum Error {
     DataDir(String),
     #[error("{action}: {cause}")]
     Io { action: String, cause: std::io::Error },
+    #[error("the node does not serve: {0}")]
+    NotServing(String),
     /// The node stopped itself, for this reason.
     #[error("the node stopped: {0}")]
     Stopped(String),

@@ -71,10 +71,8 @@ pub struct NodeConfig {
     pub peer: Option<String>,
     /// Where `harbor node` serves the Redis protocol.
     pub resp: Option<String>,
-    /// Where `harbor node` serves metrics and its web page.
+    /// Where `harbor node` serves metrics, its web page and the command line.
     pub metrics: Option<String>,
-    /// Where `harbor node` answers the command line.
-    pub admin: Option<String>,
     /// In a file, a relative path starts from the file's folder.
     pub data_dir: PathBuf,
     /// A node that is added to a running cluster, and so must never help to found an empty one.
@@ -163,7 +161,7 @@ impl Config {
         {
             let missing = match key {
                 "peer" if self.tls.is_none() => "a [tls] section",
-                "resp" | "metrics" | "admin" if self.users.is_empty() => "a [[user]] with a password",
+                "resp" | "metrics" if self.users.is_empty() => "a [[user]] with a password",
                 _ => continue,
             };
             return Err(Error::Config(format!(
@@ -216,7 +214,6 @@ impl NodeConfig {
             peer: None,
             resp: None,
             metrics: None,
-            admin: None,
             data_dir,
             joiner: false,
         }
@@ -233,7 +230,7 @@ impl NodeConfig {
     }
 
     pub(crate) fn addresses(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        [("peer", &self.peer), ("resp", &self.resp), ("metrics", &self.metrics), ("admin", &self.admin)]
+        [("peer", &self.peer), ("resp", &self.resp), ("metrics", &self.metrics)]
             .into_iter()
             .filter_map(|(key, address)| Some((key, address.as_deref()?)))
     }

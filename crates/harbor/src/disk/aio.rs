@@ -1,0 +1,93 @@
+//! Durable overwrites through Linux's own asynchronous I/O.
+//!
+//! On a crowded disk this takes a third of the processor time of a thread that writes and syncs
+//! (`journal/syncing.md`). `RWF_DSYNC` makes the kernel run the same `fdatasync` before it reports completion.
+
+use super::file::Aligned;
+use super::{Batch, Directory};
+use crate::sys::{Bell, check};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+
+const DEPTH: usize = 8;
+const IOCB_CMD_PWRITE: u16 = 1;
+const IOCB_FLAG_RESFD: u32 = 1;
+
+pub(super) struct Aio {
+    context: libc::c_ulong,
+    /// Rings at each completion.
+    pub bell: Bell,
+    /// By the address of the buffer, which the kernel reads until it has reported.
+    flights: Mutex<FxHashMap<u64, (Batch, Aligned)>>,
+    /// No other node may have the directory while a write of ours is in flight.
+    _directory: Arc<Directory>,
+}
+
+/// The kernel's `struct io_event`.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+struct Completion {
+    key: u64,
+    request: u64,
+    result: i64,
+    unused: i64,
+}
+
+impl Aio {
+    pub fn new(directory: Arc<Directory>) -> io::Result<Aio> {
+        let (bell, mut context) = (Bell::new()?, 0 as libc::c_ulong);
+        // SAFETY: `context` outlives the call.
+        check(unsafe { libc::syscall(libc::SYS_io_setup, DEPTH, &raw mut context) })?;
+        Ok(Aio { context, bell, flights: Mutex::default(), _directory: directory })
+    }
+
+    /// Gives the batch back if the kernel will not take it. Blocks while the disk's queue is full.
+    pub fn write(&self, batch: Batch, offset: u64, data: &[u8]) -> Option<Batch> {
+        let Some(handle) = &batch.handle else { return Some(batch) };
+        let buffer = Aligned::copy_of(data);
+        let address = buffer.as_ptr().expose_provenance() as u64;
+        // SAFETY: it holds only integers.
+        let mut request: libc::iocb = unsafe { std::mem::zeroed() };
+        (request.aio_lio_opcode, request.aio_rw_flags) = (IOCB_CMD_PWRITE, libc::RWF_DSYNC);
+        (request.aio_fildes, request.aio_offset) = (handle.file.as_raw_fd() as u32, offset as i64);
+        (request.aio_data, request.aio_buf, request.aio_nbytes) = (address, address, data.len() as u64);
+        (request.aio_flags, request.aio_resfd) = (IOCB_FLAG_RESFD, self.bell.as_raw_fd() as u32);
+        self.flights.lock().insert(address, (batch, buffer));
+        let requests = [&raw mut request];
+        // SAFETY: the kernel copies the request. The buffer stays in `flights` until it is reported.
+        let taken = unsafe { libc::syscall(libc::SYS_io_submit, self.context, 1usize, requests.as_ptr()) };
+        if taken == 1 { None } else { self.flights.lock().remove(&address).map(|(batch, _)| batch) }
+    }
+
+    /// Never waits.
+    pub fn reap(&self, mut finished: impl FnMut(Batch, io::Result<Vec<u8>>)) {
+        loop {
+            let mut completions = [Completion::default(); DEPTH];
+            let (list, at_once) = (completions.as_mut_ptr(), libc::timespec { tv_sec: 0, tv_nsec: 0 });
+            // SAFETY: `list` has room for `DEPTH`, and both pointers outlive the call.
+            let count = unsafe { libc::syscall(libc::SYS_io_getevents, self.context, 0usize, DEPTH, list, &raw const at_once) };
+            for completion in &completions[..count.max(0) as usize] {
+                let (batch, buffer) = self.flights.lock().remove(&completion.key).expect("we submitted it");
+                let result = match completion.result {
+                    ..0 => Err(io::Error::from_raw_os_error(-completion.result as i32)),
+                    written if written as usize == buffer.len() => Ok(Vec::new()),
+                    _ => Err(io::ErrorKind::WriteZero.into()),
+                };
+                finished(batch, result);
+            }
+            if count < DEPTH as libc::c_long {
+                return;
+            }
+        }
+    }
+}
+
+impl Drop for Aio {
+    fn drop(&mut self) {
+        // SAFETY: the context is ours. The call waits for writes in flight, whose buffers are freed only after.
+        unsafe { libc::syscall(libc::SYS_io_destroy, self.context) };
+    }
+}

@@ -1,0 +1,160 @@
+//! A node's data directory: whose it is, and which files are in it.
+
+use crate::config::{ClusterId, Config, write_private};
+use crate::{Error, Result};
+use harbor_core::NodeId;
+use harbor_core::disk::File;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, DirBuilder};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+/// Raise this with any change to what nodes store.
+pub const DISK_VERSION: u32 = 1;
+const IDENTITY: &str = "identity.toml";
+/// Where [`Harbor::open`](crate::Harbor::open) keeps the configuration that it makes up.
+pub(crate) const OWN_CONFIG: &str = "harbor.toml";
+
+/// Locked for as long as this exists.
+pub(crate) struct Directory {
+    path: PathBuf,
+    handle: fs::File,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Identity {
+    cluster: ClusterId,
+    node: NodeId,
+    #[serde(with = "hex")]
+    secret_fingerprint: [u8; 8],
+}
+
+#[derive(Serialize, Deserialize)]
+struct Version {
+    disk_version: u32,
+}
+
+impl Directory {
+    /// Creates it if need be.
+    pub fn lock(path: &Path) -> Result<Directory> {
+        let opened = create(path).and_then(|()| Ok((std::path::absolute(path)?, fs::File::open(path)?)));
+        let (path, handle) = opened.map_err(|error| problem(path, error))?;
+        // SAFETY: the descriptor is open.
+        let locked = crate::sys::check(unsafe { libc::flock(handle.as_raw_fd(), libc::LOCK_EX | libc::LOCK_NB) }.into());
+        match locked {
+            Ok(_) => Ok(Directory { path, handle }),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                Err(problem(&path, "it is in use by another node; stop that one, or choose another directory"))
+            }
+            Err(error) => Err(problem(&path, error)),
+        }
+    }
+
+    /// Checks that it is this node's, or makes it so if it is empty. Returns the protocol's files.
+    pub fn claim(&self, config: &Config, node: NodeId) -> Result<Vec<(File, u64)>> {
+        let mine = Identity { cluster: config.cluster, node, secret_fingerprint: config.secret.fingerprint() };
+        match fs::read(self.path.join(IDENTITY)) {
+            Ok(bytes) => check(&bytes, &mine).map_err(|why| problem(&self.path, why))?,
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.must_be_empty()?;
+                let parts = [toml::to_string(&Version { disk_version: DISK_VERSION }), toml::to_string(&mine)];
+                let text = parts.map(|part| part.expect("both are tables")).concat();
+                write_private(&self.path.join(IDENTITY), text.as_bytes()).map_err(|error| problem(&self.path, error))?;
+            }
+            Err(error) => return Err(problem(&self.path, error)),
+        }
+        self.synced_files().map_err(|error| problem(&self.path, error))
+    }
+
+    /// Empty, that is, of all but what an interrupted first start or a fresh file system leaves.
+    pub fn must_be_empty(&self) -> Result<()> {
+        for entry in fs::read_dir(&self.path).map_err(|error| problem(&self.path, error))? {
+            let name = entry.map_err(|error| problem(&self.path, error))?.file_name();
+            let name = name.to_string_lossy();
+            if name == IDENTITY {
+                return Err(problem(&self.path, "it belongs to a node of a cluster; start it with that cluster's file"));
+            }
+            if ![IDENTITY, OWN_CONFIG, "lost+found"].contains(&name.trim_end_matches(".new")) {
+                let why = format!("it holds {name:?} but no {IDENTITY}, so it is damaged or not Harbor's; give the node an empty one");
+                return Err(problem(&self.path, why));
+            }
+        }
+        Ok(())
+    }
+
+    /// After a mere kill, the page cache may hold writes that were never synced, and the node is about to trust them.
+    fn synced_files(&self) -> io::Result<Vec<(File, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if let Some(file) = entry.file_name().to_str().and_then(file_named) {
+                fs::File::open(entry.path())?.sync_all()?;
+                files.push((file, entry.metadata()?.len()));
+            }
+        }
+        self.sync()?;
+        files.sort();
+        Ok(files)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn path_of(&self, file: File) -> PathBuf {
+        self.path.join(name_of(file))
+    }
+
+    /// Makes the creation and removal of files durable.
+    pub fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+}
+
+fn check(bytes: &[u8], mine: &Identity) -> Result<(), String> {
+    let damaged = |_| format!("its {IDENTITY} is damaged; restore it, or empty the directory to let the node catch up");
+    let Version { disk_version } = toml::from_slice(bytes).map_err(damaged)?;
+    if disk_version != DISK_VERSION {
+        return Err(format!(
+            "it has disk version {disk_version}, and this release reads only {DISK_VERSION}; \
+             run the release that wrote it, or restore a backup into a new cluster"
+        ));
+    }
+    let found: Identity = toml::from_slice(bytes).map_err(damaged)?;
+    if (found.cluster, found.node) != (mine.cluster, mine.node) {
+        return Err(format!(
+            "it belongs to node {} of cluster {}, not to node {} of cluster {}; check `data_dir`",
+            found.node, found.cluster, mine.node, mine.cluster
+        ));
+    }
+    if found != *mine {
+        return Err("it was written under another `secret`, without which no key can be found; put that back".into());
+    }
+    Ok(())
+}
+
+/// Durably, parents included.
+fn create(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
+fn name_of(file: File) -> String {
+    match file {
+        File::Views(number) => format!("views-{number}"),
+        File::Segment(number) => format!("segment-{number}"),
+    }
+}
+
+fn file_named(name: &str) -> Option<File> {
+    let number = name.split_once('-')?.1.parse().ok()?;
+    [File::Views(number), File::Segment(number)].into_iter().find(|&file| name_of(file) == name)
+}
+
+fn problem(path: &Path, why: impl std::fmt::Display) -> Error {
+    Error::DataDir(format!("cannot use the data directory {}: {why}", path.display()))
+}

@@ -1,0 +1,135 @@
+//! Operations on one file, done the plain and blocking way.
+
+use super::Directory;
+use harbor_core::disk::{ALIGN, File, Op};
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::ops::{Deref, DerefMut};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+const ZEROS_AT_ONCE: usize = 1 << 20;
+
+/// An open file whose name is durable.
+pub(super) struct Handle {
+    pub file: fs::File,
+    /// It bypasses the page cache, and so takes only aligned buffers.
+    pub direct: bool,
+    pub len: u64,
+    pub unsynced: bool,
+}
+
+/// Opens the file if `handle` is `None`, and leaves it open unless it is removed.
+pub(super) fn perform(directory: &Directory, file: File, handle: &mut Option<Handle>, op: Op) -> io::Result<Vec<u8>> {
+    let path = directory.path_of(file);
+    let exists = handle.is_some() || path.try_exists()?;
+    match op {
+        Op::Read { .. } | Op::Remove if !exists => {}
+        Op::Remove => {
+            *handle = None;
+            fs::remove_file(path)?;
+            directory.sync()?;
+        }
+        Op::Read { offset, len } => return open(directory, file, handle, exists)?.read(offset, len),
+        Op::Write { offset, data, sync } => open(directory, file, handle, exists)?.write(offset, &data, sync)?,
+        Op::Allocate { len } => open(directory, file, handle, exists)?.allocate(len)?,
+    }
+    Ok(Vec::new())
+}
+
+fn open<'a>(directory: &Directory, name: File, handle: &'a mut Option<Handle>, exists: bool) -> io::Result<&'a mut Handle> {
+    if let Some(handle) = handle {
+        return Ok(handle);
+    }
+    let open = |flags| {
+        let mut options = fs::File::options();
+        options.read(true).write(true).create(true).truncate(false).mode(0o600).custom_flags(flags);
+        options.open(directory.path_of(name))
+    };
+    let (file, direct) = match matches!(name, File::Segment(_)).then(|| open(libc::O_DIRECT)) {
+        Some(Ok(file)) => (file, true),
+        // Some file systems cannot bypass the cache. Any other error will come again.
+        _ => (open(0)?, false),
+    };
+    if !exists {
+        directory.sync()?;
+    }
+    Ok(handle.insert(Handle { len: file.metadata()?.len(), file, direct, unsynced: false }))
+}
+
+impl Handle {
+    fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let len = self.len.saturating_sub(offset).min(len as u64) as usize;
+        let mut buffer = Aligned::zeroed(len.next_multiple_of(ALIGN));
+        let mut filled = 0;
+        while filled < len {
+            match self.file.read_at(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(buffer.into_vec(filled.min(len)))
+    }
+
+    fn write(&mut self, offset: u64, data: &[u8], sync: bool) -> io::Result<()> {
+        let aligned = self.direct.then(|| Aligned::copy_of(data));
+        self.file.write_all_at(aligned.as_deref().unwrap_or(data), offset)?;
+        self.len = self.len.max(offset + data.len() as u64);
+        self.unsynced = !sync;
+        if sync { self.file.sync_data() } else { Ok(()) }
+    }
+
+    /// Real zeros: the first write to a block that was only reserved would have to sync metadata as well.
+    fn allocate(&mut self, len: u64) -> io::Result<()> {
+        let zeros = Aligned::zeroed(ZEROS_AT_ONCE);
+        for offset in (self.len.next_multiple_of(ALIGN as u64)..len).step_by(ZEROS_AT_ONCE) {
+            self.file.write_all_at(&zeros[..(len - offset).min(ZEROS_AT_ONCE as u64) as usize], offset)?;
+        }
+        (self.len, self.unsynced) = (self.len.max(len), false);
+        self.file.set_len(self.len)?;
+        self.file.sync_data()
+    }
+}
+
+/// Bytes that start at a multiple of [`ALIGN`] in memory.
+pub(super) struct Aligned {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl Aligned {
+    fn zeroed(len: usize) -> Aligned {
+        let mut bytes = vec![0; len + ALIGN];
+        let start = bytes.as_ptr().addr().wrapping_neg() % ALIGN;
+        bytes.truncate(start + len);
+        Aligned { bytes, start }
+    }
+
+    pub fn copy_of(data: &[u8]) -> Aligned {
+        let mut bytes = Vec::<u8>::with_capacity(data.len() + ALIGN);
+        let start = bytes.as_ptr().addr().wrapping_neg() % ALIGN;
+        bytes.resize(start, 0);
+        bytes.extend_from_slice(data);
+        Aligned { bytes, start }
+    }
+
+    fn into_vec(mut self, len: usize) -> Vec<u8> {
+        self.bytes.truncate(self.start + len);
+        self.bytes.drain(..self.start);
+        self.bytes
+    }
+}
+
+impl Deref for Aligned {
+    type Target = [u8];
+    fn deref(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+}
+
+impl DerefMut for Aligned {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.start..]
+    }
+}

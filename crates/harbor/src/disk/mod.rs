@@ -1,0 +1,164 @@
+//! The core's disk operations, carried out off the loop: in order within each file, side by side across files.
+
+mod aio;
+mod directory;
+mod file;
+#[cfg(test)]
+mod tests;
+
+pub use directory::DISK_VERSION;
+pub(crate) use directory::{Directory, OWN_CONFIG};
+
+use crate::pool::Pool;
+use crate::sys::{EACH_SIGNAL, Epoll};
+use aio::Aio;
+use file::Handle;
+use harbor_core::disk::{File, Op, OpId, OpResult};
+use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+/// The `epoll` token on which to call [`Disk::reap`].
+pub(crate) const COMPLETIONS: u64 = 1;
+const MAX_OPEN_FILES: usize = 16;
+const THREADS: usize = 4;
+
+pub(crate) type Chore = Box<dyn FnOnce() + Send>;
+
+pub(crate) struct Disk {
+    directory: Arc<Directory>,
+    /// `None` where the kernel refuses it. Threads then do everything.
+    aio: Option<Arc<Aio>>,
+    pool: Pool,
+    on_finished: Arc<dyn Fn(Finished) + Send + Sync>,
+    /// Files that are open, or have work.
+    files: FxHashMap<File, Queue>,
+    startable: Vec<File>,
+    pub done: Vec<(OpId, File, OpResult)>,
+    pub syncs: u64,
+    pub bytes_written: u64,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<(OpId, Op)>,
+    /// A batch is under way, and has the handle.
+    busy: bool,
+    handle: Option<Handle>,
+}
+
+/// One operation, or several writes that were merged into one.
+struct Batch {
+    file: File,
+    ids: SmallVec<[OpId; 2]>,
+    handle: Option<Handle>,
+}
+
+/// A batch on its way back from a thread to [`Disk::finish`].
+pub(crate) struct Finished(Batch, io::Result<Vec<u8>>);
+
+impl Disk {
+    pub fn new(directory: Arc<Directory>, epoll: &Epoll, on_finished: impl Fn(Finished) + Send + Sync + 'static) -> Disk {
+        let aio = Aio::new(directory.clone()).and_then(|aio| epoll.add(&aio.bell, COMPLETIONS, EACH_SIGNAL).map(|()| aio));
+        let aio = aio.inspect_err(|error| tracing::info!("no asynchronous I/O ({error}); syncing on threads"));
+        Disk {
+            directory,
+            aio: aio.ok().map(Arc::new),
+            pool: Pool::new("harbor-disk", THREADS),
+            on_finished: Arc::new(on_finished),
+            files: FxHashMap::default(),
+            startable: Vec::new(),
+            done: Vec::new(),
+            syncs: 0,
+            bytes_written: 0,
+        }
+    }
+
+    /// Queues an operation for the next [`Disk::start`].
+    pub fn push(&mut self, id: OpId, file: File, op: Op) {
+        let queue = self.files.entry(file).or_default();
+        if !queue.busy && queue.waiting.is_empty() {
+            self.startable.push(file);
+        }
+        queue.waiting.push_back((id, op));
+    }
+
+    /// Starts what can be started. Handing a write to the kernel is quick unless the disk's queue is full, so
+    /// such chores are first offered to `brief`, which may run them without waking a thread, or give them back.
+    pub fn start(&mut self, mut brief: impl FnMut(Chore) -> Option<Chore>) {
+        while let Some(file) = self.startable.pop() {
+            let queue = self.files.get_mut(&file).expect("it has work");
+            let (ids, op) = queue.next_batch();
+            let aio = self.aio.clone().filter(|_| queue.handle.as_ref().is_some_and(|handle| is_overwrite(handle, &op)));
+            let batch = Batch { file, ids, handle: queue.handle.take() };
+            if let Op::Write { data, sync, .. } = &op {
+                self.bytes_written += data.len() as u64;
+                self.syncs += u64::from(*sync);
+            }
+            let is_brief = aio.is_some();
+            let (directory, on_finished) = (self.directory.clone(), self.on_finished.clone());
+            let chore: Chore = Box::new(move || {
+                let batch = match (&aio, &op) {
+                    (Some(aio), Op::Write { offset, data, .. }) => aio.write(batch, *offset, data),
+                    _ => Some(batch),
+                };
+                if let Some(mut batch) = batch {
+                    let result = file::perform(&directory, file, &mut batch.handle, op);
+                    on_finished(Finished(batch, result));
+                }
+            });
+            if let Some(chore) = if is_brief { brief(chore) } else { Some(chore) } {
+                self.pool.run(chore);
+            }
+        }
+    }
+
+    pub fn reap(&mut self) {
+        if let Some(aio) = self.aio.clone() {
+            aio.reap(|batch, result| self.finish(Finished(batch, result)));
+        }
+    }
+
+    pub fn finish(&mut self, Finished(Batch { file, ids, handle }, result): Finished) {
+        let result = result.map_err(|error| format!("{}: {error}", self.directory.path_of(file).display()));
+        let results = std::iter::repeat_n(result, ids.len());
+        self.done.extend(ids.into_iter().zip(results).map(|(id, result)| (id, file, result)));
+        let queue = self.files.get_mut(&file).expect("it was busy");
+        (queue.busy, queue.handle) = (false, handle);
+        if !queue.waiting.is_empty() {
+            self.startable.push(file);
+        }
+        if self.files.len() > MAX_OPEN_FILES {
+            // A failed write-back is sure to be reported only through a handle that was open when it failed.
+            let unsynced = |queue: &Queue| queue.handle.as_ref().is_some_and(|handle| handle.unsynced);
+            self.files.retain(|&other, queue| other == file || queue.busy || !queue.waiting.is_empty() || unsynced(queue));
+        }
+    }
+}
+
+impl Queue {
+    /// Writes that follow each other in the file go as one, so a disk that falls behind syncs less often.
+    fn next_batch(&mut self) -> (SmallVec<[OpId; 2]>, Op) {
+        let (id, mut op) = self.waiting.pop_front().expect("it has work");
+        let mut ids = smallvec![id];
+        while let Op::Write { offset, data, sync } = &mut op
+            && let Some((id, Op::Write { offset: next, data: more, sync: sync_too })) = self.waiting.front()
+            && *next == *offset + data.len() as u64
+        {
+            ids.push(*id);
+            data.extend_from_slice(more);
+            *sync |= sync_too;
+            self.waiting.pop_front();
+        }
+        self.busy = true;
+        (ids, op)
+    }
+}
+
+/// Whether syncing just this write's own bytes is all that the operation asks.
+fn is_overwrite(handle: &Handle, op: &Op) -> bool {
+    let Op::Write { offset, data, sync: true } = op else { return false };
+    handle.direct && !handle.unsynced && !data.is_empty() && offset + data.len() as u64 <= handle.len
+}

@@ -1,0 +1,106 @@
+//! How work reaches the loop from any thread, without the driver's lock.
+//!
+//! Posting makes a system call only if the loop is asleep, so it is free for code that the loop is running.
+
+use super::crew::Callback;
+use super::runs::Submission;
+use crate::sys::{Bell, EACH_SIGNAL, Epoll};
+use crate::{Failure, disk, net};
+use harbor_core::Time;
+use parking_lot::{Mutex, MutexGuard};
+use std::io;
+
+const TOKEN: u64 = 0;
+/// The node has a limit of its own on open transactions. This one only matters while the loop stands still.
+const CAPACITY: usize = 1 << 16;
+
+pub(crate) struct Inbox {
+    state: Mutex<State>,
+    bell: Bell,
+}
+
+pub(crate) enum Input {
+    Submit(Submission),
+    Timer { from: Time, until: Time, callback: Callback },
+    Disk(disk::Finished),
+    Resolved(net::Resolved),
+}
+
+#[derive(Default)]
+struct State {
+    inputs: Vec<Input>,
+    asleep: bool,
+    /// The node is shutting down, and takes no new transactions.
+    draining: bool,
+    closed: bool,
+}
+
+impl Inbox {
+    pub fn new(epoll: &Epoll) -> io::Result<Inbox> {
+        let bell = Bell::new()?;
+        epoll.add(&bell, TOKEN, EACH_SIGNAL)?;
+        Ok(Inbox { state: Mutex::default(), bell })
+    }
+
+    /// Calls the submission's callback here and now if it is refused.
+    pub fn submit(&self, submission: Submission) {
+        let mut state = self.state.lock();
+        let refusal = match state.inputs.len() {
+            _ if state.draining || state.closed => Failure::Unavailable,
+            CAPACITY.. => Failure::Overloaded,
+            _ => {
+                state.inputs.push(Input::Submit(submission));
+                return self.wake(state);
+            }
+        };
+        drop(state);
+        (submission.done)(Err(refusal.into()), Default::default());
+    }
+
+    /// Drops the input if the node has stopped.
+    pub fn post(&self, input: Input) {
+        let mut state = self.state.lock();
+        if !state.closed {
+            state.inputs.push(input);
+            self.wake(state);
+        }
+    }
+
+    /// Makes the loop look at the driver again before it sleeps on.
+    pub fn rouse(&self) {
+        self.wake(self.state.lock());
+    }
+
+    fn wake(&self, mut state: MutexGuard<State>) {
+        if std::mem::take(&mut state.asleep) {
+            drop(state);
+            self.bell.ring();
+        }
+    }
+
+    /// Returns false if there is work. Call it under the driver's lock, or a `rouse` could slip past.
+    pub fn fall_asleep(&self) -> bool {
+        let mut state = self.state.lock();
+        state.asleep = state.inputs.is_empty();
+        state.asleep
+    }
+
+    /// Swaps the inputs for an empty list.
+    pub fn take(&self, inputs: &mut Vec<Input>) {
+        let mut state = self.state.lock();
+        state.asleep = false;
+        std::mem::swap(&mut state.inputs, inputs);
+    }
+
+    pub fn drain(&self) {
+        self.state.lock().draining = true;
+    }
+
+    pub fn close(&self) -> Vec<Input> {
+        let mut state = self.state.lock();
+        state.closed = true;
+        let inputs = std::mem::take(&mut state.inputs);
+        self.wake(state);
+        inputs
+    }
+}

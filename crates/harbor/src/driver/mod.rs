@@ -1,0 +1,312 @@
+//! The driver: joins one [`Node`] to real sockets, a real disk, the clock and the user's code.
+//!
+//! All state is in one [`Driver`] behind one lock. One thread at a time *leads*: it waits for events, feeds
+//! them to the node and carries out the effects. [`crew`] says how threads come to lead. User code never runs
+//! under the lock, and neither do the destructors of user values: both become [`Job`]s.
+
+pub(crate) mod crew;
+mod inbox;
+pub(crate) mod runs;
+mod timers;
+
+pub(crate) use inbox::{Inbox, Input};
+
+use crate::config::{Config, random_bytes};
+use crate::disk::{self, Directory, Disk};
+use crate::inspect::Diary;
+use crate::keys::Hasher;
+use crate::net::{self, Net};
+use crate::pool::Pool;
+use crate::sys::{Epoll, Events};
+use crate::transaction::token::Reaper;
+use crate::{Error, Result};
+use crew::{Crew, Job, Watchdog};
+use harbor_core::ledger::{Page, ScanId};
+use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time};
+use parking_lot::{Condvar, Mutex};
+use runs::Runs;
+use rustc_hash::FxHashMap;
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+use timers::Timers;
+
+/// What all threads of a node, and all handles to it, have in common.
+pub(crate) struct Shared {
+    pub id: NodeId,
+    pub config: Arc<Config>,
+    pub timing: harbor_core::settings::Timing,
+    pub hasher: Hasher,
+    pub clock: Clock,
+    pub driver: Mutex<Driver>,
+    /// Signalled when the driver stops.
+    pub stopped: Condvar,
+    pub inbox: Arc<Inbox>,
+    pub reaper: Mutex<Reaper>,
+    /// Alive for as long as anything may still touch the disk.
+    pub directory: Weak<Directory>,
+    epoll: Arc<Epoll>,
+    watchdog: Watchdog,
+}
+
+pub(crate) struct Driver {
+    pub node: Node,
+    /// `Err` once the node has stopped: `Ok` inside if it was told to, or else its reason.
+    pub world: Result<World, Result<(), String>>,
+    pub runs: Runs,
+    pub crew: Crew,
+    pub diary: Diary,
+    pub scans: FxHashMap<ScanId, SyncSender<Option<Page>>>,
+    id: NodeId,
+    clock: Clock,
+    inbox: Arc<Inbox>,
+    timers: Timers,
+    /// When the node wants its next `poll`. Every input makes that now.
+    poll_at: Time,
+    effects: Vec<Effect>,
+    inputs: Vec<Input>,
+}
+
+/// What a running node holds, and a stopped one has let go.
+pub(crate) struct World {
+    pub net: Net,
+    pub disk: Disk,
+    wastebasket: Pool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Clock(Instant);
+
+impl Clock {
+    pub fn now(self) -> Time {
+        Time(self.0.elapsed().as_micros() as u64)
+    }
+
+    /// Rounds up, so that no timer is early.
+    pub fn time_of(self, instant: Instant) -> Time {
+        Time(1) + instant.saturating_duration_since(self.0)
+    }
+}
+
+impl Shared {
+    pub fn start(config: Config, settings: Settings, directory: Directory) -> Result<Arc<Shared>> {
+        let (id, timing, config) = (settings.id, settings.timing.clone(), Arc::new(config));
+        let files = directory.claim(&config, id)?;
+        let directory = Arc::new(directory);
+        let [incarnation, seed] = [random_bytes(), random_bytes()].map(u64::from_le_bytes);
+        let incarnation = Incarnation(incarnation);
+
+        let no_loop = || Error::io("cannot start the node's loop");
+        let epoll = Arc::new(Epoll::new().map_err(no_loop())?);
+        let inbox = Arc::new(Inbox::new(&epoll).map_err(no_loop())?);
+        let (for_net, for_disk) = (inbox.clone(), inbox.clone());
+        let world = World {
+            net: Net::new(config.clone(), config.node(id)?, incarnation, epoll.clone(), move |answer| {
+                for_net.post(Input::Resolved(answer));
+            })?,
+            disk: Disk::new(directory.clone(), &epoll, move |batch| for_disk.post(Input::Disk(batch))),
+            wastebasket: Pool::new("harbor-free", 1),
+        };
+        let clock = Clock(Instant::now());
+        let driver = Driver {
+            node: Node::new(clock.now(), settings, Boot { incarnation, seed, files }),
+            world: Ok(world),
+            runs: Runs::default(),
+            crew: Crew::default(),
+            diary: Diary::new(config.settings.slow_after()),
+            scans: FxHashMap::default(),
+            id,
+            clock,
+            inbox: inbox.clone(),
+            timers: Timers::default(),
+            poll_at: Time(0),
+            effects: Vec::new(),
+            inputs: Vec::new(),
+        };
+        let shared = Arc::new(Shared {
+            hasher: Hasher::new(&config.secret),
+            driver: Mutex::new(driver),
+            stopped: Condvar::new(),
+            reaper: Mutex::default(),
+            directory: Arc::downgrade(&directory),
+            watchdog: Watchdog::new().map_err(no_loop())?,
+            id,
+            config,
+            timing,
+            clock,
+            inbox,
+            epoll,
+        });
+        crew::launch(&shared).map_err(no_loop())?;
+        Ok(shared)
+    }
+
+    /// Acts on a running node from any thread. The leader sees to what follows from it.
+    pub fn visit<T>(&self, action: impl FnOnce(&mut Driver, Time) -> T) -> Option<T> {
+        let result = self.driver.lock().guarded(|driver| action(driver, self.clock.now()));
+        self.inbox.rouse();
+        result
+    }
+}
+
+impl Driver {
+    /// Does nothing once the node has stopped, and stops it if one of its own assertions fails.
+    pub fn guarded<T>(&mut self, action: impl FnOnce(&mut Driver) -> T) -> Option<T> {
+        self.world.as_ref().ok()?;
+        let result = catch_unwind(AssertUnwindSafe(|| action(self)));
+        result.map_err(|panic| self.stop(Err(format!("a bug in Harbor: {}", panic_message(&*panic))))).ok()
+    }
+
+    /// The node, for giving it an input.
+    pub fn node_mut(&mut self) -> &mut Node {
+        self.poll_at = Time(0);
+        &mut self.node
+    }
+
+    /// Whether every transaction submitted so far has had its callback.
+    pub fn has_answered_all(&mut self) -> bool {
+        self.gather();
+        self.runs.is_empty() && !self.crew.has_job()
+    }
+
+    fn serve(&mut self, events: &Events) {
+        let now = self.clock.now();
+        for (token, readiness) in events.iter() {
+            let Ok(world) = &mut self.world else { return };
+            match token {
+                disk::COMPLETIONS => world.disk.reap(),
+                net::LISTENER.. => world.net.ready(now, token, readiness),
+                _ => {}
+            }
+            // Packets are fed while they are still in the cache.
+            self.feed(now);
+        }
+    }
+
+    /// Gathers all that has happened, without yet asking the node what follows from it.
+    fn gather(&mut self) {
+        let now = self.clock.now();
+        let mut inputs = std::mem::take(&mut self.inputs);
+        self.inbox.take(&mut inputs);
+        for input in inputs.drain(..) {
+            match (input, &mut self.world) {
+                (Input::Submit(submission), _) => self.submit(now, submission),
+                (Input::Timer { from, until, callback }, _) => self.timers.insert(from, until, callback),
+                (Input::Disk(batch), Ok(world)) => world.disk.finish(batch),
+                (Input::Resolved(answer), Ok(world)) => world.net.resolved(now, answer),
+                (Input::Disk(_) | Input::Resolved(_), Err(_)) => {}
+            }
+        }
+        self.inputs = inputs;
+        while let Some(callback) = self.timers.pop_due(now) {
+            self.crew.push(Job::Call(callback));
+        }
+        if let Ok(world) = &mut self.world {
+            world.net.tick(now);
+        }
+        self.feed(now);
+    }
+
+    fn feed(&mut self, now: Time) {
+        let Ok(World { net, disk, .. }) = &mut self.world else { return };
+        if !net.events.is_empty() || !disk.done.is_empty() {
+            self.poll_at = Time(0);
+        }
+        for event in net.events.drain(..) {
+            match event {
+                net::Event::Packet(from, packet) => self.node.receive(now, from, packet),
+                net::Event::Broken(peer, lane) => self.node.link_broken(now, peer, lane),
+            }
+        }
+        for (op, file, result) in disk.done.drain(..) {
+            self.node.disk_done(now, op, file, result);
+        }
+    }
+
+    /// Asks the node what follows from its inputs, and queues all of it.
+    fn poll(&mut self) {
+        let now = self.clock.now();
+        if now < self.poll_at {
+            return;
+        }
+        let mut effects = std::mem::take(&mut self.effects);
+        self.poll_at = self.node.poll(now, &mut effects);
+        self.note_roles();
+        for effect in effects.drain(..) {
+            let Ok(world) = &mut self.world else { break };
+            match effect {
+                Effect::Send(to, packet) => self.send(now, to, &packet),
+                Effect::Disk(id, file, op) => world.disk.push(id, file, op),
+                Effect::Client(call) => self.answer(now, call),
+                Effect::Page(id, page) => drop(self.scans.remove(&id).map(|asker| asker.try_send(page))),
+                Effect::Discard(garbage) => world.wastebasket.run(|| drop(garbage)),
+                Effect::Stop(reason) => self.stop(Err(reason)),
+            }
+        }
+        self.effects = effects;
+    }
+
+    fn send(&mut self, now: Time, to: NodeId, packet: &Packet) {
+        if let Ok(world) = &mut self.world {
+            world.net.send(now, to, packet, || self.node.member(to));
+        }
+    }
+
+    fn note_roles(&mut self) {
+        if let (Ok(world), Some(view)) = (&mut self.world, self.node.view()) {
+            world.net.busy = view.holders.contains_key(&self.id);
+        }
+    }
+
+    /// Hands what is queued to the kernel.
+    fn flush(&mut self) {
+        let Ok(World { net, disk, .. }) = &mut self.world else { return };
+        net.flush(self.clock.now());
+        // A stall of a role holder's loop shows in everyone's latency, so it never risks one to save a wake-up.
+        disk.start(|chore| {
+            if net.busy {
+                return Some(chore);
+            }
+            self.crew.push(Job::Call(chore));
+            None
+        });
+    }
+
+    /// When the leader must next be awake.
+    fn deadline(&self) -> Time {
+        match &self.world {
+            Ok(world) if !self.crew.has_job() && world.net.events.is_empty() => {
+                self.poll_at.min(world.net.next_tick()).min(self.timers.deadline())
+            }
+            _ => Time(0),
+        }
+    }
+
+    /// Lets go of sockets and disk, and fails all that is open. The leader then runs the callbacks, and leaves.
+    pub fn stop(&mut self, why: Result<(), String>) {
+        if self.world.is_err() {
+            return;
+        }
+        if let Err(reason) = &why {
+            tracing::error!("the node stops: {reason}");
+        }
+        self.world = Err(why);
+        self.scans.clear();
+        self.fail_open_transactions();
+        for input in self.inbox.close() {
+            match input {
+                Input::Submit(submission) => self.refuse(submission, crate::Failure::Unavailable),
+                Input::Timer { callback, .. } => self.crew.dispose(callback),
+                Input::Disk(_) | Input::Resolved(_) => {}
+            }
+        }
+        self.crew.dispose(std::mem::take(&mut self.timers));
+    }
+}
+
+pub(crate) fn panic_message(panic: &(dyn Any + Send)) -> String {
+    let text = panic.downcast_ref::<&str>().copied().or(panic.downcast_ref::<String>().map(String::as_str));
+    text.unwrap_or("no message").into()
+}

@@ -1,0 +1,65 @@
+//! Injected delay and injected faults. `journal/injected-delay.md` has the reasons.
+
+use crate::config::Network;
+use harbor_core::NodeId;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A fault of the network, for [`Harbor::inject`](crate::Harbor::inject).
+///
+/// Each of the `nodes` enforces it in both directions, so only they need be told; others ignore it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fault {
+    /// These nodes reach each other and nobody else. Packets vanish with no warning, as in a real partition.
+    Isolate { nodes: Vec<NodeId> },
+    /// All that these nodes send or receive takes this much longer.
+    Slow { nodes: Vec<NodeId>, delay: Duration },
+    /// Ends all faults on the node that is told.
+    Heal,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub site: u16,
+    pub rack: u16,
+}
+
+pub(super) struct Conditions {
+    here: Place,
+    network: Option<Network>,
+    rng: fastrand::Rng,
+    /// If this node is isolated, those that it still reaches.
+    island: Option<Vec<NodeId>>,
+    slowness: Duration,
+}
+
+impl Conditions {
+    pub fn new(here: Place, network: Option<Network>) -> Conditions {
+        Conditions { here, network, rng: fastrand::Rng::new(), island: None, slowness: Duration::ZERO }
+    }
+
+    pub fn inject(&mut self, me: NodeId, fault: Fault) {
+        match fault {
+            Fault::Isolate { nodes } if nodes.contains(&me) => self.island = Some(nodes),
+            Fault::Slow { nodes, delay } if nodes.contains(&me) => self.slowness = delay,
+            Fault::Heal => (self.island, self.slowness) = (None, Duration::ZERO),
+            Fault::Isolate { .. } | Fault::Slow { .. } => {}
+        }
+    }
+
+    pub fn reaches(&self, peer: NodeId) -> bool {
+        self.island.as_ref().is_none_or(|island| island.contains(&peer))
+    }
+
+    /// How long this end holds one packet. Only one of the two ends adds the time for the `distance`.
+    pub fn delay(&mut self, there: Place, distance: bool) -> Duration {
+        let Some(Network { rtt_ms, jitter }) = self.network.filter(|_| distance) else { return self.slowness };
+        let round_trip = match (there.site == self.here.site, there.rack == self.here.rack) {
+            (true, true) => rtt_ms.rack,
+            (true, false) => rtt_ms.site,
+            (false, _) => rtt_ms.wide,
+        };
+        let micros = round_trip * 500.0 * (1.0 + jitter * self.rng.f64());
+        self.slowness.saturating_add(Duration::from_micros(micros as u64))
+    }
+}

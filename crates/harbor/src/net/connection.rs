@@ -1,0 +1,287 @@
+//! The life of one connection: opened, greeted, read and written, closed.
+
+use super::frame::{self, Frame};
+use super::greeting::{self, Hello, MAX_GREETING};
+use super::link::{LinkId, MAX_FRAME, RESTING_CAPACITY, Route, Token};
+use super::socket::Socket;
+use super::{LISTENER, Net, Reminder};
+use crate::sys::{READABLE, WRITABLE};
+use harbor_core::{Packet, Time};
+use std::cmp::Reverse;
+use std::io::{self, ErrorKind};
+use std::net::TcpStream;
+use std::time::Duration;
+
+const GREETING_LIMIT: Duration = Duration::from_secs(10);
+const MAX_STRANGERS: usize = 2048;
+const ACCEPT_AT_ONCE: usize = 64;
+/// How long callers are left in the kernel's queue when the node has no room for them.
+const DEAF_FOR: Duration = Duration::from_millis(50);
+
+pub(super) struct Connection {
+    socket: Socket,
+    /// Known from the start if we dialled, and otherwise from the greeting.
+    link: Option<LinkId>,
+    greeted: bool,
+    /// What is left to write of our own greeting.
+    preamble: Vec<u8>,
+    /// The start of a frame whose end has not come.
+    backlog: Vec<u8>,
+    pub blocked: bool,
+}
+
+/// Why a connection ends.
+enum Hangup {
+    /// In the ordinary way of a peer that stops.
+    Quietly,
+    Because(String),
+}
+
+impl From<io::Error> for Hangup {
+    fn from(error: io::Error) -> Hangup {
+        use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+        match error.kind() {
+            BrokenPipe | ConnectionRefused | ConnectionReset | UnexpectedEof => Hangup::Quietly,
+            _ => Hangup::Because(error.to_string()),
+        }
+    }
+}
+
+impl Net {
+    /// Serves an event from `epoll`.
+    pub fn ready(&mut self, now: Time, token: Token, readiness: u32) {
+        if token == LISTENER {
+            return self.accept(now);
+        }
+        if readiness != WRITABLE {
+            self.read(now, token);
+        }
+        // A greeting, or a step of the TLS handshake, may have left something to say.
+        let talkative = |connection: &Connection| !connection.greeted || !connection.preamble.is_empty();
+        if readiness & WRITABLE != 0 || self.connections.get(&token).is_some_and(talkative) {
+            self.write(now, token);
+        }
+    }
+
+    fn accept(&mut self, now: Time) {
+        for _ in 0..ACCEPT_AT_ONCE {
+            let Some(listener) = &self.listener else { return };
+            let caller = match self.strangers {
+                ..MAX_STRANGERS => listener.accept(),
+                _ => Err(io::Error::other("too many callers have yet to greet")),
+            };
+            match caller.map(|(tcp, _)| self.open(now, tcp, None)) {
+                Ok(opened) => self.strangers += usize::from(opened.is_ok()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) => {
+                    tracing::warn!("cannot accept a peer: {error}");
+                    self.reminders.push(Reverse((now + DEAF_FOR, Reminder::Listen)));
+                    return self.set_listening(false);
+                }
+            }
+        }
+    }
+
+    pub(super) fn set_listening(&self, on: bool) {
+        if let Some(listener) = &self.listener {
+            self.epoll.modify(listener, LISTENER, if on { READABLE } else { 0 }).expect("it is registered");
+        }
+    }
+
+    pub(super) fn open(&mut self, now: Time, tcp: TcpStream, dialled: Option<LinkId>) -> io::Result<Token> {
+        let socket = Socket::new(tcp, self.tls.as_ref(), dialled.map(|(peer, _)| peer))?;
+        self.last_token += 1;
+        let token = self.last_token;
+        self.epoll.add(&socket, token, READABLE)?;
+        let preamble = dialled.map_or_else(Vec::new, |id| self.hello(id, true));
+        let connection = Connection { socket, link: dialled, greeted: false, preamble, backlog: Vec::new(), blocked: false };
+        self.connections.insert(token, connection);
+        self.reminders.push(Reverse((now + GREETING_LIMIT, Reminder::GreetingOverdue(token))));
+        Ok(token)
+    }
+
+    fn hello(&mut self, (to, lane): LinkId, sending: bool) -> Vec<u8> {
+        self.last_token += 1;
+        greeting::encode(&Ok(Hello { speaker: self.me, to, lane, stream: sending.then_some(self.last_token) }))
+    }
+
+    pub(super) fn write(&mut self, now: Time, token: Token) {
+        if let Err(error) = self.try_write(now, token) {
+            // The peer may have said why it hung up.
+            self.read(now, token);
+            self.close(now, token, error.into());
+        }
+    }
+
+    fn try_write(&mut self, now: Time, token: Token) -> io::Result<()> {
+        let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
+        let (taken, mut blocked) = connection.socket.write(&connection.preamble)?;
+        connection.preamble.drain(..taken);
+        let link = connection.link.and_then(|id| self.links.get_mut(&id));
+        if let Some(link) = link.filter(|link| link.route.connection() == Some(token))
+            && connection.preamble.is_empty()
+            && !blocked
+        {
+            let taken;
+            (taken, blocked) = connection.socket.write(link.outbox.ready(now))?;
+            link.outbox.consume(taken);
+            self.traffic.bytes_sent += taken as u64;
+        }
+        if std::mem::replace(&mut connection.blocked, blocked) != blocked {
+            self.epoll.modify(&connection.socket, token, if blocked { READABLE | WRITABLE } else { READABLE })?;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, now: Time, token: Token) {
+        let mut scratch = std::mem::take(&mut self.scratch);
+        if let Err(hangup) = self.try_read(now, token, &mut scratch) {
+            self.close(now, token, hangup);
+        }
+        self.scratch = scratch;
+    }
+
+    /// One read only: `epoll` will tell of the rest, after other connections have had their turn.
+    fn try_read(&mut self, now: Time, token: Token, scratch: &mut [u8]) -> Result<(), Hangup> {
+        let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
+        let mut backlog = std::mem::take(&mut connection.backlog);
+        if let Some(fresh) = connection.socket.read(scratch, &mut backlog)? {
+            let used = self.parse(now, token, fresh)?;
+            backlog.extend_from_slice(&fresh[used..]);
+        } else {
+            let used = self.parse(now, token, &backlog)?;
+            backlog.drain(..used);
+            if backlog.is_empty() {
+                backlog.shrink_to(RESTING_CAPACITY);
+            }
+        }
+        self.connections.get_mut(&token).ok_or(Hangup::Quietly)?.backlog = backlog;
+        Ok(())
+    }
+
+    /// Serves all whole frames, and returns how many bytes they took.
+    fn parse(&mut self, now: Time, token: Token, bytes: &[u8]) -> Result<usize, Hangup> {
+        let mut used = 0;
+        while let Some(connection) = self.connections.get(&token) {
+            let link = connection.link.filter(|_| connection.greeted);
+            let frame = frame::decode(&bytes[used..], if link.is_some() { MAX_FRAME } else { MAX_GREETING });
+            let Some(frame) = frame.map_err(|error| Hangup::Because(error.to_string()))? else { break };
+            used += frame::HEADER + frame.payload.len();
+            match link {
+                Some(id) => self.take_packet(now, token, id, frame)?,
+                None => self.take_greeting(now, token, frame.payload)?,
+            }
+        }
+        self.traffic.bytes_received += used as u64;
+        Ok(used)
+    }
+
+    fn take_packet(&mut self, now: Time, token: Token, id: LinkId, frame: Frame) -> Result<(), Hangup> {
+        let link = self.links.entry(id).or_default();
+        let packet = postcard::from_bytes::<Packet>(frame.payload).ok();
+        let Some(packet) = packet.filter(|packet| packet.lane() == id.1 && link.receiving == Some(token)) else {
+            return Err(Hangup::Because("a packet is malformed".into()));
+        };
+        if !self.conditions.reaches(id.0) {
+            link.lossy = true;
+            return Ok(());
+        }
+        let due = now + self.conditions.delay(link.place, frame.owes_delay);
+        link.arrivals.push(packet, frame.payload.len(), due);
+        if link.arrivals.overflows() {
+            return Err(Hangup::Because("its queue overflowed".into()));
+        }
+        if due > now {
+            self.reminders.push(Reverse((due, Reminder::Deliver(id))));
+        } else {
+            self.deliver(now, id);
+        }
+        Ok(())
+    }
+
+    fn take_greeting(&mut self, now: Time, token: Token, payload: &[u8]) -> Result<(), Hangup> {
+        let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
+        let hello = greeting::decode(payload, &self.me).and_then(|hello| match hello.speaker.id {
+            peer if !connection.socket.may_be(peer) => Err(format!("node {peer} showed another node's certificate")),
+            peer if connection.link.is_some_and(|id| id != (peer, hello.lane)) => Err("the wrong node answered".into()),
+            _ => Ok(hello),
+        });
+        let hello = hello.map_err(|mut reason| {
+            // The reason may be a stranger's words, and is bound for a log.
+            reason = reason.chars().filter(|letter| *letter == ' ' || letter.is_ascii_graphic()).take(400).collect();
+            if connection.link.is_none() {
+                let _ = connection.socket.write(&greeting::encode(&Err(reason.clone())));
+            }
+            Hangup::Because(reason)
+        })?;
+        let id = (hello.speaker.id, hello.lane);
+        let dialled = connection.link.is_some();
+        self.note_stream(now, token, id, &hello)?;
+        let link = self.links.entry(id).or_default();
+        (link.place, link.failures) = (hello.speaker.place, 0);
+        self.refusal.take_if(|(peer, _)| *peer == id.0);
+        let adopted = !dialled && link.route.connection().is_none();
+        if adopted {
+            link.route = Route::Accepted(token);
+        }
+        let reply = if dialled { Vec::new() } else { self.hello(id, adopted) };
+        let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
+        (connection.link, connection.greeted) = (Some(id), true);
+        connection.preamble.extend(reply);
+        self.strangers -= usize::from(!dialled);
+        Ok(())
+    }
+
+    /// Makes sure that only the peer's latest choice of connection is listened to.
+    fn note_stream(&mut self, now: Time, token: Token, id: LinkId, hello: &Hello) -> Result<(), Hangup> {
+        let link = self.links.entry(id).or_default();
+        let ours = link.route == Route::Dialled(token);
+        let Some(stream) = hello.stream else { return if ours { Ok(()) } else { Err(Hangup::Quietly) } };
+        let incarnation = hello.speaker.incarnation;
+        if link.newest_stream.is_some_and(|(of, newest)| of == incarnation && stream <= newest) {
+            return Err(Hangup::Quietly);
+        }
+        link.newest_stream = Some((incarnation, stream));
+        if link.receiving.is_some() {
+            // The peer has broken the link or restarted, and we had not heard.
+            self.break_link(now, id, None);
+            if ours {
+                return Err(Hangup::Quietly);
+            }
+        }
+        self.links.entry(id).or_default().receiving = Some(token);
+        Ok(())
+    }
+
+    pub(super) fn close_if_silent(&mut self, now: Time, token: Token) {
+        // Perhaps it was this node that stood still.
+        if self.connections.get(&token).is_some_and(|connection| !connection.greeted) {
+            self.read(now, token);
+        }
+        if self.connections.get(&token).is_some_and(|connection| !connection.greeted) {
+            self.close(now, token, Hangup::Quietly);
+        }
+    }
+
+    fn close(&mut self, now: Time, token: Token, hangup: Hangup) {
+        let Some(connection) = self.connections.remove(&token) else { return };
+        let trouble = match hangup {
+            Hangup::Quietly => None,
+            Hangup::Because(trouble) => Some(trouble),
+        };
+        let Some(id) = connection.link else {
+            self.strangers -= 1;
+            if let Some(trouble) = trouble {
+                self.callers_refused += 1;
+                if self.callers_refused.is_power_of_two() {
+                    tracing::warn!(from = ?connection.socket.remote(), so_far = self.callers_refused, "refused a caller: {trouble}");
+                }
+            }
+            return;
+        };
+        self.break_link(now, id, trouble.as_deref());
+        if let Some(trouble) = trouble.filter(|_| !connection.greeted) {
+            self.refusal = Some((id.0, trouble));
+        }
+    }
+}

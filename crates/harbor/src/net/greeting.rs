@@ -1,0 +1,67 @@
+//! The first frame each way on a connection: who speaks, or why it will not.
+
+use super::conditions::Place;
+use super::frame;
+use crate::config::ClusterId;
+use harbor_core::{Incarnation, Lane, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// Raise this with any change to what nodes send each other.
+pub const WIRE_VERSION: u32 = 1;
+/// All that a stranger can make a node hold.
+pub(super) const MAX_GREETING: usize = 1024;
+const MAGIC: [u8; 6] = *b"harbor";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Hello {
+    pub speaker: Identity,
+    pub to: NodeId,
+    pub lane: Lane,
+    /// Set if the speaker will send its packets over this connection. Each new choice has a higher number.
+    pub stream: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub cluster: ClusterId,
+    pub secret_fingerprint: [u8; 8],
+    pub id: NodeId,
+    pub incarnation: Incarnation,
+    pub place: Place,
+}
+
+/// A hello, or the reason for hanging up.
+pub(super) type Greeting = Result<Hello, String>;
+
+pub(super) fn encode(greeting: &Greeting) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::encode(&mut bytes, &(MAGIC, WIRE_VERSION, greeting), false, MAX_GREETING).expect("greetings are short");
+    bytes
+}
+
+/// An error says why the two nodes cannot talk, in words that make sense in the log of either.
+pub(super) fn decode(payload: &[u8], me: &Identity) -> Greeting {
+    let Ok(((MAGIC, version), rest)) = postcard::take_from_bytes::<([u8; 6], u32)>(payload) else {
+        return Err("one end does not speak Harbor's protocol for nodes".into());
+    };
+    if version != WIRE_VERSION {
+        return Err(format!(
+            "node {} speaks wire version {WIRE_VERSION} and its peer speaks {version}; run one release on all nodes",
+            me.id
+        ));
+    }
+    let hello = postcard::from_bytes::<Greeting>(rest).map_err(|_| "a greeting is malformed")??;
+    let peer = &hello.speaker;
+    if peer.cluster != me.cluster {
+        Err(format!(
+            "node {} belongs to cluster {}, and node {} to cluster {}; check the `peer` addresses",
+            me.id, me.cluster, peer.id, peer.cluster
+        ))
+    } else if peer.secret_fingerprint != me.secret_fingerprint {
+        Err(format!("nodes {} and {} were given different values of `secret`", me.id, peer.id))
+    } else if hello.to != me.id || peer.id == me.id {
+        Err(format!("node {} called node {} and reached node {}; check the `peer` addresses", peer.id, hello.to, me.id))
+    } else {
+        Ok(hello)
+    }
+}

@@ -1,0 +1,134 @@
+//! What a node keeps for one lane to one peer, whichever connections carry it.
+
+use super::conditions::Place;
+use super::frame::{self, BadFrame};
+use harbor_core::{Incarnation, Lane, NodeId, Packet, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The largest packet.
+pub(super) const MAX_FRAME: usize = 128 << 20;
+/// The most that may wait on one link in one direction. More breaks the link.
+pub(super) const MAX_QUEUE: usize = 256 << 20;
+/// An emptied buffer keeps no more room than this.
+pub(super) const RESTING_CAPACITY: usize = 256 << 10;
+
+pub(super) type LinkId = (NodeId, Lane);
+/// Names a connection, to `epoll` too. Never reused.
+pub(super) type Token = u64;
+
+#[derive(Default)]
+pub(super) struct Link {
+    pub place: Place,
+    pub address: Option<String>,
+    pub route: Route,
+    pub outbox: Outbox,
+    /// Whether it is listed for the next flush.
+    pub unflushed: bool,
+    /// The connection over which the peer sends.
+    pub receiving: Option<Token>,
+    /// The peer's latest choice of connection. An earlier one that turns up late would reorder packets.
+    pub newest_stream: Option<(Incarnation, u64)>,
+    pub arrivals: Arrivals,
+    /// Breaks since the peer last greeted us.
+    pub failures: u32,
+    pub no_dial_before: Time,
+    /// An injected fault has swallowed some of its packets.
+    pub lossy: bool,
+}
+
+/// How packets leave.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Route {
+    #[default]
+    None,
+    /// To be dialled at `no_dial_before`.
+    Waiting,
+    Resolving,
+    Dialled(Token),
+    Accepted(Token),
+}
+
+impl Route {
+    pub fn connection(self) -> Option<Token> {
+        match self {
+            Route::Dialled(token) | Route::Accepted(token) => Some(token),
+            Route::None | Route::Waiting | Route::Resolving => None,
+        }
+    }
+}
+
+impl Link {
+    /// Short at first, for a peer that is only starting; never long, as a failed dial is how a death is noticed.
+    pub fn redial_pause(&self) -> Duration {
+        Duration::from_millis(4 << self.failures.min(6))
+    }
+}
+
+/// Encoded frames: those written, those ready for the socket, and those that injected delay still holds.
+#[derive(Default)]
+pub(super) struct Outbox {
+    bytes: Vec<u8>,
+    written: usize,
+    released: usize,
+    /// When each held frame is due, and its length. None leaves before those ahead of it.
+    held: VecDeque<(Time, usize)>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, packet: &Packet, owes_delay: bool, due: Time) -> Result<(), BadFrame> {
+        let start = self.bytes.len();
+        frame::encode(&mut self.bytes, packet, owes_delay, MAX_FRAME)?;
+        self.held.push_back((due, self.bytes.len() - start));
+        Ok(())
+    }
+
+    pub fn overflows(&self) -> bool {
+        self.bytes.len() - self.written > MAX_QUEUE
+    }
+
+    pub fn ready(&mut self, now: Time) -> &[u8] {
+        while let Some(&(_, length)) = self.held.front().filter(|(due, _)| *due <= now) {
+            self.released += length;
+            self.held.pop_front();
+        }
+        &self.bytes[self.written..self.released]
+    }
+
+    pub fn consume(&mut self, count: usize) {
+        self.written += count;
+        // Moving no more than was written keeps the cost linear, however long the backlog.
+        if self.written >= self.bytes.len() - self.written {
+            self.bytes.drain(..self.written);
+            self.released -= std::mem::take(&mut self.written);
+        }
+        if self.bytes.is_empty() {
+            self.bytes.shrink_to(RESTING_CAPACITY);
+        }
+    }
+}
+
+/// Packets that have arrived, and that injected delay still holds. None leaves before those ahead of it.
+#[derive(Default)]
+pub(super) struct Arrivals {
+    packets: VecDeque<(Time, Packet, usize)>,
+    bytes: usize,
+}
+
+impl Arrivals {
+    pub fn push(&mut self, packet: Packet, length: usize, due: Time) {
+        self.packets.push_back((due, packet, length));
+        self.bytes += length;
+    }
+
+    pub fn overflows(&self) -> bool {
+        self.bytes > MAX_QUEUE
+    }
+
+    pub fn pop(&mut self, now: Time) -> Option<Packet> {
+        self.packets.front().filter(|(due, ..)| *due <= now)?;
+        let (_, packet, length) = self.packets.pop_front()?;
+        self.bytes -= length;
+        Some(packet)
+    }
+}

@@ -1,0 +1,115 @@
+//! Walking over all keys: live scans, snapshots, backups, and restoring one.
+
+use crate::keys::{self, Key};
+use crate::{Error, Failure, Harbor, Mode, Result};
+use harbor_core::ledger::{self, Scan};
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
+
+const SNAPSHOT_PAGE: usize = 1024;
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub key: Vec<u8>,
+    pub value: Vec<u8>,
+    /// One of the library's own, such as a token's receipt. Only [`Harbor::backup`] lists these.
+    pub hidden: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Page {
+    /// May be empty before the end.
+    pub entries: Vec<Entry>,
+    /// `None` at the end.
+    pub cursor: Option<u64>,
+}
+
+/// One consistent state of all keys, page by page. It is the state at the first page, and each page blocks.
+/// A change of view ends it with an error: take a new one.
+pub struct Snapshot {
+    harbor: Harbor,
+    next: Option<Scan>,
+    with_hidden: bool,
+}
+
+impl Harbor {
+    /// Blocks for a page of about `count` entries. The first cursor is 0, and any node can go on from the next.
+    /// A whole walk returns every key that exists throughout it, but is not one consistent state.
+    pub fn scan(&self, cursor: u64, count: usize) -> Result<Page> {
+        self.page(Scan::Live { cursor }, count.max(1), false)
+    }
+
+    /// ```
+    /// # let dir = tempfile::tempdir().unwrap();
+    /// # let harbor = harbor::Harbor::open(dir.path())?;
+    /// harbor.atomically(|tx| tx.set_raw("berth/1", "Aurora"))?;
+    /// let entries = harbor.snapshot().collect::<harbor::Result<Vec<_>>>()?.concat();
+    /// assert_eq!(entries[0].value, b"Aurora");
+    /// # Ok::<(), harbor::Error>(())
+    /// ```
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot { harbor: self.clone(), next: Some(Scan::Snapshot), with_hidden: false }
+    }
+
+    /// A snapshot that includes the hidden keys.
+    pub fn backup(&self) -> Snapshot {
+        Snapshot { with_hidden: true, ..self.snapshot() }
+    }
+
+    /// Writes entries of a backup, in one transaction, and so within its limits.
+    pub fn restore(&self, entries: Vec<Entry>) -> Result<()> {
+        let mut transaction = self.transaction();
+        entries.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
+        transaction.run(move |tx| entries.iter().try_for_each(|entry| tx.write(entry.as_key(), Some(&entry.value))))
+    }
+
+    fn page(&self, scan: Scan, count: usize, with_hidden: bool) -> Result<Page> {
+        let ledger::Page { objects, cursor } = self.objects(scan, count)?;
+        let mut entries = Vec::with_capacity(objects.len());
+        for (_, bucket) in &objects {
+            for entry in keys::entries(bucket) {
+                let (Key { name, hidden }, place) = entry?;
+                if with_hidden || !hidden {
+                    entries.push(Entry { key: name.into(), value: bucket[place].into(), hidden });
+                }
+            }
+        }
+        Ok(Page { entries, cursor })
+    }
+
+    fn objects(&self, scan: Scan, count: usize) -> Result<ledger::Page> {
+        let (shared, start) = (self.shared(), Instant::now());
+        let unavailable = || Error::from(Failure::Unavailable);
+        loop {
+            let (answer, answered) = std::sync::mpsc::sync_channel(1);
+            shared.visit(|driver, now| {
+                let id = driver.node_mut().scan(now, scan.clone(), count);
+                driver.scans.insert(id, answer);
+            });
+            if let Some(page) = answered.recv().map_err(|_| unavailable())? {
+                return Ok(page);
+            }
+            if matches!(scan, Scan::SnapshotFrom { .. }) || start.elapsed() > shared.timing.give_up_after {
+                return Err(unavailable());
+            }
+            std::thread::sleep(RETRY_PAUSE);
+        }
+    }
+}
+
+impl Entry {
+    fn as_key(&self) -> Key<'_> {
+        Key { name: &self.key, hidden: self.hidden }
+    }
+}
+
+impl Iterator for Snapshot {
+    type Item = Result<Vec<Entry>>;
+
+    fn next(&mut self) -> Option<Result<Vec<Entry>>> {
+        let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE, self.with_hidden);
+        self.next = page.as_ref().ok().and_then(|page| page.cursor).map(|cursor| Scan::SnapshotFrom { cursor });
+        Some(page.map(|page| page.entries))
+    }
+}

@@ -1,0 +1,53 @@
+//! A result that is yet to come.
+
+use crate::Result;
+use parking_lot::{Condvar, Mutex};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+/// The result of a transaction that has been submitted. Dropping this does not cancel it.
+#[must_use = "the transaction may fail"]
+pub struct Pending<T>(Arc<(Mutex<State<T>>, Condvar)>);
+
+struct State<T> {
+    result: Option<Result<T>>,
+    waker: Option<Waker>,
+}
+
+impl<T> Pending<T> {
+    /// Also returns the function that supplies the result.
+    pub(super) fn new() -> (Pending<T>, impl FnOnce(Result<T>)) {
+        let shared = Arc::new((Mutex::new(State { result: None, waker: None }), Condvar::new()));
+        (Pending(shared.clone()), move |result| {
+            let mut state = shared.0.lock();
+            state.result = Some(result);
+            let waker = state.waker.take();
+            drop(state);
+            shared.1.notify_one();
+            waker.into_iter().for_each(Waker::wake);
+        })
+    }
+
+    /// Blocks this thread, for callers that keep many transactions in flight and have no executor.
+    pub fn wait(self) -> Result<T> {
+        let mut state = self.0.0.lock();
+        loop {
+            match state.result.take() {
+                Some(result) => return result,
+                None => self.0.1.wait(&mut state),
+            }
+        }
+    }
+}
+
+impl<T> Future for Pending<T> {
+    type Output = Result<T>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<T>> {
+        let mut state = self.0.0.lock();
+        let result = state.result.take();
+        state.waker = result.is_none().then(|| context.waker().clone());
+        result.map_or(Poll::Pending, Poll::Ready)
+    }
+}

@@ -1,0 +1,200 @@
+//! What a body sees: one consistent state, with its own writes on top.
+
+use super::{Bytes, Object};
+use crate::driver::runs::Leash;
+use crate::driver::{Shared, crew};
+use crate::keys::{self, Key};
+use crate::{Error, Failure, MAX_OBJECT_BYTES, Mode, Result};
+use harbor_core::client::{Objects, Step, Want, Wants};
+use harbor_core::{ObjectId, Value};
+use serde::{Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+
+/// One run of a body.
+///
+/// Using a key that was not declared *discovers* it: the call blocks until the object is here. Any call may
+/// fail with [`Error::Abandoned`], which the body should pass on with `?`.
+pub struct Tx {
+    shared: Arc<Shared>,
+    leash: Arc<Leash>,
+    term: u64,
+    /// Sorted by id.
+    slots: Vec<Slot>,
+}
+
+struct Slot {
+    id: ObjectId,
+    given: Value,
+    read: bool,
+    /// Only ever set on a slot that was read: writing a key keeps the rest of its bucket.
+    written: Option<Value>,
+}
+
+impl Tx {
+    /// `None` if the object does not exist.
+    pub fn get<T: DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
+        self.decoded(Key::plain(object), Mode::Read)
+    }
+
+    /// Like [`Tx::get`], for an object that the body will go on to write. Where it was not declared, this
+    /// fetches the writable version, and not a copy first.
+    pub fn get_for_update<T: DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
+        self.decoded(Key::plain(object), Mode::Write)
+    }
+
+    pub fn set<T: Serialize>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
+        let key = Key::plain(object);
+        self.write(key, Some(&postcard::to_stdvec(value).map_err(|error| key.misfit(error))?))
+    }
+
+    /// Returns whether it existed.
+    pub fn delete<T>(&mut self, object: &Object<T>) -> Result<bool> {
+        self.delete_raw(object)
+    }
+
+    pub fn get_raw(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
+        self.read(Key::plain(&key), Mode::Read)
+    }
+
+    pub fn get_raw_for_update(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
+        self.read(Key::plain(&key), Mode::Write)
+    }
+
+    /// An empty value is a value. Key and value, with up to 6 bytes of ours, must fit in [`MAX_OBJECT_BYTES`].
+    pub fn set_raw(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
+        self.write(Key::plain(&key), Some(value.as_ref()))
+    }
+
+    /// Returns whether it existed.
+    pub fn delete_raw(&mut self, key: impl AsRef<[u8]>) -> Result<bool> {
+        let key = Key::plain(&key);
+        let existed = self.read(key, Mode::Write)?.is_some();
+        if existed {
+            self.write(key, None)?;
+        }
+        Ok(existed)
+    }
+
+    /// Discovers several keys in one trip. They count as read.
+    pub fn prefetch<K: AsRef<[u8]>>(&mut self, keys: impl IntoIterator<Item = K>, mode: Mode) -> Result<()> {
+        let keys: Vec<_> = keys.into_iter().map(|key| (self.shared.hasher.id(Key::plain(&key)), key)).collect();
+        let missing: Vec<_> = keys.iter().filter(|(id, _)| self.mark_read(*id).is_none()).collect();
+        if !missing.is_empty() {
+            let wants = missing.iter().map(|&&(object, _)| Want { object, mode }).collect();
+            self.discover(wants, missing.iter().map(|(_, key)| key.as_ref()))?;
+            missing.iter().for_each(|(id, _)| _ = self.mark_read(*id));
+        }
+        Ok(())
+    }
+
+    /// Forgets this run's writes so far.
+    pub fn rollback(&mut self) {
+        self.slots.iter_mut().for_each(|slot| slot.written = None);
+    }
+
+    /// Whether this run's result will go unused, because it overran or its turn was taken away.
+    pub fn is_abandoned(&self) -> bool {
+        self.leash.is_abandoned()
+    }
+
+    /// Fails if the run [is abandoned](Tx::is_abandoned). A long body should call this now and then:
+    /// nothing else can give its thread back.
+    pub fn check(&self) -> Result<()> {
+        if self.is_abandoned() { Err(Error::Abandoned) } else { Ok(()) }
+    }
+
+    /// Says that the body is about to wait for something of its own. Another thread then takes over the node's
+    /// work at once, and not a millisecond or two later.
+    pub fn about_to_block(&self) {
+        crew::give_way(&self.shared, &self.shared.driver.lock(), self.term);
+    }
+}
+
+impl Tx {
+    pub(crate) fn new(shared: Arc<Shared>, leash: Arc<Leash>, term: u64, objects: Objects) -> Tx {
+        Tx { shared, leash, term, slots: slots_of(objects) }
+    }
+
+    pub(crate) fn finish(self) -> Step {
+        let read = self.read_so_far();
+        let mut writes = Vec::with_capacity(read.len());
+        writes.extend(self.slots.into_iter().filter_map(|slot| Some((slot.id, slot.written?))));
+        Step::Finished { read, writes }
+    }
+
+    pub(crate) fn decoded<T: DeserializeOwned>(&mut self, key: Key, mode: Mode) -> Result<Option<T>> {
+        self.read(key, mode)?.map(|bytes| decode(key, &bytes)).transpose()
+    }
+
+    fn read(&mut self, key: Key, mode: Mode) -> Result<Option<Bytes>> {
+        let bucket = self.slot(key, mode)?.current();
+        Ok(keys::find(bucket, key)?.map(|place| Bytes { bucket: bucket.clone(), place }))
+    }
+
+    pub(crate) fn write(&mut self, key: Key, value: Option<&[u8]>) -> Result<()> {
+        let slot = self.slot(key, Mode::Write)?;
+        let bucket = keys::replace(slot.current(), key, value)?;
+        if bucket.len() > MAX_OBJECT_BYTES {
+            return Err(Failure::TooLarge.into());
+        }
+        slot.written = Some(bucket);
+        Ok(())
+    }
+
+    fn slot(&mut self, key: Key, mode: Mode) -> Result<&mut Slot> {
+        self.check()?;
+        let object = self.shared.hasher.id(key);
+        loop {
+            match self.mark_read(object) {
+                Some(index) => return Ok(&mut self.slots[index]),
+                None => self.discover([Want { object, mode }].into_iter().collect(), [key.name].into_iter())?,
+            }
+        }
+    }
+
+    /// Returns the object's place, if it is here.
+    fn mark_read(&mut self, id: ObjectId) -> Option<usize> {
+        let index = self.slots.binary_search_by_key(&id, |slot| slot.id).ok()?;
+        self.slots[index].read = true;
+        Some(index)
+    }
+
+    fn discover<'a>(&mut self, wants: Wants, names: impl Iterator<Item = &'a [u8]>) -> Result<()> {
+        let step = Step::Need { read: self.read_so_far(), wants };
+        self.pause(step, names)
+    }
+
+    fn pause<'a>(&mut self, step: Step, names: impl Iterator<Item = &'a [u8]>) -> Result<()> {
+        let objects = self.leash.pause(&self.shared, self.term, step, names)?;
+        for old in std::mem::replace(&mut self.slots, slots_of(objects)).into_iter().filter(|slot| slot.read) {
+            let index = self.mark_read(old.id).expect("a run keeps what it has read");
+            self.slots[index].written = old.written;
+        }
+        Ok(())
+    }
+
+    fn read_so_far(&self) -> Vec<ObjectId> {
+        let mut read = Vec::with_capacity(self.slots.len());
+        read.extend(self.slots.iter().filter(|slot| slot.read).map(|slot| slot.id));
+        read
+    }
+}
+
+impl Slot {
+    fn current(&self) -> &Value {
+        self.written.as_ref().unwrap_or(&self.given)
+    }
+}
+
+fn slots_of(objects: Objects) -> Vec<Slot> {
+    objects.into_iter().map(|(id, given)| Slot { id, given, read: false, written: None }).collect()
+}
+
+/// Bytes left over are an error too: they are the only sign of most wrong types.
+pub(super) fn decode<T: DeserializeOwned>(key: Key, bytes: &[u8]) -> Result<T> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        Ok(_) => Err(key.misfit("it holds more than the type has room for")),
+        Err(error) => Err(key.misfit(error)),
+    }
+}
