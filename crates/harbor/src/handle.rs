@@ -60,7 +60,11 @@ impl Harbor {
         }
         match self.status() {
             status if status.serving => Ok(()),
-            status => Err(status.views.trouble.or(status.ledger.trouble).map_or(Failure::Unavailable.into(), Error::NotServing)),
+            status => Err(status
+                .views
+                .trouble
+                .or(status.ledger.trouble)
+                .map_or(Failure::Unavailable.into(), Error::NotServing)),
         }
     }
 
@@ -74,7 +78,10 @@ impl Harbor {
 
     /// Runs `body` as one transaction, and blocks until that is durable. The body discovers its objects as it
     /// goes; [`Harbor::transaction`] can declare them, which is faster.
-    pub fn atomically<T: Send + 'static>(&self, body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static) -> Result<T> {
+    pub fn atomically<T: Send + 'static>(
+        &self,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
         self.transaction().run(body)
     }
 
@@ -99,7 +106,8 @@ impl Harbor {
         if !self.config().test_cluster {
             return Err(Error::Config("faults can be injected only where `test_cluster = true`".into()));
         }
-        self.shared().visit(|driver, now| driver.world.as_mut().map(|world| world.net.inject(now, fault)).is_ok());
+        self.shared()
+            .visit(|driver, now| driver.world.as_mut().map(|world| world.net.inject(now, fault)).is_ok());
         Ok(())
     }
 
@@ -148,7 +156,9 @@ impl Harbor {
     fn await_condition(&self, limit: Duration, holds: impl Fn() -> bool) {
         let start = Instant::now();
         while !holds() && start.elapsed() < limit && self.shared().driver.lock().world.is_ok() {
-            std::thread::sleep((start.elapsed() / 8).clamp(Duration::from_micros(500), Duration::from_millis(50)));
+            std::thread::sleep(
+                (start.elapsed() / 8).clamp(Duration::from_micros(500), Duration::from_millis(50)),
+            );
         }
     }
 }

@@ -51,7 +51,22 @@ impl Latencies {
         const fn ms(millis: u64) -> Duration {
             Duration::from_millis(millis)
         }
-        [us(500), ms(1), ms(2), ms(5), ms(10), ms(20), ms(35), ms(50), ms(100), ms(250), ms(500), ms(1000), ms(2500), ms(5000)]
+        [
+            us(500),
+            ms(1),
+            ms(2),
+            ms(5),
+            ms(10),
+            ms(20),
+            ms(35),
+            ms(50),
+            ms(100),
+            ms(250),
+            ms(500),
+            ms(1000),
+            ms(2500),
+            ms(5000),
+        ]
     };
 }
 
@@ -154,7 +169,12 @@ impl Harbor {
         let hot = self.shared().driver.lock().node.hot_objects(most);
         let keys = self.keys_of(&hot.iter().map(|hot| hot.object).collect::<Vec<_>>());
         std::iter::zip(hot, keys)
-            .map(|(hot, key)| HotObject { object: hot.object, key, waiting: hot.waiting, longest_wait: hot.longest_wait })
+            .map(|(hot, key)| HotObject {
+                object: hot.object,
+                key,
+                waiting: hot.waiting,
+                longest_wait: hot.longest_wait,
+            })
             .collect()
     }
 
@@ -198,7 +218,14 @@ impl Diary {
         if self.slow.len() == SLOW_LOG_LENGTH {
             self.slow.pop_front();
         }
-        let keys = names.iter().take(SLOW_LOG_KEYS).map(|key| key[..key.len().min(SLOW_LOG_KEY_BYTES)].to_vec());
-        self.slow.push_back(SlowTransaction { finished: SystemTime::now(), total, trace, keys: keys.collect(), failure });
+        let keys =
+            names.iter().take(SLOW_LOG_KEYS).map(|key| key[..key.len().min(SLOW_LOG_KEY_BYTES)].to_vec());
+        self.slow.push_back(SlowTransaction {
+            finished: SystemTime::now(),
+            total,
+            trace,
+            keys: keys.collect(),
+            failure,
+        });
     }
 }

@@ -34,7 +34,8 @@ pub(crate) struct Hasher {
 
 impl Hasher {
     pub fn new(secret: &Secret) -> Hasher {
-        let keyed = |purpose| SipHasher13::new_with_key(secret.derive(purpose).first_chunk().expect("16 of 32"));
+        let keyed =
+            |purpose| SipHasher13::new_with_key(secret.derive(purpose).first_chunk().expect("16 of 32"));
         Hasher { plain: keyed("object ids"), hidden: keyed("hidden object ids") }
     }
 

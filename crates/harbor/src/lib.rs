@@ -59,7 +59,9 @@ pub use config::{Config, NodeConfig};
 pub use disk::DISK_VERSION;
 pub use error::{Error, Result};
 pub use handle::Harbor;
-pub use harbor_core::client::{Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace};
+pub use harbor_core::client::{
+    Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,
+};
 pub use harbor_core::inspect::{Counters, Sighting, Status, Waiter};
 pub use harbor_core::settings::Scheduler;
 pub use harbor_core::views::{Command, Member, View};

@@ -61,7 +61,8 @@ impl Harbor {
     pub fn restore(&self, entries: Vec<Entry>) -> Result<()> {
         let mut transaction = self.transaction();
         entries.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
-        transaction.run(move |tx| entries.iter().try_for_each(|entry| tx.write(entry.as_key(), Some(&entry.value))))
+        transaction
+            .run(move |tx| entries.iter().try_for_each(|entry| tx.write(entry.as_key(), Some(&entry.value))))
     }
 
     fn page(&self, scan: Scan, count: usize, with_hidden: bool) -> Result<Page> {
@@ -109,7 +110,8 @@ impl Iterator for Snapshot {
 
     fn next(&mut self) -> Option<Result<Vec<Entry>>> {
         let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE, self.with_hidden);
-        self.next = page.as_ref().ok().and_then(|page| page.cursor).map(|cursor| Scan::SnapshotFrom { cursor });
+        self.next =
+            page.as_ref().ok().and_then(|page| page.cursor).map(|cursor| Scan::SnapshotFrom { cursor });
         Some(page.map(|page| page.entries))
     }
 }

@@ -38,16 +38,19 @@ impl Epoll {
 
     /// May return early with no events.
     pub fn wait(&self, events: &mut Events, timeout: Option<Duration>) {
-        let (fd, list, room) = (self.0.as_raw_fd(), events.0.as_mut_ptr(), events.0.capacity() as libc::c_int);
+        let (fd, list, room) =
+            (self.0.as_raw_fd(), events.0.as_mut_ptr(), events.0.capacity() as libc::c_int);
         let exact = timeout.map(timespec);
         let exact = exact.as_ref().map_or(std::ptr::null(), std::ptr::from_ref);
         let no_mask = std::ptr::null::<libc::sigset_t>();
         // SAFETY: `list` has room for `room` events, and `exact` is null or outlives the call.
-        let count = check(unsafe { libc::syscall(libc::SYS_epoll_pwait2, fd, list, room, exact, no_mask, 0usize) });
+        let count =
+            check(unsafe { libc::syscall(libc::SYS_epoll_pwait2, fd, list, room, exact, no_mask, 0usize) });
         let count = match count {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => {
                 // Linux before 5.11 counts only milliseconds.
-                let ms = timeout.map_or(-1, |span| span.as_micros().div_ceil(1000).try_into().unwrap_or(i32::MAX));
+                let ms =
+                    timeout.map_or(-1, |span| span.as_micros().div_ceil(1000).try_into().unwrap_or(i32::MAX));
                 // SAFETY: as above.
                 check(unsafe { libc::epoll_wait(fd, list, room, ms) }.into())
             }

@@ -10,7 +10,9 @@ use crate::{Error, NodeId, Result};
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier, crypto::CryptoProvider};
+use rustls::{
+    ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier, crypto::CryptoProvider,
+};
 use std::collections::BTreeSet;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
@@ -20,7 +22,12 @@ use std::sync::Arc;
 /// Returns the `[tls]` section that names them. No node needs `ca.key`: keep it elsewhere, for adding nodes.
 pub fn generate(config: &Config, dir: &Path) -> Result<Tls> {
     make_files(config, dir).map_err(|error| unusable(dir, error))?;
-    Ok(Tls { ca: dir.join("ca.pem"), cert: dir.join("node-{id}.pem"), key: dir.join("node-{id}.key"), clients: true })
+    Ok(Tls {
+        ca: dir.join("ca.pem"),
+        cert: dir.join("node-{id}.pem"),
+        key: dir.join("node-{id}.key"),
+        clients: true,
+    })
 }
 
 /// For the listeners that a node opens to clients. `None` if they are to speak in the clear.
@@ -82,16 +89,22 @@ pub(crate) fn belongs_to(chain: &[CertificateDer], id: NodeId) -> bool {
     own.is_some_and(|own| rustls::client::verify_server_name(&own, &server_name(id)).is_ok())
 }
 
+/// `rustls` frowns on `ring` for lacking post-quantum key exchange, but its alternative is a far larger build.
+#[allow(deprecated)]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
 fn server_builder() -> ConfigBuilder<ServerConfig, WantsVerifier> {
-    ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions().expect("ring has them")
+    ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("ring has them")
 }
 
 fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
-    ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions().expect("ring has them")
+    ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("ring has them")
 }
 
 fn authority(tls: &Tls) -> Result<Arc<RootCertStore>> {
@@ -103,7 +116,8 @@ fn authority(tls: &Tls) -> Result<Arc<RootCertStore>> {
 }
 
 fn identity(tls: &Tls, id: NodeId) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-    let [cert, key] = [&tls.cert, &tls.key].map(|path| path.to_string_lossy().replace("{id}", &id.to_string()));
+    let [cert, key] =
+        [&tls.cert, &tls.key].map(|path| path.to_string_lossy().replace("{id}", &id.to_string()));
     let (cert, key) = (Path::new(&cert), Path::new(&key));
     Ok((certificates(cert)?, PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, error))?))
 }
@@ -146,7 +160,8 @@ fn describe(node: &NodeConfig) -> Result<CertificateParams, rcgen::Error> {
     let names: BTreeSet<&str> = hosts.chain([&name, "localhost", "127.0.0.1"]).collect();
     let mut params = CertificateParams::new(names.into_iter().map(String::from).collect::<Vec<_>>())?;
     params.distinguished_name.push(DnType::CommonName, name);
-    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.use_authority_key_identifier_extension = true;
     Ok(params)
 }

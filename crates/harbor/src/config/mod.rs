@@ -207,16 +207,7 @@ impl NodeConfig {
     /// A founder in the first rack of the first site, with no addresses yet.
     pub fn new(id: NodeId, data_dir: impl Into<PathBuf>) -> NodeConfig {
         let data_dir = data_dir.into();
-        NodeConfig {
-            id,
-            site: 0,
-            rack: 0,
-            peer: None,
-            resp: None,
-            metrics: None,
-            data_dir,
-            joiner: false,
-        }
+        NodeConfig { id, site: 0, rack: 0, peer: None, resp: None, metrics: None, data_dir, joiner: false }
     }
 
     /// This node as the cluster's membership lists it.

@@ -68,7 +68,9 @@ impl Aio {
             let mut completions = [Completion::default(); DEPTH];
             let (list, at_once) = (completions.as_mut_ptr(), libc::timespec { tv_sec: 0, tv_nsec: 0 });
             // SAFETY: `list` has room for `DEPTH`, and both pointers outlive the call.
-            let count = unsafe { libc::syscall(libc::SYS_io_getevents, self.context, 0usize, DEPTH, list, &raw const at_once) };
+            let count = unsafe {
+                libc::syscall(libc::SYS_io_getevents, self.context, 0usize, DEPTH, list, &raw const at_once)
+            };
             for completion in &completions[..count.max(0) as usize] {
                 let (batch, buffer) = self.flights.lock().remove(&completion.key).expect("we submitted it");
                 let result = match completion.result {

@@ -42,26 +42,32 @@ impl Directory {
         let opened = create(path).and_then(|()| Ok((std::path::absolute(path)?, fs::File::open(path)?)));
         let (path, handle) = opened.map_err(|error| problem(path, error))?;
         // SAFETY: the descriptor is open.
-        let locked = crate::sys::check(unsafe { libc::flock(handle.as_raw_fd(), libc::LOCK_EX | libc::LOCK_NB) }.into());
+        let locked = crate::sys::check(
+            unsafe { libc::flock(handle.as_raw_fd(), libc::LOCK_EX | libc::LOCK_NB) }.into(),
+        );
         match locked {
             Ok(_) => Ok(Directory { path, handle }),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                Err(problem(&path, "it is in use by another node; stop that one, or choose another directory"))
-            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Err(problem(
+                &path,
+                "it is in use by another node; stop that one, or choose another directory",
+            )),
             Err(error) => Err(problem(&path, error)),
         }
     }
 
     /// Checks that it is this node's, or makes it so if it is empty. Returns the protocol's files.
     pub fn claim(&self, config: &Config, node: NodeId) -> Result<Vec<(File, u64)>> {
-        let mine = Identity { cluster: config.cluster, node, secret_fingerprint: config.secret.fingerprint() };
+        let mine =
+            Identity { cluster: config.cluster, node, secret_fingerprint: config.secret.fingerprint() };
         match fs::read(self.path.join(IDENTITY)) {
             Ok(bytes) => check(&bytes, &mine).map_err(|why| problem(&self.path, why))?,
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.must_be_empty()?;
-                let parts = [toml::to_string(&Version { disk_version: DISK_VERSION }), toml::to_string(&mine)];
+                let parts =
+                    [toml::to_string(&Version { disk_version: DISK_VERSION }), toml::to_string(&mine)];
                 let text = parts.map(|part| part.expect("both are tables")).concat();
-                write_private(&self.path.join(IDENTITY), text.as_bytes()).map_err(|error| problem(&self.path, error))?;
+                write_private(&self.path.join(IDENTITY), text.as_bytes())
+                    .map_err(|error| problem(&self.path, error))?;
             }
             Err(error) => return Err(problem(&self.path, error)),
         }
@@ -74,10 +80,15 @@ impl Directory {
             let name = entry.map_err(|error| problem(&self.path, error))?.file_name();
             let name = name.to_string_lossy();
             if name == IDENTITY {
-                return Err(problem(&self.path, "it belongs to a node of a cluster; start it with that cluster's file"));
+                return Err(problem(
+                    &self.path,
+                    "it belongs to a node of a cluster; start it with that cluster's file",
+                ));
             }
             if ![IDENTITY, OWN_CONFIG, "lost+found"].contains(&name.trim_end_matches(".new")) {
-                let why = format!("it holds {name:?} but no {IDENTITY}, so it is damaged or not Harbor's; give the node an empty one");
+                let why = format!(
+                    "it holds {name:?} but no {IDENTITY}, so it is damaged or not Harbor's; give the node an empty one"
+                );
                 return Err(problem(&self.path, why));
             }
         }
@@ -114,7 +125,8 @@ impl Directory {
 }
 
 fn check(bytes: &[u8], mine: &Identity) -> Result<(), String> {
-    let damaged = |_| format!("its {IDENTITY} is damaged; restore it, or empty the directory to let the node catch up");
+    let damaged =
+        |_| format!("its {IDENTITY} is damaged; restore it, or empty the directory to let the node catch up");
     let Version { disk_version } = toml::from_slice(bytes).map_err(damaged)?;
     if disk_version != DISK_VERSION {
         return Err(format!(
@@ -130,7 +142,9 @@ fn check(bytes: &[u8], mine: &Identity) -> Result<(), String> {
         ));
     }
     if found != *mine {
-        return Err("it was written under another `secret`, without which no key can be found; put that back".into());
+        return Err(
+            "it was written under another `secret`, without which no key can be found; put that back".into(),
+        );
     }
     Ok(())
 }

@@ -19,7 +19,12 @@ pub(super) struct Handle {
 }
 
 /// Opens the file if `handle` is `None`, and leaves it open unless it is removed.
-pub(super) fn perform(directory: &Directory, file: File, handle: &mut Option<Handle>, op: Op) -> io::Result<Vec<u8>> {
+pub(super) fn perform(
+    directory: &Directory,
+    file: File,
+    handle: &mut Option<Handle>,
+    op: Op,
+) -> io::Result<Vec<u8>> {
     let path = directory.path_of(file);
     let exists = handle.is_some() || path.try_exists()?;
     match op {
@@ -30,13 +35,20 @@ pub(super) fn perform(directory: &Directory, file: File, handle: &mut Option<Han
             directory.sync()?;
         }
         Op::Read { offset, len } => return open(directory, file, handle, exists)?.read(offset, len),
-        Op::Write { offset, data, sync } => open(directory, file, handle, exists)?.write(offset, &data, sync)?,
+        Op::Write { offset, data, sync } => {
+            open(directory, file, handle, exists)?.write(offset, &data, sync)?
+        }
         Op::Allocate { len } => open(directory, file, handle, exists)?.allocate(len)?,
     }
     Ok(Vec::new())
 }
 
-fn open<'a>(directory: &Directory, name: File, handle: &'a mut Option<Handle>, exists: bool) -> io::Result<&'a mut Handle> {
+fn open<'a>(
+    directory: &Directory,
+    name: File,
+    handle: &'a mut Option<Handle>,
+    exists: bool,
+) -> io::Result<&'a mut Handle> {
     if let Some(handle) = handle {
         return Ok(handle);
     }

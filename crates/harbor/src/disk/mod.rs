@@ -60,9 +60,15 @@ struct Batch {
 pub(crate) struct Finished(Batch, io::Result<Vec<u8>>);
 
 impl Disk {
-    pub fn new(directory: Arc<Directory>, epoll: &Epoll, on_finished: impl Fn(Finished) + Send + Sync + 'static) -> Disk {
-        let aio = Aio::new(directory.clone()).and_then(|aio| epoll.add(&aio.bell, COMPLETIONS, EACH_SIGNAL).map(|()| aio));
-        let aio = aio.inspect_err(|error| tracing::info!("no asynchronous I/O ({error}); syncing on threads"));
+    pub fn new(
+        directory: Arc<Directory>,
+        epoll: &Epoll,
+        on_finished: impl Fn(Finished) + Send + Sync + 'static,
+    ) -> Disk {
+        let aio = Aio::new(directory.clone())
+            .and_then(|aio| epoll.add(&aio.bell, COMPLETIONS, EACH_SIGNAL).map(|()| aio));
+        let aio =
+            aio.inspect_err(|error| tracing::info!("no asynchronous I/O ({error}); syncing on threads"));
         Disk {
             directory,
             aio: aio.ok().map(Arc::new),
@@ -91,7 +97,10 @@ impl Disk {
         while let Some(file) = self.startable.pop() {
             let queue = self.files.get_mut(&file).expect("it has work");
             let (ids, op) = queue.next_batch();
-            let aio = self.aio.clone().filter(|_| queue.handle.as_ref().is_some_and(|handle| is_overwrite(handle, &op)));
+            let aio = self
+                .aio
+                .clone()
+                .filter(|_| queue.handle.as_ref().is_some_and(|handle| is_overwrite(handle, &op)));
             let batch = Batch { file, ids, handle: queue.handle.take() };
             if let Op::Write { data, sync, .. } = &op {
                 self.bytes_written += data.len() as u64;
@@ -133,7 +142,9 @@ impl Disk {
         if self.files.len() > MAX_OPEN_FILES {
             // A failed write-back is sure to be reported only through a handle that was open when it failed.
             let unsynced = |queue: &Queue| queue.handle.as_ref().is_some_and(|handle| handle.unsynced);
-            self.files.retain(|&other, queue| other == file || queue.busy || !queue.waiting.is_empty() || unsynced(queue));
+            self.files.retain(|&other, queue| {
+                other == file || queue.busy || !queue.waiting.is_empty() || unsynced(queue)
+            });
         }
     }
 }

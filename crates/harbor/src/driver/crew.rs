@@ -45,6 +45,8 @@ pub(crate) struct Crew {
     /// Counts changes of leader. A thread leads for as long as this has the value that it began with.
     pub term: u64,
     leader_in_job: bool,
+    /// The node has stopped, and its leader has run the last callbacks.
+    disbanded: bool,
     alarm_set: bool,
     pub threads: usize,
     followers: usize,
@@ -144,7 +146,10 @@ fn work(shared: &Arc<Shared>, mut leading: bool) {
 fn follow(shared: &Shared, driver: &mut Locked) -> bool {
     let mut signals = Events::with_capacity(1);
     let leads = loop {
-        if driver.world.is_err() && !driver.crew.leader_in_job && !driver.crew.has_job() {
+        if driver.crew.disbanded {
+            // A body that outlived the node may have left its result.
+            let leftovers = (std::mem::take(&mut driver.crew.bodies), std::mem::take(&mut driver.crew.calls));
+            MutexGuard::unlocked(driver, || drop(leftovers));
             // Followers leave one after the other.
             shared.watchdog.bell.ring();
             break false;
@@ -174,12 +179,12 @@ fn lead(shared: &Arc<Shared>, driver: &mut Locked, events: &mut Events) {
             if driver.crew.has_job() {
                 continue;
             }
-            // Only abandoned bodies can be left, and they are not worth a thread.
-            let leftovers = std::mem::take(&mut driver.crew.bodies);
-            return MutexGuard::unlocked(driver, || drop(leftovers));
+            driver.crew.disbanded = true;
+            return;
         }
         let starved = !driver.crew.bodies.is_empty() && driver.crew.threads < MAX_THREADS;
-        let deadline = driver.deadline().min(if starved { driver.crew.no_hiring_before } else { Time::NEVER });
+        let deadline =
+            driver.deadline().min(if starved { driver.crew.no_hiring_before } else { Time::NEVER });
         let mut timeout = (deadline != Time::NEVER).then(|| deadline - shared.clock.now());
         if timeout != Some(Duration::ZERO) && shared.inbox.fall_asleep() {
             driver.crew.wakeups += 1;

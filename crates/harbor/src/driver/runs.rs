@@ -79,7 +79,9 @@ impl Driver {
         let declared = std::mem::take(&mut submission.declared);
         let accepted = self.guarded(|driver| driver.node_mut().submit(now, declared));
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
-            Ok(txn) => drop(self.runs.open.insert(txn, Open { submission, since: now, running: None, outcome: None })),
+            Ok(txn) => drop(
+                self.runs.open.insert(txn, Open { submission, since: now, running: None, outcome: None }),
+            ),
             Err(failure) => self.refuse(submission, failure),
         }
     }
@@ -179,7 +181,13 @@ impl Leash {
     }
 
     /// Reports a step in mid-run, and blocks the body until the node resumes or abandons it.
-    pub fn pause<'a>(&self, shared: &Shared, term: u64, step: Step, names: impl Iterator<Item = &'a [u8]>) -> Result<Objects> {
+    pub fn pause<'a>(
+        &self,
+        shared: &Shared,
+        term: u64,
+        step: Step,
+        names: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<Objects> {
         let mut driver = shared.driver.lock();
         let planned = driver.deadline();
         let open = driver.runs.running(self.run).ok_or(Error::Abandoned)?;

@@ -53,7 +53,9 @@ impl Conditions {
 
     /// How long this end holds one packet. Only one of the two ends adds the time for the `distance`.
     pub fn delay(&mut self, there: Place, distance: bool) -> Duration {
-        let Some(Network { rtt_ms, jitter }) = self.network.filter(|_| distance) else { return self.slowness };
+        let Some(Network { rtt_ms, jitter }) = self.network.filter(|_| distance) else {
+            return self.slowness;
+        };
         let round_trip = match (there.site == self.here.site, there.rack == self.here.rack) {
             (true, true) => rtt_ms.rack,
             (true, false) => rtt_ms.site,

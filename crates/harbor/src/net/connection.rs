@@ -94,7 +94,14 @@ impl Net {
         let token = self.last_token;
         self.epoll.add(&socket, token, READABLE)?;
         let preamble = dialled.map_or_else(Vec::new, |id| self.hello(id, true));
-        let connection = Connection { socket, link: dialled, greeted: false, preamble, backlog: Vec::new(), blocked: false };
+        let connection = Connection {
+            socket,
+            link: dialled,
+            greeted: false,
+            preamble,
+            backlog: Vec::new(),
+            blocked: false,
+        };
         self.connections.insert(token, connection);
         self.reminders.push(Reverse((now + GREETING_LIMIT, Reminder::GreetingOverdue(token))));
         Ok(token)
@@ -102,7 +109,12 @@ impl Net {
 
     fn hello(&mut self, (to, lane): LinkId, sending: bool) -> Vec<u8> {
         self.last_token += 1;
-        greeting::encode(&Ok(Hello { speaker: self.me, to, lane, stream: sending.then_some(self.last_token) }))
+        greeting::encode(&Ok(Hello {
+            speaker: self.me,
+            to,
+            lane,
+            stream: sending.then_some(self.last_token),
+        }))
     }
 
     pub(super) fn write(&mut self, now: Time, token: Token) {
@@ -128,7 +140,11 @@ impl Net {
             self.traffic.bytes_sent += taken as u64;
         }
         if std::mem::replace(&mut connection.blocked, blocked) != blocked {
-            self.epoll.modify(&connection.socket, token, if blocked { READABLE | WRITABLE } else { READABLE })?;
+            self.epoll.modify(
+                &connection.socket,
+                token,
+                if blocked { READABLE | WRITABLE } else { READABLE },
+            )?;
         }
         Ok(())
     }
@@ -179,7 +195,8 @@ impl Net {
     fn take_packet(&mut self, now: Time, token: Token, id: LinkId, frame: Frame) -> Result<(), Hangup> {
         let link = self.links.entry(id).or_default();
         let packet = postcard::from_bytes::<Packet>(frame.payload).ok();
-        let Some(packet) = packet.filter(|packet| packet.lane() == id.1 && link.receiving == Some(token)) else {
+        let Some(packet) = packet.filter(|packet| packet.lane() == id.1 && link.receiving == Some(token))
+        else {
             return Err(Hangup::Because("a packet is malformed".into()));
         };
         if !self.conditions.reaches(id.0) {
@@ -202,13 +219,21 @@ impl Net {
     fn take_greeting(&mut self, now: Time, token: Token, payload: &[u8]) -> Result<(), Hangup> {
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
         let hello = greeting::decode(payload, &self.me).and_then(|hello| match hello.speaker.id {
-            peer if !connection.socket.may_be(peer) => Err(format!("node {peer} showed another node's certificate")),
-            peer if connection.link.is_some_and(|id| id != (peer, hello.lane)) => Err("the wrong node answered".into()),
+            peer if !connection.socket.may_be(peer) => {
+                Err(format!("node {peer} showed another node's certificate"))
+            }
+            peer if connection.link.is_some_and(|id| id != (peer, hello.lane)) => {
+                Err("the wrong node answered".into())
+            }
             _ => Ok(hello),
         });
         let hello = hello.map_err(|mut reason| {
             // The reason may be a stranger's words, and is bound for a log.
-            reason = reason.chars().filter(|letter| *letter == ' ' || letter.is_ascii_graphic()).take(400).collect();
+            reason = reason
+                .chars()
+                .filter(|letter| *letter == ' ' || letter.is_ascii_graphic())
+                .take(400)
+                .collect();
             if connection.link.is_none() {
                 let _ = connection.socket.write(&greeting::encode(&Err(reason.clone())));
             }

@@ -20,14 +20,21 @@ pub(crate) struct Frame<'a> {
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub(crate) enum BadFrame {
-    #[error("a frame of {0} bytes is over the limit (is the other end a Harbor node, and do both use TLS or neither?)")]
+    #[error(
+        "a frame of {0} bytes is over the limit (is the other end a Harbor node, and do both use TLS or neither?)"
+    )]
     TooLong(usize),
     #[error("a frame's checksum is wrong")]
     Checksum,
 }
 
 /// Appends a frame. After an error, `out` is of no further use.
-pub(crate) fn encode(out: &mut Vec<u8>, value: &impl Serialize, owes_delay: bool, limit: usize) -> Result<(), BadFrame> {
+pub(crate) fn encode(
+    out: &mut Vec<u8>,
+    value: &impl Serialize,
+    owes_delay: bool,
+    limit: usize,
+) -> Result<(), BadFrame> {
     let start = out.len();
     out.extend_from_slice(&[0; HEADER]);
     postcard::serialize_with_flavor(value, Append(out)).expect("our own types can be serialized");

@@ -35,7 +35,8 @@ pub(super) type Greeting = Result<Hello, String>;
 
 pub(super) fn encode(greeting: &Greeting) -> Vec<u8> {
     let mut bytes = Vec::new();
-    frame::encode(&mut bytes, &(MAGIC, WIRE_VERSION, greeting), false, MAX_GREETING).expect("greetings are short");
+    frame::encode(&mut bytes, &(MAGIC, WIRE_VERSION, greeting), false, MAX_GREETING)
+        .expect("greetings are short");
     bytes
 }
 
@@ -60,7 +61,10 @@ pub(super) fn decode(payload: &[u8], me: &Identity) -> Greeting {
     } else if peer.secret_fingerprint != me.secret_fingerprint {
         Err(format!("nodes {} and {} were given different values of `secret`", me.id, peer.id))
     } else if hello.to != me.id || peer.id == me.id {
-        Err(format!("node {} called node {} and reached node {}; check the `peer` addresses", peer.id, hello.to, me.id))
+        Err(format!(
+            "node {} called node {} and reached node {}; check the `peer` addresses",
+            peer.id, hello.to, me.id
+        ))
     } else {
         Ok(hello)
     }

@@ -105,7 +105,8 @@ impl Net {
     ) -> Result<Net> {
         let place = Place { site: node.site, rack: node.rack };
         let secret_fingerprint = config.secret.fingerprint();
-        let listen = |address| listen(address, &epoll).map_err(Error::io(format!("cannot listen on {address}")));
+        let listen =
+            |address| listen(address, &epoll).map_err(Error::io(format!("cannot listen on {address}")));
         Ok(Net {
             me: Identity { cluster: config.cluster, secret_fingerprint, id: node.id, incarnation, place },
             tls: config.tls.as_ref().map(|tls| tls::Mutual::load(tls, node.id)).transpose()?,
@@ -131,7 +132,13 @@ impl Net {
     }
 
     /// Queues a packet for the next [`Net::flush`]. `member` is asked only if the link must be dialled.
-    pub fn send<'a>(&mut self, now: Time, to: NodeId, packet: &Packet, member: impl FnOnce() -> Option<&'a Member>) {
+    pub fn send<'a>(
+        &mut self,
+        now: Time,
+        to: NodeId,
+        packet: &Packet,
+        member: impl FnOnce() -> Option<&'a Member>,
+    ) {
         let id = (to, packet.lane());
         let link = self.links.entry(id).or_default();
         if !self.conditions.reaches(to) {
@@ -142,13 +149,15 @@ impl Net {
             // Either may be out of date, so failed dials take turns between the membership and the file.
             let (listed, filed) = (member().cloned(), self.config.node(to).ok().map(NodeConfig::member));
             let member = if link.failures.is_multiple_of(2) { listed.or(filed) } else { filed.or(listed) };
-            link.place = member.as_ref().map_or(link.place, |member| Place { site: member.site, rack: member.rack });
+            link.place =
+                member.as_ref().map_or(link.place, |member| Place { site: member.site, rack: member.rack });
             link.address = member.map(|member| member.address);
             link.route = Route::Waiting;
             self.reminders.push(Reverse((link.no_dial_before, Reminder::Dial(id))));
         }
         // On the control lane the busy end is the leader, which dialled everyone when it stood for election.
-        let delay_here = if id.1 == Lane::Data { self.busy } else { !matches!(link.route, Route::Accepted(_)) };
+        let delay_here =
+            if id.1 == Lane::Data { self.busy } else { !matches!(link.route, Route::Accepted(_)) };
         let due = now + self.conditions.delay(link.place, delay_here);
         match link.outbox.push(packet, !delay_here, due) {
             Err(error) => self.break_link(now, id, Some(&error.to_string())),
@@ -198,7 +207,9 @@ impl Net {
         }
         let turn = link.failures as usize / 2;
         match addresses {
-            Ok(addresses) if !addresses.is_empty() => self.connect(now, id, addresses[turn % addresses.len()]),
+            Ok(addresses) if !addresses.is_empty() => {
+                self.connect(now, id, addresses[turn % addresses.len()])
+            }
             _ => self.break_link(now, id, Some("its host name does not resolve")),
         }
     }
@@ -223,7 +234,8 @@ impl Net {
 
     fn deliver(&mut self, now: Time, id: LinkId) {
         let arrivals = &mut self.links.entry(id).or_default().arrivals;
-        self.events.extend(std::iter::from_fn(|| arrivals.pop(now)).map(|packet| Event::Packet(id.0, packet)));
+        self.events
+            .extend(std::iter::from_fn(|| arrivals.pop(now)).map(|packet| Event::Packet(id.0, packet)));
     }
 
     fn dial(&mut self, now: Time, id: LinkId) {
@@ -239,7 +251,8 @@ impl Net {
         }
         link.route = Route::Resolving;
         let on_resolved = self.on_resolved.clone();
-        self.resolver.run(move || on_resolved(Resolved(id, address.to_socket_addrs().map(Iterator::collect))));
+        self.resolver
+            .run(move || on_resolved(Resolved(id, address.to_socket_addrs().map(Iterator::collect))));
     }
 
     fn connect(&mut self, now: Time, id: LinkId, address: SocketAddr) {

@@ -42,7 +42,9 @@ impl Socket {
 
     /// Whether the other end may call itself node `id`.
     pub fn may_be(&self, id: NodeId) -> bool {
-        self.tls.as_ref().is_none_or(|session| tls::belongs_to(session.peer_certificates().unwrap_or_default(), id))
+        self.tls
+            .as_ref()
+            .is_none_or(|session| tls::belongs_to(session.peer_certificates().unwrap_or_default(), id))
     }
 
     /// Reads once, and returns what is to be parsed. With no `backlog` and no TLS it stays in `scratch`,
@@ -77,7 +79,8 @@ impl Socket {
     /// Returns how many bytes it took, and whether it waits for the socket to become writable.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<(usize, bool)> {
         let Some(session) = &mut self.tls else {
-            let taken = if bytes.is_empty() { 0 } else { unless_blocked(self.tcp.write(bytes))?.unwrap_or(0) };
+            let taken =
+                if bytes.is_empty() { 0 } else { unless_blocked(self.tcp.write(bytes))?.unwrap_or(0) };
             return Ok((taken, taken < bytes.len()));
         };
         let mut taken = 0;

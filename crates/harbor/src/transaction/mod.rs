@@ -71,12 +71,18 @@ impl<'a> Transaction<'a> {
     }
 
     /// Blocks until the transaction is durable, or has failed.
-    pub fn run<T: Send + 'static>(self, body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static) -> Result<T> {
+    pub fn run<T: Send + 'static>(
+        self,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
         self.run_async(body).wait()
     }
 
     /// Submits the transaction at once, and returns a future of its result, for any executor.
-    pub fn run_async<T: Send + 'static>(self, body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static) -> Pending<T> {
+    pub fn run_async<T: Send + 'static>(
+        self,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+    ) -> Pending<T> {
         let (pending, fulfil) = Pending::new();
         self.submit(body, move |result, _| fulfil(result));
         pending

@@ -61,7 +61,8 @@ struct Drawer([u8; 4]);
 
 impl<'a> Idempotent<'a> {
     pub(super) fn new(mut transaction: Transaction<'a>, token: &[u8]) -> Idempotent<'a> {
-        let digest = ring::digest::digest(&ring::digest::SHA256, token).as_ref().try_into().expect("32 bytes");
+        let digest =
+            ring::digest::digest(&ring::digest::SHA256, token).as_ref().try_into().expect("32 bytes");
         transaction.declare(Drawer::of(&digest).key(), Mode::Write);
         Idempotent { transaction, digest }
     }
@@ -101,7 +102,8 @@ impl<'a> Idempotent<'a> {
                 return tx::decode(Key::plain("the token's stored result"), &receipt.result);
             }
             let value = body(tx)?;
-            let result = postcard::to_stdvec(&value).map_err(|error| Key::plain("the token's result").misfit(error))?;
+            let result = postcard::to_stdvec(&value)
+                .map_err(|error| Key::plain("the token's result").misfit(error))?;
             let now = SystemTime::now();
             receipts.retain(|receipt| receipt.expires > now);
             receipts.push(Receipt { digest, expires: now + retention, result });

@@ -77,7 +77,8 @@ impl Tx {
 
     /// Discovers several keys in one trip. They count as read.
     pub fn prefetch<K: AsRef<[u8]>>(&mut self, keys: impl IntoIterator<Item = K>, mode: Mode) -> Result<()> {
-        let keys: Vec<_> = keys.into_iter().map(|key| (self.shared.hasher.id(Key::plain(&key)), key)).collect();
+        let keys: Vec<_> =
+            keys.into_iter().map(|key| (self.shared.hasher.id(Key::plain(&key)), key)).collect();
         let missing: Vec<_> = keys.iter().filter(|(id, _)| self.mark_read(*id).is_none()).collect();
         if !missing.is_empty() {
             let wants = missing.iter().map(|&&(object, _)| Want { object, mode }).collect();
@@ -85,6 +86,12 @@ impl Tx {
             missing.iter().for_each(|(id, _)| _ = self.mark_read(*id));
         }
         Ok(())
+    }
+
+    /// Blocks until all that this run has read is durable, and was still current after this call began.
+    /// Only then may a body that talks to the outside show what it read. The run keeps its turn meanwhile.
+    pub fn confirm(&mut self) -> Result<()> {
+        self.pause(Step::Confirm { read: self.read_so_far() }, std::iter::empty())
     }
 
     /// Forgets this run's writes so far.
@@ -147,7 +154,9 @@ impl Tx {
         loop {
             match self.mark_read(object) {
                 Some(index) => return Ok(&mut self.slots[index]),
-                None => self.discover([Want { object, mode }].into_iter().collect(), [key.name].into_iter())?,
+                None => {
+                    self.discover([Want { object, mode }].into_iter().collect(), [key.name].into_iter())?
+                }
             }
         }
     }
@@ -166,7 +175,8 @@ impl Tx {
 
     fn pause<'a>(&mut self, step: Step, names: impl Iterator<Item = &'a [u8]>) -> Result<()> {
         let objects = self.leash.pause(&self.shared, self.term, step, names)?;
-        for old in std::mem::replace(&mut self.slots, slots_of(objects)).into_iter().filter(|slot| slot.read) {
+        for old in std::mem::replace(&mut self.slots, slots_of(objects)).into_iter().filter(|slot| slot.read)
+        {
             let index = self.mark_read(old.id).expect("a run keeps what it has read");
             self.slots[index].written = old.written;
         }
