@@ -1,0 +1,74 @@
+//! Workload files in the simulator: every fault and every target, on a small cluster.
+
+use harbor_sim::experiment::{setup_for, simulate};
+use harbor_workload::{Report, Workload};
+
+const NODES: usize = 18;
+
+fn run(faults: &str) -> Report {
+    let file = format!(
+        r#"
+        name = "test"
+        nodes = {NODES}
+        objects = 2000
+        value_bytes = [16, 64]
+        warmup_s = 0.2
+        duration_s = 3
+        network = {{ sites = 3, racks_per_site = 2, rtt_ms = {{ rack = 0.2, site = 0.5, wide = 4 }}, jitter = 0.1 }}
+        fault = [{faults}]
+
+        [[stream]]
+        name = "plan"
+        rate = 500
+        writes = [2, 4]
+        pick = [{{ share = 0.4, range = [0, 20] }}, {{ share = 0.6, range = [20, 2000] }}]
+        "#
+    );
+    let workload = Workload::parse(&file).unwrap();
+    let report = simulate(&workload, setup_for(&workload, 1), &mut |_| {});
+    assert!(report.verified, "{faults}\n{report}");
+    report
+}
+
+#[test]
+fn a_file_without_faults_commits_all_that_it_offers_and_repeats_exactly() {
+    let report = run("");
+    let plan = &report.streams["plan"];
+    assert!(plan.offered > 1000);
+    assert_eq!((plan.committed, plan.retries.max, report.view_changes), (plan.offered, 0, 0), "{report}");
+    assert_eq!(report, run(""));
+}
+
+#[test]
+fn no_fault_of_a_minority_costs_another_node_a_transaction() {
+    let targets = [
+        ("nodes:4-6", 2),
+        ("rack:1", 3),
+        ("site:0", 6),
+        ("random:3", 3),
+        ("minority", 8),
+        ("holder:0", 1),
+        ("busiest:2", 2),
+        ("role:hub", 1),
+        ("role:site", 1),
+        ("role:root", 1),
+        ("role:home", 1),
+        ("role:deputy", 1),
+        ("role:leader", 1),
+    ];
+    for action in ["'kill'", "'wipe'", "'rewind'", "'pause'", "'isolate'", "'slow', delay_ms = 20"] {
+        for (target, count) in targets {
+            let report = run(&format!("{{ at_s = 0.5, for_s = 1, do = {action}, target = '{target}' }}"));
+            let plan = &report.streams["plan"];
+            assert_eq!(report.faults[0].nodes.len(), count, "{action} {target}");
+            assert_eq!((plan.refused, plan.unanswered), (0, 0), "{action} {target}\n{report}");
+        }
+    }
+}
+
+#[test]
+fn the_census_finds_everything_after_faults_that_last() {
+    for (action, target) in [("wipe", "minority"), ("isolate", "site:1"), ("pause", "role:root"), ("kill", "all")] {
+        run(&format!("{{ at_s = 1, do = '{action}', target = '{target}' }}"));
+    }
+}
