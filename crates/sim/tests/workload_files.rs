@@ -68,7 +68,9 @@ fn no_fault_of_a_minority_costs_another_node_a_transaction() {
 
 #[test]
 fn the_census_finds_everything_after_faults_that_last() {
-    for (action, target) in [("wipe", "minority"), ("isolate", "site:1"), ("pause", "role:root"), ("kill", "all")] {
+    for (action, target) in
+        [("wipe", "minority"), ("isolate", "site:1"), ("pause", "role:root"), ("kill", "all")]
+    {
         run(&format!("{{ at_s = 1, do = '{action}', target = '{target}' }}"));
     }
 }

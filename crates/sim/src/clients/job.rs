@@ -7,7 +7,7 @@
 
 use crate::{Body, Missing, Tx, object_id};
 use harbor_core::client::{Mode, Want, Wants};
-use harbor_core::{ObjectId, Value};
+use harbor_core::{ObjectId, Time, Value};
 use harbor_workload::{Access, Generator, Record, Seen, Tag, Transaction};
 use std::ops::Range;
 
@@ -24,6 +24,10 @@ pub(crate) struct Work {
     pub record: Record,
     /// Where the record goes in its node's log.
     pub index: usize,
+    /// When the body last began to wait for a confirmation.
+    pub confirming_since: Option<Time>,
+    /// Its confirmed reads, in whichever run: when they were asked for, when answered, and what they were.
+    pub revealed: Vec<(Time, Time, Vec<Seen>)>,
 }
 
 /// What a body does beyond what a workload file can ask for.
@@ -35,6 +39,8 @@ pub(crate) struct Quirks {
     pub declares_shadows: bool,
     /// Depending on what it reads, it may return an error, and so write nothing.
     pub may_fail: bool,
+    /// It reveals what it has read after this many objects, as a Redis client in a `WATCH` turn does.
+    pub confirms_after: Option<usize>,
 }
 
 impl Body for Job {
@@ -82,6 +88,9 @@ impl Work {
                 let seen = *run.seen().last().expect("it has just read");
                 check_shadow(seen, &tx.get(shadow_of(access.object), mode_of(access))?);
             }
+            if self.quirks.confirms_after == Some(run.seen().len()) {
+                self.reveal(tx, run.seen())?;
+            }
         }
         self.record.finish_run(run.seen());
         let tag = self.record.tag();
@@ -93,6 +102,12 @@ impl Work {
                 tx.set(shadow_of(object), shadow_value(tag));
             }
         }
+        Ok(())
+    }
+
+    fn reveal(&mut self, tx: &mut Tx, seen: &[Seen]) -> Result<(), Missing> {
+        tx.confirm().inspect_err(|_| self.confirming_since = Some(tx.now()))?;
+        self.revealed.extend(self.confirming_since.take().map(|since| (since, tx.now(), seen.to_vec())));
         Ok(())
     }
 }

@@ -5,9 +5,9 @@ mod job;
 pub(crate) use job::{Job, Quirks, check_shadow, id_of, shadow_of};
 
 use crate::{Ended, Outcome, World, ms};
-use harbor_core::client::Failure;
+use harbor_core::client::{Failure, Trace};
 use harbor_core::{NodeId, Time};
-use harbor_workload::{Arrival, Generator, Micros, Record, Transaction, Workload};
+use harbor_workload::{Arrival, Generator, Micros, Record, Seen, Transaction, Workload};
 use job::Work;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,6 +21,8 @@ pub(crate) struct Clients {
     generators: Vec<Generator>,
     /// One for each node. An open transaction's entry is as it was when submitted.
     pub logs: Vec<Vec<Record>>,
+    /// Reads that were answered outside any transaction's result. Each counts as a reader of its own.
+    revealed: Vec<Record>,
     /// The world's time at the workload's second 0.
     pub epoch: Time,
 }
@@ -32,6 +34,7 @@ impl Clients {
             objects: workload.objects,
             generators,
             logs: vec![Vec::new(); workload.nodes],
+            revealed: Vec::new(),
             epoch: Time(0),
         }
     }
@@ -66,6 +69,8 @@ impl Clients {
             quirks,
             record,
             index,
+            confirming_since: None,
+            revealed: Vec::new(),
         }))
     }
 
@@ -74,6 +79,9 @@ impl Clients {
         for ended in world.take_ended() {
             inspect(&ended);
             let Job::Work(mut work) = ended.body else { continue };
+            for (asked, answered, seen) in std::mem::take(&mut work.revealed) {
+                self.note_revealed(self.micros(asked), self.micros(answered), &seen);
+            }
             let answered = self.micros(ended.ended_at);
             match ended.outcome {
                 Outcome::Committed => work.record.answer(answered, Ok(()), &ended.trace),
@@ -84,10 +92,25 @@ impl Clients {
         }
     }
 
+    /// Enters in the history that `seen` was the state at some moment between these two.
+    pub fn note_revealed(&mut self, asked: Micros, answered: Micros, seen: &[Seen]) {
+        let mut record = self.generators[0].census(0..0, asked).record(asked);
+        record.seed = crate::object_id(self.revealed.len() as u64).0;
+        // It is not part of the census, which must be complete by itself.
+        record.arrival.stream -= 1;
+        record.finish_run(seen);
+        record.answer(answered, Ok(()), &Trace::default());
+        self.revealed.push(record);
+    }
+
     /// Kills every node, so that the history shows what the transactions still open have read and written.
     pub fn close(&mut self, world: &mut World<Job>) {
         world.nodes().into_iter().for_each(|node| world.kill(node));
         self.collect(world, |_| {});
+        if !self.revealed.is_empty() {
+            self.revealed.sort_by_key(|record| record.submitted);
+            self.logs.push(std::mem::take(&mut self.revealed));
+        }
     }
 
     /// Each node loads an even share, `batch` objects at a time. `progress` hears how many are done.
@@ -106,7 +129,7 @@ impl Clients {
         (batch, shadowed): (u32, u32),
         progress: impl FnMut(u32),
     ) -> bool {
-        let quirks = Quirks { shadowed, reads_shadows: true, declares_shadows: true, may_fail: false };
+        let quirks = Quirks { shadowed, reads_shadows: true, declares_shadows: true, ..Quirks::default() };
         self.cover(world, nodes, batch, progress, |clients, now, node, objects| {
             let transaction = clients.generator(node).census(objects, clients.micros(now));
             clients.job(now, node, transaction, quirks)

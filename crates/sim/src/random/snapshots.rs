@@ -6,7 +6,7 @@ use crate::clients::{Clients, Job, check_shadow, id_of, shadow_of};
 use fastrand::Rng;
 use harbor_core::ledger::{Scan, ScanId};
 use harbor_core::{NodeId, ObjectId, Value};
-use harbor_workload::{Micros, Outcome, Record};
+use harbor_workload::{Micros, Outcome};
 use std::collections::BTreeMap;
 
 pub(super) struct Snapshots {
@@ -14,7 +14,6 @@ pub(super) struct Snapshots {
     objects: u32,
     shadowed: u32,
     walk: Option<Walk>,
-    pub log: Vec<Record>,
 }
 
 struct Walk {
@@ -27,7 +26,7 @@ struct Walk {
 
 impl Snapshots {
     pub fn new(rng: Rng, objects: u32, shadowed: u32) -> Snapshots {
-        Snapshots { rng, objects, shadowed, walk: None, log: Vec::new() }
+        Snapshots { rng, objects, shadowed, walk: None }
     }
 
     pub fn is_walking(&self) -> bool {
@@ -48,7 +47,7 @@ impl Snapshots {
         }
     }
 
-    pub fn tend(&mut self, world: &mut World<Job>, clients: &Clients) {
+    pub fn tend(&mut self, world: &mut World<Job>, clients: &mut Clients) {
         let Some(mut walk) = self.walk.take() else { return };
         if !world.is_awake(walk.node) || clients.micros(world.started_at(walk.node)) > walk.fresh_as_of {
             return;
@@ -61,7 +60,7 @@ impl Snapshots {
                     assert!(walk.found.insert(object, value).is_none(), "a snapshot lists {object:?} twice");
                 }
                 let Some(cursor) = page.cursor else {
-                    return self.record(walk, clients, clients.micros(world.now()));
+                    return self.record(walk, clients.micros(world.now()), clients);
                 };
                 walk.asked = world.scan(walk.node, Scan::SnapshotFrom { cursor }, self.page_size());
                 self.walk = Some(walk);
@@ -69,11 +68,9 @@ impl Snapshots {
         }
     }
 
-    fn record(&mut self, mut walk: Walk, clients: &Clients, now: Micros) {
+    fn record(&self, mut walk: Walk, now: Micros, clients: &mut Clients) {
         let generator = clients.generator(walk.node);
-        let mut transaction = generator.census(0..self.objects, now);
-        transaction.seed = self.rng.u64(..);
-        let mut run = generator.run(&transaction);
+        let mut run = generator.run(&generator.census(0..self.objects, now));
         while let Some(access) = run.next_access() {
             run.read(&walk.found.remove(&id_of(access.object)).unwrap_or_default());
         }
@@ -81,11 +78,7 @@ impl Snapshots {
             check_shadow(seen, &walk.found.remove(&shadow_of(seen.object)).unwrap_or_default());
         }
         assert!(walk.found.is_empty(), "a snapshot lists objects that nobody wrote: {:?}", walk.found);
-        let mut record = transaction.record(walk.fresh_as_of);
-        record.finish_run(run.seen());
-        record.answer(now, Ok(()), &Default::default());
-        self.log.push(record);
-        self.log.sort_by_key(|record| record.submitted);
+        clients.note_revealed(walk.fresh_as_of, now, run.seen());
     }
 
     fn page_size(&mut self) -> usize {

@@ -13,6 +13,7 @@ pub(super) struct Traffic {
     rng: Rng,
     pub workload: Workload,
     pub shadowed: u32,
+    confirms: bool,
     /// The streams before this one have quick bodies. The others would clog every line if they were common.
     slow_from: u16,
     due: Agenda<(NodeId, u16)>,
@@ -46,7 +47,15 @@ impl Traffic {
             faults: Vec::new(),
         };
         let shadowed = if rng.bool() { rng.scale(1..=objects.into()) as u32 } else { 0 };
-        Traffic { rng, workload, shadowed, slow_from, due: Agenda::default(), sent: 0 }
+        Traffic {
+            confirms: rng.one_in(4),
+            rng,
+            workload,
+            shadowed,
+            slow_from,
+            due: Agenda::default(),
+            sent: 0,
+        }
     }
 
     /// Plans up to `most` transactions within `span`, from some of `nodes`.
@@ -76,6 +85,7 @@ impl Traffic {
                 reads_shadows: self.rng.one_in(3),
                 declares_shadows: !self.rng.one_in(4),
                 may_fail: self.rng.one_in(10),
+                confirms_after: (self.confirms && self.rng.one_in(5)).then(|| self.rng.usize(1..=3)),
             };
             if world.is_up(node) {
                 clients.submit(

@@ -177,7 +177,7 @@ impl Trial {
             transactions: 0,
         };
         self.clients.close(&mut self.world);
-        self.clients.logs.push(std::mem::take(&mut self.snapshots.log));
+
         match harbor_workload::check(&self.traffic.workload, &self.clients.logs) {
             Ok(verified) => passed.transactions = verified.transactions,
             Err(wrong) if wrong.anomaly == Anomaly::IncompleteCensus && self.severity == Severity::Beyond => {
@@ -219,7 +219,7 @@ impl Trial {
             self.chaos.tend(&mut self.world);
             let judge = Judge { settings: &self.settings, chaos: &self.chaos, calm_since: self.calm_since };
             self.clients.collect(&mut self.world, |ended| judge.examine(ended));
-            self.snapshots.tend(&mut self.world, &self.clients);
+            self.snapshots.tend(&mut self.world, &mut self.clients);
         }
         true
     }

@@ -16,19 +16,22 @@ pub trait Body {
 
 /// One play of a body.
 pub struct Tx<'a> {
+    now: Time,
+    /// How many more calls of `confirm` have been answered.
+    confirmed: u32,
     objects: &'a Objects,
     read: Vec<ObjectId>,
     writes: Vec<(ObjectId, Value)>,
     work: Duration,
 }
 
-/// The body cannot go on without this.
-pub struct Missing(Want);
+/// The body cannot go on without this object, or with none, without a confirmation.
+pub struct Missing(Option<Want>);
 
 impl Tx<'_> {
     /// The value as the transaction found it, whatever it has written since.
     pub fn get(&mut self, object: ObjectId, mode: Mode) -> Result<Value, Missing> {
-        let value = find(self.objects, object).ok_or(Missing(Want { object, mode }))?;
+        let value = find(self.objects, object).ok_or(Missing(Some(Want { object, mode })))?;
         self.read.push(object);
         Ok(value.clone())
     }
@@ -36,6 +39,17 @@ impl Tx<'_> {
     /// At most once for each object.
     pub fn set(&mut self, object: ObjectId, value: Value) {
         self.writes.push((object, value));
+    }
+
+    /// Waits until all that it has read is durable, and was still current at some moment after the call.
+    pub fn confirm(&mut self) -> Result<(), Missing> {
+        self.confirmed = self.confirmed.checked_sub(1).ok_or(Missing(None))?;
+        Ok(())
+    }
+
+    /// The world's time at the start of this play.
+    pub fn now(&self) -> Time {
+        self.now
     }
 
     pub fn work(&mut self, span: Duration) {
@@ -82,12 +96,13 @@ struct Run {
     id: RunId,
     state: RunState,
     worked: Duration,
+    confirmed: u32,
 }
 
 enum RunState {
     Working,
-    /// With what it has read so far, and the object that it lacks.
-    Waiting(Objects, ObjectId),
+    /// With what it has read so far, and the object that it lacks, if it waits for one.
+    Waiting(Objects, Option<ObjectId>),
     Finished,
 }
 
@@ -104,22 +119,25 @@ impl<B: Body> Open<B> {
         Open { ticket, body, submitted_at, runs: 0, run: None }
     }
 
-    pub fn start(&mut self, id: RunId, objects: &Objects) -> Played {
+    pub fn start(&mut self, now: Time, id: RunId, objects: &Objects) -> Played {
         assert!(self.run.is_none(), "{id:?} starts, but the run before was not abandoned");
         self.runs += 1;
-        self.run = Some(Run { id, state: RunState::Working, worked: Duration::ZERO });
-        self.play(objects)
+        self.run = Some(Run { id, state: RunState::Working, worked: Duration::ZERO, confirmed: 0 });
+        self.play(now, objects)
     }
 
-    pub fn resume(&mut self, id: RunId, objects: &Objects) -> Played {
-        let Some(Run { state: RunState::Waiting(read, lacking), .. }) = self.run_with(id) else {
+    pub fn resume(&mut self, now: Time, id: RunId, objects: &Objects) -> Played {
+        let Some(Run { state: RunState::Waiting(read, lacking), confirmed, .. }) = self.run_with(id) else {
             panic!("{id:?} is resumed, but does not wait");
         };
-        assert!(find(objects, *lacking).is_some(), "{id:?} is resumed without {lacking:?}");
+        match *lacking {
+            Some(object) => assert!(find(objects, object).is_some(), "{id:?} is resumed without {object:?}"),
+            None => *confirmed += 1,
+        }
         for (object, value) in read {
             assert_eq!(find(objects, *object), Some(&*value), "{id:?} is resumed with {object:?} changed");
         }
-        self.play(objects)
+        self.play(now, objects)
     }
 
     pub fn abandon(&mut self, id: RunId) {
@@ -152,10 +170,17 @@ impl<B: Body> Open<B> {
         self.run.as_mut().filter(|run| run.id == id)
     }
 
-    fn play(&mut self, objects: &Objects) -> Played {
+    fn play(&mut self, now: Time, objects: &Objects) -> Played {
         debug_assert!(objects.is_sorted_by(|a, b| a.0 < b.0), "a body's objects are not sorted");
-        let mut tx =
-            Tx { objects, read: Vec::with_capacity(objects.len()), writes: Vec::new(), work: Duration::ZERO };
+        let run = self.run.as_mut().expect("only a run is played");
+        let mut tx = Tx {
+            now,
+            confirmed: run.confirmed,
+            objects,
+            read: Vec::with_capacity(objects.len()),
+            writes: Vec::new(),
+            work: Duration::ZERO,
+        };
         let result = self.body.run(&mut tx);
         let Tx { mut read, writes, work, .. } = tx;
         read.sort_unstable();
@@ -164,13 +189,13 @@ impl<B: Body> Open<B> {
             Ok(()) => (RunState::Finished, Step::Finished { read, writes }),
             Err(Missing(want)) => {
                 let seen = objects.iter().filter(|(object, _)| read.binary_search(object).is_ok()).cloned();
-                (
-                    RunState::Waiting(seen.collect(), want.object),
-                    Step::Need { read, wants: Wants::from_elem(want, 1) },
-                )
+                let waiting = RunState::Waiting(seen.collect(), want.map(|want| want.object));
+                match want {
+                    Some(want) => (waiting, Step::Need { read, wants: Wants::from_elem(want, 1) }),
+                    None => (waiting, Step::Confirm { read }),
+                }
             }
         };
-        let run = self.run.as_mut().expect("only a run is played");
         run.state = RunState::Working;
         let after = work - std::mem::replace(&mut run.worked, work);
         Played { run: run.id, step, after, next }

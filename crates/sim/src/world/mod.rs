@@ -271,6 +271,12 @@ impl<B: Body> World<B> {
         let Some(process) = &mut self.machines[usize::from(id.0)].process else { return };
         let mut effects = std::mem::take(&mut self.effects);
         let wake = process.node.poll(clock, &mut effects);
+        let counters = process.node.counters();
+        assert!(
+            counters.nonsense == 0,
+            "node {id} got a message that breaks the protocol: {:?}",
+            counters.rare
+        );
         process.idle_polls = if wake <= clock { process.idle_polls + 1 } else { 0 };
         assert!(
             process.idle_polls < MOST_IDLE_POLLS,
@@ -327,13 +333,14 @@ impl<B: Body> World<B> {
         | Call::Resume(RunId { txn, .. }, _)
         | Call::Abandon(RunId { txn, .. })
         | Call::Done(txn, ..)) = call;
+        let now = self.now;
         let txns = &mut self.process_mut(id).expect("the node is up").txns;
         let Entry::Occupied(mut open) = txns.entry(txn) else {
             panic!("node {id}: {call:?}, but it is not open")
         };
         let played = match call {
-            Call::Run(run, objects) => open.get_mut().start(run, &objects),
-            Call::Resume(run, objects) => open.get_mut().resume(run, &objects),
+            Call::Run(run, objects) => open.get_mut().start(now, run, &objects),
+            Call::Resume(run, objects) => open.get_mut().resume(now, run, &objects),
             Call::Abandon(run) => return open.get_mut().abandon(run),
             Call::Done(_, result, trace) => {
                 let open = open.remove();
