@@ -72,6 +72,11 @@ pub struct Campaign {
 
 /// Runs one seed. `adjust` may change what was drawn, to plant a bug or to ask for a trace.
 pub fn run(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Passed, Failed> {
+    let adjust = |setup: &mut Setup| {
+        adjust(setup);
+        // A trace ends with the panic's backtrace.
+        QUIET.set(!setup.trace);
+    };
     let mut trial = None;
     catch_panic(|| trial.insert(Trial::new(seed, adjust)).run()).map_err(|(place, message)| {
         let circumstances = trial.map_or("at the start".to_owned(), |trial| trial.describe());
@@ -153,11 +158,11 @@ impl fmt::Display for Failed {
 }
 
 thread_local! {
-    static CATCHING: Cell<bool> = const { Cell::new(false) };
+    static QUIET: Cell<bool> = const { Cell::new(false) };
     static CAUGHT: RefCell<(String, String)> = RefCell::default();
 }
 
-/// Returns a panic's place and message. They are printed only if `RUST_BACKTRACE` asks for more.
+/// Returns a panic's place and message. It is printed only if `work` clears `QUIET`.
 fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, (String, String)> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
@@ -168,13 +173,13 @@ fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, (String, String)> {
                 payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
             let place = info.location().map(|place| format!("{}:{}", place.file(), place.line()));
             CAUGHT.set((place.unwrap_or_default(), message.unwrap_or("a panic").to_owned()));
-            if !CATCHING.get() || std::env::var_os("RUST_BACKTRACE").is_some_and(|wish| wish != "0") {
+            if !QUIET.get() {
                 usual(info);
             }
         }));
     });
-    let outer = CATCHING.replace(true);
+    let outer = QUIET.replace(true);
     let result = panic::catch_unwind(AssertUnwindSafe(work));
-    CATCHING.set(outer);
+    QUIET.set(outer);
     result.map_err(|_| CAUGHT.take())
 }
