@@ -1,0 +1,238 @@
+//! A member's failure is its hub's business alone. Numbers are those of the traps in `docs/traps.md`.
+
+mod cast;
+
+use cast::{cell, ms, port};
+use harbor_core::client::Failure;
+use harbor_core::{Lane, NodeId};
+use harbor_sim::{Outcome, Story, named, txn};
+
+/// Two turns in a row earn a member the object.
+fn let_keep(story: &mut Story, member: NodeId, name: &str) {
+    story.commit(member, txn().add(name, 1));
+    story.commit(member, txn().add(name, 1));
+    assert!(story.node(story.hub_of(member)).unwrap().sighting(named(name)).kept);
+}
+
+#[test]
+fn a_member_runs_on_what_it_keeps_without_asking() {
+    let mut story = Story::with(port());
+    let (_, [alice]) = cell(&story, 0);
+    let_keep(&mut story, alice, "stack");
+    let hops = story.counters().object_hops;
+    story.commit(alice, txn().add("stack", 1));
+    assert_eq!(story.counters().object_hops, hops);
+    story.expect("stack", 3);
+}
+
+#[test]
+fn a_paused_keeper_is_fenced_with_no_view_change() {
+    let mut story = Story::with(port());
+    let ((_, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 5));
+    let_keep(&mut story, alice, "stack");
+    let view = story.view().id;
+    story.pause(alice);
+    assert_eq!(story.commit(bob, txn().add("stack", 10)).body.saw("stack"), 2);
+    story.resume(alice);
+    assert_eq!(story.commit(alice, txn().add("stack", 100)).body.saw("stack"), 12);
+    assert_eq!(story.view().id, view);
+    story.expect("stack", 112);
+}
+
+#[test]
+fn a_fenced_members_record_on_kept_objects_is_refused() {
+    let mut story = Story::with(port());
+    let (hub, [alice, bob]) = cell(&story, 0);
+    let_keep(&mut story, alice, "stack");
+    story.hold(alice, hub, Lane::Data);
+    let late = story.submit(alice, txn().add("stack", 100));
+    story.commit(bob, txn().add("stack", 10));
+    story.release(alice, hub);
+    assert_eq!(story.expect_commit(late).body.saw("stack"), 12);
+    story.expect("stack", 112);
+}
+
+#[test]
+fn trap_6_one_record_is_refused_and_the_next_accepted_and_then_the_view_changes() {
+    let mut story = Story::with(port());
+    let (hub, [alice]) = cell(&story, 0);
+    // Alice never hears that her slow turn was revoked, nor what became of either record.
+    let slow = story.submit(alice, txn().add("berth", 1).work(ms(260)));
+    story.run_until("the hub is about to revoke", |story| {
+        story.node(hub).unwrap().sighting(named("berth")).line.iter().any(|turn| turn.waited > ms(190))
+    });
+    let quick = story.submit(alice, txn().add("crane", 1).work(ms(80)));
+    story.hold_from(hub, alice, "Revoked");
+    story.run_until("the revocation is on its way", |story| story.is_holding(hub, alice));
+    story.run_for(ms(110));
+    assert_eq!(story.reached("hub: a void turn's report comes late"), 1);
+    story.kill(hub);
+    story.expect_commit(slow);
+    story.expect_commit(quick);
+    assert!(story.reached("member: records are settled from the log") > 0);
+    story.expect("berth", 1);
+    story.expect("crane", 1);
+}
+
+#[test]
+fn trap_6_the_answer_is_lost_with_the_link() {
+    let mut story = Story::with(port());
+    let (hub, [alice]) = cell(&story, 0);
+    story.hold_from(hub, alice, "Committed");
+    let booking = story.submit(alice, txn().add("berth", 1));
+    story.run_until("the answer is on its way", |story| story.is_holding(hub, alice));
+    story.break_link(hub, alice, Lane::Data);
+    story.heal();
+    story.expect_commit(booking);
+    story.expect("berth", 1);
+}
+
+#[test]
+fn trap_6_a_restarted_member_does_not_take_its_former_outcome_for_its_own() {
+    let mut story = Story::with(port());
+    let (hub, [alice]) = cell(&story, 0);
+    for _ in 0..5 {
+        story.commit(alice, txn().add("crane", 1));
+    }
+    story.restart(alice);
+    story.settle();
+    story.hold_from(alice, hub, "Record");
+    let booking = story.submit(alice, txn().add("berth", 1));
+    story.run_until("record 1 is on its way", |story| story.is_holding(alice, hub));
+    story.kill(hub);
+    story.expect_commit(booking);
+    story.expect("berth", 1);
+}
+
+#[test]
+fn trap_7_what_was_run_on_a_relayed_write_falls_with_it() {
+    let mut story = Story::with(port());
+    let (hub, [first, alice, bob]) = cell(&story, 0);
+    story.submit(first, txn().add("berth", 1).work(ms(30)));
+    story.run_for(ms(15));
+    story.hold_from(alice, hub, "Record");
+    story.submit(alice, txn().add("berth", 10).add("crane", 10));
+    story.run_for(ms(3));
+    let by_alice = story.submit(alice, txn().add("crane", 100));
+    let by_bob = story.submit(bob, txn().add("berth", 1000));
+    story.run_until("alice has relayed the berth", |story| story.counters().relays >= 2);
+    story.run_for(ms(20));
+    assert_eq!((story.outcome(by_alice), story.outcome(by_bob)), (None, None));
+    story.kill(alice);
+    assert_eq!(story.expect_commit(by_bob).body.saw("berth"), 1);
+    assert!(story.reached("hub: a relayed turn falls with the one before") > 0);
+    story.expect("berth", 1001);
+    story.expect("crane", 0);
+}
+
+#[test]
+fn a_relay_that_is_lost_is_made_up_for_by_the_hub() {
+    let mut story = Story::with(port());
+    let (_, [alice, bob]) = cell(&story, 0);
+    story.hold(alice, bob, Lane::Data);
+    story.submit(alice, txn().add("berth", 1).work(ms(30)));
+    story.run_for(ms(15));
+    let booking = story.commit(bob, txn().add("berth", 10));
+    assert_eq!((booking.body.saw("berth"), booking.trace.retries), (1, 0));
+    assert!(story.is_holding(alice, bob));
+}
+
+#[test]
+fn trap_9_a_skipped_turn_still_gathers_its_objects_and_their_copies() {
+    let mut story = Story::with(port());
+    let (hub, [alice, bob]) = cell(&story, 0);
+    let ((_, [writer]), (readers_hub, [reader])) = (cell(&story, 2), cell(&story, 4));
+    story.commit(writer, txn().add("tide", 1));
+    story.commit(reader, txn().read("tide"));
+    story.hold_from(readers_hub, hub, "Move");
+    story.submit(alice, txn().add("tide", 10));
+    story.run_until("the copy is on its way back", |story| story.is_holding(readers_hub, hub));
+    story.kill(alice);
+    let next = story.submit(bob, txn().add("tide", 100));
+    story.run_for(ms(50));
+    assert!(story.node(hub).unwrap().sighting(named("tide")).line.iter().all(|turn| !turn.running));
+    story.release(readers_hub, hub);
+    story.expect_commit(next);
+    story.expect("tide", 101);
+}
+
+#[test]
+fn trap_12_a_members_slow_bodies_do_not_cost_its_fast_ones_their_turns() {
+    let mut story = Story::with(port());
+    let (_, [alice]) = cell(&story, 0);
+    let slow = story.submit(alice, txn().add("plan", 1).work(ms(1500)));
+    while story.outcome(slow).is_none() {
+        assert_eq!(story.commit(alice, txn().add("crane", 1).add(&format!("{:?}", story.now()), 1)).trace.retries, 0);
+    }
+    story.expect_commit(slow);
+    let counters = story.counters();
+    assert!(counters.revocations > 0);
+    assert_eq!(counters.fencings, 0);
+}
+
+#[test]
+fn a_slow_body_gets_longer_turns_until_it_fits() {
+    let mut story = Story::with(port());
+    let ((_, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 3));
+    let slow = story.submit(alice, txn().add("berth", 1000).work(ms(1500)));
+    let mut quick = 0;
+    while story.outcome(slow).is_none() {
+        story.commit(bob, txn().add("berth", 1));
+        quick += 1;
+    }
+    assert_eq!(story.expect_commit(slow).trace.retries, 2);
+    story.expect("berth", 1000 + quick);
+}
+
+#[test]
+fn a_body_past_the_time_limit_fails_and_changes_nothing() {
+    let mut story = Story::with(port());
+    let (_, [alice]) = cell(&story, 0);
+    let endless = story.submit(alice, txn().add("berth", 1).work(ms(30_000)));
+    assert_eq!(story.wait_for(endless).outcome, Outcome::Failed(Failure::TimeLimit));
+    story.expect("berth", 0);
+}
+
+#[test]
+fn trap_14_a_recall_is_answered_after_the_record_that_used_the_object() {
+    let mut story = Story::with(port());
+    let ((_, [alice]), (_, [reader])) = (cell(&story, 0), cell(&story, 4));
+    let_keep(&mut story, alice, "stack");
+    let local = story.submit(alice, txn().add("stack", 10).work(ms(40)));
+    assert_eq!(story.read_on(reader, "stack"), 12);
+    assert_eq!(story.expect_commit(local).trace.retries, 0);
+}
+
+#[test]
+fn trap_17_a_revoked_turns_record_is_refused_though_nobody_has_written_since() {
+    let mut story = Story::with(port());
+    let (hub, [alice]) = cell(&story, 0);
+    story.hold_from(hub, alice, "Revoked");
+    let slow = story.submit(alice, txn().add("berth", 1).work(ms(260)));
+    story.run_until("the record has come", |story| story.reached("hub: a void turn's report comes late") == 1);
+    story.release(hub, alice);
+    story.expect_commit(slow);
+    story.expect("berth", 1);
+}
+
+#[test]
+fn a_deleted_object_leaves_nothing_behind() {
+    let mut story = Story::with(port());
+    let ((_, [alice]), (_, [reader])) = (cell(&story, 0), cell(&story, 4));
+    story.commit(alice, txn().add("visit", 1));
+    story.commit(alice, txn().set("visit", 0));
+    story.commit(reader, txn().read("visit"));
+    story.run_until("no node holds anything", |story| {
+        story.nodes().iter().all(|&id| story.node(id).unwrap().status().objects_held == 0)
+    });
+    story.expect("visit", 0);
+}
+
+#[test]
+fn idle_objects_go_home_when_a_hub_is_full_and_come_back_unchanged() {
+    let mut story = Story::with(port().with(|settings| settings.limits.resting_bytes = 0));
+    let (hub, [alice]) = cell(&story, 0);
+    story.commit(alice, txn().add("stack", 7));
+    story.run_until("the hub has let it go", |story| story.node(hub).unwrap().status().objects_held == 0);
+    story.expect("stack", 7);
+}

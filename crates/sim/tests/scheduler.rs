@@ -1,0 +1,166 @@
+//! Who gets each object next. Numbers are those of the traps in `docs/traps.md`.
+
+mod cast;
+
+use cast::{cell, ms, port};
+use harbor_core::client::MAX_RETRIES;
+use harbor_core::{NodeId, Time};
+use harbor_sim::{Story, Ticket, named, txn};
+
+/// Every node asks for the berth this many times, each with a stack of its own.
+fn storm(story: &mut Story, berth: &str, each: usize) -> Vec<(NodeId, Ticket)> {
+    let asks = story.nodes().into_iter().flat_map(|node| (0..each).map(move |number| (node, number)));
+    let submit = |(node, number)| {
+        (node, story.submit(node, txn().add(berth, 1).add(&format!("{berth} stack {node}.{number}"), 1)))
+    };
+    asks.map(submit).collect()
+}
+
+fn is_pinned(story: &Story, name: &str) -> bool {
+    story.node(story.view().root).unwrap().sighting(named(name)).pinned
+}
+
+/// Writes to the tide without pause, so that a slow reader of it keeps losing, until `until` holds.
+fn churn(story: &mut Story, writer: NodeId, until: impl Fn(&Story) -> bool) -> Vec<Ticket> {
+    let (mut writes, start) = (Vec::new(), story.now());
+    while !story.happens_within(ms(2), &until) {
+        assert!(story.now() - start < ms(20_000), "waited in vain");
+        writes.push(story.submit(writer, txn().add("tide", 1)));
+    }
+    writes
+}
+
+fn chaser() -> harbor_sim::Txn {
+    txn().discover().add("tide", 1_000_000).work(ms(20)).add("berth", 1).work(ms(20)).add("crane", 1)
+}
+
+#[test]
+fn a_storm_visits_each_member_about_once_with_no_retry() {
+    let mut story = Story::with(port());
+    let mut order: Vec<(i64, NodeId)> = Vec::new();
+    for (node, ticket) in storm(&mut story, "berth", 8) {
+        let ended = story.expect_commit(ticket);
+        assert_eq!(ended.trace.retries, 0);
+        order.push((ended.body.saw("berth"), node));
+    }
+    order.sort();
+    let moves = order.windows(2).filter(|pair| pair[0].1 != pair[1].1).count();
+    assert!(moves < 80, "{moves} moves for 60 members");
+    assert!(story.counters().relays > 40);
+    story.expect("berth", 480);
+}
+
+#[test]
+fn a_parked_transaction_claims_nothing() {
+    let mut story = Story::with(port());
+    let ((_, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 5));
+    story.submit(alice, txn().add("berth", 1).work(ms(150)));
+    story.run_for(ms(10));
+    storm(&mut story, "berth", 2);
+    story.run_for(ms(10));
+    let parked = story.submit(bob, txn().add("berth", 1).add("crane", 1));
+    story.run_for(ms(10));
+    assert_eq!(story.commit(alice, txn().add("crane", 10)).body.saw("crane"), 0);
+    assert_eq!(story.expect_commit(parked).body.saw("crane"), 10);
+}
+
+#[test]
+fn unrelated_hot_spots_do_not_wait_for_each_other() {
+    let mut story = Story::with(port());
+    let (_, [alice]) = cell(&story, 0);
+    let blocker = story.submit(alice, txn().add("north", 1).work(ms(180)));
+    story.run_for(ms(10));
+    storm(&mut story, "north", 2);
+    for (_, ticket) in storm(&mut story, "south", 2) {
+        story.expect_commit(ticket);
+    }
+    assert_eq!(story.outcome(blocker), None);
+}
+
+#[test]
+fn a_member_that_is_paused_in_line_costs_one_deadline_and_is_then_skipped() {
+    let mut story = Story::with(port());
+    let (_, [sleeper]) = cell(&story, 3);
+    let mut tickets = storm(&mut story, "berth", 4);
+    story.run_for(ms(2));
+    story.pause(sleeper);
+    tickets.retain(|&(node, _)| node != sleeper);
+    tickets.into_iter().for_each(|(_, ticket)| _ = story.expect_commit(ticket));
+    assert_eq!(story.counters().fencings, 1);
+    story.resume(sleeper);
+    story.run_until("the sleeper has had its turns", |story| story.open_txns(sleeper).is_empty());
+    story.expect("berth", 240);
+}
+
+#[test]
+fn trap_8_a_parked_request_whose_object_has_left_climbs() {
+    let mut story = Story::with(port());
+    let ((_, near), (_, [far])) = (cell::<4>(&story, 0), cell(&story, 5));
+    story.commit(near[0], txn().add("berth", 1));
+    let local = (0..80).map(|number| story.submit(near[number % 4], txn().add("berth", 1).work(ms(1))));
+    let mut tickets: Vec<_> = local.collect();
+    tickets.push(story.submit(far, txn().add("berth", 1)));
+    tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    assert!(story.reached("directory: a held request climbs") > 0);
+    story.expect("berth", 82);
+}
+
+#[test]
+fn a_body_that_keeps_losing_takes_the_pin_token_and_commits_within_the_bound() {
+    let mut story = Story::with(port());
+    let ((_, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 5));
+    let chase = story.submit(alice, chaser());
+    let writes = churn(&mut story, bob, |story| story.outcome(chase).is_some());
+    assert!(story.expect_commit(chase).trace.retries <= MAX_RETRIES);
+    assert_eq!(story.reached("member: a body resorts to the pin token"), 1);
+    writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
+    story.expect("tide", 1_000_000 + writes.len() as i64);
+}
+
+#[test]
+fn trap_11_the_pins_and_the_token_of_a_fenced_holder_are_released() {
+    let mut story = Story::with(port());
+    let ((_, [alice]), (_, [carol]), (_, [bob])) = (cell(&story, 0), cell(&story, 2), cell(&story, 5));
+    story.submit(alice, chaser());
+    let mut writes = churn(&mut story, bob, |story| is_pinned(story, "tide"));
+    story.pause(alice);
+    let second = story.submit(carol, chaser());
+    writes.extend(churn(&mut story, bob, |story| story.outcome(second).is_some()));
+    story.expect_commit(second);
+    assert_eq!(story.reached("hub: a fenced member's pins are released"), 1);
+    assert_eq!(story.reached("member: a body resorts to the pin token"), 2);
+    writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
+    story.expect("tide", 1_000_000 + writes.len() as i64);
+}
+
+#[test]
+fn readers_share_copies_and_the_original_stays() {
+    let mut story = Story::with(port());
+    let (hub, [alice]) = cell(&story, 0);
+    story.commit(alice, txn().add("tides", 5));
+    story.expect("tides", 5);
+    assert!(story.node(hub).unwrap().sighting(named("tides")).original);
+    story.commit(alice, txn().add("tides", 1));
+    story.expect("tides", 6);
+}
+
+#[test]
+fn a_read_of_hundreds_of_busy_objects_finishes_and_is_consistent() {
+    let mut story = Story::with(port());
+    let (nodes, start): (_, Time) = (story.nodes(), story.now());
+    let name = |number: usize| format!("stack {}", number % 300);
+    let (mut census, mut number) = (None, 0);
+    while census.is_none_or(|ticket| story.outcome(ticket).is_none()) {
+        for _ in 0..20 {
+            number += 1;
+            story.submit(nodes[number % 60], txn().add(&name(number), 1).add(&name(number * 7 + 1), -1));
+        }
+        story.run_for(ms(1));
+        assert!(story.now() - start < ms(5000), "the reader starves");
+        if number == 1000 {
+            census = Some(story.submit(nodes[59], (0..300).fold(txn(), |body, each| body.read(&name(each)))));
+        }
+    }
+    let read = &story.expect_commit(census.unwrap()).body;
+    assert_eq!((0..300).map(|each| read.saw(&name(each))).sum::<i64>(), 0);
+}
