@@ -2,10 +2,10 @@
 
 mod cast;
 
-use cast::{cell, ms, port};
+use cast::{cell, port};
 use harbor_core::client::Failure;
 use harbor_core::{Lane, NodeId};
-use harbor_sim::{Outcome, Story, named, txn};
+use harbor_sim::{Outcome, Story, ms, named, txn};
 
 /// Two turns in a row earn a member the object.
 fn let_keep(story: &mut Story, member: NodeId, name: &str) {

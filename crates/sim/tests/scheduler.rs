@@ -2,10 +2,10 @@
 
 mod cast;
 
-use cast::{cell, ms, port};
+use cast::{cell, port};
 use harbor_core::client::MAX_RETRIES;
 use harbor_core::{NodeId, Time};
-use harbor_sim::{Story, Ticket, named, txn};
+use harbor_sim::{Story, Ticket, ms, named, txn};
 
 /// Every node asks for the berth this many times, each with a stack of its own.
 fn storm(story: &mut Story, berth: &str, each: usize) -> Vec<(NodeId, Ticket)> {

@@ -2,7 +2,6 @@
 
 use harbor_core::NodeId;
 use harbor_sim::{Setup, Story};
-use std::time::Duration;
 
 /// Three sites of two cells, each with ten nodes.
 pub fn port() -> Setup {
@@ -16,6 +15,3 @@ pub fn cell<const N: usize>(story: &Story, index: usize) -> (NodeId, [NodeId; N]
     (hub, std::array::from_fn(|_| plain.next().expect("the cell has enough plain members")))
 }
 
-pub fn ms(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
