@@ -112,7 +112,9 @@ fn trap_7_what_was_run_on_a_relayed_write_falls_with_it() {
     story.run_for(ms(15));
     story.hold_from(alice, hub, "Record");
     story.submit(alice, txn().add("berth", 10).add("crane", 10));
-    story.run_for(ms(3));
+    story.run_until("alice is next in line", |story| {
+        story.node(hub).unwrap().sighting(named("berth")).line.len() == 2
+    });
     let by_alice = story.submit(alice, txn().add("crane", 100));
     let by_bob = story.submit(bob, txn().add("berth", 1000));
     story.run_until("alice has relayed the berth", |story| story.counters().relays >= 2);
@@ -162,7 +164,10 @@ fn trap_12_a_members_slow_bodies_do_not_cost_its_fast_ones_their_turns() {
     let (_, [alice]) = cell(&story, 0);
     let slow = story.submit(alice, txn().add("plan", 1).work(ms(1500)));
     while story.outcome(slow).is_none() {
-        assert_eq!(story.commit(alice, txn().add("crane", 1).add(&format!("{:?}", story.now()), 1)).trace.retries, 0);
+        assert_eq!(
+            story.commit(alice, txn().add("crane", 1).add(&format!("{:?}", story.now()), 1)).trace.retries,
+            0
+        );
     }
     story.expect_commit(slow);
     let counters = story.counters();
@@ -209,7 +214,8 @@ fn trap_17_a_revoked_turns_record_is_refused_though_nobody_has_written_since() {
     let (hub, [alice]) = cell(&story, 0);
     story.hold_from(hub, alice, "Revoked");
     let slow = story.submit(alice, txn().add("berth", 1).work(ms(260)));
-    story.run_until("the record has come", |story| story.reached("hub: a void turn's report comes late") == 1);
+    story
+        .run_until("the record has come", |story| story.reached("hub: a void turn's report comes late") == 1);
     story.release(hub, alice);
     story.expect_commit(slow);
     story.expect("berth", 1);

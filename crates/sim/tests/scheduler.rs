@@ -30,8 +30,10 @@ fn churn(story: &mut Story, writer: NodeId, until: impl Fn(&Story) -> bool) -> V
     writes
 }
 
+/// Each run that is restarted gets one object further, so it needs more objects than it has retries.
 fn chaser() -> harbor_sim::Txn {
-    txn().discover().add("tide", 1_000_000).work(ms(20)).add("berth", 1).work(ms(20)).add("crane", 1)
+    let start = txn().discover().add("tide", 1_000_000);
+    (0..20).fold(start, |body, link| body.work(ms(2)).add(&format!("link {link}"), 1))
 }
 
 #[test]

@@ -14,4 +14,3 @@ pub fn cell<const N: usize>(story: &Story, index: usize) -> (NodeId, [NodeId; N]
     let mut plain = story.plain_members().into_iter().filter(|&id| story.hub_of(id) == hub);
     (hub, std::array::from_fn(|_| plain.next().expect("the cell has enough plain members")))
 }
-

@@ -32,8 +32,12 @@ impl Chaos {
                 let disk = if cluster.rng.bool() { old_disks[node].clone() } else { Disk::new() };
                 cluster.restart(node, Some(disk));
             }
-            4 | 5 if *resizes => cluster.command(node, Command::Add(some.iter().map(|&n| all[n].clone()).collect())),
-            6 if *resizes => cluster.command(node, Command::Remove(some.iter().map(|&n| all[n].id).collect())),
+            4 | 5 if *resizes => {
+                cluster.command(node, Command::Add(some.iter().map(|&n| all[n].clone()).collect()))
+            }
+            6 if *resizes => {
+                cluster.command(node, Command::Remove(some.iter().map(|&n| all[n].id).collect()))
+            }
             7 => old_disks[node] = cluster.machines[node].disk.clone(),
             8 => cluster.pause(node, span),
             9 => cluster.sever(&some, &rest),
@@ -62,7 +66,8 @@ fn run(seed: u64) {
     let founders = if resizes { rng.usize(1..=nodes) } else { nodes };
     let cell_size = rng.bool().then(|| rng.usize(1..=nodes));
     let cluster = Cluster::new(seed, &all, founders, |settings| settings.cell_size = cell_size);
-    let mut chaos = Chaos { cluster, all, lost: BTreeSet::new(), old_disks: vec![Disk::new(); nodes], resizes };
+    let mut chaos =
+        Chaos { cluster, all, lost: BTreeSet::new(), old_disks: vec![Disk::new(); nodes], resizes };
     let longest_gap = [10, 100, 1000, 3000][rng.usize(..4)];
     for _ in 0..60 {
         chaos.cluster.run(ms(rng.u64(..longest_gap)));
@@ -87,6 +92,7 @@ fn views_and_cuts_are_agreed_and_never_lost() {
     let seeds = std::env::var("HARBOR_SEEDS").unwrap_or("0..400".into());
     let (first, end) = seeds.split_once("..").expect("a range");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
-    let failed: Vec<u64> = seeds.filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err()).take(5).collect();
+    let failed: Vec<u64> =
+        seeds.filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err()).take(5).collect();
     assert!(failed.is_empty(), "seeds {failed:?} failed");
 }

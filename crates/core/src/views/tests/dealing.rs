@@ -85,7 +85,9 @@ fn after_any_failures_a_warm_node_is_home_and_calm_spreads_the_homes() {
             let down = rng.choose_multiple(members.iter().map(|member| member.id), count);
             let next = deal_to(&members, &down, Some(&last), cell_size);
             for (old, new) in last.shards.iter().zip(&next.shards) {
-                let warm = Vec::from_iter([Some(old.home), old.deputy].into_iter().flatten().filter(|n| !down.contains(n)));
+                let warm = Vec::from_iter(
+                    [Some(old.home), old.deputy].into_iter().flatten().filter(|n| !down.contains(n)),
+                );
                 assert!(warm.is_empty() || warm.contains(&new.home), "seed {seed}");
             }
             last = next;

@@ -183,11 +183,13 @@ fn measure_the_cost_of_many_voters() {
         let mut cluster = Cluster::new(1, &members(nodes, sites, racks), nodes, |_| {});
         let mut measure = |event: &str, act: &dyn Fn(&mut Cluster)| {
             act(&mut cluster);
-            let mut busy: Vec<Duration> = cluster.machines.iter_mut().map(|m| std::mem::take(&mut m.busy)).collect();
+            let mut busy: Vec<Duration> =
+                cluster.machines.iter_mut().map(|m| std::mem::take(&mut m.busy)).collect();
             let leader = busy[cluster.leader()].as_secs_f64() * 1e3;
             busy.sort_unstable();
             let median = busy[nodes / 2].as_secs_f64() * 1e3;
-            let (messages, kb) = (std::mem::take(&mut cluster.messages), std::mem::take(&mut cluster.bytes) / 1000);
+            let (messages, kb) =
+                (std::mem::take(&mut cluster.messages), std::mem::take(&mut cluster.bytes) / 1000);
             println!("| {nodes} | {event} | {messages} | {kb} | {leader:.1} | {median:.3} |");
         };
         measure("founding", &|cluster| _ = cluster.settle(ms(1000)));

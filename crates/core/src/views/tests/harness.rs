@@ -81,7 +81,13 @@ impl Cluster {
             let mut settings = Settings::new(member.id, known.cloned().collect());
             settings.founder = index < founders;
             tune(&mut settings);
-            Machine { settings, disk: Disk::new(), paused_until: Time(0), busy: Duration::ZERO, process: None }
+            Machine {
+                settings,
+                disk: Disk::new(),
+                paused_until: Time(0),
+                busy: Duration::ZERO,
+                process: None,
+            }
         };
         let mut cluster = Cluster {
             now: Time(0),
@@ -217,7 +223,11 @@ impl Cluster {
         let start = self.now;
         while !done(self) {
             let statuses = || (0..self.machines.len().min(12)).map(|node| format!("{:?}", self.status(node)));
-            assert!(self.now - start < within, "not within {within:?}:\n{}", statuses().collect::<Vec<_>>().join("\n"));
+            assert!(
+                self.now - start < within,
+                "not within {within:?}:\n{}",
+                statuses().collect::<Vec<_>>().join("\n")
+            );
             self.run(ms(5));
         }
         self.now - start
@@ -301,14 +311,25 @@ impl Cluster {
         match event {
             Event::Entered(view) => {
                 assert!(process.view.as_ref().is_none_or(|old| old.id < view.id), "node {node} went back");
-                assert_eq!(**self.views.entry(view.id).or_insert(view.clone()), *view, "two views with one id");
+                assert_eq!(
+                    **self.views.entry(view.id).or_insert(view.clone()),
+                    *view,
+                    "two views with one id"
+                );
                 if !self.forced {
                     assert!(view.id >= process.floor, "node {node} entered a view that it may have sealed");
                     let cut_before = self.cuts.range(..view.id).next_back().map(|(_, cut)| cut.first_round);
-                    assert!(view.previous.as_ref().map(|cut| cut.first_round) >= cut_before, "a cut was lost");
+                    assert!(
+                        view.previous.as_ref().map(|cut| cut.first_round) >= cut_before,
+                        "a cut was lost"
+                    );
                 }
                 if view.root == process.io.me && view.holders[&view.root] == process.io.incarnation {
-                    let cut = Cut { members: view.members.clone(), first_round: Round(view.id.0), history: Default::default() };
+                    let cut = Cut {
+                        members: view.members.clone(),
+                        first_round: Round(view.id.0),
+                        history: Default::default(),
+                    };
                     process.views.propose_cut(&mut process.io, view.id, cut);
                 }
                 process.view = Some(view);
