@@ -91,7 +91,13 @@ impl Follower {
                 }
                 return;
             }
-            Kind::PreVote => self.hold_off(cx.now + 2 * cx.pace.grace),
+            Kind::PreVote => {
+                // Another candidate would most likely do no better. But this one may be deaf, so not for ever.
+                let turn = turn(cx.pace, self.rank);
+                self.hold_off(
+                    (cx.now + turn).min(self.trusted_until + 16 * turn).max(cx.now + 2 * cx.pace.grace),
+                );
+            }
             Kind::Vote => self.hold_off(cx.now + cx.pace.patience),
             Kind::PreVoted if message.reject && group.is_canvassing() && !self.deferred => {
                 self.deferred = true;
