@@ -22,6 +22,8 @@ pub(crate) struct State {
     cut_before: Option<Cut>,
     newest: Option<Newest>,
     last_view: ViewId,
+    /// The addresses of those who are members no more, but may still have seats.
+    former: Vec<Member>,
     /// What operators have asked for, and no cut has yet brought about. Sorted by id.
     pub joining: Vec<Member>,
     pub leaving: BTreeSet<NodeId>,
@@ -75,11 +77,11 @@ impl State {
     /// Members past, present and future. Some come more than once.
     pub fn everybody(&self) -> impl Iterator<Item = &Member> {
         let changed = self.newest.iter().flat_map(|newest| newest.members.iter().flatten());
-        self.members_before.iter().chain(changed).chain(&self.joining)
+        self.members_before.iter().chain(changed).chain(&self.joining).chain(&self.former)
     }
 
     pub fn address(&self, node: NodeId) -> Option<&Member> {
-        [self.view_members(), &self.joining, &self.members_before]
+        [self.view_members(), &self.joining, &self.members_before, &self.former]
             .into_iter()
             .find_map(|list| find(list, node))
     }
@@ -172,7 +174,12 @@ impl State {
         if let Some(Newest { cut: Some(cut), members, .. }) = self.newest.take() {
             self.cut_before = Some(cut);
             if let Some(members) = members {
-                self.members_before = members;
+                let old = std::mem::replace(&mut self.members_before, members);
+                self.former
+                    .extend(old.into_iter().filter(|member| find(&self.members_before, member.id).is_none()));
+                self.former.retain(|member| self.seating.seat_of(member.id).is_some());
+                self.former.sort_by_key(|member| member.id);
+                self.former.dedup_by_key(|member| member.id);
             }
         }
         self.lineage.get_or_insert(dealer);

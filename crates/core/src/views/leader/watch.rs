@@ -6,7 +6,7 @@ use crate::views::consensus::{Group, Seat, State};
 use crate::views::context::Context;
 use crate::views::message::{Ack, Beat, Rank};
 use crate::{Incarnation, NodeId, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Followers without a role who are made officers, to be first in line for the leadership.
@@ -14,7 +14,7 @@ const SUCCESSORS: usize = 6;
 
 #[derive(Default)]
 pub(super) struct Watch {
-    /// Everybody who is, or is about to be, a member. The leader too.
+    /// Everybody who is a member, is about to be one, or still has a seat. The leader too.
     pub peers: BTreeMap<NodeId, Peer>,
     next_fast_beat: Time,
     next_slow_beat: Time,
@@ -95,9 +95,10 @@ impl Watch {
     /// Follows a change of state, and greets whoever is new.
     pub fn enrol(&mut self, cx: &mut Context, group: &Group) {
         let state = group.state();
-        self.peers.retain(|&node, _| state.expects(node) || state.seating.seat_of(node).is_some());
-        let new = |node: &NodeId| !self.peers.contains_key(node) && state.expects(*node);
-        let new: Vec<NodeId> = state.everybody().map(|member| member.id).filter(new).collect();
+        let counts = |node: NodeId| state.expects(node) || state.seating.seat_of(node).is_some();
+        self.peers.retain(|&node, _| counts(node));
+        let new = |node: &NodeId| !self.peers.contains_key(node) && counts(*node);
+        let new: BTreeSet<NodeId> = state.everybody().map(|member| member.id).filter(new).collect();
         self.peers.extend(new.iter().map(|&node| (node, Peer::default())));
         self.rank(cx.io.me, state);
         self.next_fast_beat = self.next_fast_beat.min(cx.now + cx.pace.fast_beat);
