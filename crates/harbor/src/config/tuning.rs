@@ -87,7 +87,7 @@ impl Tuning {
         millis(self.slow_ms.unwrap_or(250.0))
     }
 
-    pub(crate) fn token_retention(&self) -> Duration {
+    pub fn token_retention(&self) -> Duration {
         Duration::from_secs_f64(self.token_retention_s.unwrap_or(600.0))
     }
 

@@ -1,0 +1,45 @@
+//! Reading numbers and options out of a request, with Redis's errors.
+
+use crate::error::{Outcome, SYNTAX};
+use crate::resp::{Arg, parse_integer};
+
+pub const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
+
+pub fn integer(arg: &[u8]) -> Outcome<i64> {
+    Ok(parse_integer(arg).ok_or(NOT_AN_INTEGER)?)
+}
+
+/// An integer whose sign can be flipped.
+pub fn symmetric(arg: &[u8]) -> Outcome<i64> {
+    match integer(arg)? {
+        i64::MIN => Err(format!("ERR value is out of range, value must between {} and {}", -i64::MAX, i64::MAX).into()),
+        number => Ok(number),
+    }
+}
+
+pub fn at_least(least: i64, arg: &[u8], otherwise: &'static str) -> Outcome<usize> {
+    Ok(parse_integer(arg).filter(|&number| number >= least).ok_or(otherwise)? as usize)
+}
+
+pub fn add(number: i64, increment: i64) -> Outcome<i64> {
+    Ok(number.checked_add(increment).ok_or("ERR increment or decrement would overflow")?)
+}
+
+/// Whether `arg` is this word, in any case.
+pub fn is(arg: &[u8], word: &str) -> bool {
+    arg.eq_ignore_ascii_case(word.as_bytes())
+}
+
+/// The words at the end of a request: options, some followed by a value.
+pub struct Options<'a>(pub &'a [Arg]);
+
+impl<'a> Options<'a> {
+    /// The next option, in lower case.
+    pub fn word(&mut self) -> Option<Vec<u8>> {
+        self.0.split_off_first().map(|word| word.to_ascii_lowercase())
+    }
+
+    pub fn value(&mut self) -> Outcome<&'a [u8]> {
+        Ok(self.0.split_off_first().ok_or(SYNTAX)?)
+    }
+}

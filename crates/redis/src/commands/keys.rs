@@ -1,0 +1,61 @@
+//! Commands for keys of any type.
+
+use super::args::{Options, integer};
+use crate::error::{NO_SUCH_KEY, Outcome, SYNTAX};
+use crate::keyspace::Keyspace;
+use crate::resp::{Arg, Reply};
+
+pub fn del(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+    args[1..].iter().map(|key| keyspace.delete(key).map(usize::from)).sum::<Outcome<_>>().map(Reply::count)
+}
+
+pub fn exists(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+    let found = args[1..].iter().map(|key| keyspace.get(key).map(|entry| usize::from(entry.is_some())));
+    found.sum::<Outcome<_>>().map(Reply::count)
+}
+
+pub fn type_of(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+    Ok(Reply::Status(keyspace.get(&args[1])?.map_or("none", |entry| entry.kind.name()).into()))
+}
+
+pub fn rename(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+    let entry = keyspace.get(&args[1])?.ok_or(NO_SUCH_KEY)?;
+    if args[1] != args[2] {
+        keyspace.delete(&args[1])?;
+        keyspace.put(&args[2], entry)?;
+    }
+    Ok(Reply::OK)
+}
+
+pub fn renamenx(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+    keyspace.get(&args[1])?.ok_or(NO_SUCH_KEY)?;
+    let vacant = keyspace.get(&args[2])?.is_none();
+    if vacant {
+        rename(keyspace, args)?;
+    }
+    Ok(Reply::flag(vacant))
+}
+
+pub fn copy(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+    let (mut options, mut replace) = (Options(&args[3..]), false);
+    while let Some(word) = options.word() {
+        match &word[..] {
+            b"replace" => replace = true,
+            b"db" => check_database(options.value()?)?,
+            _ => return Err(SYNTAX.into()),
+        }
+    }
+    if args[1] == args[2] {
+        return Err("ERR source and destination objects are the same".into());
+    }
+    match keyspace.get(&args[1])? {
+        Some(entry) if replace || keyspace.get(&args[2])?.is_none() => keyspace.put(&args[2], entry)?,
+        _ => return Ok(Reply::flag(false)),
+    }
+    Ok(Reply::flag(true))
+}
+
+/// There is only database 0.
+pub fn check_database(index: &[u8]) -> Outcome<()> {
+    Ok((integer(index)? == 0).then_some(()).ok_or("ERR DB index is out of range")?)
+}

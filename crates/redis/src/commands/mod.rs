@@ -1,0 +1,156 @@
+//! Commands: finding one, checking a request for it, and running it.
+//!
+//! A command is a plain function from a [`Keyspace`] and its arguments to a reply. It checks things in the
+//! order in which Redis 7 does, so that a request with two mistakes gets the same error from both.
+
+pub mod args;
+mod expiry;
+pub mod filter;
+mod float;
+mod hashes;
+mod keys;
+mod lcs;
+mod lists;
+mod local;
+mod strings;
+mod table;
+
+pub use table::COMMANDS;
+
+use crate::error::{Error, Outcome, quoted};
+use crate::keyspace::{KeySet, Keyspace, check_key};
+use crate::resp::{Arg, parse_integer};
+use crate::script;
+use crate::session::{Control, Session};
+use harbor::{Mode, config::Role};
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+/// A known command, with a fitting number of arguments.
+pub struct Request {
+    pub command: &'static Command,
+    /// The command's name comes first.
+    pub args: Vec<Arg>,
+}
+
+pub struct Command {
+    /// In lower case. A subcommand is `command|subcommand`.
+    pub name: &'static str,
+    /// How many words a request has, the name included. If negative, at least that many.
+    arity: i8,
+    /// The least that a user must be.
+    pub role: Role,
+    keys: Keys,
+    pub handler: Handler,
+}
+
+/// Which arguments are keys.
+#[derive(Clone, Copy)]
+enum Keys {
+    None,
+    First(usize),
+    /// Each one, or every second.
+    Every(usize),
+    /// The argument at this index says how many follow it.
+    CountedAt(usize),
+}
+
+#[derive(Clone, Copy)]
+pub enum Handler {
+    /// Runs inside a transaction.
+    Data(fn(&mut Keyspace, &[Arg]) -> Outcome),
+    /// The same, but no script may call it.
+    Script(fn(&mut Keyspace, &[Arg]) -> Outcome),
+    /// Needs nothing, and may run anywhere.
+    Local(fn(&[Arg]) -> Outcome),
+    /// Concerns the connection or all keys, and so cannot be part of a transaction.
+    Session(fn(&mut Session, &[Arg]) -> Outcome),
+    /// Shapes transactions.
+    Control(Control),
+}
+
+impl Command {
+    /// By its name, or by that of a command and a subcommand.
+    pub fn named(words: &[&Arg]) -> Option<&'static Command> {
+        static BY_NAME: LazyLock<HashMap<&[u8], &Command>> =
+            LazyLock::new(|| COMMANDS.iter().map(|command| (command.name.as_bytes(), command)).collect());
+        let letters = words.iter().flat_map(|word| b"|".iter().chain(*word)).skip(1);
+        BY_NAME.get(&letters.take(32).map(u8::to_ascii_lowercase).collect::<Vec<u8>>()[..]).copied()
+    }
+
+    /// The command that a request, which must not be empty, asks for.
+    pub fn of(args: &[Arg]) -> Outcome<&'static Command> {
+        let plain = Command::named(&[&args[0]]).filter(|command| !command.name.contains('|'));
+        plain.or_else(|| Command::named(&[&args[0], args.get(1)?])).ok_or_else(|| unknown(args))
+    }
+
+    pub fn accepts(&self, args: &[Arg]) -> bool {
+        let words = usize::from(self.arity.unsigned_abs());
+        args.len() == words || self.arity < 0 && args.len() > words
+    }
+}
+
+fn unknown(args: &[Arg]) -> Error {
+    let name = quoted(&args[0]);
+    let prefix = format!("{}|", name.to_lowercase());
+    if COMMANDS.iter().any(|command| command.name.starts_with(&prefix)) {
+        let Some(subcommand) = args.get(1) else { return Error::arity(&name.to_lowercase()) };
+        return format!("ERR unknown subcommand '{}'. Try {} HELP.", quoted(subcommand), name.to_uppercase()).into();
+    }
+    let mut beginning = String::new();
+    for arg in &args[1..] {
+        let Some(room @ 1..) = 128usize.checked_sub(beginning.len()) else { break };
+        beginning += &format!("'{}' ", quoted(&arg[..arg.len().min(room)]));
+    }
+    format!("ERR unknown command '{name}', with args beginning with: {beginning}").into()
+}
+
+impl Request {
+    pub fn parse(args: Vec<Arg>) -> Outcome<Request> {
+        let command = Command::of(&args)?;
+        if !command.accepts(&args) {
+            return Err(Error::arity(command.name));
+        }
+        let request = Request { command, args };
+        request.keys().try_for_each(check_key)?;
+        Ok(request)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        let (keys, step) = match self.command.keys {
+            Keys::None => (None, 1),
+            Keys::First(count) => (self.args.get(1..=count), 1),
+            Keys::Every(step) => (self.args.get(1..), step),
+            Keys::CountedAt(at) => {
+                let count = parse_integer(&self.args[at]).and_then(|count| usize::try_from(count).ok());
+                (self.args[at + 1..].get(..count.unwrap_or(0)), 1)
+            }
+        };
+        keys.unwrap_or_default().iter().step_by(step).map(|key| &key[..])
+    }
+
+    /// What it may do to its keys.
+    pub fn mode(&self) -> Mode {
+        let writes = self.command.role > Role::ReadOnly || matches!(self.command.name, "eval" | "evalsha");
+        if writes { Mode::Write } else { Mode::Read }
+    }
+
+    /// Adds all the keys that it is known to need, in no stronger mode than `most`.
+    pub fn declare(&self, keys: &mut KeySet, most: Mode) {
+        self.keys().for_each(|key| keys.add(key, self.mode().min(most)));
+        script::declare(self, keys);
+    }
+
+    /// Runs it as a part of a transaction. If it fails, it has changed nothing.
+    pub fn run(&self, keyspace: &mut Keyspace) -> Outcome {
+        match self.command.handler {
+            Handler::Data(run) | Handler::Script(run) => keyspace.attempt(|keyspace| run(keyspace, &self.args)),
+            Handler::Local(run) => run(&self.args),
+            // Their effect on a block was had when they were queued, or is had by its `EXEC`.
+            Handler::Control(Control::Once | Control::Unwatch) => Ok(crate::resp::Reply::OK),
+            Handler::Session(_) | Handler::Control(_) => Err(NOT_IN_A_TRANSACTION.into()),
+        }
+    }
+}
+
+pub const NOT_IN_A_TRANSACTION: &str = "ERR Command not allowed inside a transaction";

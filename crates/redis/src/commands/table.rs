@@ -1,0 +1,139 @@
+//! Every command: its name, how many words it takes, what it may do, where its keys are, and its code.
+
+use super::expiry::Unit::{Ex, ExAt, Px, PxAt};
+use super::lists::End::{Left, Right};
+use super::{Command, Handler, Keys, expiry, hashes, keys, lcs, lists, local, strings};
+use crate::resp::Reply;
+use crate::script;
+use crate::session::{Control, greeting, walks};
+use harbor::config::Role::{self, Admin, ReadOnly, ReadWrite};
+use Handler::{Data, Local, Script, Session};
+
+const NONE: Keys = Keys::None;
+const ONE: Keys = Keys::First(1);
+const TWO: Keys = Keys::First(2);
+const ALL: Keys = Keys::Every(1);
+
+const fn command(name: &'static str, arity: i8, role: Role, keys: Keys, handler: Handler) -> Command {
+    Command { name, arity, role, keys, handler }
+}
+
+#[rustfmt::skip]
+pub static COMMANDS: &[Command] = &[
+    // Strings
+    command("append",        3, ReadWrite, ONE, Data(strings::append)),
+    command("decr",          2, ReadWrite, ONE, Data(|space, args| strings::increase(space, &args[1], -1))),
+    command("decrby",        3, ReadWrite, ONE, Data(strings::decrby)),
+    command("get",           2, ReadOnly,  ONE, Data(strings::get)),
+    command("getdel",        2, ReadWrite, ONE, Data(strings::getdel)),
+    command("getex",        -2, ReadWrite, ONE, Data(strings::getex)),
+    command("getrange",      4, ReadOnly,  ONE, Data(strings::getrange)),
+    command("getset",        3, ReadWrite, ONE, Data(strings::getset)),
+    command("incr",          2, ReadWrite, ONE, Data(|space, args| strings::increase(space, &args[1], 1))),
+    command("incrby",        3, ReadWrite, ONE, Data(strings::incrby)),
+    command("incrbyfloat",   3, ReadWrite, ONE, Data(strings::incrbyfloat)),
+    command("lcs",          -3, ReadOnly,  TWO, Data(lcs::lcs)),
+    command("mget",         -2, ReadOnly,  ALL, Data(strings::mget)),
+    command("mset",         -3, ReadWrite, Keys::Every(2), Data(strings::mset)),
+    command("msetnx",       -3, ReadWrite, Keys::Every(2), Data(strings::msetnx)),
+    command("psetex",        4, ReadWrite, ONE, Data(|space, args| strings::setex(space, args, Px))),
+    command("set",          -3, ReadWrite, ONE, Data(strings::set)),
+    command("setex",         4, ReadWrite, ONE, Data(|space, args| strings::setex(space, args, Ex))),
+    command("setnx",         3, ReadWrite, ONE, Data(strings::msetnx)),
+    command("setrange",      4, ReadWrite, ONE, Data(strings::setrange)),
+    command("strlen",        2, ReadOnly,  ONE, Data(strings::strlen)),
+    command("substr",        4, ReadOnly,  ONE, Data(strings::getrange)),
+    // Lists
+    command("lindex",        3, ReadOnly,  ONE, Data(lists::lindex)),
+    command("linsert",       5, ReadWrite, ONE, Data(lists::linsert)),
+    command("llen",          2, ReadOnly,  ONE, Data(lists::llen)),
+    command("lmove",         5, ReadWrite, TWO, Data(lists::lmove)),
+    command("lmpop",        -4, ReadWrite, Keys::CountedAt(1), Data(lists::lmpop)),
+    command("lpop",         -2, ReadWrite, ONE, Data(|space, args| lists::pop(space, args, Left))),
+    command("lpos",         -3, ReadOnly,  ONE, Data(lists::lpos)),
+    command("lpush",        -3, ReadWrite, ONE, Data(|space, args| lists::push(space, args, Left))),
+    command("lpushx",       -3, ReadWrite, ONE, Data(|space, args| lists::pushx(space, args, Left))),
+    command("lrange",        4, ReadOnly,  ONE, Data(lists::lrange)),
+    command("lrem",          4, ReadWrite, ONE, Data(lists::lrem)),
+    command("lset",          4, ReadWrite, ONE, Data(lists::lset)),
+    command("ltrim",         4, ReadWrite, ONE, Data(lists::ltrim)),
+    command("rpop",         -2, ReadWrite, ONE, Data(|space, args| lists::pop(space, args, Right))),
+    command("rpoplpush",     3, ReadWrite, TWO, Data(|space, args| lists::transfer(space, args, Right, Left))),
+    command("rpush",        -3, ReadWrite, ONE, Data(|space, args| lists::push(space, args, Right))),
+    command("rpushx",       -3, ReadWrite, ONE, Data(|space, args| lists::pushx(space, args, Right))),
+    // Hashes
+    command("hdel",         -3, ReadWrite, ONE, Data(hashes::hdel)),
+    command("hexists",       3, ReadOnly,  ONE, Data(hashes::hexists)),
+    command("hget",          3, ReadOnly,  ONE, Data(hashes::hget)),
+    command("hgetall",       2, ReadOnly,  ONE, Data(hashes::hgetall)),
+    command("hincrby",       4, ReadWrite, ONE, Data(hashes::hincrby)),
+    command("hincrbyfloat",  4, ReadWrite, ONE, Data(hashes::hincrbyfloat)),
+    command("hkeys",         2, ReadOnly,  ONE, Data(hashes::hkeys)),
+    command("hlen",          2, ReadOnly,  ONE, Data(hashes::hlen)),
+    command("hmget",        -3, ReadOnly,  ONE, Data(hashes::hmget)),
+    command("hmset",        -4, ReadWrite, ONE, Data(|space, args| hashes::hset(space, args).map(|_| Reply::OK))),
+    command("hrandfield",   -2, ReadOnly,  ONE, Data(hashes::hrandfield)),
+    command("hscan",        -3, ReadOnly,  ONE, Data(hashes::hscan)),
+    command("hset",         -4, ReadWrite, ONE, Data(hashes::hset)),
+    command("hsetnx",        4, ReadWrite, ONE, Data(hashes::hsetnx)),
+    command("hstrlen",       3, ReadOnly,  ONE, Data(hashes::hstrlen)),
+    command("hvals",         2, ReadOnly,  ONE, Data(hashes::hvals)),
+    // Keys of any type
+    command("copy",         -3, ReadWrite, TWO, Data(keys::copy)),
+    command("del",          -2, ReadWrite, ALL, Data(keys::del)),
+    command("exists",       -2, ReadOnly,  ALL, Data(keys::exists)),
+    command("rename",        3, ReadWrite, TWO, Data(keys::rename)),
+    command("renamenx",      3, ReadWrite, TWO, Data(keys::renamenx)),
+    command("touch",        -2, ReadOnly,  ALL, Data(keys::exists)),
+    command("type",          2, ReadOnly,  ONE, Data(keys::type_of)),
+    command("unlink",       -2, ReadWrite, ALL, Data(keys::del)),
+    // Expiry
+    command("expire",       -3, ReadWrite, ONE, Data(|space, args| expiry::expire(space, args, Ex))),
+    command("expireat",     -3, ReadWrite, ONE, Data(|space, args| expiry::expire(space, args, ExAt))),
+    command("expiretime",    2, ReadOnly,  ONE, Data(|space, args| expiry::ttl(space, args, ExAt))),
+    command("persist",       2, ReadWrite, ONE, Data(expiry::persist)),
+    command("pexpire",      -3, ReadWrite, ONE, Data(|space, args| expiry::expire(space, args, Px))),
+    command("pexpireat",    -3, ReadWrite, ONE, Data(|space, args| expiry::expire(space, args, PxAt))),
+    command("pexpiretime",   2, ReadOnly,  ONE, Data(|space, args| expiry::ttl(space, args, PxAt))),
+    command("pttl",          2, ReadOnly,  ONE, Data(|space, args| expiry::ttl(space, args, Px))),
+    command("ttl",           2, ReadOnly,  ONE, Data(|space, args| expiry::ttl(space, args, Ex))),
+    // All keys
+    command("dbsize",        1, ReadOnly,  NONE, Session(walks::dbsize)),
+    command("flushall",     -1, Admin,     NONE, Session(walks::flushall)),
+    command("flushdb",      -1, Admin,     NONE, Session(walks::flushall)),
+    command("keys",          2, ReadOnly,  NONE, Session(walks::keys)),
+    command("scan",         -2, ReadOnly,  NONE, Session(walks::scan)),
+    // Transactions
+    command("discard",       1, ReadOnly,  NONE, Handler::Control(Control::Discard)),
+    command("exec",          1, ReadOnly,  NONE, Handler::Control(Control::Exec)),
+    command("multi",         1, ReadOnly,  NONE, Handler::Control(Control::Multi)),
+    command("once",         -2, ReadWrite, NONE, Handler::Control(Control::Once)),
+    command("unwatch",       1, ReadOnly,  NONE, Handler::Control(Control::Unwatch)),
+    command("watch",        -2, ReadOnly,  ALL,  Handler::Control(Control::Watch)),
+    // Scripts. What a script may do is checked as it runs.
+    command("eval",         -3, ReadOnly,  Keys::CountedAt(2), Script(script::eval)),
+    command("eval_ro",      -3, ReadOnly,  Keys::CountedAt(2), Script(script::eval)),
+    command("evalsha",      -3, ReadOnly,  Keys::CountedAt(2), Script(script::eval)),
+    command("evalsha_ro",   -3, ReadOnly,  Keys::CountedAt(2), Script(script::eval)),
+    command("script|exists", -3, ReadOnly,  NONE, Script(script::exists)),
+    command("script|flush", -2, Admin,     NONE, Session(walks::flush_scripts)),
+    command("script|kill",   2, ReadOnly,  NONE, Local(|_| Err("NOTBUSY No scripts in execution right now.".into()))),
+    command("script|load",   3, ReadWrite, NONE, Script(script::load)),
+    // The connection
+    command("auth",         -2, ReadOnly,  NONE, Session(greeting::auth)),
+    command("client|getname", 2, ReadOnly, NONE, Session(greeting::client_getname)),
+    command("client|id",     2, ReadOnly,  NONE, Session(greeting::client_id)),
+    command("client|info",   2, ReadOnly,  NONE, Session(greeting::client_info)),
+    command("client|setinfo", 4, ReadOnly, NONE, Local(|_| Ok(Reply::OK))),
+    command("client|setname", 3, ReadOnly, NONE, Session(greeting::client_setname)),
+    command("command",      -1, ReadOnly,  NONE, Local(local::command)),
+    command("config|get",   -3, ReadOnly,  NONE, Local(local::config_get)),
+    command("echo",          2, ReadOnly,  NONE, Local(local::ping)),
+    command("hello",        -1, ReadOnly,  NONE, Session(greeting::hello)),
+    command("info",         -1, ReadOnly,  NONE, Session(greeting::info)),
+    command("ping",         -1, ReadOnly,  NONE, Local(local::ping)),
+    command("quit",         -1, ReadOnly,  NONE, Handler::Control(Control::Quit)),
+    command("reset",         1, ReadOnly,  NONE, Handler::Control(Control::Reset)),
+    command("select",        2, ReadOnly,  NONE, Local(|args| keys::check_database(&args[1]).map(|()| Reply::OK))),
+    command("time",          1, ReadOnly,  NONE, Local(local::time)),
+];

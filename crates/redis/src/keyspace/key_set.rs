@@ -1,0 +1,46 @@
+//! The keys that a transaction declares.
+
+use harbor::{Harbor, Mode, Transaction};
+use std::collections::BTreeMap;
+
+/// Each key once, in the strongest mode in which it was added.
+#[derive(Clone, Debug, Default)]
+pub struct KeySet(BTreeMap<Vec<u8>, Mode>);
+
+impl KeySet {
+    pub fn add(&mut self, key: &[u8], mode: Mode) {
+        match self.0.get_mut(key) {
+            Some(old) => *old = mode.max(*old),
+            None => drop(self.0.insert(key.to_vec(), mode)),
+        }
+    }
+
+    pub fn add_all(&mut self, other: &KeySet) {
+        other.0.iter().for_each(|(key, &mode)| self.add(key, mode));
+    }
+
+    pub fn remove(&mut self, key: &[u8]) {
+        self.0.remove(key);
+    }
+
+    /// The memory that it takes, roughly.
+    pub fn weight(&self) -> usize {
+        self.0.keys().map(|key| key.len() + 64).sum()
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.0.contains_key(key)
+    }
+
+    pub fn in_mode(&self, mode: Mode) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().filter(move |(_, wanted)| **wanted == mode).map(|(key, _)| &key[..])
+    }
+
+    pub fn overlaps(&self, other: &KeySet) -> bool {
+        self.0.keys().any(|key| other.contains(key))
+    }
+
+    pub fn declare<'h>(&self, harbor: &'h Harbor) -> Transaction<'h> {
+        harbor.transaction().reads(self.in_mode(Mode::Read)).writes(self.in_mode(Mode::Write))
+    }
+}

@@ -1,0 +1,32 @@
+//! Serves a Harbor node to any Redis client. `docs/redis.md` says what clients may expect.
+//!
+//! ```no_run
+//! let harbor = harbor::Harbor::open("harbor-data")?;
+//! let server = harbor_redis::serve_on(&harbor, std::net::TcpListener::bind("127.0.0.1:6379")?)?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! This crate uses only the public library. From the socket inward:
+//!
+//! | Part | Does |
+//! |---|---|
+//! | `server` | Accepts connections, gives each a thread, bounds their buffers; reclaims expired keys |
+//! | `resp` | Bytes to requests, replies to bytes |
+//! | `session` | One connection's state: login, `MULTI`, `WATCH` and its turns. Turns requests into transactions |
+//! | `commands`, `script` | What runs inside a transaction |
+//! | `keyspace` | Types, expiry and write marks, on top of the library's bytes |
+//!
+//! Invariant: a reply that depends on any key is sent only once what it reveals is durable. That holds for
+//! errors too, so inside a transaction an error is an ordinary result, and waits for the commit.
+
+mod commands;
+mod error;
+mod keyspace;
+mod limits;
+mod resp;
+mod script;
+mod server;
+mod session;
+
+pub use server::{Server, serve, serve_on};
+pub use session::{Service, Session};

@@ -1,0 +1,53 @@
+//! Every limit that a client can meet. `docs/redis.md` publishes them.
+
+use std::time::Duration;
+
+const MIB: usize = 1 << 20;
+
+/// Fewer if the process may not open twice as many files: clients must not take the node's last descriptor.
+pub const CONNECTIONS: usize = 10_000;
+/// How long a connection may stay without a password, where one is needed.
+pub const LOGIN_TIME: Duration = Duration::from_secs(10);
+/// One request before login.
+pub const LOGIN_BYTES: usize = 16 << 10;
+/// One inline command.
+pub const LINE_BYTES: usize = 64 << 10;
+/// One request, or all of a `MULTI` block. Far above what an object holds, so that a value that is too
+/// large costs its sender an error and not the connection.
+pub const REQUEST_BYTES: usize = 32 * MIB;
+/// The replies to one command, block or script.
+pub const REPLY_BYTES: usize = 64 * MIB;
+/// With more than this unsent, a connection's commands wait for the client to read...
+pub const UNSENT_BYTES: usize = 64 * MIB;
+/// ...for this long, and then it is closed.
+pub const UNSENT_TIME: Duration = Duration::from_secs(10);
+/// What any connection may buffer, whatever the others do.
+pub const OWN_BUFFER_BYTES: usize = 128 << 10;
+/// What all connections together may buffer beyond that.
+pub const SHARED_BUFFER_BYTES: usize = 1024 * MIB;
+/// A `MATCH` or `KEYS` pattern.
+pub const GLOB_BYTES: usize = 1024;
+
+/// Pipelined commands share a transaction until they are this many, or have this many keys...
+pub const BATCH_SIZE: usize = 512;
+/// ...or have written and answered this much...
+pub const BATCH_BYTES: usize = 4 * MIB;
+/// ...or have run this long.
+pub const BATCH_TIME: Duration = Duration::from_millis(5);
+
+/// Compiling cannot be interrupted, and its worst case is quadratic.
+pub const SCRIPT_BYTES: usize = 128 << 10;
+pub const SCRIPT_MEMORY: usize = 64 * MIB;
+/// Not counting time spent waiting for objects.
+pub const SCRIPT_TIME: Duration = Duration::from_secs(1);
+/// Of a script's result, of JSON, and of a pattern's backtracking.
+pub const NESTING: usize = 128;
+/// How long `EVALSHA` knows a script that was only given to `EVAL`. `SCRIPT LOAD` is for good.
+pub const SCRIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
+
+/// A `WATCH` on a missing key holds for at least half of this. After that its `EXEC` may fail without cause.
+pub const PLACEHOLDER_LEASE: Duration = Duration::from_secs(600);
+/// How long, in all, a `WATCH` turn waits for its client.
+pub const TURN_PATIENCE: Duration = Duration::from_millis(500);
+/// The keys that one connection watches.
+pub const WATCH_BYTES: usize = MIB;

@@ -1,0 +1,124 @@
+//! Replies, and how each version of the protocol spells them.
+
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::io::{self, Write};
+
+/// Receipts of `ONCE` store these, so add variants only at the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Status(Cow<'static, str>),
+    Error(String),
+    Integer(i64),
+    Bulk(Vec<u8>),
+    Nil,
+    /// Differs from `Nil` only in RESP2.
+    NilArray,
+    Array(Vec<Reply>),
+    /// Keys and values, alternately.
+    Map(Vec<Reply>),
+    /// Alternating too, but keys may repeat: RESP3 nests each pair in an array.
+    Pairs(Vec<Reply>),
+    Set(Vec<Reply>),
+    Boolean(bool),
+    Double(String),
+    /// Prose for people to read.
+    Text(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Protocol {
+    #[default]
+    Resp2,
+    Resp3,
+}
+
+impl Reply {
+    pub const OK: Reply = Reply::Status(Cow::Borrowed("OK"));
+    /// What any reply costs in memory, beyond its bytes.
+    pub const OVERHEAD: usize = size_of::<Reply>();
+
+    pub fn bulk(bytes: impl AsRef<[u8]>) -> Reply {
+        Reply::Bulk(bytes.as_ref().to_vec())
+    }
+
+    pub fn bulk_or_nil(bytes: Option<impl AsRef<[u8]>>) -> Reply {
+        bytes.map_or(Reply::Nil, Reply::bulk)
+    }
+
+    pub fn bulks(items: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Reply {
+        Reply::Array(items.into_iter().map(Reply::bulk).collect())
+    }
+
+    pub fn count(count: usize) -> Reply {
+        Reply::Integer(count as i64)
+    }
+
+    /// Redis says yes and no with 1 and 0.
+    pub fn flag(yes: bool) -> Reply {
+        Reply::Integer(yes.into())
+    }
+
+    pub fn fields<const N: usize>(fields: [(&str, Reply); N]) -> Reply {
+        Reply::Map(fields.into_iter().flat_map(|(name, value)| [Reply::bulk(name), value]).collect())
+    }
+
+    /// The memory that it takes, roughly.
+    pub fn weight(&self) -> usize {
+        Reply::OVERHEAD
+            + match self {
+                Reply::Status(text) => text.len(),
+                Reply::Error(text) | Reply::Double(text) | Reply::Text(text) => text.len(),
+                Reply::Bulk(bytes) => bytes.len(),
+                Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
+                    items.iter().map(Reply::weight).sum()
+                }
+                Reply::Integer(_) | Reply::Nil | Reply::NilArray | Reply::Boolean(_) => 0,
+            }
+    }
+
+    pub fn write(&self, protocol: Protocol, out: &mut impl Write) -> io::Result<()> {
+        use Protocol::{Resp2, Resp3};
+        let mut aggregate = |kind: char, count: usize, items: &[Reply]| {
+            write!(out, "{kind}{count}\r\n")?;
+            items.iter().try_for_each(|item| item.write(protocol, out))
+        };
+        match (self, protocol) {
+            (Reply::Map(items), Resp3) => aggregate('%', items.len() / 2, items),
+            (Reply::Set(items), Resp3) => aggregate('~', items.len(), items),
+            (Reply::Pairs(items), Resp3) => {
+                aggregate('*', items.len() / 2, &[])?;
+                items.chunks(2).try_for_each(|pair| aggregate('*', 2, pair))
+            }
+            (Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items), _) => {
+                aggregate('*', items.len(), items)
+            }
+            (Reply::Status(text), _) => write_line('+', text, out),
+            (Reply::Error(text), _) => write_line('-', text, out),
+            (Reply::Integer(number), _) => write!(out, ":{number}\r\n"),
+            (Reply::Bulk(bytes), _) => write_bulk(bytes, out),
+            (Reply::Nil | Reply::NilArray, Resp3) => out.write_all(b"_\r\n"),
+            (Reply::Nil, Resp2) => out.write_all(b"$-1\r\n"),
+            (Reply::NilArray, Resp2) => out.write_all(b"*-1\r\n"),
+            (Reply::Boolean(yes), Resp3) => write_line('#', if *yes { "t" } else { "f" }, out),
+            (Reply::Boolean(yes), Resp2) => Reply::flag(*yes).write(protocol, out),
+            (Reply::Double(text), Resp3) => write_line(',', text, out),
+            (Reply::Text(text), Resp3) => write!(out, "={}\r\ntxt:{text}\r\n", text.len() + 4),
+            (Reply::Double(text) | Reply::Text(text), Resp2) => write_bulk(text.as_bytes(), out),
+        }
+    }
+}
+
+/// A line break inside would let whoever chose the text forge a further reply.
+fn write_line(kind: char, text: &str, out: &mut impl Write) -> io::Result<()> {
+    match text.contains(['\r', '\n']) {
+        true => write!(out, "{kind}{}\r\n", text.replace(['\r', '\n'], " ")),
+        false => write!(out, "{kind}{text}\r\n"),
+    }
+}
+
+fn write_bulk(bytes: &[u8], out: &mut impl Write) -> io::Result<()> {
+    write!(out, "${}\r\n", bytes.len())?;
+    out.write_all(bytes)?;
+    out.write_all(b"\r\n")
+}

@@ -1,0 +1,140 @@
+//! Between Lua's values and Redis's, by Redis's rules.
+
+use crate::error::{Error, Outcome, REPLY_TOO_LARGE};
+use crate::limits;
+use crate::resp::{Arg, Protocol, Reply};
+use mlua::{Lua, MultiValue, Table, Value};
+
+/// The arguments of `redis.call`.
+pub fn to_args(values: MultiValue) -> Outcome<Vec<Arg>> {
+    if values.is_empty() {
+        return Err("ERR Please specify at least one argument for this redis lib call".into());
+    }
+    let mut room = limits::REQUEST_BYTES;
+    let args = values.into_iter().map(|value| {
+        let arg = match (&value, number(&value)) {
+            (Value::String(text), _) => text.as_bytes().to_vec(),
+            (_, Some(number)) => format_number(number, 17).into(),
+            _ => return Err("ERR Lua redis lib command arguments must be strings or integers".into()),
+        };
+        room = room.checked_sub(arg.len()).ok_or("ERR the command is over the limit of 32 MiB")?;
+        Ok(arg)
+    });
+    args.collect()
+}
+
+/// What `redis.call` returns.
+pub fn to_lua(lua: &Lua, reply: Reply, protocol: Protocol) -> mlua::Result<Value> {
+    let resp3 = protocol == Protocol::Resp3;
+    let tagged = |tag: &str, value: Value| lua.create_table_from([(tag, value)]).map(Value::Table);
+    let sequence = |items: &mut dyn Iterator<Item = Reply>| {
+        let table = lua.create_table()?;
+        (1..).zip(items).try_for_each(|(index, item)| table.raw_set(index, to_lua(lua, item, protocol)?))?;
+        Ok(Value::Table(table))
+    };
+    let pairs = |items: Vec<Reply>| {
+        let mut items = items.into_iter();
+        std::iter::from_fn(move || Some([items.next()?, items.next()?]))
+    };
+    match reply {
+        Reply::Status(text) => tagged("ok", lua.pack(&*text)?),
+        Reply::Error(text) => tagged("err", lua.pack(text)?),
+        Reply::Integer(number) => Ok(Value::Number(number as f64)),
+        Reply::Boolean(yes) => Ok(Value::Boolean(yes)),
+        Reply::Bulk(bytes) => lua.create_string(bytes).map(Value::String),
+        Reply::Double(text) | Reply::Text(text) => lua.pack(text),
+        Reply::Nil | Reply::NilArray => Ok(if resp3 { Value::Nil } else { Value::Boolean(false) }),
+        Reply::Map(items) if resp3 => {
+            let map = lua.create_table()?;
+            for [key, value] in pairs(items) {
+                map.raw_set(to_lua(lua, key, protocol)?, to_lua(lua, value, protocol)?)?;
+            }
+            tagged("map", Value::Table(map))
+        }
+        Reply::Pairs(items) if resp3 => sequence(&mut pairs(items).map(|pair| Reply::Array(pair.into()))),
+        Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => sequence(&mut items.into_iter()),
+    }
+}
+
+/// What a script returns. Tables may share parts, or hold themselves, so both size and depth are bounded.
+pub fn to_reply(value: Value, protocol: Protocol) -> Outcome {
+    Replier { protocol, room: limits::REPLY_BYTES }.convert(value, 0)
+}
+
+struct Replier {
+    protocol: Protocol,
+    room: usize,
+}
+
+impl Replier {
+    fn convert(&mut self, value: Value, depth: usize) -> Outcome {
+        let reply = match value {
+            Value::String(text) => Reply::bulk(text.as_bytes()),
+            Value::Boolean(yes) if self.protocol == Protocol::Resp3 => Reply::Boolean(yes),
+            Value::Boolean(true) => Reply::Integer(1),
+            Value::Table(_) if depth >= limits::NESTING => return Err("ERR reached lua stack limit".into()),
+            Value::Table(table) => match scalar(&table)? {
+                Some(reply) => reply,
+                None => return self.collection(&table, depth + 1),
+            },
+            other => number(&other).map_or(Reply::Nil, |number| Reply::Integer(truncate(number))),
+        };
+        self.charge(reply.weight()).map(|()| reply)
+    }
+
+    fn collection(&mut self, table: &Table, depth: usize) -> Outcome {
+        self.charge(Reply::OVERHEAD)?;
+        let mut items = Vec::new();
+        for (tag, parts, wrap) in [("map", 2, Reply::Map as fn(_) -> _), ("set", 1, Reply::Set)] {
+            let Value::Table(inner) = table.raw_get(tag)? else { continue };
+            for pair in inner.pairs::<Value, Value>() {
+                for part in <[_; 2]>::from(pair?).into_iter().take(parts) {
+                    items.push(self.convert(part, depth)?);
+                }
+            }
+            return Ok(wrap(items));
+        }
+        for item in table.sequence_values() {
+            items.push(self.convert(item?, depth)?);
+        }
+        Ok(Reply::Array(items))
+    }
+
+    fn charge(&mut self, weight: usize) -> Outcome<()> {
+        self.room = self.room.checked_sub(weight).ok_or(REPLY_TOO_LARGE)?;
+        Ok(())
+    }
+}
+
+/// A table such as `{ok = "fine"}`.
+fn scalar(table: &Table) -> mlua::Result<Option<Reply>> {
+    let text = |tag| table.raw_get(tag).map(|value: Value| value.as_string().map(|text| text.to_string_lossy()));
+    let double = number(&table.raw_get("double")?).map(|number| Reply::Double(format_number(number, 17)));
+    Ok(text("err")?.map(Reply::Error).or(text("ok")?.map(|text| Reply::Status(text.into()))).or(double))
+}
+
+pub fn number(value: &Value) -> Option<f64> {
+    value.as_number().or(value.as_integer().map(|integer| integer as f64))
+}
+
+/// As x86 does it, and so Redis: what does not fit becomes the least integer.
+fn truncate(number: f64) -> i64 {
+    if number < i64::MAX as f64 { number as i64 } else { i64::MIN }
+}
+
+/// As C's `%.*g`.
+pub fn format_number(number: f64, digits: usize) -> String {
+    let trimmed = |text: &str| if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text }.to_owned();
+    let scientific = format!("{number:.*e}", digits - 1);
+    let Some((mantissa, exponent)) = scientific.split_once('e') else { return scientific.to_lowercase() };
+    match exponent.parse::<i32>().unwrap_or(0) {
+        exponent @ -4.. if exponent < digits as i32 => trimmed(&format!("{number:.*}", (digits as i32 - 1 - exponent) as usize)),
+        exponent => format!("{}e{exponent:+03}", trimmed(mantissa)),
+    }
+}
+
+impl From<mlua::Error> for Error {
+    fn from(error: mlua::Error) -> Error {
+        format!("ERR {error}").into()
+    }
+}

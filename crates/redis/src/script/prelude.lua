@@ -1,0 +1,122 @@
+-- Runs before every script, and leaves it only what is safe.
+--
+-- The time limit is checked between instructions, so no function written in C may run for long. Those
+-- that could are replaced here, or refuse the arguments that would make them.
+local find, caught = ...
+local error, pcall, select, tonumber, type = error, pcall, select, tonumber, type
+local rep, sub, unpack = string.rep, string.sub, unpack
+local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
+local real_xpcall = xpcall
+
+-- Limits cannot be caught: `caught` raises them again. A handler of the real `xpcall` would run with the
+-- time limit switched off, so ours runs after the stack has unwound.
+local function settle(handler, ok, ...)
+  if ok then return true, ... end
+  local problem = caught((...))
+  if handler then return false, (handler(problem)) end
+  return false, problem
+end
+function _G.pcall(...) return settle(nil, pcall(...)) end
+function xpcall(body, handler) return settle(handler, pcall(body)) end
+
+-- All four pattern functions rest on one `find`, which watches the clock.
+local function captures(text, first, last, ...)
+  if not first then return nil end
+  if ... == nil then return sub(text, first, last) end
+  return ...
+end
+string.find = find
+function string.match(text, pattern, from) return captures(text, find(text, pattern, from)) end
+
+function string.gmatch(text, pattern)
+  text = text .. ''
+  if sub(pattern, 1, 1) == '^' then pattern = '%' .. pattern end
+  local from = 1
+  local function advance(first, last, ...)
+    from = not first and #text + 2 or last < first and first + 1 or last + 1
+    if first then return captures(text, first, last, ...) end
+  end
+  return function() if from <= #text + 1 then return advance(find(text, pattern, from)) end end
+end
+
+local function expand(template, whole, ...)
+  local pieces, from = {}, 1
+  while true do
+    local at = find(template, '%', from, true)
+    if not at then return concat(pieces) .. sub(template, from) end
+    local piece = sub(template, at + 1, at + 1)
+    local index = tonumber(piece)
+    if index and index > select('#', ...) then error('invalid capture index', 4) end
+    pieces[#pieces + 1] = sub(template, from, at - 1) .. (index and select(index + 1, whole, ...) or piece)
+    from = at + 2
+  end
+end
+
+function string.gsub(text, pattern, with, most)
+  text, most = text .. '', tonumber(most) or 1 / 0
+  if sub(pattern, 1, 1) == '^' and most > 1 then most = 1 end
+  local kind, pieces, from, count = type(with), {}, 1, 0
+  local function replace(first, last, ...)
+    if not first then return false end
+    local whole, new = sub(text, first, last)
+    if kind == 'function' then new = with(captures(text, first, last, ...))
+    elseif kind == 'table' then new = with[captures(text, first, last, ...)]
+    else new = expand(with, whole, captures(text, first, last, ...)) end
+    -- After an empty match, step over one character.
+    local next = last < first and first + 1 or last + 1
+    pieces[#pieces + 1] = sub(text, from, first - 1) .. (new or whole) .. sub(text, last + 1, next - 1)
+    from = next
+    return true
+  end
+  while count + 1 <= most and from <= #text + 1 and replace(find(text, pattern, from)) do count = count + 1 end
+  return concat(pieces) .. sub(text, from), count
+end
+
+function string.rep(text, count) return text == '' and '' or rep(text, count) end
+
+-- No honest array that fits in memory is longer, but a sparse table can claim to be.
+local LONGEST = 2 ^ 22
+local function bounded(index)
+  index = tonumber(index) or 0
+  if not (index > -LONGEST and index < LONGEST) then error('position out of bounds', 3) end
+end
+function table.insert(list, ...)
+  if select('#', ...) > 1 then bounded(#list) bounded((...)) end
+  insert(list, ...)
+end
+function table.remove(list, at) bounded(#list) return remove(list, at) end
+function _G.unpack(list, first, last) bounded(first) bounded(last) return unpack(list, first, last) end
+local function ascending(a, b) return a < b end
+function table.sort(list, before)
+  sort(list, before and function(a, b) return before(a, b) end or ascending)
+end
+
+function redis.status_reply(text)
+  return type(text) == 'string' and { ok = text } or { err = 'ERR wrong number or type of arguments' }
+end
+function redis.error_reply(text)
+  if type(text) ~= 'string' then return redis.status_reply() end
+  if sub(text, 1, 1) == '-' then text = sub(text, 2) end
+  return { err = find(text, ' ', 1, true) and text or 'ERR ' .. text }
+end
+function redis.log() end
+function redis.set_repl() end
+function redis.replicate_commands() return true end
+redis.LOG_DEBUG, redis.LOG_VERBOSE, redis.LOG_NOTICE, redis.LOG_WARNING = 0, 1, 2, 3
+
+string.dump, string.gfind, table.foreach, table.foreachi, table.setn = nil
+local allowed = {
+  _G = 1, _VERSION = 1, assert = 1, cjson = 1, error = 1, getmetatable = 1, ipairs = 1, math = 1, next = 1,
+  pairs = 1, pcall = 1, rawequal = 1, rawget = 1, rawset = 1, redis = 1, select = 1, setmetatable = 1,
+  string = 1, table = 1, tonumber = 1, tostring = 1, type = 1, unpack = 1, xpcall = 1, KEYS = 1, ARGV = 1,
+}
+for name in pairs(_G) do
+  if not allowed[name] then _G[name] = nil end
+end
+setmetatable(_G, {
+  __index = function(_, name)
+    error("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'", 2)
+  end,
+  __newindex = function() error('Attempt to modify a readonly table', 2) end,
+})
+return real_xpcall

@@ -1,0 +1,159 @@
+//! The body of a transaction: commands that arrived together, run in order.
+//!
+//! Running a pipeline as one transaction keeps its order without a commit between commands. Clients
+//! cannot tell, except that nobody gets in between: each job still succeeds or fails by itself.
+
+use crate::commands::Request;
+use crate::error::{Outcome, REPLY_TOO_LARGE, settle};
+use crate::keyspace::{Entry, KeySet, Keyspace, Kind, Mark, reserved_key};
+use crate::limits;
+use crate::resp::{Arg, Reply};
+use harbor::{Mode, Tx};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+#[derive(Clone)]
+pub struct Batch {
+    pub jobs: Arc<[Job]>,
+    /// Which of the jobs are to run.
+    pub range: Range<usize>,
+    pub read_only: bool,
+}
+
+/// What the client expects to be atomic.
+pub enum Job {
+    Command(Request, Option<Token>),
+    Block { requests: Vec<Request>, watched: Marks, token: Option<Token> },
+    Watch(Vec<Arg>),
+}
+
+pub type Marks = BTreeMap<Arg, Option<Mark>>;
+
+pub enum Answer {
+    Reply(Reply),
+    /// To `Watch`.
+    Marks(Marks),
+    /// To a `Block` that did not run, because a watched key was written.
+    Changed,
+}
+
+/// Makes a job idempotent. Its reply is kept as a receipt, in the same transaction as its writes.
+pub struct Token {
+    key: Vec<u8>,
+    retention: Duration,
+}
+
+impl Batch {
+    pub fn jobs(&self) -> &[Job] {
+        &self.jobs[self.range.clone()]
+    }
+
+    pub fn keys(&self) -> KeySet {
+        let mut keys = KeySet::default();
+        let most = if self.read_only { Mode::Read } else { Mode::Write };
+        self.jobs().iter().for_each(|job| job.declare(&mut keys, most));
+        keys
+    }
+
+    /// Answers at least the first job, and leaves the rest once others have waited long enough.
+    /// Also says whether it wrote anything that a client could notice.
+    pub fn run(&self, tx: &mut Tx) -> harbor::Result<(Vec<Answer>, bool)> {
+        let mut keyspace = Keyspace::new(tx);
+        keyspace.read_only = self.read_only;
+        let (began, mut answers, mut answered_bytes) = (Instant::now(), Vec::new(), 0);
+        for job in self.jobs() {
+            let answer = job.run(&mut keyspace).or_else(|error| settle(Err(error)).map(Answer::Reply))?;
+            if let Answer::Reply(reply) = &answer {
+                answered_bytes += reply.weight();
+            }
+            answers.push(answer);
+            if answered_bytes + keyspace.written_bytes() > limits::BATCH_BYTES || began.elapsed() > limits::BATCH_TIME {
+                break;
+            }
+        }
+        Ok((answers, keyspace.finish()?))
+    }
+}
+
+impl Job {
+    pub fn declare(&self, keys: &mut KeySet, most: Mode) {
+        match self {
+            Job::Command(request, _) => request.declare(keys, most),
+            Job::Block { requests, watched, .. } => {
+                requests.iter().for_each(|request| request.declare(keys, most));
+                watched.keys().for_each(|key| keys.add(key, Mode::Read));
+            }
+            Job::Watch(watched) => watched.iter().for_each(|key| keys.add(key, Mode::Read)),
+        }
+        if let Some(token) = self.token() {
+            keys.add(&token.key, Mode::Write);
+        }
+    }
+
+    fn token(&self) -> Option<&Token> {
+        match self {
+            Job::Command(_, token) | Job::Block { token, .. } => token.as_ref(),
+            Job::Watch(_) => None,
+        }
+    }
+
+    fn run(&self, keyspace: &mut Keyspace) -> Outcome<Answer> {
+        match self.token() {
+            Some(token) => keyspace.attempt(|keyspace| token.once(keyspace, self)),
+            None => self.run_afresh(keyspace),
+        }
+    }
+
+    fn run_afresh(&self, keyspace: &mut Keyspace) -> Outcome<Answer> {
+        match self {
+            Job::Command(request, _) => request.run(keyspace).map(Answer::Reply),
+            Job::Watch(keys) => {
+                let marks = keys.iter().map(|key| Ok((key.clone(), keyspace.watch(key)?)));
+                marks.collect::<Outcome<_>>().map(Answer::Marks)
+            }
+            Job::Block { requests, watched, .. } => {
+                for (key, mark) in watched {
+                    if keyspace.mark(key)? != *mark {
+                        return Ok(Answer::Changed);
+                    }
+                }
+                keyspace.attempt(|keyspace| run_block(keyspace, requests)).map(Answer::Reply)
+            }
+        }
+    }
+}
+
+/// As in Redis, a command that fails leaves the others standing.
+fn run_block(keyspace: &mut Keyspace, requests: &[Request]) -> Outcome {
+    let mut room = limits::REPLY_BYTES;
+    let replies = requests.iter().map(|request| {
+        let reply = settle(request.run(keyspace))?;
+        room = room.checked_sub(reply.weight()).ok_or(REPLY_TOO_LARGE)?;
+        Ok(reply)
+    });
+    replies.collect::<Outcome<_>>().map(Reply::Array)
+}
+
+impl Token {
+    pub fn new(name: &[u8], retention: Duration) -> Outcome<Token> {
+        let key = (name.len() <= 256).then(|| reserved_key("receipt", name));
+        Ok(Token { key: key.ok_or("ERR a token may have at most 256 bytes")?, retention })
+    }
+
+    /// The receipt is consulted before any watched key: the first delivery may itself have changed them.
+    /// A job that is refused changes nothing, and does not use its token up.
+    fn once(&self, keyspace: &mut Keyspace, job: &Job) -> Outcome<Answer> {
+        if let Some(receipt) = keyspace.get(&self.key)? {
+            let reply = postcard::from_bytes(&receipt.data);
+            return Ok(Answer::Reply(reply.map_err(|_| "ERR this token was used, but its receipt is unreadable")?));
+        }
+        let answer = job.run_afresh(keyspace)?;
+        if let Answer::Reply(reply) = &answer {
+            let receipt = postcard::to_stdvec(reply).expect("any reply can be serialized");
+            keyspace.put(&self.key, Entry::new(Kind::String, receipt, Some(keyspace.after(self.retention))))?;
+        }
+        Ok(answer)
+    }
+}

@@ -1,0 +1,276 @@
+//! One connection's conversation, apart from its socket: who the client is, and what it has begun.
+
+mod batch;
+pub mod greeting;
+mod pipeline;
+mod turn;
+pub mod walks;
+mod watch;
+
+use crate::commands::{Handler, NOT_IN_A_TRANSACTION, Request};
+use crate::error::{Error, Outcome};
+use crate::limits;
+use crate::resp::{Arg, Parser, Protocol, Reply, weight};
+use batch::{Job, Token};
+use harbor::{Harbor, config::Role};
+use pipeline::Pipeline;
+use std::io::{self, Write};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+use watch::{Contention, Watch};
+
+/// The Redis protocol over any transport: give it the client's bytes, and it writes the replies.
+pub struct Session {
+    service: Arc<Service>,
+    id: usize,
+    parser: Parser,
+    protocol: Protocol,
+    /// `None` until the client has given a password, if one is needed.
+    user: Option<(String, Role)>,
+    name: Vec<u8>,
+    pipeline: Pipeline,
+    /// Between `MULTI` and `EXEC`.
+    block: Option<Block>,
+    watch: Watch,
+}
+
+/// What all sessions of one node share.
+pub struct Service {
+    harbor: Harbor,
+    contention: Contention,
+    started: Instant,
+    sessions_begun: AtomicUsize,
+    sessions_open: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Block {
+    requests: Vec<Request>,
+    weight: usize,
+    token: Option<Token>,
+    /// A command could not be queued, so none will run.
+    spoilt: bool,
+}
+
+/// The commands that `MULTI` does not simply queue.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Control {
+    Multi,
+    Exec,
+    Discard,
+    Watch,
+    Unwatch,
+    Once,
+    Reset,
+    Quit,
+}
+
+/// What a request comes to.
+enum Step {
+    Reply(Reply),
+    Job(Job),
+}
+
+impl Service {
+    pub fn new(harbor: &Harbor) -> Arc<Service> {
+        Arc::new(Service {
+            harbor: harbor.clone(),
+            contention: Contention::default(),
+            started: Instant::now(),
+            sessions_begun: 0.into(),
+            sessions_open: 0.into(),
+        })
+    }
+
+    /// Who a client is before it says anything.
+    fn anonymous(&self) -> Option<(String, Role)> {
+        self.harbor.config().users.is_empty().then(|| ("default".into(), Role::Admin))
+    }
+}
+
+impl Session {
+    pub fn new(service: &Arc<Service>) -> Session {
+        service.sessions_open.fetch_add(1, Relaxed);
+        Session {
+            id: service.sessions_begun.fetch_add(1, Relaxed) + 1,
+            parser: Parser::default(),
+            protocol: Protocol::Resp2,
+            user: service.anonymous(),
+            name: Vec::new(),
+            pipeline: Pipeline::default(),
+            block: None,
+            watch: Watch::default(),
+            service: service.clone(),
+        }
+    }
+
+    /// Answers every request that `bytes` completes, and blocks until it has. `Break` means "hang up".
+    pub fn receive(&mut self, bytes: &[u8], out: &mut impl Write) -> io::Result<ControlFlow<()>> {
+        self.parser.push(bytes);
+        let flow = loop {
+            let limit = if self.is_logged_in() { limits::REQUEST_BYTES } else { limits::LOGIN_BYTES };
+            match self.parser.next(limit) {
+                Ok(Some(args)) => {
+                    if self.handle(args, out)?.is_break() {
+                        break ControlFlow::Break(());
+                    }
+                }
+                Ok(None) => break ControlFlow::Continue(()),
+                Err(problem) => {
+                    self.pipeline.push_reply(Reply::Error(problem));
+                    break ControlFlow::Break(());
+                }
+            }
+        };
+        self.flush(out).map(|()| flow)
+    }
+
+    pub fn is_logged_in(&self) -> bool {
+        self.user.is_some()
+    }
+
+    /// The memory that the client's unfinished business takes, roughly.
+    pub fn buffered(&self) -> usize {
+        self.parser.buffered() + self.block.as_ref().map_or(0, |block| block.weight) + self.watch.weight()
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.user.as_ref().is_none_or(|(_, role)| *role == Role::ReadOnly)
+    }
+
+    fn handle(&mut self, args: Vec<Arg>, out: &mut impl Write) -> io::Result<ControlFlow<()>> {
+        // A web page can make a browser post to loopback, and the lines of its body would pass for commands.
+        if args[0].eq_ignore_ascii_case(b"post") || args[0].eq_ignore_ascii_case(b"host:") {
+            return Ok(ControlFlow::Break(()));
+        }
+        let request = self.admit(args);
+        let handler = request.as_ref().ok().map(|request| request.command.handler);
+        let stands_alone = match handler {
+            Some(Handler::Session(_) | Handler::Control(Control::Watch | Control::Reset)) => true,
+            Some(Handler::Control(Control::Exec | Control::Discard | Control::Unwatch)) => self.watch.is_active(),
+            _ => false,
+        };
+        if stands_alone {
+            self.flush(out)?;
+        }
+        match request.and_then(|request| self.step(request)) {
+            Ok(Step::Job(job)) => self.pipeline.push_job(job),
+            Ok(Step::Reply(reply)) => self.pipeline.push_reply(reply),
+            Err(error) => {
+                self.block.iter_mut().for_each(|block| block.spoilt = true);
+                self.pipeline.push_reply(error.reply());
+            }
+        }
+        if stands_alone || self.pipeline.is_full() {
+            self.flush(out)?;
+        }
+        let quits = matches!(handler, Some(Handler::Control(Control::Quit)));
+        Ok(if quits { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    }
+
+    /// Checks that the command exists, and that this client may give it.
+    fn admit(&self, args: Vec<Arg>) -> Outcome<Request> {
+        let request = Request::parse(args)?;
+        let name = request.command.name;
+        match &self.user {
+            None if matches!(name, "auth" | "hello" | "quit" | "reset") => Ok(request),
+            None => Err("NOAUTH Authentication required.".into()),
+            Some((_, role)) if *role >= request.command.role => Ok(request),
+            Some(_) => Err(format!("NOPERM this user has no permissions to run the '{name}' command").into()),
+        }
+    }
+
+    /// An `Err` spoils an open block; an error that is an `Ok` reply does not.
+    fn step(&mut self, request: Request) -> Outcome<Step> {
+        let refuse = |text: &str| Ok(Step::Reply(Reply::Error(text.into())));
+        let Handler::Control(control) = request.command.handler else { return self.queue_or_run(request) };
+        match (control, self.block.is_some()) {
+            (Control::Multi, true) => return refuse("ERR MULTI calls can not be nested"),
+            (Control::Watch, true) => return refuse("ERR WATCH inside MULTI is not allowed"),
+            (Control::Discard, false) => return refuse("ERR DISCARD without MULTI"),
+            (Control::Exec, false) => return refuse("ERR EXEC without MULTI"),
+            (Control::Unwatch, true) => return self.queue_or_run(request),
+            (Control::Exec, true) => return self.exec().inspect_err(|_| self.watch.clear()).map(Step::Job),
+            (Control::Watch, false) => return self.watch(request).map(Step::Job),
+            (Control::Once, _) => return self.once(request),
+            (Control::Reset, _) => return Ok(Step::Reply(self.reset())),
+            (Control::Multi, false) => self.block = Some(Block::default()),
+            (Control::Discard, true) | (Control::Unwatch, false) | (Control::Quit, _) => {
+                self.block = None;
+                self.watch.clear();
+            }
+        }
+        Ok(Step::Reply(Reply::OK))
+    }
+
+    fn queue_or_run(&mut self, request: Request) -> Outcome<Step> {
+        match (&mut self.block, request.command.handler) {
+            (Some(_), Handler::Session(_)) => Err(NOT_IN_A_TRANSACTION.into()),
+            (Some(block), _) => block.queue(request).map(Step::Reply),
+            (None, Handler::Session(run)) => run(self, &request.args).map(Step::Reply),
+            (None, Handler::Local(run)) => run(&request.args).map(Step::Reply),
+            (None, _) => Ok(Step::Job(Job::Command(request, None))),
+        }
+    }
+
+    fn exec(&mut self) -> Outcome<Job> {
+        let block = self.block.take().expect("EXEC follows MULTI");
+        if block.spoilt {
+            return Err("EXECABORT Transaction discarded because of previous errors.".into());
+        }
+        Ok(Job::Block { requests: block.requests, watched: self.watch.marks()?, token: block.token })
+    }
+
+    fn watch(&mut self, mut request: Request) -> Outcome<Job> {
+        let keys = request.args.split_off(1);
+        let contention = (!self.is_read_only()).then_some(&self.service.contention);
+        self.watch.begin(&self.service.harbor, contention, &keys)?;
+        Ok(Job::Watch(keys))
+    }
+
+    /// `ONCE token command...`, or `ONCE token` anywhere inside a block.
+    fn once(&mut self, mut request: Request) -> Outcome<Step> {
+        let token = Token::new(&request.args[1], self.service.harbor.config().settings.token_retention())?;
+        match (&mut self.block, request.args.split_off(2)) {
+            (Some(block), inner) if inner.is_empty() && block.token.is_none() => {
+                block.token = Some(token);
+                block.queue(request).map(Step::Reply)
+            }
+            (Some(_), _) => Err("ERR inside MULTI, give ONCE just a token, and only one".into()),
+            (None, inner) if inner.is_empty() => Err(Error::arity("once")),
+            (None, inner) => match self.admit(inner)? {
+                inner if matches!(inner.command.handler, Handler::Data(_) | Handler::Script(_)) => {
+                    Ok(Step::Job(Job::Command(inner, Some(token))))
+                }
+                _ => Err("ERR ONCE takes a command on keys, or a script".into()),
+            },
+        }
+    }
+
+    fn reset(&mut self) -> Reply {
+        self.watch.clear();
+        (self.protocol, self.name, self.block) = Default::default();
+        self.user = self.service.anonymous();
+        Reply::Status("RESET".into())
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.service.sessions_open.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Block {
+    fn queue(&mut self, request: Request) -> Outcome {
+        let weight = self.weight + size_of::<Request>() + weight(&request.args);
+        if weight > limits::REQUEST_BYTES {
+            return Err("ERR the transaction is over the limit of 32 MiB".into());
+        }
+        self.weight = weight;
+        self.requests.push(request);
+        Ok(Reply::Status("QUEUED".into()))
+    }
+}

@@ -1,0 +1,96 @@
+//! Requests that have arrived and are not yet answered.
+
+use super::batch::{Answer, Batch, Job};
+use super::Session;
+use crate::error::Error;
+use crate::limits;
+use crate::resp::Reply;
+use std::io::{self, Write};
+
+#[derive(Default)]
+pub struct Pipeline {
+    /// One for each request, in order. `None` stands for the answer to the next job.
+    replies: Vec<Option<Reply>>,
+    jobs: Vec<Job>,
+    /// The jobs' keys, counted with repeats.
+    keys: usize,
+}
+
+impl Pipeline {
+    pub fn push_reply(&mut self, reply: Reply) {
+        self.replies.push(Some(reply));
+    }
+
+    pub fn push_job(&mut self, job: Job) {
+        self.keys += match &job {
+            Job::Command(request, _) => request.keys().count(),
+            Job::Block { requests, .. } => requests.iter().map(|request| request.keys().count()).sum(),
+            Job::Watch(keys) => keys.len(),
+        };
+        self.replies.push(None);
+        self.jobs.push(job);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.jobs.len().max(self.keys).max(self.replies.len() / 4) >= limits::BATCH_SIZE
+    }
+}
+
+impl Session {
+    /// Runs the jobs in as few transactions as the limits allow, and writes all replies.
+    pub(super) fn flush(&mut self, out: &mut impl Write) -> io::Result<()> {
+        let Pipeline { replies, jobs, .. } = std::mem::take(&mut self.pipeline);
+        let mut width = jobs.len();
+        let mut batch = Batch { range: 0..jobs.len(), jobs: jobs.into(), read_only: self.is_read_only() };
+        let mut answers = Vec::new().into_iter();
+        for reply in replies {
+            let reply = reply.unwrap_or_else(|| {
+                if answers.len() == 0 {
+                    answers = self.run_some(&batch, &mut width).into_iter();
+                }
+                let job = &batch.jobs[batch.range.next().expect("each gap has its job")];
+                self.conclude(job, answers.next().expect("at least one job is answered"))
+            });
+            reply.write(self.protocol, out)?;
+        }
+        Ok(())
+    }
+
+    /// Answers the first jobs of `rest`, at most `width` of them. If they fail together and certainly changed
+    /// nothing, it tries fewer: a job that is over a limit must not take its neighbours with it.
+    fn run_some(&mut self, rest: &Batch, width: &mut usize) -> Vec<Answer> {
+        loop {
+            let count = rest.range.len().min(*width);
+            let batch = Batch { range: rest.range.start..rest.range.start + count, ..rest.clone() };
+            match self.watch.run(&self.service.harbor, batch) {
+                Ok(answers) => return answers,
+                Err(error) if count == 1 || error.is_unknown() || error.is_transient() => {
+                    let reply = Error::from(error).reply();
+                    return (0..count).map(|_| Answer::Reply(reply.clone())).collect();
+                }
+                Err(_) => *width = count / 2,
+            }
+        }
+    }
+
+    fn conclude(&mut self, job: &Job, answer: Answer) -> Reply {
+        match (answer, job) {
+            (Answer::Marks(marks), _) => {
+                self.watch.watched(marks);
+                Reply::OK
+            }
+            (Answer::Changed, _) => {
+                self.watch.failed(job, &self.service.contention);
+                Reply::NilArray
+            }
+            (Answer::Reply(reply), Job::Block { watched, .. }) if !watched.is_empty() => {
+                self.watch.clear();
+                reply
+            }
+            (Answer::Reply(reply), _) => {
+                self.watch.saw(job);
+                reply
+            }
+        }
+    }
+}
