@@ -1,0 +1,106 @@
+//! What a node may say while it is cut off: nothing that it has not made sure of.
+
+use crate::client::Client;
+use crate::cluster::{Cluster, eventually};
+use harbor::{Fault, NodeId};
+
+fn cluster() -> Cluster {
+    Cluster::start_with(5, |config, _| config.settings.give_up_after_ms = Some(2000.0))
+}
+
+fn isolate(cluster: &Cluster, node: usize) {
+    cluster.nodes[node].inject(Fault::Isolate { nodes: vec![NodeId(node as u16)] }).unwrap();
+}
+
+fn is_refusal(reply: &str) -> bool {
+    reply.starts_with("-TRYAGAIN ") || reply.starts_with("-UNKNOWN ")
+}
+
+/// Repeats a command that is harmless to repeat until the cluster has recovered.
+fn insist(client: &mut Client, line: &str) -> String {
+    let mut reply = String::new();
+    eventually(line, || {
+        reply = client.ask(line);
+        !is_refusal(&reply)
+    });
+    reply
+}
+
+/// The node has each key in hand, and could work out every one of these errors by itself.
+#[test]
+fn trap_13_an_error_reveals_state_and_so_waits_like_a_read() {
+    for node in [0, 4] {
+        let cluster = cluster();
+        let mut clients = [(); 4].map(|()| cluster.client(node));
+        assert_eq!(clients[3].ask("WATCH watched"), "+OK");
+        for _ in 0..5 {
+            clients[0].pipeline(&["SET text x", "SET watched x", "EVAL error(redis.call('get',KEYS[1])) 1 text"]);
+        }
+        isolate(&cluster, node);
+        let [wrong_type, script, scan, watcher] = &mut clients;
+        std::thread::scope(|scope| {
+            let replies = [
+                scope.spawn(|| wrong_type.ask("LPUSH text a")),
+                scope.spawn(|| script.ask("EVAL error(redis.call('get',KEYS[1])) 1 text")),
+                scope.spawn(|| scan.ask("DBSIZE")),
+                scope.spawn(|| watcher.exec(&["PING"])),
+            ];
+            for reply in replies.map(|thread| thread.join().unwrap()) {
+                assert!(is_refusal(&reply), "node {node} said {reply}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_turn_on_a_node_that_is_cut_off_reveals_nothing() {
+    for node in [0, 4] {
+        let cluster = cluster();
+        let mut client = cluster.client(node);
+        client.pipeline(&["WATCH berth", "SET berth old"]);
+        assert_eq!(client.exec(&["PING"]), "*-1");
+        assert_eq!(client.ask("WATCH berth"), "+OK");
+        isolate(&cluster, node);
+        let reply = client.ask("GET berth");
+        assert!(is_refusal(&reply), "node {node} said {reply}");
+    }
+}
+
+#[test]
+fn an_exec_does_not_run_unguarded_when_its_watch_was_refused() {
+    let cluster = cluster();
+    let mut client = cluster.client(4);
+    isolate(&cluster, 4);
+    assert!(is_refusal(&client.ask("WATCH berth")));
+    cluster.nodes[4].inject(Fault::Heal).unwrap();
+    insist(&mut client, "GET berth");
+    assert!(client.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
+    assert_eq!(insist(&mut client, "GET berth"), "$-1");
+}
+
+#[test]
+fn clients_that_resend_their_tokens_elsewhere_count_exactly() {
+    let cluster = cluster();
+    std::thread::scope(|scope| {
+        for client_number in 0..10 {
+            let cluster = &cluster;
+            scope.spawn(move || {
+                let mut clients: Vec<_> = (0..5).map(|node| cluster.client(node)).collect();
+                for step in 0..50 {
+                    let mut node = client_number + step;
+                    eventually("some node answers", || {
+                        node += 1;
+                        !is_refusal(&clients[node % 5].ask(&format!("ONCE {client_number}-{step} INCR moves")))
+                    });
+                    if (client_number, step) == (0, 10) {
+                        isolate(cluster, cluster.nodes[0].view().unwrap().root.0.into());
+                    }
+                    if (client_number, step) == (0, 15) {
+                        cluster.nodes.iter().for_each(|node| node.inject(Fault::Heal).unwrap());
+                    }
+                }
+            });
+        }
+    });
+    assert_eq!(insist(&mut cluster.client(0), "GET moves"), "\"500\"");
+}

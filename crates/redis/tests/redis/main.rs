@@ -1,0 +1,15 @@
+//! Real clients against real nodes, over loopback. Tests that need outside programs say so if they skip;
+//! `scripts/test-tools.sh` installs them all.
+
+mod client;
+mod cluster;
+mod tools;
+
+mod against_redis;
+mod faults;
+mod hostile;
+mod other_clients;
+mod scripts;
+mod security;
+mod transactions;
+mod watch;

@@ -1,0 +1,72 @@
+//! Clients that know nothing of Harbor, and the examples written for them.
+
+use crate::cluster::Cluster;
+use crate::tools::{RealRedis, java_with_jedis, output, program, python_with_redis, repository};
+use crate::{security, watch};
+
+fn port(cluster: &Cluster, node: usize) -> String {
+    cluster.address(node).port().to_string()
+}
+
+#[test]
+fn redis_cli_with_tls_and_a_password() {
+    let cluster = Cluster::start_with(3, |config, dir| {
+        config.users = security::users();
+        config.tls = Some(harbor::tls::generate(config, dir).unwrap());
+    });
+    let cli = |node, line: &str| {
+        let mut cli = program("redis-cli")?;
+        cli.args(["--tls", "--cacert"]).arg(&cluster.nodes[0].config().tls.as_ref().unwrap().ca);
+        cli.env("REDISCLI_AUTH", "default-secret").args(["-p", &port(&cluster, node)]);
+        Some(output(cli.args(line.split(' '))))
+    };
+    let Some(first) = cli(0, "HSET berth:7 ship Aurora") else { return };
+    assert_eq!(first, "1\n");
+    assert_eq!(cli(1, "-3 --no-raw HGETALL berth:7").unwrap(), "1# \"ship\" => \"Aurora\"\n");
+    assert_eq!(cli(2, "--scan").unwrap(), "berth:7\n");
+}
+
+#[test]
+fn redis_benchmark() {
+    let Some(mut benchmark) = program("redis-benchmark") else { return };
+    let cluster = Cluster::start(3);
+    benchmark.args(["-p", &port(&cluster, 0), "-n", "2000", "-c", "20", "-P", "10", "--csv"]);
+    let report = output(benchmark.args(["-t", "ping,set,get,incr,lpush,rpush,lpop,rpop,hset,lrange_100,mset"]));
+    assert!(report.contains("MSET") && !report.contains("WARNING") && !report.contains("ERR"), "{report}");
+    assert!(crate::client::number(&cluster.client(1).ask("GET counter:__rand_int__")) >= 2000);
+}
+
+#[test]
+fn the_redis_py_example() {
+    let Some(mut python) = python_with_redis() else { return };
+    let cluster = Cluster::start(3);
+    let printed = output(python.arg(repository("examples/python/plan_berths.py")).arg(port(&cluster, 0)));
+    assert!(printed.contains("3 of 8 ships got a berth"), "{printed}");
+    assert_eq!(cluster.client(1).ask("LLEN crane:1:queue"), ":2");
+}
+
+#[test]
+fn the_jedis_example() {
+    let Some(mut java) = java_with_jedis() else { return };
+    let cluster = Cluster::start(3);
+    let printed = output(java.arg(repository("examples/java/MoveContainers.java")).arg(port(&cluster, 0)));
+    assert!(printed.contains("stack A holds 0, stack B holds 40, in 40 moves"), "{printed}");
+    assert_eq!(cluster.client(1).ask("LLEN stack:B"), ":40");
+}
+
+/// Run with `--nocapture` to see both lines.
+#[test]
+fn three_hundred_watch_loops_on_one_key_stay_within_the_bound() {
+    let Some(redis) = RealRedis::start() else { return };
+    let cluster = Cluster::start(9);
+    let storm = |name: &str, addresses: Vec<String>| {
+        let line = output(python_with_redis()?.arg(repository("examples/python/watch_storm.py")).args(addresses));
+        print!("{name}: {line}");
+        let figures: serde_json::Value = serde_json::from_str(&line).unwrap();
+        assert_eq!(figures["total"], 3000);
+        figures["most_retries"].as_u64()
+    };
+    let Some(most) = storm("Harbor", (0..9).map(|node| cluster.address(node).to_string()).collect()) else { return };
+    assert!(most as usize <= watch::BOUND, "one loop retried {most} times");
+    storm("Redis", vec![redis.address.to_string()]);
+}

@@ -1,0 +1,106 @@
+//! Scripts can reach nothing outside, cannot go on for ever, and change nothing if they fail.
+
+use crate::cluster::Cluster;
+
+/// Runs each script on a connection of its own, after a write that must then be undone.
+fn expect_failures(scripts: &[&str], error: &str) {
+    let cluster = Cluster::start(1);
+    std::thread::scope(|scope| {
+        for some in scripts.chunks(scripts.len().div_ceil(4)) {
+            let mut client = cluster.client(0);
+            scope.spawn(move || {
+                for script in some {
+                    let key = fastrand::u64(..).to_string();
+                    let reply = client.call(&["EVAL", &format!("redis.call('set', KEYS[1], 1) {script}"), "1", &key]);
+                    assert!(reply.starts_with("-ERR") && reply.contains(error), "{script} gave {reply:.200}");
+                }
+            });
+        }
+    });
+    assert_eq!(cluster.client(0).ask("DBSIZE"), ":0");
+}
+
+#[test]
+fn files_the_system_and_lua_s_back_doors_are_out_of_reach() {
+    let scripts = [
+        "io.open('/etc/passwd')",
+        "os.execute('true')",
+        "require('os')",
+        "dofile('/etc/passwd')",
+        "loadfile('/etc/passwd')",
+        "loadstring('\\27Lua')",
+        "load(function() end)",
+        "package.loadlib('libc.so.6', 'system')",
+        "debug.sethook()",
+        "getfenv(redis.call)",
+        "coroutine.wrap(error)",
+        "newproxy(true)",
+        "print('noise')",
+    ];
+    expect_failures(&scripts, "nonexistent global variable");
+    expect_failures(&["string.dump(pcall)", "setmetatable(_G, nil) io.open('/etc/passwd')"], "a nil value");
+}
+
+#[test]
+fn bytecode_is_refused_and_scripts_share_nothing() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    assert!(client.call(&["EVAL", "\x1bLuaQ", "0"]).contains("attempt to load a binary chunk"));
+    client.call(&["EVAL", "rawset(_G, 'left', 1) string.upper = nil", "0"]);
+    assert_eq!(client.call(&["EVAL", "return {('a'):upper(), rawget(_G, 'left')}", "0"]), "*[\"A\"]");
+}
+
+#[test]
+fn no_trick_gets_past_the_time_limit() {
+    let scripts = [
+        "while true do end",
+        "while true do pcall(function() while true do end end) end",
+        "local function spin() while true do end end xpcall(spin, spin)",
+        "pcall(string.find, ('a'):rep(60), ('a*'):rep(30) .. 'b') return 'caught'",
+        "string.gsub(('a'):rep(1e6), '.-b', '')",
+        "while true do redis.pcall('incr', KEYS[1]) end",
+        "while true do local text = (''):rep(2^31 - 1) end",
+        "local t = {} for i = 1, 3e5 do t[i] = i end while true do table.sort(t) end",
+    ];
+    expect_failures(&scripts, "time limit");
+}
+
+#[test]
+fn nor_past_the_limits_on_memory_and_size() {
+    let scripts = [
+        "local text = 'x' while true do text = text .. text end",
+        "pcall(function() local text = 'x' while true do text = text .. text end end) return 'caught'",
+        "local t = {('x'):rep(1e5)} for i = 1, 30 do t = {t, t} end return t",
+        "local t = {('x'):rep(1e5)} for i = 1, 30 do t = {t, t} end pcall(cjson.encode, t) return 'caught'",
+        "local t = {} t[1] = t return t",
+        "for i = 1, 100 do redis.call('setrange', 'big' .. i, 1e6, 'x') end",
+        "redis.call('hset', 'hash', 'a', 1) redis.call('hrandfield', 'hash', -2^50)",
+    ];
+    expect_failures(&scripts, "limit");
+}
+
+#[test]
+fn nor_overflows_a_stack() {
+    let scripts = [
+        "local function down() return 1 + down() end down()",
+        "local function down() string.gsub('a', 'a', down) end down()",
+        "local function down() table.sort({1, 2}, down) end down()",
+        "string.find(('a'):rep(3e5), ('a?'):rep(3e5))",
+        "cjson.decode(('['):rep(1e6))",
+        "local t = {} t.t = t cjson.encode(t)",
+        "unpack({}, -2^31, 2^31 - 1)",
+        "table.insert({}, -2^31, 1)",
+    ];
+    expect_failures(&scripts, "");
+}
+
+#[test]
+fn a_node_serves_others_while_a_script_spins() {
+    let cluster = Cluster::start(3);
+    let (mut spinner, mut other) = (cluster.client(0), cluster.client(0));
+    std::thread::scope(|scope| {
+        let spinning = scope.spawn(|| spinner.call(&["EVAL", "while true do end", "1", "spun"]));
+        let served = (0..).take_while(|_| other.ask("INCR other").starts_with(':') && !spinning.is_finished()).count();
+        assert!(served > 3, "only {served} commands were served in the script's second");
+    });
+}

@@ -1,0 +1,78 @@
+//! Programs from outside: a real Redis, and clients in other languages.
+
+use crate::cluster::{eventually, private_host};
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+pub fn repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+/// `None` if the test must be skipped, which in CI it may not be.
+fn available(what: &str, found: bool) -> Option<()> {
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
+    let complaint = format!("{test} needs {what}: run scripts/test-tools.sh");
+    assert!(found || std::env::var("CI").as_deref() != Ok("true"), "{complaint}");
+    if !found {
+        // Past the test runner's capture, so that it shows though the test passes.
+        writeln!(std::io::stderr(), "SKIPPED: {complaint}").unwrap();
+    }
+    found.then_some(())
+}
+
+pub fn program(name: &str) -> Option<Command> {
+    available(name, Command::new(name).arg("--version").output().is_ok()).map(|()| Command::new(name))
+}
+
+pub fn python_with_redis() -> Option<Command> {
+    let packages = repository("target/test-tools/python");
+    available("redis-py", packages.join("redis").exists())?;
+    let mut python = program("python3")?;
+    python.env("PYTHONPATH", packages);
+    Some(python)
+}
+
+pub fn java_with_jedis() -> Option<Command> {
+    let jars = repository("target/test-tools/java");
+    available("Jedis", jars.exists())?;
+    let mut java = program("java")?;
+    java.arg("-cp").arg(jars.join("*"));
+    Some(java)
+}
+
+/// Runs it to a successful end, and returns all that it printed.
+#[track_caller]
+pub fn output(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success(), "{command:?} failed:\n{text}");
+    text
+}
+
+pub struct RealRedis {
+    pub address: SocketAddr,
+    process: Child,
+}
+
+impl RealRedis {
+    pub fn start() -> Option<RealRedis> {
+        let mut command = program("redis-server")?;
+        let address = TcpListener::bind((private_host(), 0)).unwrap().local_addr().unwrap();
+        command.args(["--bind", &address.ip().to_string(), "--port", &address.port().to_string()]);
+        command.args(["--save", "", "--databases", "1", "--protected-mode", "no"]);
+        // Larger hashes would lose the order of their fields, which Redis does not promise anyway.
+        command.args(["--hash-max-listpack-value", "100000"]);
+        let redis = RealRedis { address, process: command.stdout(Stdio::null()).spawn().unwrap() };
+        eventually("redis-server listens", || TcpStream::connect(address).is_ok());
+        Some(redis)
+    }
+}
+
+impl Drop for RealRedis {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}

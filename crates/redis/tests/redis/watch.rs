@@ -1,0 +1,108 @@
+//! `WATCH` means what it does in Redis, and its loops end.
+
+use crate::client::{Client, number};
+use crate::cluster::Cluster;
+
+/// The most `EXEC`s that fail in one loop, as `docs/redis.md` publishes it.
+pub const BOUND: usize = harbor::MAX_RETRIES as usize;
+
+#[test]
+fn any_write_fails_the_exec_even_one_that_is_undone() {
+    let cluster = Cluster::start(3);
+    let mut rival = cluster.client(1);
+    let cases: [(&str, &[&str], bool); 9] = [
+        ("SET K a", &["SET K b", "SET K a"], true),
+        ("SET K a", &["SET K a"], true),
+        ("SET K a", &["DEL K", "SET K a"], true),
+        ("SET K a", &["EXPIRE K 1000"], true),
+        ("DEL K", &["SET K a", "DEL K"], true),
+        ("DEL K", &["SET K a", "DEL K", "WATCH K", "UNWATCH"], true),
+        ("SET K a", &["FLUSHALL"], true),
+        ("DEL K", &["WATCH K", "DEL K", "FLUSHALL", "UNWATCH"], false),
+        ("SET K a", &["GET K", "SETNX K b", "LPUSH K b", "PERSIST K"], false),
+    ];
+    for (case, (before, meanwhile, fails)) in cases.into_iter().enumerate() {
+        let own_key = |line: &str| line.replace(" K", &format!(" key{case}"));
+        let mut watcher = cluster.client(0);
+        watcher.pipeline(&[own_key(before), own_key("WATCH K")]);
+        meanwhile.iter().for_each(|line| drop(rival.ask(&own_key(line))));
+        assert_eq!(watcher.exec(&["PING"]), if fails { "*-1" } else { "*[+PONG]" }, "{before}, then {meanwhile:?}");
+    }
+}
+
+#[test]
+fn a_key_that_expires_fails_the_exec() {
+    let cluster = Cluster::start(1);
+    let mut watcher = cluster.client(0);
+    // In one pipeline they could be two transactions, so the key's life must be long enough for both.
+    watcher.pipeline(&["SET lease x PX 1500", "WATCH lease"]);
+    std::thread::sleep(std::time::Duration::from_millis(1600));
+    assert_eq!(watcher.exec(&["PING"]), "*-1");
+}
+
+/// Returns the most failed `EXEC`s of any loop. `attempt` is given the counter's value, and makes the block.
+fn contend(attempt: fn(&mut Client, i64) -> String) -> usize {
+    let (cluster, clients, loops) = (Cluster::start(5), 15, 8);
+    cluster.client(0).ask("SET counter 0");
+    let worst = std::thread::scope(|scope| {
+        let threads = (0..clients).map(|node| cluster.client(node)).map(|mut client| {
+            let mut fails = move || {
+                assert_eq!(client.ask("WATCH counter"), "+OK");
+                let seen = number(&client.ask("GET counter"));
+                attempt(&mut client, seen) == "*-1"
+            };
+            scope.spawn(move || (0..loops).map(|_| (0..).take_while(|_| fails()).count()).max().unwrap())
+        });
+        threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).max().unwrap()
+    });
+    assert_eq!(number(&cluster.client(1).ask("GET counter")), (clients * loops) as i64);
+    assert!(worst > 0, "nobody contended");
+    worst
+}
+
+#[test]
+fn a_loop_ends_within_the_bound() {
+    assert!(contend(|client, seen| client.exec(&[&format!("SET counter {}", seen + 1)])) <= BOUND);
+}
+
+#[test]
+fn so_does_one_that_writes_a_new_key_each_time() {
+    let worst = contend(|client, seen| client.exec(&[&format!("SET counter {}", seen + 1), &format!("SET order:{seen} x")]));
+    assert!(worst <= BOUND, "{worst}");
+}
+
+#[test]
+fn so_does_one_that_reads_and_writes_other_keys_before_its_multi() {
+    let worst = contend(|client, seen| {
+        client.ask(&format!("MGET counter order:{seen}"));
+        client.ask("INCR attempts");
+        let reply = client.exec(&[&format!("SET counter {}", seen + 1)]);
+        client.ask("UNWATCH");
+        reply
+    });
+    assert!(worst <= BOUND, "{worst}");
+}
+
+#[test]
+fn a_client_that_falls_asleep_in_its_turn_loses_it() {
+    let cluster = Cluster::start(3);
+    let (mut sleeper, mut rival) = (cluster.client(0), cluster.client(1));
+    for expected in [":1", ":2", ":3"] {
+        sleeper.pipeline(&["WATCH berth", "GET berth"]);
+        assert_eq!(rival.ask("INCR berth"), expected);
+        assert_eq!(sleeper.exec(&["SET berth 0"]), "*-1");
+    }
+    drop(sleeper);
+    assert_eq!(rival.ask("INCR berth"), ":4");
+}
+
+#[test]
+fn a_write_inside_a_turn_is_committed_before_its_reply() {
+    let cluster = Cluster::start(3);
+    let (mut watcher, mut other) = (cluster.client(0), cluster.client(1));
+    for value in ["\"1\"", "\"2\"", "\"3\""] {
+        watcher.pipeline(&["WATCH berth", "INCR berth"]);
+        assert_eq!(other.ask("GET berth"), value);
+        assert_eq!(watcher.exec(&["SET berth 0"]), "*-1");
+    }
+}
