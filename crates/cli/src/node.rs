@@ -69,7 +69,8 @@ pub fn run(args: Args) -> Result<()> {
 
     // First the library, which decides whether these addresses may be opened at all.
     let harbor = Harbor::start(config, me.id)?;
-    let _redis = listen(&me.resp, "resp")?.map(|listener| serve_redis(&harbor, listener)).transpose()?;
+    let _redis =
+        listen(&me.resp, "resp")?.map(|listener| harbor_redis::serve_on(&harbor, listener)).transpose()?;
     start_admin_thread(&harbor, listen(&me.metrics, "metrics")?, &file)?;
     announce(&harbor, &me);
 
@@ -119,10 +120,6 @@ fn listen(address: &Option<String>, key: &str) -> Result<Option<TcpListener>> {
         })
     };
     address.as_ref().map(bind).transpose()
-}
-
-fn serve_redis(_harbor: &Harbor, listener: TcpListener) -> Result<TcpListener> {
-    Ok(listener)
 }
 
 /// One thread for the HTTP port and for signals. Both are in place when this returns.

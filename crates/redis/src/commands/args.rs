@@ -12,7 +12,10 @@ pub fn integer(arg: &[u8]) -> Outcome<i64> {
 /// An integer whose sign can be flipped.
 pub fn symmetric(arg: &[u8]) -> Outcome<i64> {
     match integer(arg)? {
-        i64::MIN => Err(format!("ERR value is out of range, value must between {} and {}", -i64::MAX, i64::MAX).into()),
+        i64::MIN => {
+            Err(format!("ERR value is out of range, value must between {} and {}", -i64::MAX, i64::MAX)
+                .into())
+        }
         number => Ok(number),
     }
 }

@@ -67,7 +67,9 @@ pub fn ttl(keyspace: &mut Keyspace, args: &[Arg], unit: Unit) -> Outcome {
     Ok(Reply::Integer(match keyspace.get(&args[1])?.map(|entry| entry.expires) {
         None => -2,
         Some(None) => -1,
-        Some(Some(moment)) => (moment - unit.origin(keyspace.now)).saturating_add(unit.millis() / 2) / unit.millis(),
+        Some(Some(moment)) => {
+            (moment - unit.origin(keyspace.now)).saturating_add(unit.millis() / 2) / unit.millis()
+        }
     }))
 }
 

@@ -44,7 +44,9 @@ pub struct Glob<'a>(&'a [u8]);
 
 impl<'a> Glob<'a> {
     pub fn new(pattern: &'a [u8]) -> Outcome<Glob<'a>> {
-        Ok((pattern.len() <= limits::GLOB_BYTES).then_some(Glob(pattern)).ok_or("ERR the pattern is too long")?)
+        Ok((pattern.len() <= limits::GLOB_BYTES)
+            .then_some(Glob(pattern))
+            .ok_or("ERR the pattern is too long")?)
     }
 
     /// Only the latest star is ever tried again, so no pattern takes exponential time.

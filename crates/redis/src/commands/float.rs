@@ -18,7 +18,11 @@ impl Float {
         // Rust's grammar for floats is C's, less hexadecimal.
         let rough = text.parse::<f64>().ok().filter(|rough| !rough.is_nan())?;
         if text.contains(['i', 'I']) {
-            return Some(Float(if rough < 0.0 { -X87DoubleExtended::INFINITY } else { X87DoubleExtended::INFINITY }));
+            return Some(Float(if rough < 0.0 {
+                -X87DoubleExtended::INFINITY
+            } else {
+                X87DoubleExtended::INFINITY
+            }));
         }
         let exponent = text.split_once(['e', 'E']).map_or(Ok(0), |(_, exponent)| exponent.parse::<i16>());
         exponent.ok()?;

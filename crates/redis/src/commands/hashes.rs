@@ -59,7 +59,8 @@ pub fn hmget(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 pub fn hdel(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let old = keyspace.get_packed(Hash, &args[1])?;
     let doomed: BTreeSet<&[u8]> = args[2..].iter().map(|field| &field[..]).collect();
-    let new: Packed = old.pairs().filter(|(field, _)| !doomed.contains(field)).flat_map(<[_; 2]>::from).collect();
+    let new: Packed =
+        old.pairs().filter(|(field, _)| !doomed.contains(field)).flat_map(<[_; 2]>::from).collect();
     let removed = old.len().saturating_sub(new.len()) / 2;
     if removed > 0 {
         keyspace.update_packed(Hash, &args[1], new)?;
@@ -113,14 +114,17 @@ pub fn hrandfield(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     }
     let hash = keyspace.get_packed(Hash, &args[1])?;
     let mut fields: Vec<_> = hash.pairs().collect();
-    let Some(count) = count else { return Ok(Reply::bulk_or_nil(fastrand::choice(fields).map(|pair| pair.0))) };
+    let Some(count) = count else {
+        return Ok(Reply::bulk_or_nil(fastrand::choice(fields).map(|pair| pair.0)));
+    };
     if (count as usize) < fields.len() {
         fastrand::shuffle(&mut fields);
     }
     // A negative count allows repeats.
     let pick = |turn| if count < 0 { fastrand::choice(&fields) } else { fields.get(turn) };
     let picked = (0..count.unsigned_abs() as usize).map_while(pick);
-    let items = picked.flat_map(|&(field, value)| [field, value].into_iter().take(1 + usize::from(with_values)));
+    let items =
+        picked.flat_map(|&(field, value)| [field, value].into_iter().take(1 + usize::from(with_values)));
     bounded(items.map(Reply::bulk)).map(if with_values { Reply::Pairs } else { Reply::Array })
 }
 

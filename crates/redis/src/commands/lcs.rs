@@ -16,7 +16,9 @@ struct Run {
 
 pub fn lcs(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let mut string = |key| match keyspace.get(key)? {
-        Some(entry) if entry.kind != Kind::String => Err("ERR The specified keys must contain string values".into()),
+        Some(entry) if entry.kind != Kind::String => {
+            Err("ERR The specified keys must contain string values".into())
+        }
         entry => Outcome::Ok(entry.map(|entry| entry.data).unwrap_or_default()),
     };
     let (a, b) = (string(&args[1])?, string(&args[2])?);
@@ -50,7 +52,9 @@ pub fn lcs(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 fn common_runs(a: &[u8], b: &[u8]) -> Outcome<Vec<Run>> {
     let width = b.len() + 1;
     if (a.len() + 1) * width > MAX_CELLS {
-        return Err("ERR the strings are too long for LCS: the product of their lengths is over 16 million".into());
+        return Err(
+            "ERR the strings are too long for LCS: the product of their lengths is over 16 million".into()
+        );
     }
     // The shorter string has at most 4,096 bytes, so any length fits.
     let mut lengths = vec![0u16; (a.len() + 1) * width];

@@ -154,7 +154,8 @@ pub fn lindex(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 }
 
 pub fn lset(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let list = Some(keyspace.get_packed(List, &args[1])?).filter(|list| !list.is_empty()).ok_or(NO_SUCH_KEY)?;
+    let list =
+        Some(keyspace.get_packed(List, &args[1])?).filter(|list| !list.is_empty()).ok_or(NO_SUCH_KEY)?;
     let place = place(&list, integer(&args[2])?).ok_or("ERR index out of range")?;
     keyspace.update_packed(List, &args[1], list.splice(place, [&args[3]])).map(|()| Reply::OK)
 }
@@ -203,14 +204,17 @@ pub fn lpos(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (mut options, mut rank, mut count, mut depth) = (Options(&args[3..]), 1, None, 0);
     while let Some(word) = options.word() {
         match &word[..] {
-            b"rank" => rank = Some(symmetric(options.value()?)?).filter(|&rank| rank != 0).ok_or(ZERO_RANK)?,
+            b"rank" => {
+                rank = Some(symmetric(options.value()?)?).filter(|&rank| rank != 0).ok_or(ZERO_RANK)?
+            }
             b"count" => count = Some(at_least(0, options.value()?, "ERR COUNT can't be negative")?),
             b"maxlen" => depth = at_least(0, options.value()?, "ERR MAXLEN can't be negative")?,
             _ => return Err(SYNTAX.into()),
         }
     }
     let list = keyspace.get_packed(List, &args[1])?;
-    let found = occurrences(&list, &args[2], if rank < 0 { End::Right } else { End::Left }, all_if_zero(depth));
+    let found =
+        occurrences(&list, &args[2], if rank < 0 { End::Right } else { End::Left }, all_if_zero(depth));
     let mut found = found.into_iter().skip(rank.unsigned_abs() as usize - 1).map(Reply::count);
     Ok(match count {
         Some(count) => Reply::Array(found.take(all_if_zero(count)).collect()),

@@ -36,7 +36,8 @@ pub fn time(_: &[Arg]) -> Outcome {
 pub fn config_get(args: &[Arg]) -> Outcome {
     let patterns: Vec<Arg> = args[2..].iter().map(|pattern| pattern.to_ascii_lowercase()).collect();
     let globs = patterns.iter().map(|pattern| Glob::new(pattern)).collect::<Outcome<Vec<_>>>()?;
-    let wanted = SETTINGS.into_iter().filter(|(name, _)| globs.iter().any(|glob| glob.matches(name.as_bytes())));
+    let wanted =
+        SETTINGS.into_iter().filter(|(name, _)| globs.iter().any(|glob| glob.matches(name.as_bytes())));
     Ok(Reply::Map(wanted.flat_map(<[_; 2]>::from).map(Reply::bulk).collect()))
 }
 

@@ -95,7 +95,8 @@ fn unknown(args: &[Arg]) -> Error {
     let prefix = format!("{}|", name.to_lowercase());
     if COMMANDS.iter().any(|command| command.name.starts_with(&prefix)) {
         let Some(subcommand) = args.get(1) else { return Error::arity(&name.to_lowercase()) };
-        return format!("ERR unknown subcommand '{}'. Try {} HELP.", quoted(subcommand), name.to_uppercase()).into();
+        return format!("ERR unknown subcommand '{}'. Try {} HELP.", quoted(subcommand), name.to_uppercase())
+            .into();
     }
     let mut beginning = String::new();
     for arg in &args[1..] {
@@ -144,7 +145,9 @@ impl Request {
     /// Runs it as a part of a transaction. If it fails, it has changed nothing.
     pub fn run(&self, keyspace: &mut Keyspace) -> Outcome {
         match self.command.handler {
-            Handler::Data(run) | Handler::Script(run) => keyspace.attempt(|keyspace| run(keyspace, &self.args)),
+            Handler::Data(run) | Handler::Script(run) => {
+                keyspace.attempt(|keyspace| run(keyspace, &self.args))
+            }
             Handler::Local(run) => run(&self.args),
             // Their effect on a block was had when they were queued, or is had by its `EXEC`.
             Handler::Control(Control::Once | Control::Unwatch) => Ok(crate::resp::Reply::OK),

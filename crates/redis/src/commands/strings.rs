@@ -68,7 +68,8 @@ pub fn get(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 
 pub fn set(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let options = Some(SetOptions::parse(&args[3..])?).filter(|options| !options.persist).ok_or(SYNTAX)?;
-    let expires = options.expiry.map(|(unit, amount)| moment(unit, amount, keyspace.now, args)).transpose()?;
+    let expires =
+        options.expiry.map(|(unit, amount)| moment(unit, amount, keyspace.now, args)).transpose()?;
     let previous = options.get.then(|| get(keyspace, args)).transpose()?;
     let old = keyspace.get(&args[1])?;
     if options.only_if_exists.is_some_and(|wanted| wanted != old.is_some()) {

@@ -6,8 +6,8 @@ use super::{Command, Handler, Keys, expiry, hashes, keys, lcs, lists, local, str
 use crate::resp::Reply;
 use crate::script;
 use crate::session::{Control, greeting, walks};
-use harbor::config::Role::{self, Admin, ReadOnly, ReadWrite};
 use Handler::{Data, Local, Script, Session};
+use harbor::config::Role::{self, Admin, ReadOnly, ReadWrite};
 
 const NONE: Keys = Keys::None;
 const ONE: Keys = Keys::First(1);

@@ -43,7 +43,13 @@ struct Layer {
 
 impl<'a> Keyspace<'a> {
     pub fn new(tx: &'a mut Tx) -> Keyspace<'a> {
-        Keyspace { tx, now: unix_millis(), read_only: false, layers: vec![Layer::default()], met_expired: false }
+        Keyspace {
+            tx,
+            now: unix_millis(),
+            read_only: false,
+            layers: vec![Layer::default()],
+            met_expired: false,
+        }
     }
 
     /// The key's entry, of whatever type.
@@ -103,7 +109,8 @@ impl<'a> Keyspace<'a> {
     pub fn watch(&mut self, key: &[u8]) -> Outcome<Option<Mark>> {
         let old = self.load(key)?;
         let renew_by = Some(self.after(limits::PLACEHOLDER_LEASE / 2));
-        let wants_lease = old.as_ref().is_none_or(|old| old.kind == Kind::Placeholder && old.expires < renew_by);
+        let wants_lease =
+            old.as_ref().is_none_or(|old| old.kind == Kind::Placeholder && old.expires < renew_by);
         if wants_lease && !self.read_only {
             check_size(key.len())?;
             let old = old.unwrap_or_else(|| Entry::new(Kind::Placeholder, Vec::new(), None));

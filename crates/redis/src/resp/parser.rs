@@ -141,7 +141,9 @@ fn unquote<'a>(quote: u8, mut text: &'a [u8], word: &mut Arg) -> Option<&'a [u8]
         let (byte, rest) = match (quote, text) {
             (_, []) => return None,
             (_, [first, rest @ ..]) if *first == quote => return Some(rest),
-            (b'"', [b'\\', b'x', high, low, rest @ ..]) if high.is_ascii_hexdigit() && low.is_ascii_hexdigit() => {
+            (b'"', [b'\\', b'x', high, low, rest @ ..])
+                if high.is_ascii_hexdigit() && low.is_ascii_hexdigit() =>
+            {
                 (digit(*high) << 4 | digit(*low), rest)
             }
             (b'"', [b'\\', escaped, rest @ ..]) => {
@@ -174,7 +176,8 @@ mod tests {
 
     #[test]
     fn arrays_and_inline_lines_may_be_mixed_and_split_anywhere() {
-        let input = b"*2\r\n$3\r\nGET\r\n$2\r\n\r\n\r\n\r\n*0\r\nset  a\"\\x41\\n b\" 'it\\'s'\n*-1\r\nping\r\n";
+        let input =
+            b"*2\r\n$3\r\nGET\r\n$2\r\n\r\n\r\n\r\n*0\r\nset  a\"\\x41\\n b\" 'it\\'s'\n*-1\r\nping\r\n";
         assert_eq!(parse(input).unwrap(), [r"GET|\r\n", r"set|aA\n b|it\'s", "ping"]);
     }
 

@@ -21,7 +21,11 @@ pub fn library(lua: &Lua, guard: &Rc<Guard>) -> mlua::Result<Table> {
         let value = Decoder { lua, guard: &for_decode }.deserialize(&mut parser);
         value.and_then(|value| parser.end().map(|()| value)).map_err(mlua::Error::runtime)
     })?;
-    lua.create_table_from([("encode", Value::Function(encode)), ("decode", Value::Function(decode)), ("null", Value::NULL)])
+    lua.create_table_from([
+        ("encode", Value::Function(encode)),
+        ("decode", Value::Function(decode)),
+        ("null", Value::NULL),
+    ])
 }
 
 struct Encoder<'a> {

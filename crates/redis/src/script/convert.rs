@@ -52,7 +52,9 @@ pub fn to_lua(lua: &Lua, reply: Reply, protocol: Protocol) -> mlua::Result<Value
             tagged("map", Value::Table(map))
         }
         Reply::Pairs(items) if resp3 => sequence(&mut pairs(items).map(|pair| Reply::Array(pair.into()))),
-        Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => sequence(&mut items.into_iter()),
+        Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
+            sequence(&mut items.into_iter())
+        }
     }
 }
 
@@ -108,7 +110,8 @@ impl Replier {
 
 /// A table such as `{ok = "fine"}`.
 fn scalar(table: &Table) -> mlua::Result<Option<Reply>> {
-    let text = |tag| table.raw_get(tag).map(|value: Value| value.as_string().map(|text| text.to_string_lossy()));
+    let text =
+        |tag| table.raw_get(tag).map(|value: Value| value.as_string().map(|text| text.to_string_lossy()));
     let double = number(&table.raw_get("double")?).map(|number| Reply::Double(format_number(number, 17)));
     Ok(text("err")?.map(Reply::Error).or(text("ok")?.map(|text| Reply::Status(text.into()))).or(double))
 }
@@ -124,11 +127,15 @@ fn truncate(number: f64) -> i64 {
 
 /// As C's `%.*g`.
 pub fn format_number(number: f64, digits: usize) -> String {
-    let trimmed = |text: &str| if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text }.to_owned();
+    let trimmed = |text: &str| {
+        if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text }.to_owned()
+    };
     let scientific = format!("{number:.*e}", digits - 1);
     let Some((mantissa, exponent)) = scientific.split_once('e') else { return scientific.to_lowercase() };
     match exponent.parse::<i32>().unwrap_or(0) {
-        exponent @ -4.. if exponent < digits as i32 => trimmed(&format!("{number:.*}", (digits as i32 - 1 - exponent) as usize)),
+        exponent @ -4.. if exponent < digits as i32 => {
+            trimmed(&format!("{number:.*}", (digits as i32 - 1 - exponent) as usize))
+        }
         exponent => format!("{}e{exponent:+03}", trimmed(mantissa)),
     }
 }

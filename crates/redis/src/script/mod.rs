@@ -27,9 +27,11 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     if by_digest && args[1].len() != 40 {
         return Err(NO_SCRIPT.into());
     }
-    let key_count = usize::try_from(integer(&args[2])?).map_err(|_| "ERR Number of keys can't be negative")?;
-    let (keys, arguments) =
-        args[3..].split_at_checked(key_count).ok_or("ERR Number of keys can't be greater than number of args")?;
+    let key_count =
+        usize::try_from(integer(&args[2])?).map_err(|_| "ERR Number of keys can't be negative")?;
+    let (keys, arguments) = args[3..]
+        .split_at_checked(key_count)
+        .ok_or("ERR Number of keys can't be greater than number of args")?;
     let source = match by_digest {
         true => keyspace.get(&key(&args[1]))?.ok_or(NO_SCRIPT)?.data,
         false => Rc::new(args[1].clone()),

@@ -10,14 +10,21 @@ use mlua::{Error, Lua, LuaString, MultiValue, Result, Value};
 const MAX_CAPTURES: usize = 32;
 const STEPS_PER_CHECK: usize = 4096;
 
-pub fn find(lua: &Lua, guard: &Guard, args: (LuaString, LuaString, Option<f64>, Value)) -> Result<MultiValue> {
+pub fn find(
+    lua: &Lua,
+    guard: &Guard,
+    args: (LuaString, LuaString, Option<f64>, Value),
+) -> Result<MultiValue> {
     let (text, pattern, from) = (args.0.as_bytes(), args.1.as_bytes(), args.2.unwrap_or(1.0) as i64);
-    let from = if from < 0 { from + text.len() as i64 } else { from - 1 }.clamp(0, text.len() as i64) as usize;
+    let from =
+        if from < 0 { from + text.len() as i64 } else { from - 1 }.clamp(0, text.len() as i64) as usize;
     guard.check()?;
     let plain = !matches!(args.3, Value::Nil | Value::Boolean(false));
     let mut matcher = Matcher { guard, text: &text, captures: Vec::new(), steps: 0 };
     let found = match plain || !pattern.iter().any(|byte| b"^$*+?.([%-".contains(byte)) {
-        true => memchr::memmem::find(&text[from..], &pattern).map(|at| (from + at, from + at + pattern.len())),
+        true => {
+            memchr::memmem::find(&text[from..], &pattern).map(|at| (from + at, from + at + pattern.len()))
+        }
         false => matcher.search(from, &pattern)?,
     };
     let Some((start, end)) = found else { return lua.pack_multi(Value::Nil) };
@@ -46,7 +53,8 @@ enum Capture {
 impl Matcher<'_> {
     /// Where the first match from `from` on begins and ends.
     fn search(&mut self, from: usize, pattern: &[u8]) -> Result<Option<(usize, usize)>> {
-        let (pattern, last) = pattern.strip_prefix(b"^").map_or((pattern, self.text.len()), |rest| (rest, from));
+        let (pattern, last) =
+            pattern.strip_prefix(b"^").map_or((pattern, self.text.len()), |rest| (rest, from));
         for start in from..=last {
             if let Some(end) = self.match_at(start, pattern, 0)? {
                 return Ok(Some((start, end)));
@@ -84,7 +92,14 @@ impl Matcher<'_> {
         }
     }
 
-    fn repetition(&mut self, at: usize, class: &[u8], how: u8, rest: &[u8], depth: usize) -> Result<Option<usize>> {
+    fn repetition(
+        &mut self,
+        at: usize,
+        class: &[u8],
+        how: u8,
+        rest: &[u8],
+        depth: usize,
+    ) -> Result<Option<usize>> {
         let mut end = at;
         if how == b'-' {
             loop {
@@ -144,7 +159,8 @@ impl Matcher<'_> {
         }
         let (class, rest) = split_class(pattern)?;
         self.spend(class.len())?;
-        let has = |at: Option<usize>| class_has(class, at.and_then(|at| self.text.get(at)).copied().unwrap_or(0));
+        let has =
+            |at: Option<usize>| class_has(class, at.and_then(|at| self.text.get(at)).copied().unwrap_or(0));
         Ok(((!has(at.checked_sub(1)) && has(Some(at))).then_some(at), rest))
     }
 
@@ -177,7 +193,9 @@ impl Matcher<'_> {
 fn split_class(pattern: &[u8]) -> Result<(&[u8], &[u8])> {
     let width = |at: usize| if pattern.get(at) == Some(&b'%') { 2 } else { 1 };
     if !pattern.starts_with(b"[") {
-        return pattern.split_at_checked(width(0)).ok_or_else(|| Error::runtime("malformed pattern (ends with '%')"));
+        return pattern
+            .split_at_checked(width(0))
+            .ok_or_else(|| Error::runtime("malformed pattern (ends with '%')"));
     }
     // The first member may be a `]`.
     let mut at = if pattern.starts_with(b"[^") { 2 } else { 1 };

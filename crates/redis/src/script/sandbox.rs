@@ -55,7 +55,8 @@ impl<'a> Script<'a> {
             let never_writes = memchr::memmem::find(header, b"no-writes").is_some();
             Ok(Script { source, never_writes, function, lua })
         };
-        compile().map_err(|error| format!("ERR Error compiling script (new function): {}", message(&error)).into())
+        compile()
+            .map_err(|error| format!("ERR Error compiling script (new function): {}", message(&error)).into())
     }
 
     pub fn run(self, keyspace: &mut Keyspace, keys: &[Arg], arguments: &[Arg], read_only: bool) -> Outcome {
@@ -115,9 +116,11 @@ impl Caller<'_, '_> {
             Reply::Error(text) => Err(raise(&text)),
             reply => convert::to_lua(lua, reply, self.protocol.get()),
         })?;
-        let pcall = scope.create_function(|lua, args| convert::to_lua(lua, self.call(args)?, self.protocol.get()))?;
+        let pcall =
+            scope.create_function(|lua, args| convert::to_lua(lua, self.call(args)?, self.protocol.get()))?;
         let setresp = scope.create_function(move |_, version: f64| {
-            let protocol = [(2.0, Protocol::Resp2), (3.0, Protocol::Resp3)].into_iter().find(|known| known.0 == version);
+            let protocol =
+                [(2.0, Protocol::Resp2), (3.0, Protocol::Resp3)].into_iter().find(|known| known.0 == version);
             self.protocol.set(protocol.ok_or_else(|| raise("ERR RESP version must be 2 or 3."))?.1);
             Ok(())
         })?;
@@ -177,7 +180,9 @@ fn caught(lua: &Lua, guard: &Guard, problem: Value) -> mlua::Result<Value> {
     guard.check()?;
     match problem {
         Value::Error(error) => lua.pack(message(cause(&error))),
-        Value::Table(table) => Ok(Some(table.raw_get("err")?).filter(Value::is_string).unwrap_or(Value::Table(table))),
+        Value::Table(table) => {
+            Ok(Some(table.raw_get("err")?).filter(Value::is_string).unwrap_or(Value::Table(table)))
+        }
         other => Ok(other),
     }
 }
@@ -185,7 +190,9 @@ fn caught(lua: &Lua, guard: &Guard, problem: Value) -> mlua::Result<Value> {
 /// An error that ended the script, with its code in front.
 fn describe(lua: &Lua, guard: &Guard, problem: Value, line: usize) -> mlua::Result<String> {
     let prefix = match &problem {
-        Value::Error(error) if cause(error).downcast_ref::<Raised>().is_none() => format!("ERR user_script:{line}: "),
+        Value::Error(error) if cause(error).downcast_ref::<Raised>().is_none() => {
+            format!("ERR user_script:{line}: ")
+        }
         Value::Error(_) | Value::Table(_) => String::new(),
         _ => "ERR ".into(),
     };
@@ -200,7 +207,9 @@ fn describe(lua: &Lua, guard: &Guard, problem: Value, line: usize) -> mlua::Resu
 }
 
 fn current_line(lua: &Lua) -> usize {
-    let line = |frame: &mlua::debug::Debug| frame.current_line().filter(|_| frame.source().source.as_deref() == Some(NAME));
+    let line = |frame: &mlua::debug::Debug| {
+        frame.current_line().filter(|_| frame.source().source.as_deref() == Some(NAME))
+    };
     (0..32).map_while(|level| lua.inspect_stack(level, line)).flatten().next().unwrap_or(0)
 }
 

@@ -30,7 +30,8 @@ impl Allowance {
     pub fn resize(&mut self, bytes: usize) -> io::Result<()> {
         let needed = bytes.saturating_sub(OWN_BUFFER_BYTES);
         if needed != self.borrowed {
-            let taken = self.pool.0.fetch_update(Relaxed, Relaxed, |left| (left + self.borrowed).checked_sub(needed));
+            let taken =
+                self.pool.0.fetch_update(Relaxed, Relaxed, |left| (left + self.borrowed).checked_sub(needed));
             taken.map_err(|_| io::ErrorKind::OutOfMemory)?;
             self.borrowed = needed;
         }

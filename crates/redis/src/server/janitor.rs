@@ -38,7 +38,8 @@ impl Janitor {
             self.at_work.take_if(|(_, thread)| !is_ours || thread.is_finished());
             if is_ours && self.at_work.is_none() {
                 let (harbor, (stop, stopped)) = (self.harbor.clone(), mpsc::channel());
-                let thread = thread::Builder::new().name("redis-expiry".into()).spawn(move || walk(&harbor, &stopped));
+                let thread =
+                    thread::Builder::new().name("redis-expiry".into()).spawn(move || walk(&harbor, &stopped));
                 self.at_work = thread.ok().map(|thread| (stop, thread));
             }
         }

@@ -152,7 +152,8 @@ impl Place {
         let mut held = shared.buffers.allowance();
         let mut log_in_by = None;
         loop {
-            log_in_by = (!session.is_logged_in()).then(|| log_in_by.unwrap_or(Instant::now() + limits::LOGIN_TIME));
+            log_in_by =
+                (!session.is_logged_in()).then(|| log_in_by.unwrap_or(Instant::now() + limits::LOGIN_TIME));
             socket.receive(&mut input, log_in_by)?;
             if input.is_empty() || session.receive(&input, &mut socket)?.is_break() {
                 break;

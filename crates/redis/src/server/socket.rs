@@ -27,7 +27,11 @@ pub struct Socket<'a> {
 }
 
 impl<'a> Socket<'a> {
-    pub fn new(stream: &'a TcpStream, tls: Option<Arc<ServerConfig>>, allowance: Allowance) -> io::Result<Socket<'a>> {
+    pub fn new(
+        stream: &'a TcpStream,
+        tls: Option<Arc<ServerConfig>>,
+        allowance: Allowance,
+    ) -> io::Result<Socket<'a>> {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         // A client whose machine died must not keep its place for ever.
@@ -115,7 +119,8 @@ impl<'a> Socket<'a> {
     }
 
     fn wait(&self, until: PollFlags, deadline: Option<Instant>) -> io::Result<()> {
-        let left = deadline.map(|deadline| deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut));
+        let left = deadline
+            .map(|deadline| deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut));
         poll(&mut [PollFd::new(self.stream, until)], left.transpose()?)
     }
 }

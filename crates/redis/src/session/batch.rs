@@ -69,7 +69,9 @@ impl Batch {
                 answered_bytes += reply.weight();
             }
             answers.push(answer);
-            if answered_bytes + keyspace.written_bytes() > limits::BATCH_BYTES || began.elapsed() > limits::BATCH_TIME {
+            if answered_bytes + keyspace.written_bytes() > limits::BATCH_BYTES
+                || began.elapsed() > limits::BATCH_TIME
+            {
                 break;
             }
         }
@@ -147,12 +149,15 @@ impl Token {
     fn once(&self, keyspace: &mut Keyspace, job: &Job) -> Outcome<Answer> {
         if let Some(receipt) = keyspace.get(&self.key)? {
             let reply = postcard::from_bytes(&receipt.data);
-            return Ok(Answer::Reply(reply.map_err(|_| "ERR this token was used, but its receipt is unreadable")?));
+            return Ok(Answer::Reply(
+                reply.map_err(|_| "ERR this token was used, but its receipt is unreadable")?,
+            ));
         }
         let answer = job.run_afresh(keyspace)?;
         if let Answer::Reply(reply) = &answer {
             let receipt = postcard::to_stdvec(reply).expect("any reply can be serialized");
-            keyspace.put(&self.key, Entry::new(Kind::String, receipt, Some(keyspace.after(self.retention))))?;
+            keyspace
+                .put(&self.key, Entry::new(Kind::String, receipt, Some(keyspace.after(self.retention))))?;
         }
         Ok(answer)
     }

@@ -11,11 +11,11 @@ const REDIS_VERSION: &str = "7.0.15";
 
 pub fn auth(session: &mut Session, args: &[Arg]) -> Outcome {
     match args {
-        [_, _] if session.service.anonymous().is_some() => Err(
-            "ERR AUTH <password> called without any password configured for the default user. \
+        [_, _] if session.service.anonymous().is_some() => {
+            Err("ERR AUTH <password> called without any password configured for the default user. \
              Are you sure your configuration is correct?"
-                .into(),
-        ),
+                .into())
+        }
         [_, password] => log_in(session, b"default", password),
         [_, name, password] => log_in(session, name, password),
         _ => Err(SYNTAX.into()),
@@ -49,10 +49,12 @@ pub fn hello(session: &mut Session, args: &[Arg]) -> Outcome {
         }
     }
     if !session.is_logged_in() {
-        return Err("NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO AUTH \
+        return Err(
+            "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO AUTH \
                     <user> <pass> option can be used to authenticate the client and select the RESP protocol \
                     version at the same time"
-            .into());
+                .into(),
+        );
     }
     session.protocol = protocol;
     if let Some(name) = name {

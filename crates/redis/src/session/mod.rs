@@ -149,7 +149,9 @@ impl Session {
         let handler = request.as_ref().ok().map(|request| request.command.handler);
         let stands_alone = match handler {
             Some(Handler::Session(_) | Handler::Control(Control::Watch | Control::Reset)) => true,
-            Some(Handler::Control(Control::Exec | Control::Discard | Control::Unwatch)) => self.watch.is_active(),
+            Some(Handler::Control(Control::Exec | Control::Discard | Control::Unwatch)) => {
+                self.watch.is_active()
+            }
             _ => false,
         };
         if stands_alone {

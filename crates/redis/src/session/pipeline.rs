@@ -1,7 +1,7 @@
 //! Requests that have arrived and are not yet answered.
 
-use super::batch::{Answer, Batch, Job};
 use super::Session;
+use super::batch::{Answer, Batch, Job};
 use crate::error::Error;
 use crate::limits;
 use crate::resp::Reply;

@@ -20,7 +20,10 @@ pub fn scan(session: &mut Session, args: &[Arg]) -> Outcome {
     let (mut keys, mut left) = (Vec::new(), filter.count.min(LARGEST_PAGE));
     catch_up(harbor)?;
     for _ in 0..PAGES_PER_SCAN {
-        let Some(from) = cursor.filter(|_| left > 0 && crate::resp::weight(&keys) < limits::BATCH_BYTES) else { break };
+        let Some(from) = cursor.filter(|_| left > 0 && crate::resp::weight(&keys) < limits::BATCH_BYTES)
+        else {
+            break;
+        };
         let page = harbor.scan(from, left)?;
         (cursor, left) = (page.cursor, left.saturating_sub(page.entries.len()));
         let found = visible(harbor, page.entries)?.into_iter().filter(|(key, kind)| {
@@ -56,7 +59,9 @@ pub fn flushall(session: &mut Session, args: &[Arg]) -> Outcome {
 }
 
 pub fn flush_scripts(session: &mut Session, args: &[Arg]) -> Outcome {
-    has_only_a_flush_mode(&args[2..]).then_some(()).ok_or("ERR SCRIPT FLUSH only support SYNC|ASYNC option")?;
+    has_only_a_flush_mode(&args[2..])
+        .then_some(())
+        .ok_or("ERR SCRIPT FLUSH only support SYNC|ASYNC option")?;
     let folder = script::key(b"");
     delete_all(&session.service.harbor, |key| key.starts_with(&folder))
 }
@@ -73,7 +78,8 @@ fn delete_all(harbor: &Harbor, doomed: impl Fn(&[u8]) -> bool) -> Outcome {
     let partly = |error| format!("UNKNOWN some keys may have been deleted and some not: {error}");
     while let Some(from) = cursor {
         let page = harbor.scan(from, limits::BATCH_SIZE).map_err(partly)?;
-        let keys: Vec<Arg> = page.entries.into_iter().map(|entry| entry.key).filter(|key| doomed(key)).collect();
+        let keys: Vec<Arg> =
+            page.entries.into_iter().map(|entry| entry.key).filter(|key| doomed(key)).collect();
         for_each_key(harbor, &keys, |keyspace, key| keyspace.delete(key).map(drop)).map_err(partly)?;
         cursor = page.cursor;
     }
@@ -107,11 +113,17 @@ pub fn reclaim(harbor: &Harbor, page: Vec<harbor::Entry>) -> harbor::Result<Vec<
     Ok(alive)
 }
 
-fn for_each_key(harbor: &Harbor, keys: &[Arg], act: fn(&mut Keyspace, &[u8]) -> Outcome<()>) -> harbor::Result<()> {
+fn for_each_key(
+    harbor: &Harbor,
+    keys: &[Arg],
+    act: fn(&mut Keyspace, &[u8]) -> Outcome<()>,
+) -> harbor::Result<()> {
     keys.chunks(limits::BATCH_SIZE).map(<[_]>::to_vec).try_for_each(|keys| {
         harbor.transaction().writes(&keys).run(move |tx| {
             let mut keyspace = Keyspace::new(tx);
-            crate::error::settle(keys.iter().try_for_each(|key| act(&mut keyspace, key)).map(|()| Reply::OK))?;
+            crate::error::settle(
+                keys.iter().try_for_each(|key| act(&mut keyspace, key)).map(|()| Reply::OK),
+            )?;
             keyspace.finish().map(drop)
         })
     })

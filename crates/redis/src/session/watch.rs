@@ -49,7 +49,11 @@ impl Watch {
         let Some(contention) = contention.filter(|_| first) else { return Ok(()) };
 
         let claim = self.claim.take().or_else(|| contention.claim_for(keys));
-        if self.turn.as_ref().is_some_and(|turn| !turn.has_ended() && keys.iter().all(|key| turn.keys.contains(key))) {
+        if self
+            .turn
+            .as_ref()
+            .is_some_and(|turn| !turn.has_ended() && keys.iter().all(|key| turn.keys.contains(key)))
+        {
             return Ok(());
         }
         self.turn = None;
@@ -101,7 +105,9 @@ impl Watch {
     pub fn marks(&self) -> Outcome<Marks> {
         match self.missed.is_empty() {
             true => Ok(self.marks.clone()),
-            false => Err("TRYAGAIN the transaction was not run, because a WATCH before it was refused".into()),
+            false => {
+                Err("TRYAGAIN the transaction was not run, because a WATCH before it was refused".into())
+            }
         }
     }
 

@@ -63,14 +63,21 @@ impl Requests {
         let rarely = self.rng.u8(..8) == 0;
         match template {
             "S" | "L" | "H" if !rarely => format!("{}:{template}{}", self.episode, self.rng.u8(..2)),
-            "S" | "L" | "H" | "K" => format!("{}:{}", self.episode, self.pick("S0 S1 L0 L1 H0 H1")),
-            "V" if rarely => return (0..self.rng.usize(..300)).map(|_| self.rng.u8(128..) ^ self.rng.u8(..2) << 7).collect(),
+            "S" | "L" | "H" | "K" => format!("{1}:{0}", self.pick("S0 S1 L0 L1 H0 H1"), self.episode),
+            "V" if rarely => {
+                return (0..self.rng.usize(..300))
+                    .map(|_| self.rng.u8(128..) ^ self.rng.u8(..2) << 7)
+                    .collect();
+            }
             "V" => self.text("a b c 1 2", 9),
             "F" => self.pick("a b c ab 7 "),
-            "I" | "N" if rarely => self.pick("9223372036854775807 -9223372036854775808 9223372036854775808 01 +1 -0 x "),
+            "I" | "N" if rarely => {
+                self.pick("9223372036854775807 -9223372036854775808 9223372036854775808 01 +1 -0 x ")
+            }
             "I" => self.rng.i8(-6..7).to_string(),
             "J" => self.pick("0 0 1 5 20 -1 x"),
-            "N" => self.pick("0.1 0.2 -0.3 1 17 -5 1e3 2.5e-7 1e30 .5 5. 123456.789 inf -inf nan 1e5000 1e-30 1e"),
+            "N" => self
+                .pick("0.1 0.2 -0.3 1 17 -5 1e3 2.5e-7 1e30 .5 5. 123456.789 inf -inf nan 1e5000 1e-30 1e"),
             "T" => self.pick("4000000000 4000000001 5000000000 1 0 -1 9223372036854775807"),
             "M" => self.pick("4000000000000 4000000000499 4000000000500 1 0 x"),
             "X" => self.pick("0 -1 -100000 x 9223372036854775807"),
@@ -98,7 +105,10 @@ impl Requests {
             _ => {}
         }
         // `EX` and a random value could make a key expire in the middle of the test.
-        if request.windows(2).any(|pair| pair[0] == b"ex" && pair[1].iter().all(u8::is_ascii_digit) && pair[1].len() < 9) {
+        if request
+            .windows(2)
+            .any(|pair| pair[0] == b"ex" && pair[1].iter().all(u8::is_ascii_digit) && pair[1].len() < 9)
+        {
             return self.command();
         }
         request
@@ -109,7 +119,11 @@ impl Requests {
             return self.command();
         }
         let script = *self.rng.choice(WRAPPERS).unwrap();
-        [vec![self.pick("eval eval eval eval_ro").into(), script.into(), "1".into(), self.word("L")], self.command()].concat()
+        [
+            vec![self.pick("eval eval eval eval_ro").into(), script.into(), "1".into(), self.word("L")],
+            self.command(),
+        ]
+        .concat()
     }
 
     fn block(&mut self) -> Vec<Request> {
@@ -143,7 +157,12 @@ impl Twins {
         let mut reply = String::new();
         for request in requests {
             reply = self.redis.reply();
-            assert_eq!(self.harbor.reply(), reply, "Harbor (left) and Redis differ on {}", request.join(&b' ').escape_ascii());
+            assert_eq!(
+                self.harbor.reply(),
+                reply,
+                "Harbor (left) and Redis differ on {}",
+                request.join(&b' ').escape_ascii()
+            );
         }
         reply
     }
@@ -166,13 +185,16 @@ fn random_commands_pipelines_blocks_and_scripts() {
     std::thread::scope(|scope| {
         for lane in 0..lanes {
             let (redis, cluster) = (&redis, &cluster);
-            scope.spawn(move || (lane..episodes).step_by(lanes).for_each(|number| episode(redis, cluster, number)));
+            scope.spawn(move || {
+                (lane..episodes).step_by(lanes).for_each(|number| episode(redis, cluster, number))
+            });
         }
     });
 
     let mut twins = Twins::connect(&redis, &cluster, 1, 2);
     for pattern in ["*", "1?:[HL]*", "*[^0]"] {
-        let [mut ours, mut theirs] = [&mut twins.harbor, &mut twins.redis].map(|client| strings(&client.call(&["KEYS", pattern])));
+        let [mut ours, mut theirs] =
+            [&mut twins.harbor, &mut twins.redis].map(|client| strings(&client.call(&["KEYS", pattern])));
         ours.sort();
         theirs.sort();
         assert_eq!(ours, theirs);
@@ -181,8 +203,10 @@ fn random_commands_pipelines_blocks_and_scripts() {
 }
 
 fn episode(redis: &RealRedis, cluster: &Cluster, number: usize) {
-    let mut requests = Requests { rng: Rng::with_seed(setting("HARBOR_SEED", 1) << 32 | number as u64), episode: number };
-    let mut clients = [(0, 2), (1, 3), (2, 2)].map(|(node, protocol)| Twins::connect(redis, cluster, number + node, protocol));
+    let mut requests =
+        Requests { rng: Rng::with_seed(setting("HARBOR_SEED", 1) << 32 | number as u64), episode: number };
+    let mut clients = [(0, 2), (1, 3), (2, 2)]
+        .map(|(node, protocol)| Twins::connect(redis, cluster, number + node, protocol));
     for _ in 0..30 {
         let pipeline = match requests.rng.u8(..4) {
             0 => vec![requests.command_or_script()],
@@ -215,7 +239,10 @@ fn patterns_mean_what_they_do_in_lua() {
     let mut random = Requests { rng: Rng::with_seed(setting("HARBOR_SEED", 1)), episode: 0 };
     for _ in 0..setting("HARBOR_EPISODES", 160) {
         let probes = (0..20).map(|_| {
-            let pattern = random.text("a b . %a %d %W %. [ab] [^a] [%d-] [a-c] []] * + - ? (a*) (.) ( () ^ $ %1 %b() %f[%a] % [", 5);
+            let pattern = random.text(
+                "a b . %a %d %W %. [ab] [^a] [%d-] [a-c] []] * + - ? (a*) (.) ( () ^ $ %1 %b() %f[%a] % [",
+                5,
+            );
             let (text, with) = (random.text("a a b c 1 . ( ) - ] ^", 10), random.text("x %0 %1 %2 %%", 3));
             ["eval", PROBE, "0", &text, &pattern, &with].map(Vec::from).to_vec()
         });
@@ -248,9 +275,12 @@ fn connection_commands_and_misuse_are_answered_alike() {
         eval x y; evalsha x 0; scan x; scan 0 count 0; scan 0 match; keys; command getkeys mset a 1 b 2; command info nonsense";
     twins.compare(&lines.split("; ").map(words).collect::<Vec<_>>());
 
-    let uses = [format!("script exists {DIGEST} x"), format!("evalsha {} 0", DIGEST.to_uppercase())].map(|line| words(&line));
+    let uses = [format!("script exists {DIGEST} x"), format!("evalsha {} 0", DIGEST.to_uppercase())]
+        .map(|line| words(&line));
     let mut elsewhere = Twins::connect(&redis, &cluster, 1, 2);
-    for change in [&["script", "load", "return 1"][..], &["script", "flush"], &["eval", "return 1", "0"], &["flushall"]] {
+    for change in
+        [&["script", "load", "return 1"][..], &["script", "flush"], &["eval", "return 1", "0"], &["flushall"]]
+    {
         twins.compare(&[change.iter().map(|&word| word.into()).collect()]);
         elsewhere.compare(&uses);
     }
@@ -267,7 +297,10 @@ fn times_to_live_agree() {
         twins.compare(&[words(line)]);
         for (command, slack) in [("ttl a", 60), ("pttl a", 60_000)] {
             let (ours, theirs) = (number(&twins.harbor.ask(command)), number(&twins.redis.ask(command)));
-            assert!((ours - theirs).abs() <= if theirs < 0 { 0 } else { slack }, "after {line}: {ours} and {theirs}");
+            assert!(
+                (ours - theirs).abs() <= if theirs < 0 { 0 } else { slack },
+                "after {line}: {ours} and {theirs}"
+            );
         }
     }
 }

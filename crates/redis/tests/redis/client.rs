@@ -52,7 +52,8 @@ impl<S: Read + Write> Client<S> {
         for line in transcript.lines().map(str::trim).filter(|line| !line.is_empty()) {
             let (command, expected) = line.split_once(" -> ").unwrap();
             let reply = self.ask(command.trim());
-            let fits = expected.strip_suffix("...").map_or(reply == expected, |start| reply.starts_with(start));
+            let fits =
+                expected.strip_suffix("...").map_or(reply == expected, |start| reply.starts_with(start));
             assert!(fits, "{line}, but got {reply}");
         }
     }
@@ -64,10 +65,16 @@ impl<S: Read + Write> Client<S> {
     /// The next reply on one line: `+OK`, `:1`, `"text"`, `*-1`, `*[:1, "a"]`; or `closed`.
     pub fn reply(&mut self) -> String {
         let mut line = Vec::new();
-        if self.0.read_until(b'\n', &mut line).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock) {
+        if self
+            .0
+            .read_until(b'\n', &mut line)
+            .is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+        {
             panic!("no reply came");
         }
-        let Some(line) = line.strip_suffix(b"\r\n").map(String::from_utf8_lossy) else { return "closed".into() };
+        let Some(line) = line.strip_suffix(b"\r\n").map(String::from_utf8_lossy) else {
+            return "closed".into();
+        };
         match (&line[..1], line[1..].parse::<usize>()) {
             (kind @ ("$" | "="), Ok(length)) => {
                 let mut bytes = vec![0; length + 2];

@@ -36,7 +36,11 @@ impl Cluster {
         adjust(&mut config, dir.path());
         let nodes: Vec<_> = (0..size).map(|id| Harbor::start(config.clone(), NodeId(id)).unwrap()).collect();
         nodes.iter().for_each(|node| node.wait_until_serving(Duration::from_secs(60)).unwrap());
-        Cluster { servers: nodes.iter().map(|node| harbor_redis::serve(node).unwrap()).collect(), nodes, _dir: dir }
+        Cluster {
+            servers: nodes.iter().map(|node| harbor_redis::serve(node).unwrap()).collect(),
+            nodes,
+            _dir: dir,
+        }
     }
 
     pub fn address(&self, node: usize) -> SocketAddr {

@@ -34,7 +34,11 @@ fn trap_13_an_error_reveals_state_and_so_waits_like_a_read() {
         let mut clients = [(); 4].map(|()| cluster.client(node));
         assert_eq!(clients[3].ask("WATCH watched"), "+OK");
         for _ in 0..5 {
-            clients[0].pipeline(&["SET text x", "SET watched x", "EVAL error(redis.call('get',KEYS[1])) 1 text"]);
+            clients[0].pipeline(&[
+                "SET text x",
+                "SET watched x",
+                "EVAL error(redis.call('get',KEYS[1])) 1 text",
+            ]);
         }
         isolate(&cluster, node);
         let [wrong_type, script, scan, watcher] = &mut clients;
@@ -90,7 +94,9 @@ fn clients_that_resend_their_tokens_elsewhere_count_exactly() {
                     let mut node = client_number + step;
                     eventually("some node answers", || {
                         node += 1;
-                        !is_refusal(&clients[node % 5].ask(&format!("ONCE {client_number}-{step} INCR moves")))
+                        !is_refusal(
+                            &clients[node % 5].ask(&format!("ONCE {client_number}-{step} INCR moves")),
+                        )
                     });
                     if (client_number, step) == (0, 10) {
                         isolate(cluster, cluster.nodes[0].view().unwrap().root.0.into());

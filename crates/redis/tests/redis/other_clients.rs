@@ -31,7 +31,8 @@ fn redis_benchmark() {
     let Some(mut benchmark) = program("redis-benchmark") else { return };
     let cluster = Cluster::start(3);
     benchmark.args(["-p", &port(&cluster, 0), "-n", "2000", "-c", "20", "-P", "10", "--csv"]);
-    let report = output(benchmark.args(["-t", "ping,set,get,incr,lpush,rpush,lpop,rpop,hset,lrange_100,mset"]));
+    let report =
+        output(benchmark.args(["-t", "ping,set,get,incr,lpush,rpush,lpop,rpop,hset,lrange_100,mset"]));
     assert!(report.contains("MSET") && !report.contains("WARNING") && !report.contains("ERR"), "{report}");
     assert!(crate::client::number(&cluster.client(1).ask("GET counter:__rand_int__")) >= 2000);
 }
@@ -60,13 +61,16 @@ fn three_hundred_watch_loops_on_one_key_stay_within_the_bound() {
     let Some(redis) = RealRedis::start() else { return };
     let cluster = Cluster::start(9);
     let storm = |name: &str, addresses: Vec<String>| {
-        let line = output(python_with_redis()?.arg(repository("examples/python/watch_storm.py")).args(addresses));
+        let line =
+            output(python_with_redis()?.arg(repository("examples/python/watch_storm.py")).args(addresses));
         print!("{name}: {line}");
         let figures: serde_json::Value = serde_json::from_str(&line).unwrap();
         assert_eq!(figures["total"], 3000);
         figures["most_retries"].as_u64()
     };
-    let Some(most) = storm("Harbor", (0..9).map(|node| cluster.address(node).to_string()).collect()) else { return };
+    let Some(most) = storm("Harbor", (0..9).map(|node| cluster.address(node).to_string()).collect()) else {
+        return;
+    };
     assert!(most as usize <= watch::BOUND, "one loop retried {most} times");
     storm("Redis", vec![redis.address.to_string()]);
 }

@@ -11,7 +11,8 @@ fn expect_failures(scripts: &[&str], error: &str) {
             scope.spawn(move || {
                 for script in some {
                     let key = fastrand::u64(..).to_string();
-                    let reply = client.call(&["EVAL", &format!("redis.call('set', KEYS[1], 1) {script}"), "1", &key]);
+                    let reply =
+                        client.call(&["EVAL", &format!("redis.call('set', KEYS[1], 1) {script}"), "1", &key]);
                     assert!(reply.starts_with("-ERR") && reply.contains(error), "{script} gave {reply:.200}");
                 }
             });
@@ -100,7 +101,8 @@ fn a_node_serves_others_while_a_script_spins() {
     let (mut spinner, mut other) = (cluster.client(0), cluster.client(0));
     std::thread::scope(|scope| {
         let spinning = scope.spawn(|| spinner.call(&["EVAL", "while true do end", "1", "spun"]));
-        let served = (0..).take_while(|_| other.ask("INCR other").starts_with(':') && !spinning.is_finished()).count();
+        let served =
+            (0..).take_while(|_| other.ask("INCR other").starts_with(':') && !spinning.is_finished()).count();
         assert!(served > 3, "only {served} commands were served in the script's second");
     });
 }

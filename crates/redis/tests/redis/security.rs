@@ -68,7 +68,9 @@ fn each_role_may_do_only_its_share() {
 
 #[test]
 fn it_listens_beyond_loopback_only_with_users_or_when_told_to() {
-    let listens = |cluster: Cluster| harbor_redis::serve_on(&cluster.nodes[0], TcpListener::bind("0.0.0.0:0").unwrap()).is_ok();
+    let listens = |cluster: Cluster| {
+        harbor_redis::serve_on(&cluster.nodes[0], TcpListener::bind("0.0.0.0:0").unwrap()).is_ok()
+    };
     assert!(!listens(Cluster::start(1)));
     assert!(listens(Cluster::start_with(1, |config, _| config.users = users())));
     assert!(listens(Cluster::start_with(1, |config, _| config.insecure = true)));
@@ -76,7 +78,8 @@ fn it_listens_beyond_loopback_only_with_users_or_when_told_to() {
 
 #[test]
 fn with_tls_only_clients_that_speak_it_are_served() {
-    let cluster = Cluster::start_with(3, |config, dir| config.tls = Some(harbor::tls::generate(config, dir).unwrap()));
+    let cluster =
+        Cluster::start_with(3, |config, dir| config.tls = Some(harbor::tls::generate(config, dir).unwrap()));
     let trust = harbor::tls::connector(cluster.nodes[0].config()).unwrap().unwrap();
     let tls = ClientConnection::new(trust, harbor::tls::server_name(NodeId(0))).unwrap();
     let mut client = Client(BufReader::new(StreamOwned::new(tls, cluster.client(0).0.into_inner())));

@@ -21,10 +21,12 @@ fn a_command_over_a_limit_fails_alone_and_changes_nothing() {
     let mut client = cluster.client(0);
     let too_large = format!("MSET b 1 c {}", "x".repeat(1 << 20));
     let too_many = (0..10_001).fold(String::from("MSET"), |line, key| line + &format!(" k{key} 1"));
-    let too_much = (0..20).fold(String::from("MULTI"), |lines, key| lines + &format!("\nSETRANGE big{key} 1000000 x"));
+    let too_much =
+        (0..20).fold(String::from("MULTI"), |lines, key| lines + &format!("\nSETRANGE big{key} 1000000 x"));
     let lines = format!("SET a 1\n{too_large}\nINCR a\n{too_many}\nINCR a\n{too_much}\nEXEC\nINCR a\nDBSIZE");
     let replies = client.pipeline(&lines.lines().collect::<Vec<_>>());
-    let replies = replies.iter().filter(|reply| *reply != "+QUEUED").map(|reply| &reply[..reply.len().min(4)]);
+    let replies =
+        replies.iter().filter(|reply| *reply != "+QUEUED").map(|reply| &reply[..reply.len().min(4)]);
     assert_eq!(replies.collect::<Vec<_>>(), ["+OK", "-ERR", ":2", "-ERR", ":3", "+OK", "-ERR", ":4", ":1"]);
 }
 
@@ -46,9 +48,16 @@ fn transfers_from_all_nodes_keep_the_total() {
             scope.spawn(move || {
                 for _ in 0..30 {
                     let [from, to] = [(); 2].map(|()| fastrand::u8(..4).to_string());
-                    assert!(client.exec(&[&format!("DECRBY {from} 3"), &format!("INCRBY {to} 3")]).starts_with("*[:"));
+                    assert!(
+                        client
+                            .exec(&[&format!("DECRBY {from} 3"), &format!("INCRBY {to} 3")])
+                            .starts_with("*[:")
+                    );
                     assert_eq!(client.call(&["EVAL", TRANSFER, "1", &from, &to]), "$-1");
-                    assert_eq!(strings(&client.ask("MGET 0 1 2 3")).iter().map(|n| number(n)).sum::<i64>(), 400);
+                    assert_eq!(
+                        strings(&client.ask("MGET 0 1 2 3")).iter().map(|n| number(n)).sum::<i64>(),
+                        400
+                    );
                 }
             });
         }
@@ -107,7 +116,11 @@ fn a_scan_may_go_on_at_any_node_and_finds_each_key_once() {
     clients[0].pipeline(&["RPUSH s x", "SET other x", "WATCH s-missing", "SCRIPT LOAD return"]);
     let (mut found, mut cursor) = (Vec::new(), "0".to_owned());
     for node in (0..5).cycle() {
-        found.extend(strings(&clients[node].ask(&format!("SCAN {cursor} MATCH s* TYPE string COUNT 40"))).into_iter().rev());
+        found.extend(
+            strings(&clients[node].ask(&format!("SCAN {cursor} MATCH s* TYPE string COUNT 40")))
+                .into_iter()
+                .rev(),
+        );
         cursor = found.pop().unwrap();
         if cursor == "0" {
             break;

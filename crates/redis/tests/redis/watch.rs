@@ -26,7 +26,11 @@ fn any_write_fails_the_exec_even_one_that_is_undone() {
         let mut watcher = cluster.client(0);
         watcher.pipeline(&[own_key(before), own_key("WATCH K")]);
         meanwhile.iter().for_each(|line| drop(rival.ask(&own_key(line))));
-        assert_eq!(watcher.exec(&["PING"]), if fails { "*-1" } else { "*[+PONG]" }, "{before}, then {meanwhile:?}");
+        assert_eq!(
+            watcher.exec(&["PING"]),
+            if fails { "*-1" } else { "*[+PONG]" },
+            "{before}, then {meanwhile:?}"
+        );
     }
 }
 
@@ -67,7 +71,9 @@ fn a_loop_ends_within_the_bound() {
 
 #[test]
 fn so_does_one_that_writes_a_new_key_each_time() {
-    let worst = contend(|client, seen| client.exec(&[&format!("SET counter {}", seen + 1), &format!("SET order:{seen} x")]));
+    let worst = contend(|client, seen| {
+        client.exec(&[&format!("SET counter {}", seen + 1), &format!("SET order:{seen} x")])
+    });
     assert!(worst <= BOUND, "{worst}");
 }
 
