@@ -1,1 +1,110 @@
+use super::*;
+use crate::config::{Config, NodeConfig, Secret};
+use crate::sys::Events;
+use harbor_core::NodeId;
+use harbor_core::disk::ALIGN;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
 
+/// Runs operations, a few at a time, and returns their results in the order given.
+fn run(path: &Path, with_aio: bool, ops: Vec<(File, Op)>) -> Vec<OpResult> {
+    let (epoll, (sender, finished)) = (Epoll::new().unwrap(), mpsc::channel());
+    let mut disk =
+        Disk::new(Arc::new(Directory::lock(path).unwrap()), &epoll, move |batch| drop(sender.send(batch)));
+    disk.aio = disk.aio.filter(|_| with_aio);
+    let count = ops.len();
+    let mut ops = (0..).map(OpId).zip(ops);
+    while disk.done.len() < count {
+        ops.by_ref().take(3).for_each(|(id, (file, op))| disk.push(id, file, op));
+        disk.start(Some);
+        epoll.wait(&mut Events::with_capacity(1), Some(Duration::from_micros(200)));
+        disk.reap();
+        finished.try_iter().for_each(|batch| disk.finish(batch));
+    }
+    let mut last = BTreeMap::new();
+    assert!(disk.done.iter().all(|(id, file, _)| last.insert(*file, *id) < Some(*id)), "out of order");
+    disk.done.sort_by_key(|(id, ..)| *id);
+    disk.done.into_iter().map(|(.., result)| result).collect()
+}
+
+#[test]
+fn random_operations_match_a_model_with_and_without_asynchronous_io() {
+    for with_aio in [true, false] {
+        let (mut rng, mut model) = (fastrand::Rng::with_seed(3), BTreeMap::<File, Vec<u8>>::new());
+        let (mut ops, mut expected) = (Vec::new(), Vec::new());
+        for _ in 0..1500 {
+            let files = if rng.bool() { 2 } else { MAX_OPEN_FILES as u32 };
+            let (file, unit) = if rng.u8(..4) == 0 {
+                (File::Views(rng.u32(..files)), 7)
+            } else {
+                (File::Segment(rng.u32(..files)), ALIGN)
+            };
+            let (bytes, offset, len) =
+                (model.entry(file).or_default(), rng.usize(..5) * unit, rng.usize(1..3) * unit);
+            let (mut read, end) = (Vec::new(), offset + len);
+            let op = match rng.u8(..20) {
+                0 => {
+                    bytes.clear();
+                    Op::Remove
+                }
+                1 => {
+                    bytes.resize(bytes.len().max(end), 0);
+                    Op::Allocate { len: end as u64 }
+                }
+                2..8 => {
+                    read = bytes[offset.min(bytes.len())..end.min(bytes.len())].to_vec();
+                    Op::Read { offset: offset as u64, len }
+                }
+                kind => {
+                    bytes.resize(bytes.len().max(end), 0);
+                    bytes[offset..end].fill(rng.u8(1..));
+                    Op::Write { offset: offset as u64, data: bytes[offset..end].to_vec(), sync: kind > 9 }
+                }
+            };
+            ops.push((file, op));
+            expected.push(Ok(read));
+        }
+        assert!(run(tempfile::tempdir().unwrap().path(), with_aio, ops) == expected);
+    }
+}
+
+#[test]
+fn a_failed_write_is_reported_with_its_file() {
+    let dir = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("/dev/full", dir.path().join("views-0")).unwrap();
+    let results =
+        run(dir.path(), true, vec![(File::Views(0), Op::Write { offset: 0, data: vec![1], sync: true })]);
+    assert!(results[0].as_ref().is_err_and(|error| error.contains("views-0") && error.contains("No space")));
+}
+
+#[test]
+fn a_directory_that_is_in_use_foreign_or_damaged_is_refused_and_left_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, config) = (dir.path().join("deep/node"), Config::new(vec![NodeConfig::new(NodeId(0), "")]));
+    let claim = |config: &Config, id| Directory::lock(&path)?.claim(config, NodeId(id));
+    let refusal = |config: &Config, id| claim(config, id).unwrap_err().to_string();
+    assert_eq!(claim(&config, 0).unwrap(), []);
+    std::fs::write(path.join("segment-3"), "12345").unwrap();
+
+    let held = Directory::lock(&path).unwrap();
+    assert!(refusal(&config, 0).contains("in use"));
+    drop(held);
+    assert!(refusal(&config, 1).contains("belongs to node 0"));
+    assert!(
+        refusal(&Config::new(config.nodes.clone()), 0).contains(&format!("of cluster {}", config.cluster))
+    );
+    assert!(refusal(&Config { secret: Secret::random(), ..config.clone() }, 0).contains("another `secret`"));
+
+    let identity = path.join("identity.toml");
+    let intact = std::fs::read(&identity).unwrap();
+    std::fs::write(&identity, format!("disk_version = {}\nnovelty = 1", DISK_VERSION + 1)).unwrap();
+    assert!(refusal(&config, 0).contains("disk version"));
+    std::fs::write(&identity, [0xff; 40]).unwrap();
+    assert!(refusal(&config, 0).contains("damaged"));
+    std::fs::remove_file(&identity).unwrap();
+    assert!(refusal(&config, 0).contains("no identity.toml"));
+    std::fs::write(&identity, intact).unwrap();
+    assert_eq!(claim(&config, 0).unwrap(), [(File::Segment(3), 5)]);
+}

@@ -80,6 +80,10 @@ pub(crate) struct World {
 pub(crate) struct Clock(Instant);
 
 impl Clock {
+    pub fn start() -> Clock {
+        Clock(Instant::now())
+    }
+
     pub fn now(self) -> Time {
         Time(self.0.elapsed().as_micros() as u64)
     }
@@ -109,7 +113,7 @@ impl Shared {
             disk: Disk::new(directory.clone(), &epoll, move |batch| for_disk.post(Input::Disk(batch))),
             wastebasket: Pool::new("harbor-free", 1),
         };
-        let clock = Clock(Instant::now());
+        let clock = Clock::start();
         let driver = Driver {
             node: Node::new(clock.now(), settings, Boot { incarnation, seed, files }),
             world: Ok(world),

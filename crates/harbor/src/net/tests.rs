@@ -1,1 +1,313 @@
+//! Links on real sockets, with no node behind them.
 
+use super::*;
+use crate::config::{Network, RoundTrips, Secret};
+use crate::driver::Clock;
+use crate::sys::Events;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+/// One end, and all that it has been told: packets by their number, and breaks as `None`.
+struct End {
+    net: Net,
+    epoll: Arc<Epoll>,
+    clock: Clock,
+    resolved: mpsc::Receiver<Resolved>,
+    heard: Vec<Option<u64>>,
+}
+
+/// Each test has loopback addresses of its own, so a port stays free while its node is down.
+fn cluster() -> Config {
+    let host = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+    let node = |id| NodeConfig {
+        peer: Some(format!("{host}.{}:7100", id + 1)),
+        site: id,
+        ..NodeConfig::new(NodeId(id), "")
+    };
+    Config::new(vec![node(0), node(1)])
+}
+
+/// Packets are opaque, so this spells one out: sender, `Body::Data`, view, number, no messages.
+fn packet(number: u64) -> Packet {
+    postcard::from_bytes(&postcard::to_stdvec(&(Incarnation(number), 1u8, 1u64, 0u64, 0u8)).unwrap()).unwrap()
+}
+
+fn number(packet: &Packet) -> u64 {
+    postcard::from_bytes::<Incarnation>(&postcard::to_stdvec(packet).unwrap()).unwrap().0
+}
+
+impl End {
+    fn new(config: &Config, id: u16) -> End {
+        let (epoll, (answers, resolved)) = (Arc::new(Epoll::new().unwrap()), mpsc::channel());
+        let (node, incarnation) = (config.node(NodeId(id)).unwrap(), Incarnation(fastrand::u64(..)));
+        let net = Net::new(Arc::new(config.clone()), node, incarnation, epoll.clone(), move |answer| {
+            drop(answers.send(answer))
+        });
+        End { net: net.unwrap(), epoll, clock: Clock::start(), resolved, heard: Vec::new() }
+    }
+
+    fn peer(&self) -> NodeId {
+        NodeId(1 - self.net.me.id.0)
+    }
+
+    fn send(&mut self, number: u64) {
+        self.net.send(self.clock.now(), self.peer(), &packet(number), || None);
+        self.net.flush(self.clock.now());
+    }
+
+    fn step(&mut self) {
+        let mut events = Events::with_capacity(16);
+        self.epoll.wait(&mut events, Some(Duration::from_micros(50)));
+        let now = self.clock.now();
+        events.iter().for_each(|(token, readiness)| self.net.ready(now, token, readiness));
+        self.resolved.try_iter().for_each(|answer| self.net.resolved(now, answer));
+        self.net.flush(now);
+        self.heard.extend(self.net.events.drain(..).map(|event| match event {
+            Event::Packet(_, packet) => Some(number(&packet)),
+            Event::Broken(..) => None,
+        }));
+    }
+
+    fn refusal(&self) -> &str {
+        self.net.refusal.as_ref().map_or("", |(_, reason)| reason)
+    }
+}
+
+#[track_caller]
+fn run_until(a: &mut End, b: &mut End, done: impl Fn(&End, &End) -> bool) {
+    let start = Instant::now();
+    while !done(a, b) {
+        assert!(
+            start.elapsed() < Duration::from_secs(30),
+            "stuck after {:?} and {:?}",
+            a.heard.last(),
+            b.heard.last()
+        );
+        a.step();
+        b.step();
+    }
+}
+
+fn with_tls(config: &mut Config) -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    config.tls = Some(tls::generate(config, dir.path()).unwrap());
+    dir
+}
+
+#[test]
+fn one_connection_serves_both_directions() {
+    let config = cluster();
+    let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    a.send(1);
+    run_until(&mut a, &mut b, |_, b| b.heard == [Some(1)]);
+    b.send(2);
+    run_until(&mut a, &mut b, |a, _| a.heard == [Some(2)]);
+    assert_eq!((a.net.connection_count(), b.net.connection_count()), (1, 1));
+}
+
+#[test]
+fn backlogs_arrive_whole_and_in_order_when_both_dial_at_once() {
+    for tls in [false, true] {
+        let mut config = cluster();
+        let _certificates = tls.then(|| with_tls(&mut config));
+        let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+        // Several times what the kernel will buffer.
+        let count = 500_000;
+        for number in 0..count {
+            a.net.send(Time(0), NodeId(1), &packet(number), || None);
+            b.net.send(Time(0), NodeId(0), &packet(number), || None);
+        }
+        run_until(&mut a, &mut b, |a, b| a.heard.len().min(b.heard.len()) as u64 >= count);
+        assert!([a, b].iter().all(|end| end.heard.iter().copied().eq((0..count).map(Some))));
+    }
+}
+
+#[test]
+fn a_death_is_reported_and_a_restart_is_reached() {
+    let config = cluster();
+    let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    a.send(1);
+    run_until(&mut a, &mut b, |_, b| b.heard == [Some(1)]);
+    drop(b);
+    let mut b = End::new(&config, 1);
+    run_until(&mut a, &mut b, |a, _| a.heard == [None]);
+    a.send(2);
+    run_until(&mut a, &mut b, |_, b| b.heard == [Some(2)]);
+}
+
+#[test]
+fn dialling_a_dead_peer_is_throttled() {
+    let mut a = End::new(&cluster(), 0);
+    let start = Instant::now();
+    while a.heard.len() < 7 {
+        a.send(1);
+        a.step();
+    }
+    assert!(start.elapsed() >= Duration::from_millis(4 + 8 + 16 + 32 + 64 + 128));
+}
+
+#[test]
+fn however_links_break_nothing_is_reordered_and_no_loss_goes_untold() {
+    let mut config = cluster();
+    config.network = Some(Network { rtt_ms: RoundTrips { rack: 0.0, site: 0.0, wide: 0.2 }, jitter: 5.0 });
+    let mut ends = [End::new(&config, 0), End::new(&config, 1)];
+    ends[0].net.busy = true;
+    let (mut rng, mut sent) = (fastrand::Rng::with_seed(7), [Vec::new(), Vec::new()]);
+    for _ in 0..20_000 {
+        let side = rng.usize(..2);
+        let end = &mut ends[side];
+        let link = (end.peer(), Lane::Data);
+        match rng.u8(..40) {
+            0 => {
+                end.net.break_link(end.clock.now(), link, None);
+                end.net.links.get_mut(&link).unwrap().no_dial_before = Time(0);
+            }
+            1..25 => {
+                sent[side].push(end.net.traffic.links_broken);
+                end.send(sent[side].len() as u64 - 1);
+            }
+            _ => end.step(),
+        }
+    }
+    // Whatever was sent since its sender last heard of a break must arrive.
+    let complete = |from: &End, sent: &[u64], to: &End| {
+        let owed = sent.iter().rev().take_while(|&&breaks| breaks == from.net.traffic.links_broken).count();
+        to.heard.iter().flatten().rev().take(owed).copied().eq((0..sent.len() as u64).rev().take(owed))
+    };
+    let [mut a, mut b] = ends;
+    run_until(&mut a, &mut b, |a, b| complete(a, &sent[0], b) && complete(b, &sent[1], a));
+    for (sent, receiver) in [(&sent[0], &b), (&sent[1], &a)] {
+        let numbers: Vec<usize> = receiver.heard.iter().flatten().map(|&number| number as usize).collect();
+        assert!(numbers.len() > 500, "only {} arrived", numbers.len());
+        for pair in numbers.windows(2) {
+            assert!(
+                pair[1] == pair[0] + 1 || (pair[1] > pair[0] && sent[pair[1]] > sent[pair[1] - 1]),
+                "{pair:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn injected_delay_is_served_in_both_directions_at_either_end() {
+    let mut config = cluster();
+    config.network = Some(Network { rtt_ms: RoundTrips { rack: 0.0, site: 0.0, wide: 40.0 }, jitter: 0.0 });
+    let (mut hub, mut member) = (End::new(&config, 0), End::new(&config, 1));
+    hub.net.busy = true;
+    let start = Instant::now();
+    member.send(1);
+    run_until(&mut hub, &mut member, |hub, _| hub.heard == [Some(1)]);
+    assert!(start.elapsed() >= Duration::from_millis(20));
+    hub.send(2);
+    run_until(&mut hub, &mut member, |_, member| member.heard == [Some(2)]);
+    assert!(start.elapsed() >= Duration::from_millis(40));
+    assert!(
+        member
+            .net
+            .reminders
+            .iter()
+            .all(|Reverse((_, reminder))| matches!(reminder, Reminder::GreetingOverdue(_)))
+    );
+}
+
+#[test]
+fn isolation_is_silent_and_healing_reports_the_loss() {
+    let config = cluster();
+    let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    a.net.inject(Time(0), Fault::Isolate { nodes: vec![NodeId(0)] });
+    a.send(1);
+    b.send(2);
+    run_until(&mut a, &mut b, |a, b| a.net.traffic.bytes_received > 0 && b.net.traffic.bytes_received > 0);
+    assert_eq!((&a.heard, &b.heard), (&vec![], &vec![]));
+    a.net.inject(a.clock.now(), Fault::Heal);
+    run_until(&mut a, &mut b, |a, b| a.heard == [None] && b.heard == [None]);
+    b.send(3);
+    run_until(&mut a, &mut b, |a, _| a.heard == [None, Some(3)]);
+}
+
+#[test]
+fn a_host_name_is_resolved() {
+    let mut config = cluster();
+    config.nodes[1].peer = Some("localhost:0".into());
+    let mut b = End::new(&config, 1);
+    config.nodes[1].peer =
+        Some(format!("localhost:{}", b.net.listener.as_ref().unwrap().local_addr().unwrap().port()));
+    let mut a = End::new(&config, 0);
+    a.send(1);
+    run_until(&mut a, &mut b, |_, b| b.heard == [Some(1)]);
+}
+
+/// Node 0 calls node 1, each with its own idea of the cluster. Returns what the caller learns.
+fn refusal(caller: &Config, called: &Config) -> String {
+    let (mut a, mut b) = (End::new(caller, 0), End::new(called, 1));
+    a.send(1);
+    run_until(&mut a, &mut b, |a, b| a.heard == [None] && b.net.connection_count() == 0);
+    assert_eq!(b.heard, []);
+    a.refusal().into()
+}
+
+#[test]
+fn a_node_of_another_cluster_or_with_another_secret_is_refused() {
+    let config = cluster();
+    assert!(refusal(&config, &Config::new(config.nodes.clone())).contains("belongs to cluster"));
+    assert!(refusal(&config, &Config { secret: Secret::random(), ..config.clone() }).contains("`secret`"));
+}
+
+#[test]
+fn a_node_without_the_right_certificate_is_refused() {
+    let plain = cluster();
+    let (mut ours, mut theirs) = (plain.clone(), plain.clone());
+    let _certificates = (with_tls(&mut ours), with_tls(&mut theirs));
+    assert!(refusal(&plain, &ours).contains("TLS"));
+    // It trusts our authority, but ours did not sign for it.
+    theirs.tls.as_mut().unwrap().ca = ours.tls.as_ref().unwrap().ca.clone();
+    assert!(refusal(&theirs, &ours).contains("TLS"));
+
+    let (mut impostor, mut b) = (End::new(&ours, 0), End::new(&ours, 1));
+    impostor.net.tls = Some(tls::Mutual::load(ours.tls.as_ref().unwrap(), NodeId(1)).unwrap());
+    impostor.send(1);
+    run_until(&mut impostor, &mut b, |impostor, _| impostor.heard == [None]);
+    assert!(impostor.refusal().contains("another node's certificate") && b.heard.is_empty());
+}
+
+#[test]
+fn another_wire_version_is_told_so() {
+    let config = cluster();
+    let mut b = End::new(&config, 1);
+    let mut caller = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
+    let mut greeting = Vec::new();
+    frame::encode(&mut greeting, &(*b"harbor", WIRE_VERSION + 1, "whatever it may say"), false, 99).unwrap();
+    caller.write_all(&greeting).unwrap();
+    while b.net.callers_refused == 0 {
+        b.step();
+    }
+    let mut answer = Vec::new();
+    caller.read_to_end(&mut answer).unwrap();
+    assert!(String::from_utf8_lossy(&answer).contains("run one release on all nodes"));
+}
+
+#[test]
+fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
+    let config = cluster();
+    let (a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    let mut rng = fastrand::Rng::with_seed(1);
+    for stream in 1..=200 {
+        let hello =
+            greeting::Hello { speaker: a.net.me, to: NodeId(1), lane: Lane::Data, stream: Some(stream) };
+        let mut bytes = greeting::encode(&Ok(hello));
+        frame::encode(&mut bytes, &packet(stream), false, 99).unwrap();
+        let damaged = rng.usize(..bytes.len());
+        bytes[damaged] ^= rng.u8(1..);
+        let mut caller = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
+        caller.write_all(&bytes).unwrap();
+        caller.shutdown(std::net::Shutdown::Write).unwrap();
+        let seen = b.net.last_token;
+        while b.net.last_token == seen || b.net.connection_count() > 0 {
+            b.step();
+        }
+    }
+    assert!(b.heard.iter().all(Option::is_none));
+    assert_eq!(b.net.strangers, 0);
+}

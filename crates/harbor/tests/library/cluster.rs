@@ -1,0 +1,142 @@
+//! Several nodes, joined by real sockets.
+
+use crate::{Cluster, PATIENCE, add, eventually, read};
+use harbor::config::{Network, RoundTrips};
+use harbor::{Config, Error, Failure, Fault, Harbor, NodeId, Object, tls};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+#[test]
+fn transfers_over_tls_and_delay_keep_their_sum_through_a_restart() {
+    const ACCOUNTS: usize = 12;
+    let mut cluster = Cluster::start(9, |config, dir| {
+        config.nodes.iter_mut().for_each(|node| node.site = node.id.0 / 3);
+        config.network =
+            Some(Network { rtt_ms: RoundTrips { rack: 0.2, site: 0.5, wide: 2.0 }, jitter: 0.1 });
+        config.tls = Some(tls::generate(config, &dir.path().join("tls")).unwrap());
+    });
+    let balances = |node: &Harbor| {
+        let get = |tx: &mut harbor::Tx, account: usize| {
+            Ok(tx.get(&Object::<i64>::new(account.to_string()))?.unwrap_or(0))
+        };
+        let body = move |tx: &mut harbor::Tx| {
+            let balances =
+                (0..ACCOUNTS).map(|account| get(tx, account)).collect::<harbor::Result<Vec<_>>>()?;
+            assert_eq!(balances.iter().sum::<i64>(), 0);
+            Ok(balances)
+        };
+        node.atomically(body).unwrap()
+    };
+    let (mut rng, mut expected, mut pending) = (fastrand::Rng::with_seed(5), vec![0; ACCOUNTS], Vec::new());
+    for number in 0..900 {
+        let (from, to) = (rng.usize(..ACCOUNTS), rng.usize(..ACCOUNTS));
+        expected[from] -= number;
+        expected[to] += number;
+        let keys = [from.to_string(), to.to_string()];
+        let declared = if number % 10 == 0 { 0 } else { 2 };
+        let transaction = cluster.nodes[rng.usize(..9)].transaction().writes(&keys[..declared]);
+        pending
+            .push(transaction.run_async(move |tx| add(tx, &keys[0], -number).and(add(tx, &keys[1], number))));
+    }
+    balances(&cluster.nodes[4]);
+    pending.into_iter().for_each(|pending| _ = pending.wait().unwrap());
+    assert_eq!(balances(&cluster.nodes[8]), expected);
+    cluster.restart_all();
+    assert_eq!(balances(&cluster.nodes[0]), expected);
+}
+
+#[test]
+fn a_token_sent_to_every_node_at_once_takes_effect_once() {
+    let cluster = Cluster::start(5, |_, _| {});
+    let send = |node: &Harbor| {
+        node.transaction().writes(["paid"]).token("invoice").run_async(|tx| add(tx, "paid", 30))
+    };
+    let pending: Vec<_> = cluster.nodes.iter().map(send).collect();
+    pending.into_iter().for_each(|pending| assert_eq!(pending.wait().unwrap(), 30));
+    assert_eq!(read(&cluster.nodes[2], "paid"), Some(30));
+}
+
+#[test]
+fn an_isolated_node_answers_nothing_until_it_is_healed() {
+    let cluster = Cluster::start(3, |config, _| {
+        config.test_cluster = true;
+        config.settings.give_up_after_ms = Some(3000.0);
+    });
+    let [alone, other, _] = &cluster.nodes[..] else { unreachable!() };
+    alone.atomically(|tx| add(tx, "n", 1)).unwrap();
+    alone.inject(Fault::Isolate { nodes: vec![alone.id()] }).unwrap();
+    eventually(|| other.transaction().token("second").run(|tx| add(tx, "n", 1)).is_ok());
+    let stale = alone.atomically(|tx| tx.get(&Object::<i64>::new("n")));
+    assert!(matches!(stale, Err(Error::Failed(Failure::Unavailable | Failure::Unknown))), "{stale:?}");
+    alone.inject(Fault::Heal).unwrap();
+    eventually(|| alone.atomically(|tx| tx.get(&Object::<i64>::new("n"))).is_ok_and(|n| n == Some(2)));
+}
+
+#[test]
+fn only_a_test_cluster_obeys_faults() {
+    let cluster = crate::one_node();
+    assert!(cluster.nodes[0].inject(Fault::Heal).unwrap_err().to_string().contains("test_cluster"));
+}
+
+#[test]
+fn a_rolling_restart_under_load_refuses_nothing_on_other_nodes() {
+    let mut cluster = Cluster::start(5, |_, _| {});
+    let mut committed = 0;
+    for index in 0..5 {
+        let (leaving, staying) = (cluster.nodes[index].clone(), cluster.nodes[(index + 2) % 5].clone());
+        let restarted = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            let load = scope.spawn(|| {
+                let commits = std::iter::repeat_with(|| {
+                    staying.transaction().writes(["n"]).run(|tx| add(tx, "n", 1)).unwrap()
+                });
+                1 + commits.take_while(|_| !restarted.load(SeqCst)).count() as i64
+            });
+            let open: Vec<_> = (0..50)
+                .map(|_| leaving.transaction().writes(["n"]).run_async(|tx| add(tx, "n", 1)))
+                .collect();
+            let outcome =
+                leaving.shutdown().and_then(|()| Harbor::start(cluster.config.clone(), leaving.id()));
+            let outcome = outcome.and_then(|node| node.wait_until_serving(PATIENCE).map(|()| node));
+            restarted.store(true, SeqCst);
+            cluster.nodes[index] = outcome.unwrap();
+            open.into_iter().for_each(|pending| _ = pending.wait().unwrap());
+            committed += 50 + load.join().unwrap();
+        });
+        assert!(matches!(leaving.atomically(|_| Ok(())), Err(Error::Failed(Failure::Unavailable))));
+        eventually(|| cluster.nodes[index].status().ledger.whole);
+    }
+    assert_eq!(read(&cluster.nodes[0], "n"), Some(committed));
+}
+
+#[test]
+fn a_hot_object_is_named_by_a_node_that_waits_for_it() {
+    let cluster = Cluster::start(3, |config, _| config.settings.turn_deadline_ms = Some(4000.0));
+    let gate = Arc::new(RwLock::new(()));
+    let closed = gate.write().unwrap();
+    let wait = |node: &Harbor| {
+        let gate = gate.clone();
+        node.transaction()
+            .writes(["berth/4"])
+            .run_async(move |tx| Ok(drop(gate.read())).and_then(|()| add(tx, "berth/4", 1)))
+    };
+    let pending: Vec<_> = cluster.nodes.iter().map(wait).collect();
+    let named = |node: &Harbor| node.hot_objects(3).iter().any(|hot| hot.key.as_deref() == Some(b"berth/4"));
+    eventually(|| cluster.nodes.iter().any(named));
+    assert!(cluster.nodes.iter().any(|node| !node.sighting("berth/4").line.is_empty()));
+    drop(closed);
+    pending.into_iter().for_each(|pending| _ = pending.wait().unwrap());
+}
+
+#[test]
+fn a_node_of_another_cluster_says_why_it_cannot_serve() {
+    let cluster = Cluster::start(3, |_, _| {});
+    cluster.nodes[2].halt();
+    let mut foreign = Config::new(cluster.config.nodes.clone());
+    assert!(matches!(Harbor::start(foreign.clone(), NodeId(2)), Err(Error::DataDir(_))));
+    foreign.nodes[2].data_dir = cluster.dir.path().join("fresh");
+    let stranger = Harbor::start(foreign, NodeId(2)).unwrap();
+    let why = || stranger.wait_until_serving(Duration::ZERO).unwrap_err().to_string();
+    eventually(|| why().contains("belongs to cluster"));
+}

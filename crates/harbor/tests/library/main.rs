@@ -1,0 +1,72 @@
+//! The library as its users see it, on real disks and sockets.
+
+mod bodies;
+mod cluster;
+mod config;
+mod transactions;
+
+use harbor::{Config, Harbor, NodeConfig, NodeId, Object, Result, Tx};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+/// Far more than anything here needs, so that a slow machine fails no test.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Nodes in this process. They are dropped before their directory.
+struct Cluster {
+    nodes: Vec<Harbor>,
+    config: Config,
+    dir: TempDir,
+}
+
+impl Cluster {
+    fn start(size: u16, adjust: impl FnOnce(&mut Config, &TempDir)) -> Cluster {
+        let dir = tempfile::tempdir().unwrap();
+        // Loopback addresses of its own, so that a port stays free while its node is down.
+        let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+        let node = |id| NodeConfig {
+            peer: Some(format!("{network}.{}:7100", id + 1)),
+            ..NodeConfig::new(NodeId(id), dir.path().join(format!("node-{id}")))
+        };
+        let mut config = Config::new((0..size).map(node).collect());
+        adjust(&mut config, &dir);
+        let mut cluster = Cluster { nodes: Vec::new(), config, dir };
+        cluster.restart_all();
+        cluster
+    }
+
+    fn restart_all(&mut self) {
+        self.nodes.iter().for_each(Harbor::halt);
+        self.nodes = self
+            .config
+            .nodes
+            .iter()
+            .map(|node| Harbor::start(self.config.clone(), node.id).unwrap())
+            .collect();
+        self.nodes.iter().for_each(|node| node.wait_until_serving(PATIENCE).unwrap());
+    }
+}
+
+fn one_node() -> Cluster {
+    Cluster::start(1, |_, _| {})
+}
+
+fn add(tx: &mut Tx, key: &str, amount: i64) -> Result<i64> {
+    let object = Object::<i64>::new(key);
+    let sum = tx.get_for_update(&object)?.unwrap_or(0) + amount;
+    tx.set(&object, &sum).map(|()| sum)
+}
+
+fn read(node: &Harbor, key: &str) -> Option<i64> {
+    let object = Object::<i64>::new(key);
+    node.atomically(move |tx| tx.get(&object)).unwrap()
+}
+
+#[track_caller]
+fn eventually(holds: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "it never came true");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}

@@ -1,0 +1,191 @@
+//! What one node does with keys and results.
+
+use crate::{Cluster, PATIENCE, add, eventually, one_node, read};
+use harbor::{
+    Entry, Error, Failure, Harbor, MAX_OBJECT_BYTES, MAX_OBJECTS, Mode, Object, Result, Snapshot, Tx,
+};
+use std::collections::BTreeSet;
+use std::sync::{Arc, mpsc};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
+
+fn all(snapshot: Snapshot) -> Vec<Entry> {
+    snapshot.collect::<Result<Vec<_>>>().unwrap().concat()
+}
+
+#[test]
+fn what_was_acknowledged_is_there_after_reopening() {
+    let dir = tempfile::tempdir().unwrap();
+    for round in 1..=3 {
+        let harbor = Harbor::open(dir.path()).unwrap();
+        assert_eq!(harbor.atomically(|tx| add(tx, "opened", 1)).unwrap(), round);
+        assert!(Harbor::open(dir.path()).unwrap_err().to_string().contains("in use"));
+    }
+}
+
+#[test]
+fn an_error_or_a_panic_aborts_that_transaction_alone() {
+    let cluster = one_node();
+    let harbor = &cluster.nodes[0];
+    let before = harbor.transaction().writes(["n"]).run_async(|tx| add(tx, "n", 1));
+    let failed =
+        harbor.transaction().run_async(|tx| add(tx, "n", 10).and(Err::<(), _>(Error::abort("no room"))));
+    let panicked = harbor.transaction().run_async::<()>(|tx| add(tx, "n", 100).map(|_| panic!("on purpose")));
+    harbor.transaction().submit(|tx| add(tx, "n", 1000), |_, _| panic!("in a callback, on purpose"));
+    assert_eq!(failed.wait().unwrap_err().to_string(), "no room");
+    assert!(matches!(panicked.wait(), Err(Error::Panicked(message)) if message == "on purpose"));
+    before.wait().unwrap();
+    eventually(|| read(harbor, "n") == Some(1001));
+}
+
+#[test]
+fn a_body_sees_its_own_writes_across_discoveries() {
+    let cluster = one_node();
+    let seen = cluster.nodes[0].transaction().reads(["a"]).run(|tx| {
+        add(tx, "gone", 5)?;
+        tx.rollback();
+        add(tx, "a", 1)?;
+        tx.prefetch(["b", "c", "b"], Mode::Write)?;
+        tx.set_raw("empty", "")?;
+        tx.confirm()?;
+        Ok((add(tx, "a", 1)?, tx.get_raw("empty")?.map(|value| value.len()), tx.delete_raw("gone")?))
+    });
+    assert_eq!(seen.unwrap(), (2, Some(0), false));
+}
+
+#[test]
+fn a_wrong_type_and_each_size_limit_are_errors_that_change_nothing() {
+    let cluster = one_node();
+    let harbor = &cluster.nodes[0];
+    harbor.atomically(|tx| tx.set(&Object::new("name"), &"Aurora")).unwrap();
+    assert!(
+        matches!(harbor.atomically(|tx| add(tx, "name", 1)), Err(Error::Encoding { key, .. }) if key == "name")
+    );
+
+    let fill = |keys: usize, bytes: usize| {
+        let keys: Vec<String> = (0..keys).map(|key| key.to_string()).collect();
+        harbor
+            .transaction()
+            .writes(&keys)
+            .run(move |tx| keys.iter().try_for_each(|key| tx.set_raw(key, vec![1; bytes])))
+    };
+    for (keys, bytes) in [(1, MAX_OBJECT_BYTES), (17, MAX_OBJECT_BYTES - 16), (MAX_OBJECTS + 1, 1)] {
+        assert!(
+            matches!(fill(keys, bytes), Err(Error::Failed(Failure::TooLarge))),
+            "{keys} of {bytes} bytes"
+        );
+    }
+    assert_eq!(all(harbor.snapshot()).len(), 1);
+    fill(10, MAX_OBJECT_BYTES - 7).unwrap();
+}
+
+#[test]
+fn keys_whose_hashes_collide_keep_their_own_values() {
+    // Found by Pollard's rho method, for a secret of zeros.
+    let [a, b] =
+        [0x2f12_bf31_9957_6961_u64, 0x3849_6e71_34c9_8ca6].map(|key| Object::<u8>::new(key.to_le_bytes()));
+    let cluster = Cluster::start(1, |config, _| {
+        config.secret = postcard::from_bytes(&[&[16][..], &[0; 16]].concat()).unwrap()
+    });
+    let harbor = &cluster.nodes[0];
+    assert_eq!(harbor.object_id(&a), harbor.object_id(&b));
+    let apply = |change: fn(&mut Tx, &Object<u8>, &Object<u8>) -> Result<()>| {
+        let (a, b) = (a.clone(), b.clone());
+        let transaction = harbor.transaction().reads([&a]).writes([&b]);
+        transaction.run(move |tx| change(tx, &a, &b).and_then(|()| Ok((tx.get(&a)?, tx.get(&b)?)))).unwrap()
+    };
+    assert_eq!(apply(|tx, a, _| tx.set(a, &1)), (Some(1), None));
+    assert_eq!(apply(|tx, _, b| tx.set(b, &2)), (Some(1), Some(2)));
+    assert_eq!(all(harbor.snapshot()).len(), 2);
+    assert_eq!(apply(|tx, a, _| tx.delete(a).map(drop)), (None, Some(2)));
+}
+
+#[test]
+fn a_future_wakes_its_executor() {
+    struct Signal(mpsc::Sender<()>);
+    impl Wake for Signal {
+        fn wake(self: Arc<Self>) {
+            self.0.send(()).unwrap();
+        }
+    }
+    let cluster = one_node();
+    let ((signal, woken), (release, gate)) = (mpsc::channel(), mpsc::channel::<()>());
+    let gate = std::sync::Mutex::new(gate);
+    let mut future = Box::pin(cluster.nodes[0].transaction().run_async(move |tx| {
+        let _ = gate.lock().unwrap().recv();
+        add(tx, "n", 4)
+    }));
+    let waker = Waker::from(Arc::new(Signal(signal)));
+    assert!(future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+    drop(release);
+    woken.recv_timeout(PATIENCE).unwrap();
+    assert!(matches!(future.as_mut().poll(&mut Context::from_waker(&waker)), Poll::Ready(Ok(4))));
+}
+
+#[test]
+fn timers_fire_in_order_and_never_early() {
+    let cluster = one_node();
+    let ((fired, log), start) = (mpsc::channel(), Instant::now());
+    for micros in [30_000, 10_000, 10_200, 20_000] {
+        let (when, fired) = (start + Duration::from_micros(micros), fired.clone());
+        cluster.nodes[0]
+            .at(when, Duration::ZERO, move || fired.send((micros, Instant::now() >= when)).unwrap());
+    }
+    let log: Vec<_> = log.iter().take(4).collect();
+    assert!(log.iter().all(|(_, on_time)| *on_time), "{log:?}");
+    assert!(log.iter().filter(|(micros, _)| *micros != 30_000).skip(1).is_sorted(), "{log:?}");
+}
+
+#[test]
+fn a_scan_finds_every_key_and_a_snapshot_ignores_later_writes() {
+    let cluster = one_node();
+    let harbor = &cluster.nodes[0];
+    let keys: BTreeSet<Vec<u8>> = (0..5000).map(|key| format!("stack/{key}").into()).collect();
+    let set_all = |value: &'static str| {
+        let keys = keys.clone();
+        harbor
+            .transaction()
+            .writes(&keys)
+            .run(move |tx| keys.iter().try_for_each(|key| tx.set_raw(key, value)))
+            .unwrap()
+    };
+    set_all("old");
+    let (mut cursor, mut found) = (Some(0), BTreeSet::new());
+    while let Some(page) = cursor.map(|cursor| harbor.scan(cursor, 100).unwrap()) {
+        found.extend(page.entries.into_iter().map(|entry| entry.key));
+        cursor = page.cursor;
+    }
+    assert_eq!(found, keys);
+
+    let mut snapshot = harbor.snapshot();
+    let first = snapshot.next().unwrap().unwrap();
+    set_all("new");
+    let rest = all(snapshot);
+    assert!(!rest.is_empty() && first.len() + rest.len() == keys.len());
+    assert!(first.iter().chain(&rest).all(|entry| entry.value == b"old"));
+}
+
+#[test]
+fn a_receipt_is_hidden_and_moves_with_a_backup() {
+    let (old, new) = (one_node(), one_node());
+    let pay =
+        |harbor: &Harbor| harbor.transaction().token("invoice 7").run(|tx| add(tx, "paid", 30)).unwrap();
+    let refused =
+        old.nodes[0].transaction().token("invoice 7").run(|_| Err::<i64, _>(Error::abort("not yet")));
+    assert!(refused.is_err());
+    assert_eq!(pay(&old.nodes[0]), 30);
+    assert_eq!((all(old.nodes[0].snapshot()).len(), all(old.nodes[0].backup()).len()), (1, 2));
+    new.nodes[0].restore(all(old.nodes[0].backup())).unwrap();
+    assert_eq!((pay(&new.nodes[0]), read(&new.nodes[0], "paid")), (30, Some(30)));
+}
+
+#[test]
+fn expired_receipts_leave_nothing_behind() {
+    let cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.2));
+    let harbor = &cluster.nodes[0];
+    let pending: Vec<_> =
+        (0..600).map(|token| harbor.transaction().token(token.to_string()).run_async(|_| Ok(1))).collect();
+    pending.into_iter().for_each(|pending| assert_eq!(pending.wait().unwrap(), 1));
+    eventually(|| all(harbor.backup()).is_empty());
+    assert_eq!(harbor.transaction().token("0").run(|_| Ok(2)).unwrap(), 2);
+}
