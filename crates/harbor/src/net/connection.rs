@@ -14,6 +14,8 @@ use std::time::Duration;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
 const MAX_STRANGERS: usize = 2048;
+/// How a TLS server's answer to plain text begins. It is too short to be parsed as a frame.
+const TLS_ALERT: [u8; 2] = [21, 3];
 const ACCEPT_AT_ONCE: usize = 64;
 /// How long callers are left in the kernel's queue when the node has no room for them.
 const DEAF_FOR: Duration = Duration::from_millis(50);
@@ -161,7 +163,11 @@ impl Net {
     fn try_read(&mut self, now: Time, token: Token, scratch: &mut [u8]) -> Result<(), Hangup> {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
         let mut backlog = std::mem::take(&mut connection.backlog);
-        if let Some(fresh) = connection.socket.read(scratch, &mut backlog)? {
+        let read = connection.socket.read(scratch, &mut backlog);
+        if read.is_err() && !connection.greeted && backlog.starts_with(&TLS_ALERT) {
+            return Err(Hangup::Because("it expects TLS, and this node has no [tls] section".into()));
+        }
+        if let Some(fresh) = read? {
             let used = self.parse(now, token, fresh)?;
             backlog.extend_from_slice(&fresh[used..]);
         } else {

@@ -117,9 +117,10 @@ fn a_hot_object_is_named_by_a_node_that_waits_for_it() {
     let closed = gate.write().unwrap();
     let wait = |node: &Harbor| {
         let gate = gate.clone();
-        node.transaction()
-            .writes(["berth/4"])
-            .run_async(move |tx| Ok(drop(gate.read())).and_then(|()| add(tx, "berth/4", 1)))
+        node.transaction().writes(["berth/4"]).run_async(move |tx| {
+            drop(gate.read());
+            add(tx, "berth/4", 1)
+        })
     };
     let pending: Vec<_> = cluster.nodes.iter().map(wait).collect();
     let named = |node: &Harbor| node.hot_objects(3).iter().any(|hot| hot.key.as_deref() == Some(b"berth/4"));
