@@ -113,7 +113,7 @@ fn prepare_one_node(args: &Args) -> Result<PathBuf> {
 
 fn listen(address: &Option<String>, key: &str) -> Result<Option<TcpListener>> {
     let bind = |address: &String| {
-        TcpListener::bind(address).with_context(|| {
+        harbor::listen(address).with_context(|| {
             format!(
                 "cannot listen on {address}; free it, or choose another with --{key} or in the cluster file"
             )

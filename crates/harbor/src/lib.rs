@@ -67,6 +67,6 @@ pub use harbor_core::settings::Scheduler;
 pub use harbor_core::views::{Command, Member, View};
 pub use harbor_core::{NodeId, ObjectId};
 pub use inspect::{HotObject, Latencies, SlowTransaction, Usage};
-pub use net::{Fault, WIRE_VERSION};
+pub use net::{Fault, WIRE_VERSION, listen};
 pub use scan::{Entry, Page, Snapshot};
 pub use transaction::{Bytes, Idempotent, Object, Pending, Transaction, Tx};

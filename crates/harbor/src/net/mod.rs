@@ -20,7 +20,7 @@ mod tests;
 pub use conditions::Fault;
 pub use greeting::WIRE_VERSION;
 
-use crate::config::{Config, NodeConfig};
+use crate::config::{Config, NodeConfig, host_of};
 use crate::pool::Pool;
 use crate::sys::{Epoll, READABLE};
 use crate::{Error, Result, tls};
@@ -35,7 +35,7 @@ use socket::Socket;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::io;
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::sync::Arc;
 
 /// This token and all higher ones are the network's.
@@ -105,8 +105,9 @@ impl Net {
     ) -> Result<Net> {
         let place = Place { site: node.site, rack: node.rack };
         let secret_fingerprint = config.secret.fingerprint();
-        let listen =
-            |address| listen(address, &epoll).map_err(Error::io(format!("cannot listen on {address}")));
+        let listen = |address| {
+            listen_for_peers(address, &epoll).map_err(Error::io(format!("cannot listen on {address}")))
+        };
         Ok(Net {
             me: Identity { cluster: config.cluster, secret_fingerprint, id: node.id, incarnation, place },
             tls: config.tls.as_ref().map(|tls| tls::Mutual::load(tls, node.id)).transpose()?,
@@ -285,10 +286,21 @@ impl Net {
     }
 }
 
-fn listen(address: &str, epoll: &Epoll) -> io::Result<TcpListener> {
-    let listener = TcpListener::bind(address)?;
+/// Binds one of a node's addresses. A host name other than `localhost` stands for every interface, because on
+/// the machine itself such a name often resolves to loopback.
+pub fn listen(address: &str) -> io::Result<TcpListener> {
+    let is_name = host_of(address).is_some_and(|host| host != "localhost" && host.parse::<IpAddr>().is_err());
+    let listener = match address.rsplit_once(':') {
+        Some((_, port)) if is_name => TcpListener::bind(format!("0.0.0.0:{port}"))?,
+        _ => TcpListener::bind(address)?,
+    };
     // A whole cluster may call at once.
     socket2::SockRef::from(&listener).listen(4096)?;
+    Ok(listener)
+}
+
+fn listen_for_peers(address: &str, epoll: &Epoll) -> io::Result<TcpListener> {
+    let listener = listen(address)?;
     listener.set_nonblocking(true)?;
     epoll.add(&listener, LISTENER, READABLE)?;
     Ok(listener)

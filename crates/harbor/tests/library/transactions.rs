@@ -84,9 +84,8 @@ fn keys_whose_hashes_collide_keep_their_own_values() {
     // Found by Pollard's rho method, for a secret of zeros.
     let [a, b] =
         [0x2f12_bf31_9957_6961_u64, 0x3849_6e71_34c9_8ca6].map(|key| Object::<u8>::new(key.to_le_bytes()));
-    let cluster = Cluster::start(1, |config, _| {
-        config.secret = postcard::from_bytes(&[&[16][..], &[0; 16]].concat()).unwrap()
-    });
+    let cluster =
+        Cluster::start(1, |config, _| config.secret = toml::Value::from("0".repeat(32)).try_into().unwrap());
     let harbor = &cluster.nodes[0];
     assert_eq!(harbor.object_id(&a), harbor.object_id(&b));
     let apply = |change: fn(&mut Tx, &Object<u8>, &Object<u8>) -> Result<()>| {
