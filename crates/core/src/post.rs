@@ -136,7 +136,8 @@ impl Post {
         let next_beat = if pace.is_zero() { now } else { Time((now.0 / step + 1) * step) };
         self.waiting.retain(|&to| {
             let link = self.outgoing.get_mut(&to).expect("a waiting peer has a link");
-            if !link.urgent && now < link.quiet_until {
+            // A time beyond the next beat was set before the clock jumped back.
+            if !link.urgent && now < link.quiet_until && link.quiet_until <= next_beat {
                 return true;
             }
             let messages = std::mem::take(&mut link.messages);

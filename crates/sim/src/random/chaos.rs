@@ -65,6 +65,7 @@ struct Active {
 
 enum Undo {
     Start,
+    Restart,
     Resume,
     RepairDisk,
     SpeedUp,
@@ -154,10 +155,7 @@ impl Chaos {
                 let failing = if self.keeps_majority() { self.impaired(world) } else { self.emptied.clone() };
                 self.membership.shrink(world, &mut self.rng, &failing);
             }
-            Kind::StepDown => {
-                let candidates = self.candidates(world);
-                candidates.first().into_iter().for_each(|&id| world.command(id, Command::StepDown));
-            }
+
             Kind::BrokenLink => self.break_links(world),
             Kind::Blackout => self.inflict(world, Kind::PowerCut, self.living()),
             _ => match self.targets(world, kind) {
@@ -210,6 +208,7 @@ impl Chaos {
                 world.corrupt(id);
             }
             Kind::Pause => world.pause(id),
+            Kind::StepDown => world.command(id, Command::StepDown),
             Kind::FailedSyncs => world.set_disk_trouble(id, Some(DiskTrouble::FailedSyncs)),
             Kind::FullDisk => world.set_disk_trouble(id, Some(DiskTrouble::Full)),
             Kind::SlowDisk => world.set_disk_trouble(id, Some(DiskTrouble::Slow(delay))),
@@ -223,6 +222,7 @@ impl Chaos {
         match kind {
             Kind::ClockJump => None,
             Kind::Pause => Some(Undo::Resume),
+            Kind::StepDown => Some(Undo::Restart),
             Kind::FailedSyncs | Kind::FullDisk | Kind::SlowDisk => Some(Undo::RepairDisk),
             Kind::SlowLinks => Some(Undo::SpeedUp),
             _ => Some(Undo::Start),
@@ -339,6 +339,7 @@ impl Chaos {
         for id in fault.nodes.into_iter().filter(|id| !self.gone.contains(id)) {
             match fault.undo {
                 Undo::Start => world.start(id),
+                Undo::Restart => world.restart(id),
                 Undo::Resume => world.resume(id),
                 Undo::SpeedUp => world.slow(id, Duration::ZERO),
                 Undo::RepairDisk => {

@@ -11,7 +11,7 @@ const MICRO: Duration = Duration::from_micros(1);
 /// What the faults of one run may do, and so which promises it can check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Severity {
-    /// No faults, though the membership may change.
+    /// No faults, though nodes may join, leave, or step down and restart.
     Calm,
     /// A majority is always up, whole and connected. The others may stay down for good.
     Minority,

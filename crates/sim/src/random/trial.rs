@@ -27,6 +27,7 @@ pub(super) struct Trial {
     traffic: Traffic,
     chaos: Chaos,
     snapshots: Snapshots,
+    is_loaded: bool,
     /// What is submitted from this moment on must commit, within the bound on retries.
     calm_since: Time,
 }
@@ -50,6 +51,7 @@ impl Trial {
             traffic,
             chaos,
             rng,
+            is_loaded: false,
             calm_since: Time::NEVER,
         }
     }
@@ -90,6 +92,7 @@ impl Trial {
         self.settle("the start");
         let batch = self.rng.scale(4..=64) as u32;
         self.clients.load(&mut self.world, &self.chaos.living(), batch, |_| {});
+        self.is_loaded = true;
     }
 
     /// A wave of traffic with a fault in its midst, and perhaps another just as a view is being changed.
@@ -188,7 +191,9 @@ impl Trial {
     }
 
     fn add_wave(&mut self, span: Duration, most: u64) {
-        self.traffic.add_wave(self.world.now(), span, most, &self.chaos.living());
+        if self.is_loaded {
+            self.traffic.add_wave(self.world.now(), span, most, &self.chaos.living());
+        }
     }
 
     fn begin_snapshot(&mut self) {
