@@ -1,0 +1,105 @@
+//! Views that begin with something missing.
+
+use crate::*;
+use harbor_sim::ms;
+
+fn trouble(story: &Story) -> String {
+    let statuses = story.nodes().into_iter().filter_map(|node| story.node(node)).map(|node| node.status());
+    statuses.flat_map(|status| [status.ledger.trouble, status.views.trouble]).flatten().collect()
+}
+
+#[test]
+fn the_largest_minority_is_wiped_with_every_home_and_deputy() {
+    let mut story = Story::with(small_log(three_cells()));
+    let view = story.view();
+    fill(&mut story, view.root, 500);
+    let mut doomed: Vec<_> =
+        view.shards.iter().flat_map(|shard| [Some(shard.home), shard.deputy]).flatten().collect();
+    doomed.extend(story.plain_members().into_iter().take(view.f() - doomed.len()));
+    doomed.iter().for_each(|&node| story.wipe(node));
+    expect_filled(&mut story, 500);
+    assert_eq!(story.reached("ledger: a shard was rebuilt from fragments"), 3);
+}
+
+#[test]
+fn a_new_deputy_warms_up_under_load_and_can_take_over() {
+    let mut story = Story::with(small_log(three_cells()));
+    let client = story.view().shards[1].home;
+    fill(&mut story, client, 1000);
+    for _ in 0..3 {
+        let home = story.view().shards[0].home;
+        assert_ne!(home, client);
+        story.kill(home);
+        (0..100).for_each(|_| _ = story.commit(client, txn().add("berth", 1)));
+        story.run_for(ms(1000));
+    }
+    assert_eq!(story.reached("ledger: a shard was rebuilt from fragments"), 0);
+    expect_filled(&mut story, 1000);
+    story.expect("berth", 300);
+}
+
+#[test]
+fn a_recovery_that_fails_at_any_step_leaves_no_trace() {
+    for step in ["Plan(", "Fetch(", "Carry("] {
+        let mut story = Story::with(three_cells());
+        let view = story.view();
+        let (client, hubs) =
+            (story.plain_members()[0], view.cells.iter().map(|cell| cell.hub).collect::<Vec<_>>());
+        fill(&mut story, client, 100);
+        story.run_for(ms(100));
+        // The round is on the disks, and no hub learns that it is durable.
+        hubs.iter().for_each(|&hub| story.hold_from(hubs[2], hub, "Counts"));
+        hubs.iter().for_each(|&hub| story.hold_from(hubs[1], hub, "Counts"));
+        let booking = story.submit(client, txn().add("berth", 1).padded_to(3000));
+        story.run_for(ms(30));
+        story.kill(hubs[2]);
+        story.run_until("there is a new view", |story| story.view().id > view.id);
+        let (root, hub) = (story.view().root, story.view().cells[0].hub);
+        story.heal();
+        story.hold_from(root, hub, step);
+        story.run_until(step, |story| story.is_holding(root, hub));
+        story.run_for(ms(30));
+        story.kill(root);
+        story.heal();
+        story.expect_commit(booking);
+        assert!(story.reached("ledger: a view never went live") > 0);
+        start_all(&mut story);
+        story.settle();
+        power_cycle(&mut story);
+        expect_filled(&mut story, 100);
+        story.expect("berth", 1);
+    }
+}
+
+#[test]
+fn damaged_disks_of_a_minority_cost_nothing() {
+    for seed in 0..10 {
+        let mut story = Story::with(small_log(Setup::new(5).seed(seed)));
+        fill(&mut story, NodeId(0), 200);
+        cut_all_power(&mut story);
+        for _ in 0..5 {
+            story.corrupt(NodeId(0));
+            story.corrupt(NodeId(1));
+        }
+        start_all(&mut story);
+        expect_filled(&mut story, 200);
+    }
+}
+
+#[test]
+fn with_too_many_disks_gone_it_refuses_until_forced() {
+    let mut story = Story::new(3);
+    let (hub, others) = hub_and_others(&story);
+    fill(&mut story, hub, 40);
+    story.run_for(ms(50));
+    cut_all_power(&mut story);
+    others.iter().for_each(|&node| story.wipe(node));
+    start_all(&mut story);
+    assert!(!story.happens_within(ms(10_000), |story| story.is_serving(hub)));
+    assert!(trouble(&story).contains("disks"), "{}", story.describe());
+
+    story.command(hub, Command::ForceStart);
+    expect_filled(&mut story, 40);
+    power_cycle(&mut story);
+    expect_filled(&mut story, 40);
+}
