@@ -98,11 +98,13 @@ fn unknown(args: &[Arg]) -> Error {
         return format!("ERR unknown subcommand '{}'. Try {} HELP.", quoted(subcommand), name.to_uppercase())
             .into();
     }
-    let mut beginning = String::new();
+    let mut beginning = Vec::new();
     for arg in &args[1..] {
         let Some(room @ 1..) = 128usize.checked_sub(beginning.len()) else { break };
-        beginning += &format!("'{}' ", quoted(&arg[..arg.len().min(room)]));
+        beginning.push(b'\'');
+        beginning.extend(arg.iter().take(room).take_while(|&&byte| byte != 0).chain(b"' "));
     }
+    let beginning = String::from_utf8_lossy(&beginning);
     format!("ERR unknown command '{name}', with args beginning with: {beginning}").into()
 }
 

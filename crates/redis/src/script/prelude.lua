@@ -2,7 +2,7 @@
 --
 -- The time limit is checked between instructions, so no function written in C may run for long. Those
 -- that could are replaced here, or refuse the arguments that would make them.
-local find, caught = ...
+local find, caught, fail = ...
 local error, pcall, select, tonumber, type = error, pcall, select, tonumber, type
 local rep, sub, unpack = string.rep, string.sub, unpack
 local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
@@ -46,7 +46,7 @@ local function expand(template, whole, ...)
     if not at then return concat(pieces) .. sub(template, from) end
     local piece = sub(template, at + 1, at + 1)
     local index = tonumber(piece)
-    if index and index > select('#', ...) then error('invalid capture index', 4) end
+    if index and index > select('#', ...) then fail('invalid capture index') end
     pieces[#pieces + 1] = sub(template, from, at - 1) .. (index and select(index + 1, whole, ...) or piece)
     from = at + 2
   end
@@ -78,7 +78,7 @@ function string.rep(text, count) return text == '' and '' or rep(text, count) en
 local LONGEST = 2 ^ 22
 local function bounded(index)
   index = tonumber(index) or 0
-  if not (index > -LONGEST and index < LONGEST) then error('position out of bounds', 3) end
+  if not (index > -LONGEST and index < LONGEST) then fail('position out of bounds') end
 end
 function table.insert(list, ...)
   if select('#', ...) > 1 then bounded(#list) bounded((...)) end

@@ -87,7 +87,8 @@ impl<'a> Script<'a> {
             lua.globals().raw_set("cjson", cjson::library(lua, guard)?)?;
             let find = scope.create_function(|lua, args| pattern::find(lua, guard, args))?;
             let caught = scope.create_function(|lua, problem| caught(lua, guard, problem))?;
-            let xpcall: Function = prelude(lua)?.call((find, caught))?;
+            let fail = scope.create_function(|_, text: String| Err::<(), _>(mlua::Error::runtime(text)))?;
+            let xpcall: Function = prelude(lua)?.call((find, caught, fail))?;
             let note_line = scope.create_function(|lua, problem: Value| {
                 line.set(current_line(lua));
                 Ok(problem)

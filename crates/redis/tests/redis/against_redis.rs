@@ -240,7 +240,7 @@ fn patterns_mean_what_they_do_in_lua() {
     for _ in 0..setting("HARBOR_EPISODES", 160) {
         let probes = (0..20).map(|_| {
             let pattern = random.text(
-                "a b . %a %d %W %. [ab] [^a] [%d-] [a-c] []] * + - ? (a*) (.) ( () ^ $ %1 %b() %f[%a] % [",
+                "a b . %a %d %W %. [ab] [^a] [%d-] [a-c] []] * + - ? (a*) (.) (a(b?)) () ^ $ %1 %b() %f[%a] % [",
                 5,
             );
             let (text, with) = (random.text("a a b c 1 . ( ) - ] ^", 10), random.text("x %0 %1 %2 %%", 3));

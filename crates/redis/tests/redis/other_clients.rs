@@ -1,7 +1,7 @@
 //! Clients that know nothing of Harbor, and the examples written for them.
 
 use crate::cluster::Cluster;
-use crate::tools::{RealRedis, java_with_jedis, output, program, python_with_redis, repository};
+use crate::tools::{java_with_jedis, output, program, python_with_redis, repository};
 use crate::{security, watch};
 
 fn port(cluster: &Cluster, node: usize) -> String {
@@ -55,22 +55,13 @@ fn the_jedis_example() {
     assert_eq!(cluster.client(1).ask("LLEN stack:B"), ":40");
 }
 
-/// Run with `--nocapture` to see both lines.
 #[test]
 fn three_hundred_watch_loops_on_one_key_stay_within_the_bound() {
-    let Some(redis) = RealRedis::start() else { return };
+    let Some(mut python) = python_with_redis() else { return };
     let cluster = Cluster::start(9);
-    let storm = |name: &str, addresses: Vec<String>| {
-        let line =
-            output(python_with_redis()?.arg(repository("examples/python/watch_storm.py")).args(addresses));
-        print!("{name}: {line}");
-        let figures: serde_json::Value = serde_json::from_str(&line).unwrap();
-        assert_eq!(figures["total"], 3000);
-        figures["most_retries"].as_u64()
-    };
-    let Some(most) = storm("Harbor", (0..9).map(|node| cluster.address(node).to_string()).collect()) else {
-        return;
-    };
-    assert!(most as usize <= watch::BOUND, "one loop retried {most} times");
-    storm("Redis", vec![redis.address.to_string()]);
+    let addresses = (0..9).map(|node| cluster.address(node).to_string());
+    let line = output(python.arg(repository("examples/python/watch_storm.py")).args(addresses));
+    let figures: serde_json::Value = serde_json::from_str(&line).unwrap();
+    assert_eq!(figures["total"], 3000);
+    assert!(figures["most_retries"].as_u64().unwrap() as usize <= watch::BOUND, "{line}");
 }

@@ -29,7 +29,8 @@ return {redis.sha1hex(''), redis.sha1hex(ARGV[2]), ARGV[1] + 1, #KEYS}
 return redis.sha1hex()
 #!lua flags=no-writes NEWLINE return redis.call('set', 'a', 1)
 return string.find('a', '[')
-return string.gsub('a', 'a', '%2')
+return string.find('a', '(a')
+local text = string.gsub('a', 'a', '%2')
 return {string.format('%5.2f %s %q', 1 / 3, 2, ARGV[2]), ('ab'):rep(3), (''):rep(5), string.match(12.5, '%.%d'), math.floor(-0.5)}
 local t = {3, 1, 2} table.sort(t) table.insert(t, 1, 0) table.insert(t, 9) return {table.remove(t), table.remove(t, 2), t, {unpack(t, 2)}}
 local t = {'b', 'c', 'a'} table.sort(t, function(a, b) return a > b end) return {table.concat(t, ','), select('#', table.remove({}))}

@@ -17,7 +17,7 @@ fn available(what: &str, found: bool) -> Option<()> {
     assert!(found || std::env::var("CI").as_deref() != Ok("true"), "{complaint}");
     if !found {
         // Past the test runner's capture, so that it shows though the test passes.
-        writeln!(std::io::stderr(), "SKIPPED: {complaint}").unwrap();
+        let _ = writeln!(std::io::stderr(), "SKIPPED: {complaint}");
     }
     found.then_some(())
 }

@@ -41,10 +41,13 @@ impl Intake {
         self.session_began = now;
     }
 
-    pub fn note_commit(&mut self, now: Time, submitted: Time) {
+    /// A wait for a hot object says nothing of this node's load, and the scheduler bounds that line itself.
+    pub fn note_commit(&mut self, now: Time, submitted: Time, hot: bool) {
         let waited = now - submitted.max(self.session_began);
         self.commits += 1;
-        self.quickest = Some(self.quickest.map_or(waited, |quickest| quickest.min(waited)));
+        if !hot {
+            self.quickest = Some(self.quickest.map_or(waited, |quickest| quickest.min(waited)));
+        }
     }
 
     pub fn note_bytes_recorded(&mut self, bytes: usize) {
@@ -57,7 +60,10 @@ impl Intake {
 
     pub fn review(&mut self, io: &mut Io) {
         let elapsed = io.now - self.period_began;
-        let Some(quickest) = self.quickest.filter(|_| elapsed >= PERIOD) else { return };
+        if elapsed < PERIOD || self.commits == 0 {
+            return;
+        }
+        let quickest = self.quickest.unwrap_or_default();
         let sustainable = (self.commits as f64 * TARGET.div_duration_f64(elapsed)) as usize;
         self.window = match self.window {
             None if quickest < OVERLOADED => None,

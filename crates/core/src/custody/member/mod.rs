@@ -227,7 +227,7 @@ impl Member {
             let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
             txn.record = None;
             if matches!(txn.hold, Hold::Reported) {
-                self.intake.note_commit(io.now, txn.submitted);
+                self.intake.note_commit(io.now, txn.submitted, txn.hot);
                 self.finish(io, id, Ok(()));
             } else {
                 txn.resume_confirmed(io);
