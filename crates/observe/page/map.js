@@ -1,0 +1,101 @@
+// The cluster as sites, cells and nodes, and one object's tour drawn over it.
+
+import { byId, colour, element, whole } from "./common.js";
+
+// A node with several roles shows the first of these.
+const LETTERS = { root: "R", site: "S", hub: "H", leader: "L", deputy: "D" };
+const TRAIL_STOPS = 9;
+
+let layout = "";
+let squares = new Map();
+let descriptions = new Map();
+let trail = [];
+
+export function showNodes(nodes, rates) {
+  const wanted = JSON.stringify(nodes.map(node => [node.id, node.site, node.hub]));
+  if (wanted !== layout) layOut(nodes);
+  layout = wanted;
+
+  const busiest = Math.max(1, ...Object.values(rates));
+  for (const node of nodes) {
+    const square = squares.get(node.id), rate = rates[node.id] ?? 0;
+    for (const state of ["up", "catching-up", "down"]) square.classList.toggle(state, node.state === state);
+    square.textContent = LETTERS[Object.keys(LETTERS).find(role => node.roles.includes(role))] ?? "";
+    square.style.setProperty("--busy", (0.2 + 0.8 * rate / busiest).toFixed(2));
+    const facts = [`Node ${node.id}`, node.state, `rack ${node.rack}`, ...node.roles, `${whole(rate)} commits/s`];
+    descriptions.set(square, [...facts, `holds ${whole(node.objects_held)}`, node.resp ?? "no Redis port"].join(" · "));
+  }
+}
+
+function layOut(nodes) {
+  squares = new Map(nodes.map(node => [node.id, element("div", "node")]));
+  descriptions = new Map();
+  const sites = groups(nodes, node => node.site).map(([site, members]) => {
+    const cells = groups(members, node => node.hub ?? Infinity).map(([, members]) => cell(members));
+    const title = element("h3", "", element("span", "", `Site ${site}`), `${members.length} nodes`);
+    return element("div", "site", title, element("div", "cells", ...cells));
+  });
+  const size = Math.max(14, Math.min(40, Math.floor(450 / Math.sqrt(nodes.length))));
+  byId("sites").style.setProperty("--size", `${size}px`);
+  byId("sites").replaceChildren(...sites);
+}
+
+function cell(members) {
+  const box = element("div", "cell", ...members.map(node => squares.get(node.id)));
+  box.style.setProperty("--columns", Math.min(members.length, 16, Math.ceil(Math.sqrt(1.6 * members.length))));
+  return box;
+}
+
+function groups(items, keyOf) {
+  const found = new Map();
+  for (const item of items) found.set(keyOf(item), [...found.get(keyOf(item)) ?? [], item]);
+  return [...found];
+}
+
+byId("sites").addEventListener("pointerover", event => {
+  byId("pointed").textContent = descriptions.get(event.target) ?? "";
+});
+
+export function forgetTour() {
+  trail = [];
+}
+
+// `why` is one answer of /api/why. A hot object moves far more often than we look, so the trail is a sample.
+export function showTour(why) {
+  const running = why.waiting.find(waiter => waiter.running && waiter.writes);
+  const unwanted = why.waiting.length === 0;
+  const holder = running?.node ?? why.place?.member ?? why.place?.hub ?? (unwanted ? why.home : trail.at(-1));
+  if (holder !== trail.at(-1)) trail = [...trail, holder].slice(-TRAIL_STOPS);
+  else if (unwanted && trail.length > 1) trail.shift();
+
+  const waiters = parked => new Set(why.waiting.filter(waiter => waiter.parked === parked).map(waiter => waiter.node));
+  const [inLine, parked] = [waiters(false), waiters(true)];
+  for (const [id, square] of squares) {
+    square.classList.toggle("holds", id === holder);
+    square.classList.toggle("in-line", inLine.has(id));
+    square.classList.toggle("parked", parked.has(id));
+  }
+  drawTrail();
+}
+
+function drawTrail() {
+  const canvas = byId("trail"), frame = canvas.getBoundingClientRect(), pen = canvas.getContext("2d");
+  [canvas.width, canvas.height] = [frame.width * devicePixelRatio, frame.height * devicePixelRatio];
+  pen.scale(devicePixelRatio, devicePixelRatio);
+  pen.strokeStyle = pen.fillStyle = colour("amber");
+  const stops = trail.filter(id => squares.has(id)).map(id => {
+    const box = squares.get(id).getBoundingClientRect();
+    return { x: box.x + box.width / 2 - frame.x, y: box.y + box.height / 2 - frame.y };
+  });
+  stops.slice(1).forEach((to, index) => {
+    const from = stops[index], freshness = (index + 1) / (stops.length - 1);
+    [pen.globalAlpha, pen.lineWidth] = [0.2 + 0.8 * freshness ** 2, 1 + 1.5 * freshness];
+    pen.beginPath();
+    pen.moveTo(from.x, from.y);
+    pen.quadraticCurveTo((from.x + to.x) / 2 + (to.y - from.y) / 6, (from.y + to.y) / 2 - (to.x - from.x) / 6, to.x, to.y);
+    pen.stroke();
+    pen.beginPath();
+    pen.arc(from.x, from.y, 3, 0, 2 * Math.PI);
+    pen.fill();
+  });
+}
