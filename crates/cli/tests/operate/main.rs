@@ -1,0 +1,10 @@
+//! The operator's side, on real processes, driven as an operator would: by the `harbor` command, a Redis
+//! client, HTTP and a browser.
+
+mod backup;
+mod cluster;
+mod membership;
+mod observe;
+mod page;
+mod security;
+mod support;

@@ -1,0 +1,69 @@
+//! Changing who the members are.
+
+use crate::support::{Bank, Cluster, eventually};
+
+fn ids(cluster: &Cluster) -> Vec<u64> {
+    cluster.nodes().iter().map(|node| node["id"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn a_cluster_grows_from_1_to_3_to_50_and_shrinks_again_under_load() {
+    let cluster = Cluster::up("--nodes 1");
+    let mut bank = Bank::open(&cluster, [0]);
+    for (added, size) in [(2, 3), (47, 50)] {
+        cluster.run(&format!("cluster add --nodes {added}"));
+        assert_eq!(ids(&cluster), Vec::from_iter(0..size));
+        bank.wait_for_progress();
+    }
+    let leavers = Vec::from_iter((1..48).map(|id| id.to_string()));
+    cluster.run(&format!("cluster remove --node {}", leavers.join(",")));
+    assert_eq!(ids(&cluster), [0, 48, 49]);
+    bank.wait_for_progress();
+    cluster.wait_until_healthy();
+
+    // The newcomers alone must now hold all that the first node ever did.
+    cluster.run("cluster fault wipe nodes:0-1");
+    bank.close_and_audit(&cluster, 49);
+}
+
+#[test]
+fn the_first_node_of_a_grown_cluster_does_not_found_another_when_it_loses_its_disk() {
+    let cluster = Cluster::up("--nodes 1");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster add --nodes 2");
+    cluster.run("cluster fault wipe nodes:0-1");
+    cluster.run("cluster start --node 0");
+    assert_eq!(eventually(|| cluster.redis::<Option<String>>(0, "GET berth:1")).as_deref(), Some("Aurora"));
+}
+
+#[test]
+fn a_dead_node_is_replaced_in_its_own_rack() {
+    let cluster = Cluster::up("--nodes 3 --sites 3");
+    let mut bank = Bank::open(&cluster, [0, 2]);
+    cluster.run("cluster fault wipe nodes:1-2");
+    cluster.refuses("cluster remove --node 2", "too few to serve");
+    cluster.refuses("cluster remove --node 9", "no node 9");
+
+    cluster.run("cluster replace --node 1");
+    assert_eq!(ids(&cluster), [0, 2, 3]);
+    assert_eq!(cluster.nodes()[2]["site"], 1);
+    cluster.wait_until_healthy();
+    bank.close_and_audit(&cluster, 3);
+}
+
+#[test]
+fn a_cold_start_without_a_member_waits_for_the_operators_informed_word() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.refuses("cluster force-start --accept-data-loss", "nothing to force");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster down");
+    cluster.run("cluster start --node 0");
+    cluster.run("cluster start --node 1");
+
+    cluster.refuses("cluster force-start", "without node 2. It sets aside Harbor's promises");
+    assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap_err().code(), Some("TRYAGAIN"));
+    assert!(cluster.run("status").contains("force-start"));
+
+    cluster.run("cluster force-start --accept-data-loss");
+    assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
+}
