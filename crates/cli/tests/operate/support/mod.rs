@@ -181,7 +181,7 @@ pub fn is_installed(program: &str, debian_package: &str) -> bool {
     if !found {
         // Straight to the terminal: the test harness hides what a passing test prints.
         let test = std::thread::current().name().unwrap_or("a test").to_owned();
-        writeln!(std::io::stderr(), "SKIPPED {test}: it needs `{program}` (Debian: {debian_package})").unwrap();
+        let _ = writeln!(std::io::stderr(), "SKIPPED {test}: it needs `{program}` (Debian: {debian_package})");
     }
     found
 }
