@@ -7,7 +7,9 @@ use std::os::unix::fs::PermissionsExt;
 const CONTAINERS: usize = 30_000;
 
 fn containers() -> Vec<(String, String)> {
-    (0..CONTAINERS).map(|number| (format!("container:{number}"), number.to_string().repeat(number % 40))).collect()
+    (0..CONTAINERS)
+        .map(|number| (format!("container:{number}"), number.to_string().repeat(number % 40)))
+        .collect()
 }
 
 #[test]
@@ -46,7 +48,10 @@ fn a_backup_under_load_is_one_consistent_state_and_fits_a_cluster_of_another_siz
 fn a_damaged_backup_is_refused_before_anything_is_written() {
     let (source, target) = (Cluster::up("--nodes 1"), Cluster::up("--nodes 1"));
     let file = source.scratch("backup");
-    redis::cmd("MSET").arg(&containers()[..5000]).exec(&mut connect(&source.resp_address(0)).unwrap()).unwrap();
+    redis::cmd("MSET")
+        .arg(&containers()[..5000])
+        .exec(&mut connect(&source.resp_address(0)).unwrap())
+        .unwrap();
     assert!(source.run(&format!("backup {file}")).starts_with("Saved 5,000 keys"));
     let intact = std::fs::read(&file).unwrap();
 
@@ -56,7 +61,9 @@ fn a_damaged_backup_is_refused_before_anything_is_written() {
 
     let mut flipped = intact.clone();
     flipped[intact.len() - 100] ^= 1;
-    for (contents, complaint) in [(&flipped[..], "damaged"), (&intact[..intact.len() - 9], "cut short"), (b"hello", "not a backup")] {
+    for (contents, complaint) in
+        [(&flipped[..], "damaged"), (&intact[..intact.len() - 9], "cut short"), (b"hello", "not a backup")]
+    {
         std::fs::write(&file, contents).unwrap();
         target.refuses(&format!("restore {file}"), complaint);
     }

@@ -23,7 +23,10 @@ fn status_lists_every_node_with_its_place_and_roles() {
     let nodes = status["nodes"].as_array().unwrap();
     assert_eq!(nodes.len(), 12);
     for (id, node) in nodes.iter().enumerate() {
-        assert_eq!([&node["id"], &node["site"], &node["rack"]], [id, id / 4, id / 2 % 2].map(Value::from).each_ref());
+        assert_eq!(
+            [&node["id"], &node["site"], &node["rack"]],
+            [id, id / 4, id / 2 % 2].map(Value::from).each_ref()
+        );
         assert_eq!(node["state"], "up");
         assert!(is_running(&node["pid"]) && node["objects_held"].is_u64());
         assert!(std::path::Path::new(node["data_dir"].as_str().unwrap()).is_dir());
@@ -53,7 +56,11 @@ fn down_stops_even_paused_nodes_and_up_brings_the_data_back() {
 fn status_answers_without_a_quorum_and_says_what_is_wrong() {
     let cluster = Cluster::up("--nodes 5");
     cluster.run("cluster fault kill nodes:4-5");
-    let says = |words: &str| eventually(|| Some(cluster.run("status")).filter(|text| text.contains(words)).ok_or(cluster.run("status")));
+    let says = |words: &str| {
+        eventually(|| {
+            Some(cluster.run("status")).filter(|text| text.contains(words)).ok_or(cluster.run("status"))
+        })
+    };
     assert!(says("It can lose 1 more node").contains("Not running: node 4."));
 
     cluster.run("cluster fault pause nodes:2-4");
@@ -114,7 +121,10 @@ fn targets_name_the_nodes_that_the_workload_format_says() {
     assert!(named("busiest:1").starts_with("slow: node "));
 
     let nodes = cluster.nodes();
-    assert_eq!(named("role:root"), format!("slow: node {}\n", with_role(&nodes, "root").next().unwrap()["id"]));
+    assert_eq!(
+        named("role:root"),
+        format!("slow: node {}\n", with_role(&nodes, "root").next().unwrap()["id"])
+    );
     let plain = nodes.iter().find(|node| node["roles"] == Value::Array(Vec::new())).unwrap();
     cluster.redis::<()>(plain["id"].as_u64().unwrap() as u16, "SET 17 here").unwrap();
     assert_eq!(named("holder:17"), format!("slow: node {}\n", plain["id"]));
@@ -140,7 +150,9 @@ fn a_rolling_restart_under_load_refuses_nothing_on_other_nodes() {
         assert!(cluster.log(leaving as u16).lines().last().unwrap().contains("\"stopped\""));
 
         cluster.run(&format!("cluster start --node {leaving}"));
-        eventually(|| expect(cluster.http(leaving as u16, "GET /ready", None).0 == 200, || cluster.run("status")));
+        eventually(|| {
+            expect(cluster.http(leaving as u16, "GET /ready", None).0 == 200, || cluster.run("status"))
+        });
         bank.wait_for_progress();
         assert_eq!(failures_elsewhere(), before, "while node {leaving} restarted");
     }
@@ -158,7 +170,8 @@ fn a_node_with_no_cluster_file_makes_a_durable_cluster_of_one() {
     // The usual ports may be taken here; a stopped cluster's are not.
     let (ports, alone) = (Cluster::up("--nodes 1"), Cluster::not_yet());
     ports.run("cluster down");
-    let start = |flags: &str| Running(alone.command(&format!("node {flags}")).stderr(Stdio::null()).spawn().unwrap());
+    let start =
+        |flags: &str| Running(alone.command(&format!("node {flags}")).stderr(Stdio::null()).spawn().unwrap());
 
     let first = start(&format!("--resp {} --metrics {}", ports.resp_address(0), ports.http_address(0)));
     eventually(|| ports.redis::<()>(0, "SET berth:1 Aurora"));

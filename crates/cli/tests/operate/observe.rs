@@ -24,7 +24,8 @@ fn metrics_count_what_happened_and_logs_are_json() {
     assert_eq!(series.map(|series| metric(&cluster, series)), before.map(|count| count + 25.0));
     assert_eq!(metric(&cluster, "harbor_members"), 3.0);
 
-    let lines = Vec::from_iter(cluster.log(0).lines().map(|line| serde_json::from_str::<Value>(line).expect(line)));
+    let lines =
+        Vec::from_iter(cluster.log(0).lines().map(|line| serde_json::from_str::<Value>(line).expect(line)));
     assert!(lines.iter().any(|line| line["message"] == "started" && line["node"] == 0));
 }
 
@@ -63,11 +64,17 @@ fn why_and_top_name_a_contended_key_and_who_waits_for_it() {
         let why = cluster.json("why berth:7");
         let waiting = why["waiting"].as_array().unwrap();
         let from_several_nodes = waiting.iter().any(|waiter| waiter["node"] != waiting[0]["node"]);
-        expect(from_several_nodes && waiting.iter().any(|waiter| waiter["running"] == true), || why.to_string())
+        expect(from_several_nodes && waiting.iter().any(|waiter| waiter["running"] == true), || {
+            why.to_string()
+        })
     });
     eventually(|| {
         let top = cluster.json("top");
-        let is_busy = top["history"].as_array().unwrap().iter().any(|sample| sample["commits_per_s"].as_f64() > Some(0.0));
+        let is_busy = top["history"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|sample| sample["commits_per_s"].as_f64() > Some(0.0));
         expect(top["hot"][0]["key"] == "berth:7" && is_busy, || top.to_string())
     });
     drop(storm);

@@ -14,7 +14,11 @@ fn init_makes_a_cluster_that_runs_and_keeps_strangers_out() {
     cluster.run(&format!("init --hosts {} --data-dir {}", hosts[..3].join(","), cluster.scratch("data")));
     cluster.refuses("init --hosts elsewhere", "use a new directory");
     for secret in ["", "cluster.toml", "passwords", "tls", "tls/ca.key", "tls/node-0.key"] {
-        assert_eq!(fs::metadata(cluster.dir().join(secret)).unwrap().permissions().mode() & 0o077, 0, "{secret}");
+        assert_eq!(
+            fs::metadata(cluster.dir().join(secret)).unwrap().permissions().mode() & 0o077,
+            0,
+            "{secret}"
+        );
     }
 
     cluster.run("cluster up");
@@ -24,7 +28,9 @@ fn init_makes_a_cluster_that_runs_and_keeps_strangers_out() {
 
     let passwords = fs::read_to_string(cluster.dir().join("passwords")).unwrap();
     let password = |user: &str| passwords.lines().find_map(|line| line.strip_prefix(user)).unwrap().trim();
-    let basic = |user: &str, password: &str| format!("Basic {}", BASE64_STANDARD.encode(format!("{user}:{password}")));
+    let basic = |user: &str, password: &str| {
+        format!("Basic {}", BASE64_STANDARD.encode(format!("{user}:{password}")))
+    };
     let (viewer, admin) = (basic("viewer", password("viewer")), basic("admin", password("admin")));
     for request in ["GET /", "GET /metrics", "GET /api/overview", "GET /api/why?key=a"] {
         assert_eq!(cluster.http(0, request, None).0, 401, "{request}");
@@ -39,7 +45,12 @@ fn init_makes_a_cluster_that_runs_and_keeps_strangers_out() {
 
     let file = fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
     let secret = file.lines().find_map(|line| line.strip_prefix("secret = ")).unwrap().trim_matches('"');
-    let shown = [cluster.log(0), cluster.log(3), cluster.run("status --json"), cluster.http(0, "GET /api/overview", Some(&viewer)).1];
+    let shown = [
+        cluster.log(0),
+        cluster.log(3),
+        cluster.run("status --json"),
+        cluster.http(0, "GET /api/overview", Some(&viewer)).1,
+    ];
     for secret in [secret, password("admin"), password("viewer"), password("app")] {
         assert!(shown.iter().all(|text| !text.contains(secret)));
     }

@@ -62,7 +62,7 @@ impl Endpoint {
             "/api/slow" => self.report(Slow::all_of).await,
             "/api/sighting" => {
                 let object = ObjectId(parameter(query, "object")?.parse()?);
-                self.report(move |harbor| harbor.sighting(object.0.to_le_bytes())).await
+                self.report(move |harbor| harbor.sighting_of(object)).await
             }
             "/api/key" => {
                 let object = ObjectId(parameter(query, "object")?.parse()?);

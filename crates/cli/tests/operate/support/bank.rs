@@ -28,7 +28,8 @@ impl Bank {
     pub fn open(cluster: &Cluster, nodes: impl IntoIterator<Item = u16>) -> Bank {
         let mut bank = Bank { tellers: Vec::new(), workers: Workers::default() };
         for node in nodes {
-            let (teller, address) = (Arc::new(Teller { node, ..Teller::default() }), cluster.resp_address(node));
+            let (teller, address) =
+                (Arc::new(Teller { node, ..Teller::default() }), cluster.resp_address(node));
             bank.tellers.push(teller.clone());
             let mut connection = None;
             bank.workers.spawn(move || teller.transfer(&address, &mut connection));
@@ -60,7 +61,8 @@ impl Bank {
     pub fn census(&self, cluster: &Cluster, node: u16) -> Vec<i64> {
         let accounts = (0..ACCOUNTS).map(|account| format!("account:{account}"));
         let keys = Vec::from_iter(accounts.chain(self.tellers.iter().map(|teller| teller.counter())));
-        let values: Vec<Option<i64>> = eventually(|| cluster.redis(node, &format!("MGET {}", keys.join(" "))));
+        let values: Vec<Option<i64>> =
+            eventually(|| cluster.redis(node, &format!("MGET {}", keys.join(" "))));
         let mut balances = Vec::from_iter(values.into_iter().map(Option::unwrap_or_default));
         let counters = balances.split_off(ACCOUNTS);
         assert_eq!(balances.iter().sum::<i64>(), 0, "a transfer was applied by half");

@@ -28,13 +28,16 @@ impl Browser {
         let profile = tempfile::tempdir().unwrap();
         let mut command = Command::new("sh");
         command.args(["-c", LAUNCH]).env("TMPDIR", profile.path()).process_group(0);
-        let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let mut process =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
         let answers = BufReader::new(process.stdout.take().unwrap());
         let (errors, requests) = Default::default();
-        let mut browser = Browser { process, answers, session: None, calls: 0, errors, requests, _profile: profile };
+        let mut browser =
+            Browser { process, answers, session: None, calls: 0, errors, requests, _profile: profile };
 
         let tab = browser.call("Target.createTarget", json!({"url": "about:blank"}));
-        let attached = browser.call("Target.attachToTarget", json!({"targetId": tab["targetId"], "flatten": true}));
+        let attached =
+            browser.call("Target.attachToTarget", json!({"targetId": tab["targetId"], "flatten": true}));
         browser.session = Some(attached["sessionId"].clone());
         for events in ["Runtime.enable", "Log.enable", "Network.enable"] {
             browser.call(events, json!({}));
@@ -51,13 +54,19 @@ impl Browser {
     pub fn wait_until(&mut self, condition: &str) {
         eventually(|| {
             let holds = self.evaluate(condition) == true;
-            expect(holds, || format!("not {condition}\n{}\n{:?}", self.evaluate("document.body.innerText"), self.errors))
+            expect(holds, || {
+                format!("not {condition}\n{}\n{:?}", self.evaluate("document.body.innerText"), self.errors)
+            })
         });
     }
 
     #[track_caller]
     pub fn wait_for_text(&mut self, selector: &str, text: &str) {
-        self.wait_until(&format!("document.querySelector({}).textContent.includes({})", json!(selector), json!(text)));
+        self.wait_until(&format!(
+            "document.querySelector({}).textContent.includes({})",
+            json!(selector),
+            json!(text)
+        ));
     }
 
     #[track_caller]
@@ -67,9 +76,15 @@ impl Browser {
 
     /// Types into a field, and presses Enter.
     pub fn enter(&mut self, selector: &str, text: &str) {
-        self.evaluate(&format!("field = document.querySelector({}), field.focus(), field.select()", json!(selector)));
+        self.evaluate(&format!(
+            "field = document.querySelector({}), field.focus(), field.select()",
+            json!(selector)
+        ));
         self.call("Input.insertText", json!({"text": text}));
-        self.call("Input.dispatchKeyEvent", json!({"type": "keyDown", "windowsVirtualKeyCode": 13, "text": "\r"}));
+        self.call(
+            "Input.dispatchKeyEvent",
+            json!({"type": "keyDown", "windowsVirtualKeyCode": 13, "text": "\r"}),
+        );
     }
 
     fn call(&mut self, method: &str, params: Value) -> Value {
@@ -95,7 +110,9 @@ impl Browser {
         match event {
             "Runtime.exceptionThrown" => self.errors.push(details.to_string()),
             "Log.entryAdded" if details["entry"]["level"] == "error" => self.errors.push(details.to_string()),
-            "Network.requestWillBeSent" => self.requests.push(details["request"]["url"].as_str().unwrap().to_owned()),
+            "Network.requestWillBeSent" => {
+                self.requests.push(details["request"]["url"].as_str().unwrap().to_owned())
+            }
             _ => {}
         }
     }

@@ -118,7 +118,8 @@ impl Cluster {
             stream.read_to_string(&mut response).unwrap();
             response
         }
-        let authorization = authorization.map(|value| format!("Authorization: {value}\r\n")).unwrap_or_default();
+        let authorization =
+            authorization.map(|value| format!("Authorization: {value}\r\n")).unwrap_or_default();
         let request = format!("{request} HTTP/1.0\r\n{authorization}\r\n");
         let stream = TcpStream::connect(self.http_address(node)).unwrap();
         let response = match harbor::tls::connector(&self.config()).unwrap() {
@@ -141,14 +142,19 @@ impl Drop for Cluster {
             for log in std::fs::read_dir(self.dir().join("logs")).into_iter().flatten().flatten() {
                 let text = std::fs::read_to_string(log.path()).unwrap_or_default();
                 let lines = Vec::from_iter(text.lines());
-                eprintln!("--- {:?}\n{}", log.file_name(), lines[lines.len().saturating_sub(12)..].join("\n"));
+                eprintln!(
+                    "--- {:?}\n{}",
+                    log.file_name(),
+                    lines[lines.len().saturating_sub(12)..].join("\n")
+                );
             }
         }
     }
 }
 
 pub fn connect(address: &str) -> redis::RedisResult<redis::Connection> {
-    let connection = redis::Client::open(format!("redis://{address}"))?.get_connection_with_timeout(PATIENCE)?;
+    let connection =
+        redis::Client::open(format!("redis://{address}"))?.get_connection_with_timeout(PATIENCE)?;
     connection.set_read_timeout(Some(PATIENCE))?;
     Ok(connection)
 }
@@ -181,7 +187,8 @@ pub fn is_installed(program: &str, debian_package: &str) -> bool {
     if !found {
         // Straight to the terminal: the test harness hides what a passing test prints.
         let test = std::thread::current().name().unwrap_or("a test").to_owned();
-        let _ = writeln!(std::io::stderr(), "SKIPPED {test}: it needs `{program}` (Debian: {debian_package})");
+        let _ =
+            writeln!(std::io::stderr(), "SKIPPED {test}: it needs `{program}` (Debian: {debian_package})");
     }
     found
 }
