@@ -265,11 +265,16 @@ impl Node {
         &self.io.counters
     }
 
+    /// Whether it can run transactions now.
+    pub fn is_serving(&self) -> bool {
+        self.member.is_serving() && !self.io.halted
+    }
+
     pub fn status(&self) -> Status {
         let at_hub = self.hub().map_or(0, |hub| hub.objects_held());
         Status {
             id: self.io.me,
-            serving: self.member.is_serving() && !self.io.halted,
+            serving: self.is_serving(),
             open_txns: self.member.open_count(),
             objects_held: self.member.objects_kept() + at_hub,
             views: self.views.status(),

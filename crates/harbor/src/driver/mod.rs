@@ -6,6 +6,7 @@
 
 pub(crate) mod crew;
 mod inbox;
+mod milestones;
 pub(crate) mod runs;
 mod timers;
 
@@ -23,6 +24,7 @@ use crate::{Error, Result};
 use crew::{Crew, Job, Watchdog};
 use harbor_core::ledger::{Page, ScanId};
 use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time};
+use milestones::Milestones;
 use parking_lot::{Condvar, Mutex};
 use runs::Runs;
 use rustc_hash::FxHashMap;
@@ -63,6 +65,7 @@ pub(crate) struct Driver {
     clock: Clock,
     inbox: Arc<Inbox>,
     timers: Timers,
+    milestones: Milestones,
     /// When the node wants its next `poll`. Every input makes that now.
     poll_at: Time,
     effects: Vec<Effect>,
@@ -125,6 +128,7 @@ impl Shared {
             clock,
             inbox: inbox.clone(),
             timers: Timers::default(),
+            milestones: Milestones::default(),
             poll_at: Time(0),
             effects: Vec::new(),
             inputs: Vec::new(),
@@ -238,6 +242,7 @@ impl Driver {
         let mut effects = std::mem::take(&mut self.effects);
         self.poll_at = self.node.poll(now, &mut effects);
         self.note_roles();
+        self.milestones.note(&self.node);
         for effect in effects.drain(..) {
             let Ok(world) = &mut self.world else { break };
             match effect {

@@ -131,8 +131,11 @@ fn quoted_troubles(survey: &Survey, nodes: &[NodeStatus]) -> Vec<Problem> {
     let mut troubles = Vec::from_iter(sayers);
     troubles
         .sort_by_key(|(_, ids)| std::cmp::Reverse((leader.is_some_and(|id| ids.contains(&id)), ids.len())));
-    let problem =
-        |(trouble, ids)| Problem { what: format!("From {}: {trouble}", words::nodes(ids)), advice: None };
+    let problem = |(trouble, ids): (&str, _)| Problem {
+        what: format!("From {}: {trouble}.", words::nodes(ids)),
+        // The protocol knows nothing of the command line.
+        advice: trouble.contains("force a start").then(|| "See `harbor cluster force-start`.".to_owned()),
+    };
     troubles.into_iter().take(MOST_QUOTED).map(problem).collect()
 }
 

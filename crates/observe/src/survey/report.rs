@@ -58,6 +58,9 @@ impl Slow {
     }
 
     fn new(node: NodeId, slow: &SlowTransaction) -> Slow {
+        // UTF-8 has no 0xff, so this puts the keys that people chose before those of scripts.
+        let mut keys = Vec::from_iter(&slow.keys);
+        keys.sort_by_key(|key| key.starts_with(&[0xff]));
         Slow {
             node,
             finished: slow.finished.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
@@ -68,7 +71,7 @@ impl Slow {
             body_ms: in_ms(slow.trace.body),
             ledger_ms: in_ms(slow.trace.ledger),
             retries: slow.trace.retries,
-            keys: slow.keys.iter().map(|key| words::key(key)).collect(),
+            keys: keys.into_iter().map(|key| words::key(key)).collect(),
             failure: slow.failure.map(|failure| format!("{failure:?}")),
         }
     }
