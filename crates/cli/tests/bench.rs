@@ -74,7 +74,16 @@ impl Experiment {
 
     fn bench(&self) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_harbor"));
-        command.current_dir(&self.0).args(["bench", "file.toml", "--seed", "1", "--json", "report.json", "--dir", "data"]);
+        command.current_dir(&self.0).args([
+            "bench",
+            "file.toml",
+            "--seed",
+            "1",
+            "--json",
+            "report.json",
+            "--dir",
+            "data",
+        ]);
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
@@ -94,7 +103,8 @@ impl Experiment {
         assert_eq!(report["verified"], true);
         assert_eq!(report["counters"]["nodes_died"], 0, "{}", text(&output));
         for stream in report["streams"].as_object().unwrap().values() {
-            let fates = ["committed", "refused", "unanswered", "on_faulted_nodes"].map(|fate| count(&stream[fate]));
+            let fates =
+                ["committed", "refused", "unanswered", "on_faulted_nodes"].map(|fate| count(&stream[fate]));
             assert_eq!(count(&stream["offered"]), fates.iter().sum::<u64>());
             assert!(fates[0] > 0, "{}", text(&output));
         }
@@ -114,14 +124,18 @@ fn count(value: &Value) -> u64 {
 /// A node's command line has the whole path of its cluster file.
 fn nodes_in(dir: &Path) -> usize {
     let dir = dir.canonicalize().unwrap();
-    let commands = fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| fs::read(entry.path().join("cmdline")).ok());
+    let commands = fs::read_dir("/proc")
+        .unwrap()
+        .flatten()
+        .filter_map(|entry| fs::read(entry.path().join("cmdline")).ok());
     commands.filter(|command| String::from_utf8_lossy(command).contains(dir.to_str().unwrap())).count()
 }
 
 #[test]
 fn every_kind_of_stream_commits_and_the_report_has_every_promised_field() {
     let experiment = Experiment::new(2, &[]);
-    let report = experiment.report(experiment.bench().args(["--tls", "--html", "report.html"]).output().unwrap());
+    let report =
+        experiment.report(experiment.bench().args(["--tls", "--html", "report.html"]).output().unwrap());
     for (name, stream) in report["streams"].as_object().unwrap() {
         assert_eq!(stream["committed"], stream["offered"], "{name}");
     }
@@ -130,7 +144,11 @@ fn every_kind_of_stream_commits_and_the_report_has_every_promised_field() {
                      seconds/1/p99_ms seconds/1/max_ms stages/5/mean_ms";
     let of_run = "seed nodes cores moves_per_commit hops_per_move messages_per_commit cpu_us_per_commit \
                   busiest_node_cores rss_mb/median rss_mb/max disk_mb/median disk_mb/max";
-    for field in of_stream.split(' ').map(|field| format!("streams/plan/{field}")).chain(of_run.split(' ').map(Into::into)) {
+    for field in of_stream
+        .split(' ')
+        .map(|field| format!("streams/plan/{field}"))
+        .chain(of_run.split(' ').map(Into::into))
+    {
         let value = report.pointer(&format!("/{field}")).and_then(Value::as_f64);
         assert!(value.is_some_and(|value| value > 0.0), "{field} is {value:?}");
     }
@@ -162,7 +180,8 @@ fn every_fault_is_survived_and_its_victims_take_up_their_traffic() {
 fn the_history_of_a_minority_that_is_wiped_for_good_is_still_checked() {
     let experiment = Experiment::new(3, &[(1.5, "wipe", "minority", None)]);
     let report = experiment.report(experiment.bench().output().unwrap());
-    let committed: u64 = report["streams"].as_object().unwrap().values().map(|stream| count(&stream["committed"])).sum();
+    let committed: u64 =
+        report["streams"].as_object().unwrap().values().map(|stream| count(&stream["committed"])).sum();
     assert!(count(&report["checked"]["transactions"]) > committed);
 }
 
@@ -170,7 +189,8 @@ fn the_history_of_a_minority_that_is_wiped_for_good_is_still_checked() {
 fn hosts_share_the_nodes_and_the_first_reports_for_all() {
     let experiment = Experiment::new(4, &[(1.0, "kill", "nodes:5-6", Some(0.5))]);
     let hosts = ["2", "0", "1"].map(|index| {
-        let flags = ["--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--host-index", index, "--no-delay", "--tls"];
+        let flags =
+            ["--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--host-index", index, "--no-delay", "--tls"];
         experiment.bench().args(flags).spawn().unwrap()
     });
     let [third, first, second] = hosts.map(|host| host.wait_with_output().unwrap());
@@ -233,7 +253,11 @@ fn what_cannot_work_is_refused_before_anything_starts() {
         (["--html", "nowhere/report.html"], "its folder does not exist"),
     ] {
         let output = experiment.bench().args(flags).output().unwrap();
-        assert!(!output.status.success() && text(&output).contains(complaint), "{flags:?}: {}", text(&output));
+        assert!(
+            !output.status.success() && text(&output).contains(complaint),
+            "{flags:?}: {}",
+            text(&output)
+        );
         assert!(!experiment.path("data").exists());
     }
 }
@@ -244,6 +268,10 @@ fn the_demo_verifies_and_cleans_up() {
     let mut demo = Command::new(env!("CARGO_BIN_EXE_harbor"));
     let output = demo.args(["demo", "--nodes", "6", "--dir"]).arg(dir.path()).output().unwrap();
     assert!(output.status.success(), "{}", text(&output));
-    assert!(["http://", "kill at", "Verified"].iter().all(|word| text(&output).contains(word)), "{}", text(&output));
+    assert!(
+        ["http://", "kill at", "Verified"].iter().all(|word| text(&output).contains(word)),
+        "{}",
+        text(&output)
+    );
     assert_eq!((nodes_in(dir.path()), fs::read_dir(&dir).unwrap().count()), (0, 0));
 }

@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 
 const STARTING: Duration = Duration::from_secs(180);
 /// How long the last transactions may go without any being answered. Longer than Harbor holds one.
-const DRAINING: Duration = Duration::from_secs(15);
+const SILENCE: Duration = Duration::from_secs(15);
+/// How long they may take in all, unless the run itself was longer.
+const DRAINING_S: f64 = 60.0;
 
 pub struct Conductor {
     hosts: Hosts,
@@ -114,6 +116,8 @@ impl Conductor {
     fn drain(&self, faults: &Faults) -> Vec<(NodeId, Progress)> {
         let phase = Phase::begin("Waiting for the last answers".into(), None);
         let nodes = self.nodes_not_under(faults, |action| action.kills() || action == Action::Pause);
+        let deadline =
+            Instant::now() + Duration::from_secs_f64(self.plan.workload.duration_s.max(DRAINING_S));
         let (mut fewest, mut last_fall) = (u64::MAX, Instant::now());
         loop {
             let answers = agent::ask_all::<Progress>(
@@ -128,7 +132,7 @@ impl Conductor {
             if unfinished < fewest {
                 (fewest, last_fall) = (unfinished, Instant::now());
             }
-            if unfinished == 0 || last_fall.elapsed() > DRAINING {
+            if unfinished == 0 || last_fall.elapsed() > SILENCE || Instant::now() > deadline {
                 phase.end();
                 return heard;
             }
