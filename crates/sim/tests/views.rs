@@ -1,0 +1,206 @@
+//! Views, restarts and membership, with real transactions. The ledger's tests have its side of the same traps.
+
+use harbor_core::views::Command;
+use harbor_core::{Lane, NodeId};
+use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
+
+fn port() -> Story {
+    Story::with(Setup::new(60).spread(3, 2))
+}
+
+fn nodes(range: std::ops::Range<u16>) -> Vec<NodeId> {
+    range.map(NodeId).collect()
+}
+
+fn views(story: &Story, node: NodeId) -> harbor_core::views::Status {
+    story.node(node).expect("the node is up").status().views
+}
+
+fn await_members(story: &mut Story, count: usize) {
+    story.run_until("the membership has changed", |story| {
+        let view = story.view();
+        view.members.len() == count && view.members.iter().any(|member| story.serves_newest(member.id))
+    });
+}
+
+#[test]
+fn trap_1_a_cut_that_comes_after_a_newer_view_is_not_committed() {
+    let mut story = port();
+    let (leader, first) = (story.leader().unwrap(), story.view());
+    story.commit(NodeId(59), txn().add("berth", 1));
+    story.hold_from(first.root, leader, "Cut(ViewId");
+    story.kill(first.cells[3].hub);
+    story.run_until("the root's cut is on its way", |story| story.is_holding(first.root, leader));
+    let overtaken = story.view().id;
+    story.run_until("the silent root is replaced", |story| story.view().id > overtaken);
+    story.release(first.root, leader);
+    story.commit(NodeId(59), txn().add("berth", 1));
+    let first_cut = story.view().previous.clone().expect("the first view had a cut");
+    assert!(first_cut.first_round.0 <= 1, "the overtaken view was cut");
+    story.expect("berth", 2);
+}
+
+#[test]
+fn trap_2_a_rewound_node_enters_no_view_until_it_is_readmitted() {
+    let mut story = Story::new(5);
+    let (leader, hub, rewound) = (story.leader().unwrap(), story.view().root, NodeId(4));
+    let old_disk = story.save_disk(rewound);
+    // The old hub is cut off and goes on in its view, which the others seal.
+    story.isolate(&[hub]);
+    story.commit(leader, txn().set("berth", 1));
+    story.rewind(rewound, old_disk);
+    story.heal();
+    story.isolate(&[hub, rewound]);
+    story.start(rewound);
+    let stale = story.submit(hub, txn().set("berth", 2));
+    assert!(!story.happens_within(ms(10_000), |story| story.node(rewound).unwrap().view().is_some()));
+    assert_ne!(story.outcome(stale), Some(Outcome::Committed));
+    story.heal();
+    story.settle();
+    story.expect("berth", 1);
+}
+
+#[test]
+fn trap_2_a_root_that_restarts_before_anyone_notices_loses_its_role() {
+    let mut story = port();
+    let first = story.view();
+    story.commit(NodeId(9), txn().add("berth", 1));
+    story.cut_power(first.root);
+    story.start(first.root);
+    // With no arrows, the root would fetch a second copy from the home.
+    story.commit(NodeId(59), txn().add("berth", 1));
+    assert!(story.view().id > first.id);
+    story.expect("berth", 2);
+}
+
+#[test]
+fn trap_3_a_cold_start_waits_for_the_only_disk_with_the_newest_view() {
+    let mut story = Story::new(3);
+    let (behind, witness, emptied) = (story.view().root, NodeId(2), story.leader().unwrap());
+    story.kill(behind);
+    story.commit(witness, txn().add("berth", 1));
+    [witness, emptied].into_iter().for_each(|node| story.cut_power(node));
+    story.wipe(emptied);
+    [behind, emptied].into_iter().for_each(|node| story.start(node));
+    assert!(!story.happens_within(ms(20_000), |story| views(story, behind).admitted));
+    assert!(views(&story, behind).trouble.unwrap().contains("start node 2"));
+    story.start(witness);
+    story.settle();
+    story.expect("berth", 1);
+}
+
+#[test]
+fn trap_4_the_moment_five_serve_two_of_the_first_three_may_be_lost() {
+    for survivor in nodes(0..3) {
+        let mut story = Story::new(3);
+        story.isolate(&[survivor]);
+        story.commit(NodeId((survivor.0 + 1) % 3), txn().add("berth", 1));
+        let newcomers = vec![story.start_newcomer(0, 0), story.start_newcomer(0, 0)];
+        story.command(NodeId((survivor.0 + 1) % 3), Command::Add(newcomers));
+        await_members(&mut story, 5);
+        nodes(0..3).into_iter().filter(|&node| node != survivor).for_each(|node| story.wipe(node));
+        story.heal();
+        assert_eq!(story.read_on(NodeId(3), "berth"), 1);
+    }
+}
+
+#[test]
+fn trap_19_a_wiped_node_has_no_vote_until_it_is_readmitted() {
+    let mut story = Story::new(3);
+    let (leader, behind, wiped) = (story.leader().unwrap(), story.view().root, NodeId(2));
+    story.isolate(&[behind]);
+    story.commit(leader, txn().add("berth", 1));
+    story.wipe(wiped);
+    story.heal();
+    story.isolate(&[leader]);
+    story.start(wiped);
+    // Two of three are together, and neither knows of the write.
+    assert!(!story.happens_within(ms(20_000), |story| views(story, behind).leader == Some(behind)));
+    assert!(!views(&story, wiped).admitted);
+    story.heal();
+    story.settle();
+    story.expect("berth", 1);
+}
+
+#[test]
+fn trap_20_two_of_three_restart_with_any_gap_between_them() {
+    for (gap, first, second) in (0..40).map(|n| (ms(n * 5), NodeId(n as u16 % 3), NodeId((n as u16 + 1) % 3))) {
+        let mut story = Story::with(Setup::new(3).seed(gap.as_millis() as u64));
+        story.commit(first, txn().add("berth", 1));
+        story.wipe(first);
+        story.start(first);
+        story.run_for(gap);
+        story.restart(second);
+        story.settle();
+        story.expect("berth", 1);
+    }
+}
+
+#[test]
+fn two_sites_that_cannot_reach_each_other_all_serve_through_the_third() {
+    let mut story = port();
+    story.partition(&nodes(20..40), &nodes(40..60));
+    for node in nodes(0..60) {
+        // Until the retreat is complete, a node may refuse.
+        let commits = (0..3).any(|_| {
+            let ticket = story.submit(node, txn().read("berth"));
+            story.wait_for(ticket).outcome == Outcome::Committed
+        });
+        assert!(commits, "node {node}");
+    }
+}
+
+#[test]
+fn hubs_that_reach_too_few_members_lose_their_roles() {
+    let mut story = port();
+    let holders: Vec<NodeId> = story.view().holders.keys().copied().collect();
+    let leader = story.leader().unwrap();
+    let others: Vec<NodeId> = story.plain_members().into_iter().filter(|&node| node != leader).collect();
+    story.partition_one_way(&others, &holders);
+    story.submit(leader, txn().read("berth"));
+    story.run_for(ms(30_000));
+    story.commit(leader, txn().add("berth", 1));
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_gives_way() {
+    let mut story = Story::new(5);
+    let leader = story.leader().unwrap();
+    story.set_disk_trouble(leader, Some(DiskTrouble::Slow(ms(600_000))));
+    let hub = story.view().root;
+    story.kill(hub);
+    story.commit(NodeId(4), txn().add("berth", 1));
+    assert_ne!(views(&story, NodeId(4)).leader, Some(leader));
+}
+
+#[test]
+fn broken_control_links_and_clock_jumps_end_no_view() {
+    let mut story = port();
+    let (leader, first) = (story.leader().unwrap(), story.view().id);
+    for (step, node) in nodes(0..60).into_iter().enumerate() {
+        if node != leader {
+            story.break_link(leader, node, Lane::Control);
+        }
+        story.jump_clock(node, if step % 2 == 0 { 3_600_000_000 } else { -1_000_000 });
+        story.run_for(ms(70));
+    }
+    story.run_for(ms(5000));
+    assert_eq!((story.view().id, story.leader()), (first, Some(leader)));
+}
+
+#[test]
+fn a_rolling_restart_refuses_nothing_on_other_nodes() {
+    let mut story = Story::with(Setup::new(9).spread(3, 1));
+    let mut expected = 0;
+    for node in nodes(0..9) {
+        let others = nodes(0..9).into_iter().filter(|&other| other != node);
+        let tickets: Vec<_> = others.map(|other| story.submit(other, txn().add("berth", 1))).collect();
+        story.command(node, Command::StepDown);
+        story.run_until("it has handed over", |story| story.roles(node).is_empty());
+        story.restart(node);
+        expected += tickets.len() as i64;
+        tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+        story.settle();
+    }
+    story.expect("berth", expected);
+}
