@@ -14,6 +14,7 @@ pub mod ledger;
 mod node;
 pub mod planted;
 mod post;
+mod probes;
 mod roles;
 mod scheduler;
 pub mod settings;

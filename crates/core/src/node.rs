@@ -7,6 +7,7 @@ use crate::inspect::{Counters, HotObject, Sighting, Status};
 use crate::io::Io;
 use crate::ledger::{self, Cut, Ledger, Page, Scan, ScanId};
 use crate::post::{Body, Message};
+use crate::probes::Probes;
 use crate::roles::Roles;
 use crate::views::{self, Command, Complaint, Member, View, Views};
 use crate::{Incarnation, Lane, NodeId, ObjectId, Packet, Settings, Time};
@@ -26,6 +27,7 @@ pub struct Node {
     member: custody::member::Member,
     /// `None` until the view is live.
     roles: Option<Roles>,
+    probes: Probes,
     /// From peers that entered a view before this node did.
     early: Vec<(NodeId, Packet)>,
     /// From peers that learned before this node that the view is live.
@@ -67,6 +69,7 @@ impl Node {
             view: None,
             member: Default::default(),
             roles: None,
+            probes: Probes::default(),
             early: Vec::new(),
             before_live: Vec::new(),
         }
@@ -141,12 +144,27 @@ impl Node {
             if let Some(roles) = self.roles.as_mut().filter(|_| !self.io.halted) {
                 wake = wake.min(roles.tick(&mut self.io, &self.ledger));
             }
+            wake = wake.min(self.probe_links());
             if !self.pass_between_parts() {
                 break wake;
             }
         };
         effects.append(&mut self.io.effects);
         wake.min(self.io.post.flush(now, self.io.settings.timing.link_pace, &mut self.io.counters, effects))
+    }
+
+    fn probe_links(&mut self) -> Time {
+        let Some(view) = self.view.as_ref().filter(|_| !self.io.halted) else { return Time::NEVER };
+        let wake = self.probes.tick(&mut self.io, view, self.roles.is_some());
+        if let Some(peer) = self.probes.take_silent() {
+            self.io.reached("a link fell silent");
+            if view.holders.contains_key(&self.io.me) {
+                self.halt(peer);
+            } else {
+                self.io.complaints.push(Complaint::Stalled);
+            }
+        }
+        wake
     }
 
     /// Returns whether there was anything to pass.
@@ -179,6 +197,7 @@ impl Node {
         self.io.post.enter(view.id);
         self.io.complaints.clear();
         self.before_live.clear();
+        self.probes = Probes::default();
         self.member.leave_view();
         if let Some(roles) = self.roles.take().filter(|roles| !roles.is_empty()) {
             self.io.effects.push(Effect::Discard(Box::new(roles)));
@@ -209,6 +228,7 @@ impl Node {
     fn deliver(&mut self, from: NodeId, message: Message) {
         let io = &mut self.io;
         match (message, &mut self.roles) {
+            (Message::Probe(message), _) => self.probes.receive(io, from, message),
             _ if io.halted => {}
             (
                 Message::Ledger(ledger::Message::Closed { round, writes }),

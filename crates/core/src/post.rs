@@ -5,7 +5,7 @@
 
 use crate::inspect::Counters;
 use crate::table::Map;
-use crate::{Effect, Incarnation, NodeId, Time, ViewId, custody, directory, ledger, views};
+use crate::{Effect, Incarnation, NodeId, Time, ViewId, custody, directory, ledger, probes, views};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -54,12 +54,14 @@ messages! {
     Hub(custody::ToHub),
     Member(custody::ToMember),
     Ledger(ledger::Message),
+    Probe(probes::Message),
 }
 
 #[derive(Default)]
 struct Outgoing {
     messages: Vec<Message>,
     urgent: bool,
+    used: bool,
     sent: u64,
     quiet_until: Time,
 }
@@ -71,6 +73,8 @@ pub(crate) struct Post {
     outgoing: Map<NodeId, Outgoing>,
     /// Peers with unsent messages, in the order in which they got their first.
     waiting: Vec<NodeId>,
+    /// Peers that have been sent more than probes since [`Post::take_used`].
+    used: Vec<NodeId>,
     to_self: VecDeque<Message>,
     expected: Map<NodeId, (Incarnation, u64)>,
 }
@@ -83,6 +87,7 @@ impl Post {
             view: ViewId(0),
             outgoing: Map::default(),
             waiting: Vec::new(),
+            used: Vec::new(),
             to_self: VecDeque::new(),
             expected: Map::default(),
         }
@@ -109,8 +114,23 @@ impl Post {
         if link.messages.is_empty() {
             self.waiting.push(to);
         }
+        if !link.used && !matches!(message, Message::Probe(_)) {
+            link.used = true;
+            self.used.push(to);
+        }
         link.messages.push(message);
         link.urgent |= urgent;
+    }
+
+    pub fn has_used(&self) -> bool {
+        !self.used.is_empty()
+    }
+
+    pub fn take_used(&mut self) -> Vec<NodeId> {
+        for peer in &self.used {
+            self.outgoing.get_mut(peer).expect("a used link exists").used = false;
+        }
+        std::mem::take(&mut self.used)
     }
 
     pub fn next_to_self(&mut self) -> Option<Message> {

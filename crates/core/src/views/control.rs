@@ -84,7 +84,12 @@ impl Control {
         message: Message,
     ) {
         match message {
-            Message::Raft(message) if message.from.node() == from => self.receive_raft(cx, sender, message),
+            Message::Raft(message, address) if message.from.node() == from => {
+                if let Some(candidate) = address.filter(|candidate| candidate.id == from) {
+                    self.remember(&candidate);
+                }
+                self.receive_raft(cx, sender, message);
+            }
             Message::Beat(beat) if beat.leader.id == from && beat.from.node() == from => {
                 self.remember(&beat.leader);
                 self.admission.hear_beat(cx, &mut self.follower, beat);

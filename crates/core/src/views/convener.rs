@@ -55,6 +55,7 @@ struct Attempt {
 impl Best {
     fn new(mut log: Log) -> Best {
         let nodes = |seats: &[Seat]| seats.iter().map(|seat| seat.node()).collect::<BTreeSet<_>>();
+        log.apply_all_vouched_for();
         let mut electorates = vec![nodes(&log.state.seating.voters)];
         let mut needed = nodes(&log.state.seating.outgoing);
         while log.apply_next() {

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Raft(RaftMessage),
+    /// A candidate adds its address: a voter that has missed its joining must still be able to answer.
+    Raft(RaftMessage, Option<Member>),
 
     // From the leader.
     Beat(Beat),

@@ -80,6 +80,13 @@ impl Log {
         true
     }
 
+    /// A leader proposes only when all before is committed, so each proposal vouches for its predecessors.
+    pub fn apply_all_vouched_for(&mut self) {
+        let last_proposal = self.records.iter().rposition(|record| !record.data.is_empty()).unwrap_or(0);
+        let vouched_for = self.base_index + last_proposal as u64;
+        while self.applied < vouched_for && self.apply_next() {}
+    }
+
     /// Whether a log from a peer or a disk is safe to work with.
     pub fn is_valid(&self) -> bool {
         let terms = || std::iter::once(self.base_term).chain(self.records.iter().map(|record| record.term));

@@ -277,6 +277,7 @@ impl Group {
 
 fn send(cx: &mut Context, messages: &[eraftpb::Message]) {
     for message in messages.iter().filter_map(RaftMessage::from_library) {
-        cx.send(message.to.node(), Message::Raft(message));
+        let address = matches!(message.kind, Kind::PreVote | Kind::Vote).then(|| cx.me());
+        cx.send(message.to.node(), Message::Raft(message, address));
     }
 }

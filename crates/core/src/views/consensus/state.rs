@@ -17,6 +17,8 @@ pub(crate) struct State {
     /// Drawn with the first view. It tells this cluster from another founded on the same addresses.
     pub lineage: Option<Incarnation>,
     pub seating: Seating,
+    /// The voters are other nodes than they were, and a majority of them may not yet know that this is settled.
+    pub resizing: bool,
     /// The membership and the last cut, as they were when the newest view was dealt.
     members_before: Vec<Member>,
     cut_before: Option<Cut>,
@@ -51,6 +53,9 @@ pub(crate) enum Entry {
     /// Starts a change of seats, which `Settle` ends.
     Reseat(Reseat),
     Settle,
+    /// Follows a `Settle` that changed the set of voting nodes. Whoever has this entry knows that one to be
+    /// committed, and so no longer counts on the old voters.
+    Proceed,
     Command(Command),
 }
 
@@ -121,11 +126,8 @@ impl State {
     }
 
     pub fn voters_are_the_members(&self) -> bool {
-        let are_the_members = |seats: &[Seat]| {
-            seats.iter().map(|seat| seat.node()).eq(self.members().iter().map(|member| member.id))
-        };
-        are_the_members(&self.seating.voters)
-            && (!self.seating.is_joint() || are_the_members(&self.seating.outgoing))
+        let voters = self.seating.voters.iter().map(|seat| seat.node());
+        !self.resizing && voters.eq(self.members().iter().map(|member| member.id))
     }
 
     pub fn cut(&self) -> Option<Cut> {
@@ -156,10 +158,13 @@ impl State {
             Entry::Cut(view, cut) => self.apply_cut(view, cut),
             Entry::Reseat(change) => {
                 if let Some(seating) = self.seating.changed_by(&change) {
+                    let nodes = |seats: &[Seat]| seats.iter().map(|seat| seat.node()).collect::<Vec<_>>();
+                    self.resizing |= nodes(&seating.voters) != nodes(&seating.outgoing);
                     self.seating = seating;
                 }
             }
             Entry::Settle => self.seating.outgoing.clear(),
+            Entry::Proceed => self.resizing &= self.seating.is_joint(),
             Entry::Command(Command::Add(members)) => members.into_iter().for_each(|member| self.add(member)),
             Entry::Command(Command::Remove(nodes)) => self.remove(&nodes),
             Entry::Command(Command::ForceStart) => self.forced |= !self.is_live(),
@@ -225,7 +230,7 @@ impl State {
         let absent: Vec<NodeId> = members().filter(|&node| seat_of(node).is_none()).collect();
         let has_majority = 2 * absent.len() < self.members().len();
         let seats = members().filter_map(|node| seat_of(node).or(has_majority.then_some(Seat::vacant(node))));
-        self.seating = Seating::of_voters(seats.collect());
+        (self.seating, self.resizing) = (Seating::of_voters(seats.collect()), false);
         if !has_majority {
             // The few who are here can only serve by becoming the whole cluster.
             self.leaving = absent.into_iter().collect();

@@ -180,6 +180,9 @@ impl Leader {
         if state.seating.is_joint() {
             return Some(Entry::Settle);
         }
+        if state.resizing {
+            return Some(Entry::Proceed);
+        }
         if let Some(change) = self.reseat(group) {
             cx.io.reached("views: changed seats");
             return Some(Entry::Reseat(change));

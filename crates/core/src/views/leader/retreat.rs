@@ -44,6 +44,11 @@ impl Retreat {
         {
             self.shunned.insert(worst);
             self.blame.clear();
+            // Links that fail all over are not mended one node at a time.
+            let mut others = complaints.iter().filter(|&(&from, _)| from != worst).flat_map(|(_, all)| all);
+            if others.any(|&complaint| matches!(complaint, Complaint::Link(peer) if peer != worst)) {
+                self.failures = self.failures.max(LEADERS_SITE);
+            }
         }
     }
 
