@@ -7,7 +7,7 @@ const SHORTEST_SPAN_S = 30;
 
 const charts = [
   chart("throughput", whole, compact, [["commits_per_s", "committed", "teal"], ["failures_per_s", "refused", "red"]]),
-  chart("latency", milliseconds, ms => `${compact(ms)} ms`, [["p99_ms", "p99", "violet"], ["p50_ms", "p50", "blue"]]),
+  chart("latency", milliseconds, ms => ms < 1000 ? `${ms} ms` : `${ms / 1000} s`, [["p99_ms", "p99", "violet"], ["p50_ms", "p50", "blue"]]),
 ];
 
 export function showHistory(history, periodMs) {

@@ -5,6 +5,9 @@ import { byId, colour, element, whole } from "./common.js";
 // A node with several roles shows the first of these.
 const LETTERS = { root: "R", site: "S", hub: "H", leader: "L", deputy: "D" };
 const TRAIL_STOPS = 9;
+// Width over height, roughly.
+const MAP_SHAPE = 1.7;
+const CELL_SHAPE = 1.4;
 
 let layout = "";
 let squares = new Map();
@@ -30,20 +33,22 @@ export function showNodes(nodes, rates) {
 function layOut(nodes) {
   squares = new Map(nodes.map(node => [node.id, element("div", "node")]));
   descriptions = new Map();
-  const sites = groups(nodes, node => node.site).map(([site, members]) => {
-    const cells = groups(members, node => node.hub ?? Infinity).map(([, members]) => cell(members));
-    const title = element("h3", "", element("span", "", `Site ${site}`), `${members.length} nodes`);
-    return element("div", "site", title, element("div", "cells", ...cells));
-  });
-  const size = Math.max(14, Math.min(40, Math.floor(450 / Math.sqrt(nodes.length))));
-  byId("sites").style.setProperty("--size", `${size}px`);
-  byId("sites").replaceChildren(...sites);
+  const sites = groups(nodes, node => node.site);
+  const siteShape = MAP_SHAPE / Math.min(sites.length, 3);
+  byId("sites").replaceChildren(...sites.map(([id, members]) => site(id, members, siteShape)));
 }
 
-function cell(members) {
-  const box = element("div", "cell", ...members.map(node => squares.get(node.id)));
-  box.style.setProperty("--columns", Math.min(members.length, 16, Math.ceil(Math.sqrt(1.6 * members.length))));
-  return box;
+// Chooses how many cells and nodes stand side by side. The style sheet then scales them to fit.
+function site(id, members, shape) {
+  const cells = groups(members, node => node.hub).map(([, members]) => members);
+  const largest = Math.max(...cells.map(cell => cell.length));
+  const across = Math.min(cells.length, Math.max(1, Math.round(Math.sqrt(cells.length * shape / CELL_SHAPE))));
+  const rows = Math.max(1, Math.round(Math.sqrt(largest / CELL_SHAPE)));
+  const grid = element("div", "cells", ...cells.map(cell => element("div", "cell", ...cell.map(node => squares.get(node.id)))));
+  grid.style.setProperty("--across", across);
+  grid.style.setProperty("--columns", Math.ceil(largest / rows));
+  const size = members.length === 1 ? "1 node" : `${members.length} nodes`;
+  return element("div", "site", element("h3", "", element("span", "", `Site ${id}`), size), grid);
 }
 
 function groups(items, keyOf) {

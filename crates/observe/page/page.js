@@ -33,10 +33,12 @@ function showSummary(health, text) {
   Object.assign(byId("summary"), { className: health, textContent: text });
 }
 
+const withCode = text => text.split("`").map((part, index) => index % 2 ? element("code", "", part) : part);
+
 function showStatus(status) {
   showSummary(status.health, status.summary);
   byId("problems").replaceChildren(...status.problems.map(
-    problem => element("li", "", problem.what, element("span", "quiet", problem.advice ?? ""))));
+    problem => element("li", "", problem.what, element("span", "quiet", ...withCode(problem.advice ?? "")))));
   const members = status.nodes.filter(node => node.member);
   byId("up").replaceChildren(whole(members.filter(node => node.state === "up").length), element("small", "", ` / ${whole(members.length)}`));
   byId("can-lose").textContent = whole(status.can_lose);

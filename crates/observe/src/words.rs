@@ -19,7 +19,7 @@ pub fn thousands(number: u64) -> String {
 
 /// "node 3", "nodes 1, 4 to 9, 12". A long list is cut short.
 pub fn nodes(ids: impl IntoIterator<Item = NodeId>) -> String {
-    const MOST_RUNS: usize = 8;
+    const MOST_RUNS: usize = 5;
     let mut ids: Vec<u16> = ids.into_iter().map(|id| id.0).collect();
     ids.sort_unstable();
     ids.dedup();
@@ -86,7 +86,7 @@ mod tests {
     fn runs_of_nodes_are_joined_and_long_lists_cut() {
         assert_eq!(nodes([NodeId(3)]), "node 3");
         assert_eq!(nodes([9, 1, 2, 4, 5, 6].map(NodeId)), "nodes 1, 2, 4 to 6, 9");
-        assert_eq!(nodes((0..20).map(|i| NodeId(2 * i))), "nodes 0, 2, 4, 6, 8, 10, 12, 14 and 12 more");
+        assert_eq!(nodes((0..20).map(|i| NodeId(2 * i))), "nodes 0, 2, 4, 6, 8 and 15 more");
     }
 
     #[test]

@@ -124,7 +124,8 @@ fn trap_19_a_wiped_node_has_no_vote_until_it_is_readmitted() {
 
 #[test]
 fn trap_20_two_of_three_restart_with_any_gap_between_them() {
-    for (gap, first, second) in (0..40).map(|n| (ms(n * 5), NodeId(n as u16 % 3), NodeId((n as u16 + 1) % 3))) {
+    for (gap, first, second) in (0..40).map(|n| (ms(n * 5), NodeId(n as u16 % 3), NodeId((n as u16 + 1) % 3)))
+    {
         let mut story = Story::with(Setup::new(3).seed(gap.as_millis() as u64));
         story.commit(first, txn().add("berth", 1));
         story.wipe(first);

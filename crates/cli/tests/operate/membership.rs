@@ -27,13 +27,17 @@ fn a_cluster_grows_from_1_to_3_to_50_and_shrinks_again_under_load() {
 }
 
 #[test]
-fn the_first_node_of_a_grown_cluster_does_not_found_another_when_it_loses_its_disk() {
+fn the_first_node_of_a_grown_cluster_does_not_serve_alone_from_an_empty_or_old_disk() {
     let cluster = Cluster::up("--nodes 1");
-    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
     cluster.run("cluster add --nodes 2");
-    cluster.run("cluster fault wipe nodes:0-1");
-    cluster.run("cluster start --node 0");
-    assert_eq!(eventually(|| cluster.redis::<Option<String>>(0, "GET berth:1")).as_deref(), Some("Aurora"));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    for fault in ["wipe", "rewind"] {
+        cluster.run(&format!("cluster fault {fault} nodes:0-1"));
+        cluster.run("cluster start --node 0");
+        let berth: Option<String> = eventually(|| cluster.redis(0, "GET berth:1"));
+        assert_eq!(berth.as_deref(), Some("Aurora"), "after a {fault}");
+        cluster.wait_until_healthy();
+    }
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use crate::support::{Cluster, in_repository};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
 #[test]
@@ -61,6 +63,14 @@ fn without_passwords_anyone_local_may_look_but_only_the_files_reader_may_act() {
     let cluster = Cluster::up("--nodes 1");
     assert_eq!(cluster.http(0, "GET /api/overview", None).0, 200);
     assert_eq!(cluster.http(0, "POST /api/backup", None).0, 403);
+}
+
+#[test]
+fn idle_connections_and_rubbish_cannot_make_a_node_look_dead() {
+    let cluster = Cluster::up("--nodes 1");
+    let mut hogs = Vec::from_iter((0..300).map(|_| TcpStream::connect(cluster.http_address(0)).unwrap()));
+    let _ = hogs[299].write_all(&[0xff; 200_000]);
+    assert_eq!(cluster.states(), "up");
 }
 
 #[test]

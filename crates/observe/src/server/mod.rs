@@ -1,4 +1,4 @@
-//! A node's HTTP port. [`routes`](Endpoint::answer) lists all that it serves.
+//! A node's HTTP port. `routes.rs` lists all that it serves.
 //!
 //! It runs on the caller's single-threaded runtime, and wakes only for a request. Calls into the node block,
 //! so they run on threads that end when they have been idle for a moment.
@@ -10,6 +10,7 @@ mod routes;
 pub(crate) use access::token_for;
 
 use crate::survey::Watch;
+use access::{Access, access_of};
 use anyhow::Result;
 use harbor::Harbor;
 use hyper::server::conn::http1;
@@ -19,11 +20,12 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio_rustls::TlsAcceptor;
 
 const MAX_CONNECTIONS: usize = 128;
@@ -40,6 +42,13 @@ pub struct Endpoint {
 /// Answers `POST /api/test/NAME`. It may block.
 pub type Hook = Arc<dyn Fn(&[u8]) -> Result<Vec<u8>, String> + Send + Sync>;
 
+/// One open connection.
+struct Guest {
+    task: JoinHandle<Result<()>>,
+    /// Whether it has shown credentials.
+    is_known: Arc<AtomicBool>,
+}
+
 impl Endpoint {
     /// `config_file` is read again when it changes, to learn the addresses of nodes that joined later.
     pub fn new(harbor: Harbor, config_file: Option<PathBuf>) -> Result<Endpoint> {
@@ -55,38 +64,50 @@ impl Endpoint {
 
     pub async fn serve(self, listener: std::net::TcpListener) -> Result<Infallible> {
         listener.set_nonblocking(true)?;
-        let listener = TcpListener::from_std(listener)?;
-        let (endpoint, room) = (Arc::new(self), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+        let (listener, endpoint) = (TcpListener::from_std(listener)?, Arc::new(self));
+        let mut guests = Vec::<Guest>::new();
         loop {
-            let place = room.clone().acquire_owned().await?;
-            match listener.accept().await {
-                Ok((stream, _)) => {
-                    let endpoint = endpoint.clone();
-                    tokio::spawn(async move {
-                        if let Err(error) = endpoint.greet(stream).await {
-                            tracing::debug!(%error, "an HTTP connection failed");
-                        }
-                        drop(place);
-                    });
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept an HTTP connection");
-                    tokio::time::sleep(Duration::from_secs(1)).await;
-                }
+            let accepted = listener.accept().await;
+            let Ok((stream, _)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept HTTP"))
+            else {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                continue;
+            };
+            // A newcomer always gets in, or idle connections could make a healthy node look dead.
+            guests.retain(|guest| !guest.task.is_finished());
+            if guests.len() == MAX_CONNECTIONS {
+                let oldest_stranger = guests.iter().position(|guest| !guest.is_known.load(Relaxed));
+                guests.remove(oldest_stranger.unwrap_or(0)).task.abort();
             }
+            let is_known = Arc::new(AtomicBool::new(false));
+            guests.push(Guest {
+                task: tokio::spawn(endpoint.clone().greet(stream, is_known.clone())),
+                is_known,
+            });
+            tokio::task::yield_now().await;
         }
     }
 
-    async fn greet(self: Arc<Self>, stream: TcpStream) -> Result<()> {
+    async fn greet(self: Arc<Self>, stream: TcpStream, is_known: Arc<AtomicBool>) -> Result<()> {
         stream.set_nodelay(true)?;
-        match self.tls.clone() {
-            Some(tls) => self.converse(tokio::time::timeout(PATIENCE, tls.accept(stream)).await??).await,
-            None => self.converse(stream).await,
+        match &self.tls {
+            Some(tls) => {
+                self.converse(tokio::time::timeout(PATIENCE, tls.accept(stream)).await??, &is_known).await
+            }
+            None => self.converse(stream, &is_known).await,
         }
     }
 
-    async fn converse(self: Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
-        let service = service_fn(|request| async { Ok::<_, Infallible>(self.answer(request).await) });
+    async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        is_known: &AtomicBool,
+    ) -> Result<()> {
+        let service = service_fn(|request| async {
+            let access = access_of(request.headers(), self.harbor.config(), self.harbor.id());
+            is_known.store(access != Access::Stranger, Relaxed);
+            Ok::<_, Infallible>(self.answer(request, access).await)
+        });
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(PATIENCE)

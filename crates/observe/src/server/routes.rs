@@ -1,6 +1,6 @@
 //! Everything that the HTTP port serves, and to whom.
 
-use super::access::{Access, access_of};
+use super::access::Access;
 use super::{Endpoint, page, with_node};
 use crate::survey::{NodeReport, Slow};
 use crate::{backup, metrics, words};
@@ -22,8 +22,7 @@ const BINARY: &str = "application/octet-stream";
 type Response = hyper::Response<BoxBody<Bytes, Infallible>>;
 
 impl Endpoint {
-    pub(super) async fn answer(&self, request: Request<Incoming>) -> Response {
-        let access = access_of(request.headers(), self.harbor.config(), self.harbor.id());
+    pub(super) async fn answer(&self, request: Request<Incoming>, access: Access) -> Response {
         let answer = match (request.method(), request.uri().path(), access) {
             (&Method::GET, "/health", _) => self.health().await,
             (&Method::GET, "/ready", _) => self.readiness().await,

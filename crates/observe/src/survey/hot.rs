@@ -11,7 +11,7 @@ use harbor::{HotObject, NodeId, ObjectId, Sighting, View};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-const MOST_SHOWN: usize = 12;
+const MOST_SHOWN: usize = 10;
 const MOST_NAMES: usize = 4096;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

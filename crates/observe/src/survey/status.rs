@@ -7,11 +7,11 @@ use harbor::{Config, NodeId, View};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-/// Together, and with time to start and to print, these keep `harbor status` under two seconds.
-const REPORT_TIMEOUT: Duration = Duration::from_millis(1100);
-const VIEW_TIMEOUT: Duration = Duration::from_millis(400);
+/// Both count from the start of a survey. With time to start and to print, they keep `harbor status` under two seconds.
+const REPORT_DEADLINE: Duration = Duration::from_millis(1100);
+const VIEW_DEADLINE: Duration = Duration::from_millis(1550);
 
 /// What every node of the cluster file answered.
 pub struct Survey {
@@ -76,8 +76,9 @@ pub enum Role {
 
 impl Survey {
     pub async fn take(client: &Client) -> Survey {
+        let start = Instant::now();
         let mut survey = Survey { reports: BTreeMap::new(), silent: BTreeMap::new(), view: None };
-        for (node, answer) in client.get_each(client.nodes(), "/api/node", REPORT_TIMEOUT).await {
+        for (node, answer) in client.get_each(client.nodes(), "/api/node", REPORT_DEADLINE).await {
             match answer {
                 Ok(report) => drop(survey.reports.insert(node, report)),
                 Err(error) => drop(survey.silent.insert(node, error.root_cause().to_string())),
@@ -85,7 +86,8 @@ impl Survey {
         }
         // A view lists every member, which is too much to have from each. Two witnesses, in case one dies.
         let witnesses = survey.in_newest_view().take(2);
-        let asked = witnesses.map(|report| Box::pin(client.get(report.status.id, "/api/view", VIEW_TIMEOUT)));
+        let left = VIEW_DEADLINE.saturating_sub(start.elapsed());
+        let asked = witnesses.map(|report| Box::pin(client.get(report.status.id, "/api/view", left)));
         let asked = Vec::from_iter(asked);
         if !asked.is_empty() {
             survey.view = select_ok(asked).await.ok().and_then(|(view, _)| view);

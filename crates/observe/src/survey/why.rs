@@ -117,7 +117,7 @@ impl Why {
     }
 
     fn whereabouts(&self) -> String {
-        let Why { key, home, .. } = self;
+        let (key, home) = (format!("\"{}\"", self.key), self.home);
         let running = self.waiting.iter().find(|waiter| waiter.running && waiter.writes);
         match (&self.place, running) {
             (_, Some(Waiting { node, at, .. })) => {
@@ -176,7 +176,7 @@ mod tests {
         assert_eq!(
             Why::from_sightings("berth:7".into(), NodeId(6), sightings).story,
             [
-                "berth:7 is in use on node 4, in the cell of hub 3.",
+                "\"berth:7\" is in use on node 4, in the cell of hub 3.",
                 "Having a turn: 1 transaction, for up to 30 ms, from node 4.",
                 "In line: 1 transaction, for up to 12 ms, from node 5.",
                 "Parked until the sweep comes by: 2 transactions, for up to 1.5 s, from nodes 8, 9.",
