@@ -24,7 +24,7 @@ pub(super) struct Chaos {
     active: Vec<Active>,
     /// Down for good.
     gone: Nodes,
-    /// Their disks were lost, are old or are new to the cluster, and they have not been whole since.
+    /// Their disks were lost, damaged or put back, and they have not been whole since.
     emptied: Nodes,
     /// They may rightly refuse to start.
     corrupted: Nodes,
@@ -68,7 +68,8 @@ enum Undo {
     Restart,
     Resume,
     RepairDisk,
-    SpeedUp,
+    SpeedUpDisk,
+    SpeedUpLinks,
     Mend(CutId),
 }
 
@@ -146,11 +147,7 @@ impl Chaos {
         let kind = self.rng.pick(&self.kinds);
         match kind {
             Kind::Grow | Kind::Shrink if !self.membership.can_change() => return,
-            Kind::Grow => {
-                let newcomers = self.membership.grow(world, &mut self.rng);
-                self.touched.extend(&newcomers);
-                self.emptied.extend(newcomers);
-            }
+            Kind::Grow => self.touched.extend(self.membership.grow(world, &mut self.rng)),
             Kind::Shrink => {
                 let failing = if self.keeps_majority() { self.impaired(world) } else { self.emptied.clone() };
                 self.membership.shrink(world, &mut self.rng, &failing);
@@ -176,7 +173,9 @@ impl Chaos {
             _ => nodes.iter().map(|&id| self.inflict_on(world, kind, id)).last().flatten(),
         };
         let Some(undo) = undo else { return };
-        if matches!(undo, Undo::Start) && self.keeps_majority() && (self.evicts || self.rng.one_in(5)) {
+        // A newcomer that never comes back would leave its joining unfinished.
+        let may_last = matches!(undo, Undo::Start) && self.keeps_majority() && !self.membership.is_changing();
+        if may_last && (self.evicts || self.rng.one_in(5)) {
             return self.gone.extend(nodes);
         }
         let longest =
@@ -223,8 +222,9 @@ impl Chaos {
             Kind::ClockJump => None,
             Kind::Pause => Some(Undo::Resume),
             Kind::StepDown => Some(Undo::Restart),
-            Kind::FailedSyncs | Kind::FullDisk | Kind::SlowDisk => Some(Undo::RepairDisk),
-            Kind::SlowLinks => Some(Undo::SpeedUp),
+            Kind::FailedSyncs | Kind::FullDisk => Some(Undo::RepairDisk),
+            Kind::SlowDisk => Some(Undo::SpeedUpDisk),
+            Kind::SlowLinks => Some(Undo::SpeedUpLinks),
             _ => Some(Undo::Start),
         }
     }
@@ -307,7 +307,7 @@ impl Chaos {
     /// Those who cannot be counted on for a majority just now.
     fn impaired(&self, world: &World<impl Body>) -> Nodes {
         let struck = self.active.iter().flat_map(|fault| &fault.nodes).chain(&self.gone).copied();
-        struck.chain(self.living().into_iter().filter(|&id| !world.is_whole(id))).collect()
+        struck.chain(self.membership.members.iter().copied().filter(|&id| !world.is_whole(id))).collect()
     }
 
     /// Undoes the faults whose time is up, and does an operator's chores. Call it often.
@@ -341,10 +341,11 @@ impl Chaos {
                 Undo::Start => world.start(id),
                 Undo::Restart => world.restart(id),
                 Undo::Resume => world.resume(id),
-                Undo::SpeedUp => world.slow(id, Duration::ZERO),
+                Undo::SpeedUpDisk => world.set_disk_trouble(id, None),
+                Undo::SpeedUpLinks => world.slow(id, Duration::ZERO),
                 Undo::RepairDisk => {
                     world.set_disk_trouble(id, None);
-                    world.start(id);
+                    world.restart(id);
                 }
                 Undo::Mend(_) => {}
             }

@@ -44,9 +44,12 @@ impl Membership {
         self.both().flatten().copied().collect::<Nodes>().into_iter().collect()
     }
 
-    /// Whether these nodes are a minority, both before and after the change that is under way.
+    /// Whether these nodes are a minority before, during and after the change that is under way.
     pub fn can_spare(&self, nodes: &Nodes) -> bool {
-        self.both().all(|members| is_minority(nodes, members))
+        // Newcomers may join in several steps. At worst, those that fail join first.
+        let joined_first =
+            self.everyone().into_iter().filter(|id| self.members.contains(id) || nodes.contains(id));
+        self.both().chain([&joined_first.collect()]).all(|members| is_minority(nodes, members))
     }
 
     /// Returns the newcomers.

@@ -15,9 +15,6 @@ use harbor_core::{NodeId, Settings, Time};
 use harbor_workload::Anomaly;
 use std::time::Duration;
 
-/// How long the cluster may take over anything that it has promised to do, once the faults have stopped.
-const PATIENCE: Duration = Duration::from_secs(120);
-
 pub(super) struct Trial {
     rng: Rng,
     settings: Settings,
@@ -122,8 +119,18 @@ impl Trial {
     /// Waits until every member serves and is whole, and every transaction has had its answer.
     fn settle(&mut self, after: &str) {
         self.run_until(Time::NEVER, ms(50), |trial| trial.chaos.next_undo() == Time::NEVER);
-        let settled = self.run_until(self.world.now() + PATIENCE, ms(10), Trial::is_settled);
-        assert!(settled, "stuck: the cluster did not settle after {after}\n{}", self.world.describe());
+        // A hot object on a slow network may need longer, but then its line gets shorter meanwhile.
+        let mut open = usize::MAX;
+        while !self.run_until(self.deadline(), ms(10), Trial::is_settled) {
+            let still_open = self.chaos.living().into_iter().map(|id| self.world.open_txns(id).len()).sum();
+            assert!(still_open < open && still_open > 0, "stuck after {after}\n{}", self.world.describe());
+            open = still_open;
+        }
+    }
+
+    /// By when the cluster must have done what it has promised, now that the faults have stopped.
+    fn deadline(&self) -> Time {
+        self.world.now() + Duration::from_secs(120).max(300 * self.settings.timing.suspect_after)
     }
 
     fn is_settled(&self) -> bool {
@@ -145,7 +152,7 @@ impl Trial {
 
     fn count_everything(&mut self) {
         assert!(self.take_census(), "stuck: the census got no answer\n{}", self.world.describe());
-        let end = self.world.now() + PATIENCE;
+        let end = self.deadline();
         self.run_until(end, ms(2), |trial| !trial.snapshots.is_walking());
         self.begin_snapshot();
         let ended = self.run_until(end, ms(2), |trial| !trial.snapshots.is_walking());

@@ -1,7 +1,7 @@
 //! Looking at a world, without touching it.
 
 use super::{Body, Open, Ticket, World};
-use harbor_core::inspect::Counters;
+use harbor_core::inspect::{Counters, Status};
 use harbor_core::views::{Member, View};
 use harbor_core::{Node, NodeId, Time};
 use std::fmt::Write;
@@ -130,7 +130,7 @@ impl<B: Body> World<B> {
         for id in self.nodes().into_iter().take(64) {
             let paused = if self.is_paused(id) { "paused, " } else { "" };
             _ = match self.node(id) {
-                Some(node) => writeln!(text, "  n{id}: {paused}{:?}", node.status()),
+                Some(node) => writeln!(text, "  n{id}: {paused}{}", summary(node.status())),
                 None => writeln!(text, "  n{id}: down ({})", self.why_stopped(id).unwrap_or("killed")),
             };
         }
@@ -140,6 +140,20 @@ impl<B: Body> World<B> {
     fn running(&self) -> impl Iterator<Item = &Node> {
         self.machines.iter().filter_map(|machine| machine.process.as_ref()).map(|process| &process.node)
     }
+}
+
+fn summary(Status { serving, open_txns, views, ledger, .. }: Status) -> String {
+    let flags = [
+        (views.admitted, " admitted"),
+        (views.live, " live"),
+        (serving, " serving"),
+        (ledger.whole, " whole"),
+    ];
+    let flags: String = flags.into_iter().filter_map(|(is_set, name)| is_set.then_some(name)).collect();
+    let (view, watermark, leader) = (views.view.0, ledger.watermark.0, views.leader.map(|leader| leader.0));
+    let trouble: String =
+        [views.trouble, ledger.trouble].into_iter().flatten().map(|text| format!("; {text}")).collect();
+    format!("view {view}{flags}, leader {leader:?}, watermark {watermark}, {open_txns} open{trouble}")
 }
 
 pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
