@@ -12,7 +12,7 @@ use harbor_workload::Workload;
 use rustix::process::Signal;
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -48,7 +48,7 @@ impl Store for Cluster {
         let node = |id: usize| NodeConfig {
             peer: Some(peers[id].to_string()),
             resp: Some(resp[id].to_string()),
-            ..NodeConfig::new(NodeId(id as _), format!("node-{id}"))
+            ..NodeConfig::new(NodeId(id as u16), format!("node-{id}"))
         };
         Config::new((0..workload.nodes).map(node).collect()).save(dir.join("harbor.toml"))?;
         std::fs::write(dir.join("workload.toml"), workload.to_toml())?;
@@ -76,9 +76,8 @@ impl Store for Cluster {
 pub fn be_node(dir: &Path, id: u16) -> Result<()> {
     let config = Config::load(dir.join("harbor.toml"))?;
     let workload = Workload::parse(&std::fs::read_to_string(dir.join("workload.toml"))?)?;
-    let listener = TcpListener::bind(config.node(NodeId(id.into()))?.resp.as_deref().context("no `resp` address")?)?;
-    let harbor = Harbor::start(config, NodeId(id.into()))?;
-    let _server = harbor_redis::serve(harbor.clone(), listener, Default::default())?;
+    let harbor = Harbor::start(config, NodeId(id))?;
+    let _server = harbor_redis::serve(&harbor)?;
     harbor.wait_until_serving(Duration::from_secs(60))?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;

@@ -44,7 +44,7 @@ impl Store for Redis {
     type Way = Way;
     const CONTENDERS: &[Contender<Way>] = &[
         Contender { name: "Redis WATCH", way: Way::Watch { back_off: true }, mix_clients: &[1, 16, 64, 256, 1024], storm_clients: &[9, 64, 3000] },
-        Contender { name: "Redis Lua", way: Way::Lua, mix_clients: &[1, 16, 64, 256, 1024], storm_clients: &[3000] },
+        Contender { name: "Redis Lua", way: Way::Lua, mix_clients: &[1, 16, 64, 256, 1024, 4096], storm_clients: &[3000] },
     ];
 
     async fn start(dir: &Path, workload: &Workload) -> Result<Redis> {
