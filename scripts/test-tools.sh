@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Installs the outside programs that some tests use: Redis, promtool and Chromium, from Debian's packages,
-# and redis-py and Jedis, under target/test-tools. Without them those tests say that they skip.
+# Installs the outside programs that some tests use: Redis, PostgreSQL, promtool and Chromium, from Debian's
+# packages, and redis-py and Jedis, under target/test-tools. Without them those tests say that they skip.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 tools=$PWD/target/test-tools
@@ -11,6 +11,7 @@ command -v redis-benchmark >/dev/null || missing+=(redis-tools)
 command -v javac >/dev/null || missing+=(default-jdk-headless)
 command -v promtool >/dev/null || missing+=(prometheus)
 command -v chromium >/dev/null || missing+=(chromium fonts-dejavu-core)
+command -v pg_lsclusters >/dev/null || missing+=(postgresql)
 command -v mvn >/dev/null || missing+=(maven)
 python3 -m pip --version >/dev/null 2>&1 || missing+=(python3-pip)
 if ((${#missing[@]})); then

@@ -81,7 +81,12 @@ pub fn now() -> Micros {
     time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
 }
 
-pub async fn drive(clients: Vec<impl Client>, workload: &Workload, job: Job, share: Share) -> Result<Vec<Done>> {
+pub async fn drive(
+    clients: Vec<impl Client>,
+    workload: &Workload,
+    job: Job,
+    share: Share,
+) -> Result<Vec<Done>> {
     let tasks = Arc::new(Tasks {
         work: job.work,
         generator: Generator::new(workload, job.seed, 0),
@@ -112,9 +117,12 @@ impl Tasks {
                 Work::Mix(span) if sent < self.start + span.as_micros() as Micros => {
                     done.push(self.transact(&mut client, 0, number, sent).await?)
                 }
-                Work::Storm(size) if number < size => done.push(self.transact(&mut client, 1, number, self.start).await?),
+                Work::Storm(size) if number < size => {
+                    done.push(self.transact(&mut client, 1, number, self.start).await?)
+                }
                 Work::Load if !page.is_empty() => {
-                    let entry = |object| (object, body::first_value(self.generator.initial_value(object).len()));
+                    let entry =
+                        |object| (object, body::first_value(self.generator.initial_value(object).len()));
                     client.load(page.map(entry).collect()).await?;
                 }
                 Work::Census if !page.is_empty() => {
@@ -126,7 +134,13 @@ impl Tasks {
         }
     }
 
-    async fn transact(&self, client: &mut impl Client, stream: u16, number: u64, due: Micros) -> Result<Done> {
+    async fn transact(
+        &self,
+        client: &mut impl Client,
+        stream: u16,
+        number: u64,
+        due: Micros,
+    ) -> Result<Done> {
         let transaction = self.generator.transaction(Arrival { number, stream, due: 0 });
         let mut objects: Vec<Object> = transaction.declared().map(|access| access.object).collect();
         objects.sort_unstable();

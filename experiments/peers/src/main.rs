@@ -43,16 +43,21 @@ enum Name {
     Harbor,
 }
 
-const COLUMNS: &str = "contender,work,clients,commits_per_s,p50_ms,p99_ms,max_ms,retries_per_commit,cpu_us_per_commit";
+const COLUMNS: &str =
+    "contender,work,clients,commits_per_s,p50_ms,p99_ms,max_ms,retries_per_commit,cpu_us_per_commit";
 
 fn main() -> Result<()> {
     let args = Args::parse();
     if let Some(id) = args.node {
         return stores::harbor::be_node(&args.dir, id);
     }
-    let text = args.workload.as_ref().map(std::fs::read_to_string).transpose().context("reading the workload")?;
+    let text =
+        args.workload.as_ref().map(std::fs::read_to_string).transpose().context("reading the workload")?;
     let workload = Workload::parse(text.as_deref().unwrap_or(include_str!("../workload.toml")))?;
-    ensure!(workload.streams.len() == 2 && workload.streams[1].burst.is_some(), "the second of two streams must be a burst");
+    ensure!(
+        workload.streams.len() == 2 && workload.streams[1].burst.is_some(),
+        "the second of two streams must be a burst"
+    );
     stores::raise_file_limit()?;
     tokio::runtime::Runtime::new()?.block_on(async {
         // Dropping the comparison stops its servers and removes their files.
@@ -81,8 +86,7 @@ async fn compare(args: &Args, workload: &Workload) -> Result<()> {
 async fn measure<S: Store>(dir: &Path, workload: &Workload, span: Duration) -> Result<Vec<String>> {
     let mut store = S::start(dir, workload).await?;
     let chore = |work| Job { work, clients: 18, seed: 0 };
-    let plainest = S::CONTENDERS[0].way;
-    store.perform(plainest, chore(Work::Load)).await.context("loading")?;
+    store.perform(S::CONTENDERS[0].way, chore(Work::Load)).await.context("loading")?;
     store.settle().await?;
 
     let storm = Work::Storm(workload.streams[1].burst.expect("checked at the start"));
@@ -100,7 +104,9 @@ async fn measure<S: Store>(dir: &Path, workload: &Workload, span: Duration) -> R
             history.append(&mut done);
         }
     }
-    let census = store.perform(plainest, chore(Work::Census)).await.context("taking the census")?;
+    // Read the way of the last writer: Harbor's Redis protocol keeps a header on each value, which its library shows.
+    let last = S::CONTENDERS[S::CONTENDERS.len() - 1].way;
+    let census = store.perform(last, chore(Work::Census)).await.context("taking the census")?;
     verify::verify(workload.objects, &history, &census).context("WRONG ANSWER")?;
     Ok(rows)
 }
@@ -116,16 +122,24 @@ fn figures(job: Job, done: &[Done], busy_micros: u64) -> String {
     let mut latencies: Vec<u64> = done.iter().map(|txn| txn.answered - txn.due).collect();
     latencies.sort_unstable();
     let commits = done.len() as f64;
-    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| latencies[(commits * share).ceil() as usize - 1] as f64 / 1e3);
+    let [p50, p99, max] =
+        [0.5, 0.99, 1.0].map(|share| latencies[(commits * share).ceil() as usize - 1] as f64 / 1e3);
     let retries = done.iter().map(|txn| f64::from(txn.retries)).sum::<f64>() / commits;
-    format!("{work},{},{per_s:.0},{p50:.2},{p99:.2},{max:.0},{retries:.2},{:.0}", job.clients, busy_micros as f64 / commits)
+    format!(
+        "{work},{},{per_s:.0},{p50:.2},{p99:.2},{max:.0},{retries:.2},{:.0}",
+        job.clients,
+        busy_micros as f64 / commits
+    )
 }
 
 /// The processor time that the whole machine has used: servers, clients and kernel, and anything else that runs.
 fn busy_micros() -> Result<u64> {
     const MICROS_A_TICK: u64 = 10_000;
     let stat = std::fs::read_to_string("/proc/stat")?;
-    let ticks: Vec<u64> = stat.split_whitespace().skip(1).take(7).map(str::parse).collect::<Result<_, _>>()?;
-    let [user, nice, system, _idle, _io_wait, irq, soft_irq] = ticks[..] else { anyhow::bail!("/proc/stat is short") };
+    let ticks: Vec<u64> =
+        stat.split_whitespace().skip(1).take(7).map(str::parse).collect::<Result<_, _>>()?;
+    let [user, nice, system, _idle, _io_wait, irq, soft_irq] = ticks[..] else {
+        anyhow::bail!("/proc/stat is short")
+    };
     Ok((user + nice + system + irq + soft_irq) * MICROS_A_TICK)
 }

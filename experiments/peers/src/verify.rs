@@ -13,12 +13,16 @@ pub fn verify(objects: Object, history: &[Done], census: &[Done]) -> Result<()> 
     let mut readers: HashMap<(Object, Count), usize> = HashMap::new();
     for (index, txn) in history.iter().enumerate() {
         for &(object, count) in &txn.read {
-            ensure!(readers.insert((object, count), index).is_none(), "lost write: object {object} left {count} twice");
+            ensure!(
+                readers.insert((object, count), index).is_none(),
+                "lost write: object {object} left {count} twice"
+            );
         }
     }
 
     let mut table: Vec<(Count, Micros)> = vec![(0, 0); objects as usize];
-    let mut lacking: Vec<usize> = history.iter().map(|txn| txn.read.iter().filter(|(_, count)| *count > 0).count()).collect();
+    let mut lacking: Vec<usize> =
+        history.iter().map(|txn| txn.read.iter().filter(|(_, count)| *count > 0).count()).collect();
     let mut ready: Vec<usize> = (0..history.len()).filter(|&index| lacking[index] == 0).collect();
     while let Some(index) = ready.pop() {
         let txn = &history[index];
@@ -52,7 +56,13 @@ mod tests {
 
     /// Transactions on objects 0 and 1, each as (sent, answered, what it read).
     fn verdict(history: &[(Micros, Micros, &[(Object, Count)])], census: [Count; 2]) -> String {
-        let done = |&(sent, answered, read): &(_, _, &[_])| Done { read: read.to_vec(), due: sent, sent, answered, retries: 0 };
+        let done = |&(sent, answered, read): &(_, _, &[_])| Done {
+            read: read.to_vec(),
+            due: sent,
+            sent,
+            answered,
+            retries: 0,
+        };
         let history: Vec<Done> = history.iter().map(done).collect();
         let census = done(&(99, 99, &[(0, census[0]), (1, census[1])]));
         verify(2, &history, &[census]).map_or_else(|error| error.to_string(), |()| "sound".into())

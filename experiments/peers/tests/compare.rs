@@ -21,11 +21,15 @@ fn compare(store: &str, program: Option<&str>, contenders: &[&str]) {
     let workload = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&workload, WORKLOAD).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_harbor-peers"));
-    let output = command.args([store, "--seconds", "0.2", "--workload"]).arg(workload.path()).output().unwrap();
+    let output =
+        command.args([store, "--seconds", "0.2", "--workload"]).arg(workload.path()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let rows = String::from_utf8(output.stdout).unwrap();
     for contender in contenders {
-        assert!(rows.contains(&format!("{contender},mix,")) && rows.contains(&format!("{contender},storm,")), "{rows}");
+        assert!(
+            rows.contains(&format!("{contender},mix,")) && rows.contains(&format!("{contender},storm,")),
+            "{rows}"
+        );
     }
 }
 
@@ -36,7 +40,7 @@ fn harbor_runs_and_verifies() {
 
 #[test]
 fn postgres_runs_and_verifies() {
-    compare("postgres", Some("pg_basebackup"), &["PostgreSQL FOR UPDATE", "PostgreSQL one statement"]);
+    compare("postgres", Some("pg_lsclusters"), &["PostgreSQL FOR UPDATE", "PostgreSQL one statement"]);
 }
 
 #[test]

@@ -36,10 +36,25 @@ pub enum Way {
 impl Store for Cluster {
     type Way = Way;
     const CONTENDERS: &[Contender<Way>] = &[
-        Contender { name: "Harbor library", way: Way::Library, mix_clients: &[1, 16, 64, 256, 1024, 4096], storm_clients: &[3000] },
-        Contender { name: "Harbor Lua", way: Way::Resp(redis::Way::Lua), mix_clients: &[1, 16, 64, 256, 1024, 4096], storm_clients: &[3000] },
+        Contender {
+            name: "Harbor library",
+            way: Way::Library,
+            mix_clients: &[1, 16, 64, 256, 1024, 4096],
+            storm_clients: &[3000],
+        },
+        Contender {
+            name: "Harbor Lua",
+            way: Way::Resp(redis::Way::Lua),
+            mix_clients: &[1, 16, 64, 256, 1024, 4096],
+            storm_clients: &[3000],
+        },
         // A failed EXEC earns the connection a real turn, so backing off would only waste time.
-        Contender { name: "Harbor WATCH", way: Way::Resp(redis::Way::Watch { back_off: false }), mix_clients: &[1, 16, 64, 256, 1024], storm_clients: &[9, 64] },
+        Contender {
+            name: "Harbor WATCH",
+            way: Way::Resp(redis::Way::Watch { back_off: false }),
+            mix_clients: &[1, 16, 64, 256, 1024],
+            storm_clients: &[9, 64],
+        },
     ];
 
     async fn start(dir: &Path, workload: &Workload) -> Result<Cluster> {
@@ -68,7 +83,10 @@ impl Store for Cluster {
         for node in &mut self.nodes {
             send(node.child.stdin.as_mut().expect("piped"), &job)?;
         }
-        let answers = self.nodes.iter_mut().map(|node| receive::<Vec<Done>>(node.child.stdout.as_mut().expect("piped")));
+        let answers = self
+            .nodes
+            .iter_mut()
+            .map(|node| receive::<Vec<Done>>(node.child.stdout.as_mut().expect("piped")));
         Ok(answers.collect::<Result<Vec<_>>>().context("a node has stopped")?.into_iter().flatten().collect())
     }
 }
@@ -132,7 +150,12 @@ impl driver::Client for Client {
             });
             match pending.await {
                 Err(error) if error.is_transient() => driver::back_off(refusals).await,
-                result => return Ok(Answer { counts: result?, retries: refusals + runs.load(Ordering::Relaxed) - 1 }),
+                result => {
+                    return Ok(Answer {
+                        counts: result?,
+                        retries: refusals + runs.load(Ordering::Relaxed) - 1,
+                    });
+                }
             }
             refusals += 1;
         }
@@ -140,7 +163,9 @@ impl driver::Client for Client {
 
     async fn load(&mut self, entries: Vec<(Object, String)>) -> Result<()> {
         let keys = keys(entries.iter().map(|(object, _)| *object));
-        let write = move |tx: &mut Tx| entries.iter().try_for_each(|(object, value)| tx.set_raw(object.to_string(), value));
+        let write = move |tx: &mut Tx| {
+            entries.iter().try_for_each(|(object, value)| tx.set_raw(object.to_string(), value))
+        };
         let pending = self.0.transaction().writes(keys.iter()).run_async(write);
         Ok(pending.await?)
     }
@@ -148,7 +173,8 @@ impl driver::Client for Client {
     async fn count(&mut self, objects: Range<Object>) -> Result<Vec<Count>> {
         let keys = keys(objects);
         let read = self.0.transaction().reads(keys.iter());
-        let pending = read.run_async(move |tx| keys.iter().map(|key| tx.get_raw(key)).collect::<harbor::Result<Vec<_>>>());
+        let pending = read
+            .run_async(move |tx| keys.iter().map(|key| tx.get_raw(key)).collect::<harbor::Result<Vec<_>>>());
         pending.await?.iter().map(|value| body::count(value.as_deref().unwrap_or_default())).collect()
     }
 }

@@ -47,7 +47,11 @@ impl Server {
         // SAFETY: between fork and exec this makes one system call, and allocates nothing.
         unsafe { command.pre_exec(move || Ok(process::set_parent_process_death_signal(Some(stop))?)) };
         let child = command.process_group(0).spawn();
-        Ok(Server { child: child.with_context(|| format!("starting {:?}; is it installed?", command.get_program()))?, stop })
+        Ok(Server {
+            child: child
+                .with_context(|| format!("starting {:?}; is it installed?", command.get_program()))?,
+            stop,
+        })
     }
 }
 

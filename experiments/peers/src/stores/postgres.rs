@@ -51,17 +51,33 @@ pub enum Way {
 impl Store for Postgres {
     type Way = Way;
     const CONTENDERS: &[Contender<Way>] = &[
-        Contender { name: "PostgreSQL FOR UPDATE", way: Way::ForUpdate, mix_clients: &[1, 16, 64, 128, 256], storm_clients: &[9, 64] },
-        Contender { name: "PostgreSQL one statement", way: Way::OneStatement, mix_clients: &[1, 16, 64, 128, 256], storm_clients: &[9, 64] },
+        Contender {
+            name: "PostgreSQL FOR UPDATE",
+            way: Way::ForUpdate,
+            mix_clients: &[1, 16, 64, 128, 256],
+            storm_clients: &[9, 64],
+        },
+        Contender {
+            name: "PostgreSQL one statement",
+            way: Way::OneStatement,
+            mix_clients: &[1, 16, 64, 128, 256],
+            storm_clients: &[9, 64],
+        },
     ];
 
     async fn start(dir: &Path, workload: &Workload) -> Result<Postgres> {
         let ports = free_addresses(3)?.iter().map(|address| address.port()).collect();
-        let mut postgres = Postgres { servers: Vec::new(), ports, dir: dir.into(), workload: workload.clone() };
+        let mut postgres =
+            Postgres { servers: Vec::new(), ports, dir: dir.into(), workload: workload.clone() };
         if rustix::process::geteuid().is_root() {
             run(Command::new("chown").arg("postgres:").arg(dir))?;
         }
-        run(postgres.command("initdb")?.args(["--username=postgres", "--auth=trust", "--locale=C", "server-0"]))?;
+        run(postgres.command("initdb")?.args([
+            "--username=postgres",
+            "--auth=trust",
+            "--locale=C",
+            "server-0",
+        ]))?;
         std::fs::write(dir.join("server-0/postgresql.conf"), SETTINGS)?;
         postgres.start_server(0)?;
         patiently(async || connect(postgres.ports[0]).await).await?.batch_execute(SCHEMA).await?;
@@ -73,7 +89,12 @@ impl Store for Postgres {
         primary.batch_execute("VACUUM (FREEZE, ANALYZE) objects").await?;
         for standby in 1..=2 {
             let mut copy = self.command("pg_basebackup")?;
-            copy.args(["--host=127.0.0.1", "--username=postgres", "--checkpoint=fast", "--write-recovery-conf"]);
+            copy.args([
+                "--host=127.0.0.1",
+                "--username=postgres",
+                "--checkpoint=fast",
+                "--write-recovery-conf",
+            ]);
             run(copy.args([format!("--port={}", self.ports[0]), format!("--pgdata=server-{standby}")]))?;
             self.start_server(standby)?;
         }
@@ -102,7 +123,10 @@ impl Postgres {
     fn command(&self, program: &str) -> Result<Command> {
         // Debian keeps them off the path, in a folder for each version.
         let versions = std::fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
-        let newest = versions.map(|version| version.path().join("bin").join(program)).filter(|path| path.exists()).max();
+        let newest = versions
+            .map(|version| version.path().join("bin").join(program))
+            .filter(|path| path.exists())
+            .max();
         let (mut command, owner) = (Command::new(newest.unwrap_or(program.into())), self.dir.metadata()?);
         command.current_dir(&self.dir).uid(owner.uid()).gid(owner.gid());
         Ok(command)
@@ -118,13 +142,15 @@ impl Postgres {
 }
 
 fn run(command: &mut Command) -> Result<()> {
-    let output = command.output().with_context(|| format!("running {:?}; is it installed?", command.get_program()))?;
+    let output =
+        command.output().with_context(|| format!("running {:?}; is it installed?", command.get_program()))?;
     ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
     Ok(())
 }
 
 async fn connect(port: u16) -> Result<tokio_postgres::Client> {
-    let (client, connection) = tokio_postgres::connect(&format!("host=127.0.0.1 port={port} user=postgres"), NoTls).await?;
+    let (client, connection) =
+        tokio_postgres::connect(&format!("host=127.0.0.1 port={port} user=postgres"), NoTls).await?;
     tokio::spawn(connection);
     Ok(client)
 }
@@ -177,8 +203,11 @@ impl driver::Client for Client {
     }
 
     async fn load(&mut self, entries: Vec<(Object, String)>) -> Result<()> {
-        let (ids, values): (Vec<i32>, Vec<String>) = entries.into_iter().map(|(id, value)| (id as i32, value)).unzip();
-        self.sql.execute("INSERT INTO objects SELECT * FROM unnest($1::int[], $2::text[])", &[&ids, &values]).await?;
+        let (ids, values): (Vec<i32>, Vec<String>) =
+            entries.into_iter().map(|(id, value)| (id as i32, value)).unzip();
+        self.sql
+            .execute("INSERT INTO objects SELECT * FROM unnest($1::int[], $2::text[])", &[&ids, &values])
+            .await?;
         Ok(())
     }
 

@@ -43,15 +43,26 @@ pub enum Way {
 impl Store for Redis {
     type Way = Way;
     const CONTENDERS: &[Contender<Way>] = &[
-        Contender { name: "Redis WATCH", way: Way::Watch { back_off: true }, mix_clients: &[1, 16, 64, 256, 1024], storm_clients: &[9, 64, 3000] },
-        Contender { name: "Redis Lua", way: Way::Lua, mix_clients: &[1, 16, 64, 256, 1024, 4096], storm_clients: &[3000] },
+        Contender {
+            name: "Redis WATCH",
+            way: Way::Watch { back_off: true },
+            mix_clients: &[1, 16, 64, 256, 1024],
+            storm_clients: &[9, 64, 3000],
+        },
+        Contender {
+            name: "Redis Lua",
+            way: Way::Lua,
+            mix_clients: &[1, 16, 64, 256, 1024, 4096],
+            storm_clients: &[3000],
+        },
     ];
 
     async fn start(dir: &Path, workload: &Workload) -> Result<Redis> {
         let address = free_addresses(1)?[0];
         std::fs::write(dir.join("redis.conf"), format!("{SETTINGS}port {}\n", address.port()))?;
         let mut command = Command::new("redis-server");
-        let server = Server::spawn(command.arg("redis.conf").current_dir(dir).stdout(Stdio::null()), Signal::KILL)?;
+        let server =
+            Server::spawn(command.arg("redis.conf").current_dir(dir).stdout(Stdio::null()), Signal::KILL)?;
         patiently(async || Ok(connect(address).await?.ping::<()>().await?)).await?;
         Ok(Redis { _server: server, address, workload: workload.clone() })
     }
@@ -78,7 +89,8 @@ pub async fn perform(servers: &[SocketAddr], workload: &Workload, way: Way, job:
 async fn connect(address: SocketAddr) -> Result<MultiplexedConnection> {
     let patient = AsyncConnectionConfig::new().set_response_timeout(None).set_connection_timeout(None);
     let nodelay = redis::io::tcp::TcpSettings::default().set_nodelay(true);
-    let info = redis::IntoConnectionInfo::into_connection_info(format!("redis://{address}"))?.set_tcp_settings(nodelay);
+    let info = redis::IntoConnectionInfo::into_connection_info(format!("redis://{address}"))?
+        .set_tcp_settings(nodelay);
     Ok(redis::Client::open(info)?.get_multiplexed_async_connection_with_config(&patient).await?)
 }
 
@@ -94,9 +106,11 @@ impl Client {
         let mut read = redis::pipe();
         read.cmd("WATCH").arg(objects).ignore().cmd("MGET").arg(objects);
         let (values,): (Vec<Vec<u8>>,) = read.query_async(&mut self.connection).await?;
-        let (counts, values): (Vec<Count>, Vec<String>) = values.iter().map(|value| body::raise(value)).collect::<Result<_>>()?;
+        let (counts, values): (Vec<Count>, Vec<String>) =
+            values.iter().map(|value| body::raise(value)).collect::<Result<_>>()?;
         let writes: Vec<_> = objects.iter().zip(values).collect();
-        let written: Option<()> = redis::pipe().atomic().mset(&writes).query_async(&mut self.connection).await?;
+        let written: Option<()> =
+            redis::pipe().atomic().mset(&writes).query_async(&mut self.connection).await?;
         Ok(written.map(|()| counts))
     }
 
@@ -117,7 +131,9 @@ impl driver::Client for Client {
                 Ok(Some(counts)) => return Ok(Answer { counts, retries }),
                 Ok(None) if !back_off => {}
                 Ok(None) => driver::back_off(retries).await,
-                Err(error) if error.downcast_ref().and_then(RedisError::code) == Some("TRYAGAIN") => driver::back_off(retries).await,
+                Err(error) if error.downcast_ref().and_then(RedisError::code) == Some("TRYAGAIN") => {
+                    driver::back_off(retries).await
+                }
                 Err(error) => return Err(error),
             }
             retries += 1;
