@@ -203,10 +203,8 @@ impl Ledger {
     /// On a hub: whether the ledger wants another round for its own upkeep, though no transaction does.
     pub fn wants_round(&self) -> bool {
         let Some((roles, steward)) = self.roles.as_ref().zip(self.steward()) else { return false };
-        steward.rounds().is_some_and(|rounds| {
-            (steward.hub.has_needy_member() && rounds.durable >= rounds.closed)
-                || roles.scans.waits_for_round_after(rounds.closed)
-        })
+        steward.wants_round()
+            || steward.rounds().is_some_and(|rounds| roles.scans.waits_for_round_after(rounds.closed))
     }
 
     /// On a hub: whether some home is over `Settings::memory_limit`.

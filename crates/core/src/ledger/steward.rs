@@ -1,7 +1,8 @@
 //! All that a hub node does for the ledger in one view: load its shards, carry the tail, then log rounds.
 
+use super::batch_bytes;
 use super::history::{Cut, before};
-use super::home::Home;
+use super::home::{self, Home};
 use super::hub::Hub;
 use super::message::{Message, ToLoader, ToRoot};
 use super::recovery::Loader;
@@ -19,6 +20,11 @@ pub(super) struct Steward {
     pub hub: Hub,
     home: Home,
     phase: Phase,
+    /// The size of its tables as of the watermark.
+    bytes: u64,
+    /// The last round halved them. Only another round can tell all homes, and so let the log shrink.
+    shrunk: bool,
+    bloated: bool,
 }
 
 enum Phase {
@@ -33,7 +39,14 @@ enum Phase {
 
 impl Steward {
     pub fn new(io: &Io, view: &View, cell: usize) -> Steward {
-        Steward { hub: Hub::new(io, view, cell), home: Home::new(io, view), phase: Phase::Reporting }
+        Steward {
+            hub: Hub::new(io, view, cell),
+            home: Home::new(io, view),
+            phase: Phase::Reporting,
+            bytes: 0,
+            shrunk: false,
+            bloated: false,
+        }
     }
 
     pub fn go_live(&mut self, io: &mut Io, view: &View, replicas: &mut Replicas, cut: &Cut) {
@@ -46,6 +59,12 @@ impl Steward {
     pub fn rounds(&self) -> Option<Rounds> {
         let Phase::Live(closed) = self.phase else { return None };
         Some(Rounds { durable: self.hub.durable(), closed })
+    }
+
+    /// Trimming takes rounds. One at a time is enough, and leaves room for transactions.
+    pub fn wants_round(&self) -> bool {
+        (self.shrunk || self.bloated || self.hub.has_needy_member())
+            && self.rounds().is_some_and(|rounds| rounds.durable >= rounds.closed)
     }
 
     pub fn receive(
@@ -107,7 +126,11 @@ impl Steward {
                     self.phase = Phase::Ready;
                 }
             }
-            Phase::Live(_) => self.home.log_rounds(io, view, replicas, store, &self.hub),
+            Phase::Live(_) => {
+                self.home.log_rounds(io, view, replicas, store, &self.hub);
+                self.bloated =
+                    self.hub.table_bytes().is_some_and(|bytes| home::is_bloated(io, view, store, bytes));
+            }
         }
         wake.min(self.hub.tick(io, view))
     }
@@ -133,8 +156,8 @@ impl Steward {
 
     fn apply(&mut self, io: &mut Io, view: &View, replicas: &mut Replicas) {
         self.home.shards().for_each(|shard| replicas.own(shard, view.shards.len()).apply(self.hub.durable()));
-        if let Some(limit) = io.settings.memory_limit {
-            self.hub.set_full(io, self.size(view, replicas).1 > limit);
-        }
+        let (_, bytes) = self.size(view, replicas);
+        (self.shrunk, self.bytes) = (bytes + batch_bytes(io) as u64 <= self.bytes / 2, bytes);
+        self.hub.set_full(io, io.settings.memory_limit.is_some_and(|limit| bytes > limit));
     }
 }

@@ -69,15 +69,14 @@ fn a_paused_member_is_sent_only_a_window_of_rounds() {
 }
 
 #[test]
-fn a_restarted_member_that_missed_nothing_is_whole_without_a_round() {
+fn a_restarted_member_that_missed_nothing_is_whole_without_a_pass() {
     let mut story = Story::new(5);
     let (hub, member) = story.hub_and_member();
     fill(&mut story, hub, 100);
     story.run_for(ms(50));
-    let watermark = status(&story, hub).watermark;
     story.restart(member);
     story.run_until("it is whole", |story| story.is_whole(member));
-    assert_eq!(story.reached("ledger: a pass finished"), 0, "watermark was {watermark:?}");
+    assert_eq!(story.reached("ledger: a pass finished"), 0);
 }
 
 #[test]
@@ -91,4 +90,23 @@ fn a_full_home_refuses_growth_until_something_is_deleted() {
     story.commit(member, txn().set("ship", 0));
     story.run_for(ms(50));
     story.commit(member, txn().set("berth", 1));
+}
+
+#[test]
+fn deleting_everything_gives_the_disk_back() {
+    let mut story = Story::with(small_log(Setup::new(3)));
+    let (hub, member) = story.hub_and_member();
+    let ships: Vec<_> = (0..100).map(|number| format!("ship{number}")).collect();
+    ships.iter().for_each(|ship| _ = story.commit(hub, txn().set(ship, 1).padded_to(20_000)));
+    let full = status(&story, member).disk_bytes;
+    for some in ships.chunks(34) {
+        story.commit(hub, some.iter().fold(txn(), |txn, ship| txn.set(ship, 0)));
+    }
+    story.run_for(ms(1000));
+    assert!(status(&story, member).disk_bytes < full / 4);
+    // The hub takes a few more rounds, a second later, to send the deleted objects home.
+    story.run_for(ms(2000));
+    let watermark = status(&story, hub).watermark;
+    story.run_for(ms(1000));
+    assert_eq!(status(&story, hub).watermark, watermark);
 }

@@ -72,6 +72,24 @@ fn a_recovery_that_fails_at_any_step_leaves_no_trace() {
 }
 
 #[test]
+fn the_data_follows_the_cluster_from_one_node_to_thirty_and_back_to_three() {
+    let mut story = Story::with(small_log(Setup::new(1)));
+    fill(&mut story, NodeId(0), 500);
+    grow(&mut story, 2);
+    grow(&mut story, 27);
+    assert!(story.view().shards.len() > 1);
+    expect_filled(&mut story, 500);
+    power_cycle(&mut story);
+
+    let leaving: Vec<_> = (0..27).map(NodeId).collect();
+    story.command(NodeId(29), Command::Remove(leaving.clone()));
+    await_members(&mut story, 3);
+    leaving.iter().for_each(|&node| story.wipe(node));
+    (27..30).map(NodeId).for_each(|node| story.restart(node));
+    expect_filled(&mut story, 500);
+}
+
+#[test]
 fn damaged_disks_of_a_minority_cost_nothing() {
     for seed in 0..10 {
         let mut story = Story::with(small_log(Setup::new(5).seed(seed)));

@@ -127,8 +127,7 @@ impl Pass {
 impl Pace {
     /// A home is a member too, and all members store about the same, so its own disk is the measure.
     pub fn update(&mut self, io: &Io, view: &View, store: &Store, table_bytes: u64, needed: Option<Round>) {
-        let floor = 2 * io.settings.limits.segment_bytes;
-        let budget = LOG_GROWTH * table_bytes as f64 / view.k as f64 + floor as f64;
+        let budget = budget(io, view, table_bytes);
         self.excess = store.log_bytes() as f64 / budget - 1.0;
         self.needed = needed.unwrap_or_default();
         let base = Some(store.synced_progress().base);
@@ -146,6 +145,17 @@ impl Pace {
         let hurried = hurried_bytes(io, view).saturating_sub(written).max(written / 4);
         if self.needed > base { steady.max(hurried) } else { steady }.max(1)
     }
+}
+
+/// How large one member's log may grow.
+fn budget(io: &Io, view: &View, table_bytes: u64) -> f64 {
+    LOG_GROWTH * table_bytes as f64 / view.k as f64 + 2.0 * io.settings.limits.segment_bytes as f64
+}
+
+/// Whether the log is so far over its budget, as after a mass deletion, that trimming is worth rounds of its
+/// own. A log that has just been trimmed is far below this, so an idle cluster does come to rest.
+pub(in crate::ledger) fn is_bloated(io: &Io, view: &View, store: &Store, table_bytes: u64) -> bool {
+    store.log_bytes() as f64 > 2.0 * budget(io, view, table_bytes) + (32 * disk::ALIGN) as f64
 }
 
 /// What one shard logs in a round when nothing else waits.

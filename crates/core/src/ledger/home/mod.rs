@@ -2,6 +2,8 @@
 
 mod checkpoint;
 
+pub(super) use checkpoint::is_bloated;
+
 use super::block::{self, Block};
 use super::code::{self, Coder};
 use super::history::Tag;
@@ -143,7 +145,9 @@ impl Home {
             writes.sort_unstable_by_key(|write| (write.object, std::cmp::Reverse(write.version)));
             writes.dedup_by_key(|write| write.object);
             let mut writes = writes.into_iter().peekable();
-            self.pace.update(io, view, store, hub.table_bytes(), hub.needed_base());
+            if let Some(table_bytes) = hub.table_bytes() {
+                self.pace.update(io, view, store, table_bytes, hub.needed_base());
+            }
             for log in &mut self.logs {
                 let mut block = Block::with_capacity(writes.len());
                 while let Some(write) = writes.next_if(|write| view.shard_of(write.object) <= log.shard) {

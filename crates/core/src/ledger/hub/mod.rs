@@ -28,8 +28,8 @@ pub(super) struct Hub {
     tally: Tally,
     /// `None` until the view is live: rounds that recovery carries are no facts before then.
     progress: Option<Progress>,
-    /// The size of all shards' tables together.
-    table_bytes: u64,
+    /// The size of all shards' tables together, once a round has told.
+    table_bytes: Option<u64>,
     state: CellState,
     told: CellState,
     /// When to tell the other hubs what has changed.
@@ -58,7 +58,7 @@ impl Hub {
             first: None,
             tally: Tally::new(view.cells.len(), need),
             progress: None,
-            table_bytes: 0,
+            table_bytes: None,
             state: CellState::default(),
             told: CellState::default(),
             tell_at: Time::NEVER,
@@ -84,7 +84,7 @@ impl Hub {
         self.progress.map(|progress| Progress { durable: self.tally.durable, ..progress })
     }
 
-    pub fn table_bytes(&self) -> u64 {
+    pub fn table_bytes(&self) -> Option<u64> {
         self.table_bytes
     }
 
@@ -162,7 +162,7 @@ impl Hub {
 
     pub fn tick(&mut self, io: &mut Io, view: &View) -> Time {
         if io.now >= self.check_at {
-            self.check(io);
+            self.check(io, view);
         }
         if io.now >= self.tell_at {
             self.tell(io, view);
@@ -193,7 +193,7 @@ impl Hub {
         slot.missing -= usize::from(slot.pieces[shard].replace(piece).is_none());
         if slot.missing == 0 {
             self.table_bytes =
-                slot.pieces.iter().flatten().fold(0, |sum, piece| sum.saturating_add(piece.table_bytes));
+                slot.pieces.iter().flatten().map(|piece| piece.table_bytes).reduce(u64::saturating_add);
             (0..self.feeds.len()).for_each(|feed| self.send_bundles(io, view, feed));
             self.plan_check(io);
             self.retire();
@@ -281,7 +281,7 @@ impl Hub {
     }
 
     /// Looks for silent members, and for a log that stands still. An idle hub sets no timer.
-    fn check(&mut self, io: &mut Io) {
+    fn check(&mut self, io: &mut Io, view: &View) {
         self.check_at = Time::NEVER;
         self.feeds.iter_mut().for_each(|feed| feed.check(io));
         self.review_cell(io);
@@ -292,11 +292,9 @@ impl Hub {
             return;
         }
         let stuck = io.now - *self.stuck_since.get_or_insert(io.now);
-        let timing = &io.settings.timing;
-        // Members that answer but do not store have slow disks. Only a smaller k can do without them.
-        let patience =
-            if self.shortfall().is_some() { timing.suspect_after } else { timing.suspect_after * 10 };
-        if stuck >= patience {
+        let patience = io.settings.timing.suspect_after;
+        // Members that answer and do not store have slow disks. Only a smaller k could do without them.
+        if (self.shortfall().is_some() && stuck >= patience) || (view.k > 1 && stuck >= patience * 10) {
             io.reached("ledger: too few members store");
             io.complaints.push(Complaint::Stalled);
             self.stuck_since = Some(io.now);

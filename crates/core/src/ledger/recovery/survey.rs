@@ -8,7 +8,7 @@ use crate::io::Io;
 use crate::ledger::history::{Cut, Span, before};
 use crate::ledger::message::{Plan, Report};
 use crate::planted::Bug;
-use crate::views::{Member, View};
+use crate::views::{Complaint, Member, View};
 use crate::{NodeId, Round, Time};
 use std::collections::BTreeMap;
 
@@ -19,6 +19,8 @@ pub(super) struct Survey {
     changed: bool,
     /// How long it waits for more reports than it needs, and whether that time has come.
     grace: Option<(Time, bool)>,
+    /// When to complain, if too few have reported and no more do.
+    complain_at: Option<Time>,
     trouble: Option<String>,
 }
 
@@ -26,7 +28,9 @@ const FORCE: &str = "or force a start, which may lose acknowledged writes";
 
 impl Survey {
     pub fn add(&mut self, member: NodeId, report: Report) {
-        self.reports.insert(member, report);
+        if self.reports.insert(member, report).is_none() {
+            self.complain_at = None;
+        }
         self.changed = true;
     }
 
@@ -39,17 +43,27 @@ impl Survey {
     }
 
     pub fn wake(&self) -> Time {
-        self.grace.filter(|&(_, over)| !over).map_or(Time::NEVER, |(until, _)| until)
+        let grace = self.grace.filter(|&(_, over)| !over).map(|(until, _)| until);
+        grace.into_iter().chain(self.complain_at).min().unwrap_or(Time::NEVER)
     }
 
     pub fn plan(&mut self, io: &mut Io, view: &View) -> Option<Plan> {
         if let Some((_, over @ false)) = self.grace.as_mut().filter(|(until, _)| io.now >= *until) {
             (*over, self.changed) = (true, true);
         }
+        if self.complain_at.is_some_and(|at| io.now >= at) {
+            io.reached("ledger: a majority cannot reach its hubs");
+            io.complaints.push(Complaint::Stalled);
+            self.complain_at = Some(Time::NEVER);
+        }
         // Role holders have the newest tables and watermarks. If one is dead, the view is over anyway.
         let changed = std::mem::take(&mut self.changed);
         if !changed || !view.holders.keys().all(|holder| self.reports.contains_key(holder)) {
             return None;
+        }
+        // A majority agreed on this view. If it does not report, other hubs may be within its reach.
+        if self.missing(&view.members) > view.f() && !view.forced {
+            self.complain_at.get_or_insert(io.now + io.settings.timing.suspect_after * 5);
         }
         let verdict = self.judge(io, view);
         self.trouble = verdict.as_ref().err().filter(|_| !view.forced).cloned();
@@ -83,12 +97,12 @@ impl Survey {
                  are gone or old; bring them back, {FORCE}"
             ));
         }
-        if let Some(previous) = view.previous.as_ref().filter(|_| !io.planted(Bug::SkipSeal)) {
-            self.check_quorum(io, &previous.members)?;
-        }
-        let (missing, members) = (self.missing(&view.members), view.members.len());
-        if missing > view.f() && !io.planted(Bug::SkipSeal) {
-            return Err(format!("{missing} of {members} members have not reported; start them"));
+        if !io.planted(Bug::SkipSeal) {
+            let (missing, members) = (self.missing(&view.members), view.members.len());
+            if missing > view.f() {
+                return Err(format!("{missing} of {members} members have not reported; start them"));
+            }
+            view.previous.iter().try_for_each(|previous| self.check_quorum(io, &previous.members))?;
         }
         let Some(previous) = &view.previous else { return Ok(founding()) };
         match self.read_log(view, previous) {
