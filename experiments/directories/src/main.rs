@@ -78,7 +78,7 @@ impl Contender {
     }
 }
 
-const COLUMNS: &str = "workload,nodes,rate,patience_ms,directory,stream,p50_ms,p99_ms,max_ms,\
+const COLUMNS: &str = "workload,nodes,rate,patience_ms,directory,stream,mean_ms,p50_ms,p99_ms,max_ms,\
     hops_per_move,ms_per_move,aborts_per_commit,packets_per_commit,busiest_packets_per_s";
 
 fn main() -> anyhow::Result<()> {
@@ -115,7 +115,7 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// One stream's percentiles. One that falls on a transaction that never ran is left empty.
+/// One stream's mean and percentiles. One that depends on a transaction that never ran is left empty.
 fn waits(traffic: &Traffic, score: &Score, stream: u16) -> String {
     let all = traffic.txns.iter().zip(&score.waits);
     let own = all.filter(|(txn, _)| txn.stream == stream && traffic.measured.contains(&txn.due));
@@ -123,8 +123,10 @@ fn waits(traffic: &Traffic, score: &Score, stream: u16) -> String {
     waits.sort_unstable_by_key(|wait| wait.unwrap_or(Nanos::MAX));
     let percentile =
         |share: f64| *waits.get(((waits.len() as f64 * share).ceil() as usize).checked_sub(1)?)?;
-    let cell = |share| percentile(share).map_or(String::new(), |wait| format!("{:.2}", wait as f64 / 1e6));
-    [0.5, 0.99, 1.0].map(cell).join(",")
+    let mean =
+        waits.iter().copied().sum::<Option<Nanos>>().and_then(|sum| sum.checked_div(waits.len() as u64));
+    let cell = |wait: Option<Nanos>| wait.map_or(String::new(), |wait| format!("{:.2}", wait as f64 / 1e6));
+    [mean, percentile(0.5), percentile(0.99), percentile(1.0)].map(cell).join(",")
 }
 
 /// Over all streams together.

@@ -54,8 +54,10 @@ pub fn verify(objects: Object, history: &[Done], census: &[Done]) -> Result<()> 
 mod tests {
     use super::*;
 
-    /// Transactions on objects 0 and 1, each as (sent, answered, what it read).
-    fn verdict(history: &[(Micros, Micros, &[(Object, Count)])], census: [Count; 2]) -> String {
+    /// When it was sent and answered, and what it read of objects 0 and 1.
+    type Txn<'a> = (Micros, Micros, &'a [(Object, Count)]);
+
+    fn verdict(history: &[Txn], census: [Count; 2]) -> String {
         let done = |&(sent, answered, read): &(_, _, &[_])| Done {
             read: read.to_vec(),
             due: sent,
