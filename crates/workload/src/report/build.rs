@@ -148,6 +148,7 @@ fn fault_report(workload: &Workload, logs: &[impl Log], injected: &Injected) -> 
         nodes: injected.nodes.clone(),
         objects_held: injected.objects_held,
         target: fault.target.to_string(),
+        begun_s: in_seconds(injected.begun),
         for_s: fault.for_s,
         roles: injected.roles.clone(),
         back_after_s: injected.undone.and_then(back_after),

@@ -132,6 +132,9 @@ pub struct FaultReport {
     pub nodes: Vec<usize>,
     pub objects_held: u64,
     pub target: String,
+    /// When it really began. A busy machine makes this later than `at_s`.
+    #[serde(default)]
+    pub begun_s: f64,
     pub for_s: Option<f64>,
     /// The targets' roles, just before.
     pub roles: Vec<String>,

@@ -89,15 +89,22 @@ impl Report {
                 usage.nodes, usage.cores, usage.busiest_cores, usage.largest_rss_mb
             )?;
         }
-        let backlog =
-            if self.growing_backlog { "a growing backlog, or failures" } else { "no growing backlog" };
+        let failures = self.streams.values().any(|stream| stream.refused + stream.unanswered > 0);
+        let backlog = match (self.growing_backlog, failures) {
+            (false, _) => "no growing backlog",
+            (true, true) => "some transactions failed",
+            (true, false) => "p99 is rising, or over 3 s",
+        };
         writeln!(f, "{} view changes, {} fencings, {backlog}", self.view_changes, self.fencings)
     }
 }
 
 impl Display for StreamReport {
     fn fmt(&self, f: &mut Formatter) -> Result {
-        write!(f, "{} of {} committed, {:.0} a second", self.committed, self.offered, self.per_s)?;
+        write!(f, "{} of {} committed", self.committed, self.offered)?;
+        if self.bursts.is_empty() {
+            write!(f, ", {:.0} a second", self.per_s)?;
+        }
         let others = [
             (self.refused, "refused"),
             (self.unanswered, "unanswered"),
