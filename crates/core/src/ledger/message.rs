@@ -71,7 +71,8 @@ pub(crate) struct Piece {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CellState {
     pub answering: u16,
-    /// The base that would make all of those whole.
+    /// How many of those wait to be whole, and the base that would make them all so.
+    pub needy: u16,
     pub needs: Option<Round>,
     /// Whether the hub, as a home, is over the memory limit.
     pub full: bool,

@@ -209,7 +209,7 @@ impl Ledger {
 
     /// On a hub: whether some home is over `Settings::memory_limit`.
     pub fn memory_full(&self) -> bool {
-        self.steward().is_some_and(|steward| steward.hub.any_full())
+        self.steward().is_some_and(|steward| steward.hub.cluster().full)
     }
 
     /// On a home: the object as of the watermark.

@@ -7,6 +7,7 @@
 use crate::io::Io;
 use crate::ledger::block::{Block, weight};
 use crate::ledger::history::ENDLESS;
+use crate::ledger::message::CellState;
 use crate::ledger::objects::PARTS;
 use crate::ledger::replica::Replica;
 use crate::ledger::store::Store;
@@ -15,7 +16,7 @@ use crate::views::View;
 use crate::{ObjectId, Round, disk};
 
 /// How large the log may grow, as a multiple of the objects in it. `journal/ledger.md` has the trade-off.
-const LOG_GROWTH: f64 = 2.5;
+const LOG_GROWTH: f64 = 3.0;
 /// How many objects that need no logging a pass looks at in one round, about.
 const SKIPS_PER_ROUND: usize = 8192;
 /// What all disks together are given in a round that only a hurried pass fills.
@@ -47,6 +48,8 @@ pub(super) struct Pace {
     excess: f64,
     /// The base that would make all members whole.
     needed: Round,
+    /// Whether so many are not whole that a few more failures would stop the cluster.
+    urgent: bool,
 }
 
 impl Checkpoint {
@@ -126,10 +129,11 @@ impl Pass {
 
 impl Pace {
     /// A home is a member too, and all members store about the same, so its own disk is the measure.
-    pub fn update(&mut self, io: &Io, view: &View, store: &Store, table_bytes: u64, needed: Option<Round>) {
+    pub fn update(&mut self, io: &Io, view: &View, store: &Store, table_bytes: u64, cluster: CellState) {
         let budget = budget(io, view, table_bytes);
         self.excess = store.log_bytes() as f64 / budget - 1.0;
-        self.needed = needed.unwrap_or_default();
+        self.needed = cluster.needs.unwrap_or_default();
+        self.urgent = 4 * usize::from(cluster.needy) >= view.f();
         let base = Some(store.synced_progress().base);
         if self.excess > 0.0 && self.chosen_at != base {
             self.chosen_at = base;
@@ -142,7 +146,9 @@ impl Pace {
         // However empty a round, it takes a page on every disk.
         let cost = written.max(disk::ALIGN * view.k / view.shards.len());
         let steady = (cost as f64 * (0.125 + 2.0 * self.excess.clamp(0.0, 1.0))) as usize;
-        let hurried = hurried_bytes(io, view).saturating_sub(written).max(written / 4);
+        // A pass for the sake of a few members must not show in transactions' latency.
+        let fill = hurried_bytes(io, view) / if self.urgent { 1 } else { 4 };
+        let hurried = fill.saturating_sub(written).max(written / 4);
         if self.needed > base { steady.max(hurried) } else { steady }.max(1)
     }
 }

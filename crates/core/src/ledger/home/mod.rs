@@ -146,7 +146,7 @@ impl Home {
             writes.dedup_by_key(|write| write.object);
             let mut writes = writes.into_iter().peekable();
             if let Some(table_bytes) = hub.table_bytes() {
-                self.pace.update(io, view, store, table_bytes, hub.needed_base());
+                self.pace.update(io, view, store, table_bytes, hub.cluster());
             }
             for log in &mut self.logs {
                 let mut block = Block::with_capacity(writes.len());

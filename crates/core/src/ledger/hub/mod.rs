@@ -88,18 +88,14 @@ impl Hub {
         self.table_bytes
     }
 
-    /// The base that would make every answering member of the cluster whole.
-    pub fn needed_base(&self) -> Option<Round> {
-        self.tally.cluster.needs
+    /// All cells as one.
+    pub fn cluster(&self) -> CellState {
+        self.tally.cluster
     }
 
     /// Whether a member of this cell waits for the log to be trimmed, which takes rounds.
     pub fn has_needy_member(&self) -> bool {
         self.state.needs.is_some()
-    }
-
-    pub fn any_full(&self) -> bool {
-        self.tally.cluster.full
     }
 
     pub fn set_full(&mut self, io: &Io, full: bool) {
@@ -269,8 +265,9 @@ impl Hub {
 
     fn review_cell(&mut self, io: &Io) {
         let answering = || self.feeds.iter().filter(|feed| feed.is_answering());
-        let needs = answering().filter_map(|feed| feed.needs).max();
-        let state = CellState { answering: answering().count() as u16, needs, ..self.state };
+        let needs = || answering().filter_map(|feed| feed.needs);
+        let (answering, needy) = (answering().count() as u16, needs().count() as u16);
+        let state = CellState { answering, needy, needs: needs().max(), ..self.state };
         if std::mem::replace(&mut self.state, state) != state {
             self.tell_at = self.tell_at.min(io.now + linger(io));
         }

@@ -11,8 +11,9 @@ pub(super) struct Segments {
     files: BTreeMap<u32, Segment>,
     /// Where the next record goes. A restarted node begins a new segment rather than look for the old end.
     end: Option<(u32, u64)>,
-    /// Whether a segment has been made ready to follow the current one.
-    prepared: bool,
+    /// How full the current segment gets before the next is made ready. All members fill theirs in step, so
+    /// this is random: those that share a disk would otherwise all write their zeros at the same moment.
+    prepare_at: Option<u64>,
 }
 
 #[derive(Default)]
@@ -40,10 +41,10 @@ impl Segments {
     }
 
     /// Finds room for a record. One that is larger than a segment gets a file to itself.
-    pub fn place(&mut self, io: &Io, len: u64) -> (u32, u64) {
+    pub fn place(&mut self, io: &mut Io, len: u64) -> (u32, u64) {
         let room = self.end.filter(|&(_, offset)| offset + len <= io.settings.limits.segment_bytes);
         let (segment, offset) = room.unwrap_or_else(|| {
-            self.prepared = false;
+            self.prepare_at = Some(io.rng.u64(..=io.settings.limits.segment_bytes * 7 / 8));
             let free = self.free().next();
             (free.unwrap_or_else(|| self.create()), 0)
         });
@@ -57,8 +58,7 @@ impl Segments {
     pub fn prepare(&mut self, io: &mut Io) {
         let Some((segment, offset)) = self.end else { return };
         self.allocate(io, segment);
-        if !self.prepared && offset > io.settings.limits.segment_bytes / 2 {
-            self.prepared = true;
+        if self.prepare_at.take_if(|&mut at| offset > at).is_some() {
             let free = self.free().next();
             let next = free.unwrap_or_else(|| self.create());
             self.allocate(io, next);
