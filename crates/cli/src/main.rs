@@ -5,6 +5,7 @@ mod changes;
 mod cluster;
 mod demo;
 mod html;
+mod memory;
 mod node;
 mod operate;
 mod progress;
@@ -52,7 +53,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Cli::parse().command {
+    // Before anything is allocated, for a huge page cannot be taken back.
+    memory::allow_huge_pages(false);
+    let command = Cli::parse().command;
+    memory::allow_huge_pages(!matches!(command, Command::Node(_)));
+    let result = match command {
         Command::Demo(args) => demo::run(args),
         Command::Node(args) => node::run(args),
         Command::Cluster(args) => cluster::run(args),

@@ -130,6 +130,12 @@ impl Harbor {
         self.shared().driver.lock().node.view().cloned()
     }
 
+    /// Calls `watcher`, on the node's own thread, with the present view if there is one, and with each later one.
+    pub fn watch_views(&self, watcher: impl Fn(&View) + Send + Sync + 'static) {
+        let watcher = Arc::new(watcher);
+        self.shared().visit(|driver, _| driver.watch_views(watcher.clone()));
+    }
+
     pub fn object_id(&self, key: impl AsRef<[u8]>) -> ObjectId {
         self.shared().hasher.id(Key::plain(&key))
     }

@@ -121,6 +121,14 @@ impl AsRawFd for Alarm {
     }
 }
 
+/// The clock behind `Instant`, as a number that all processes of this machine agree on.
+pub(crate) fn uptime() -> Duration {
+    let mut time = timespec(Duration::ZERO);
+    // SAFETY: `time` outlives the call, which cannot fail on this clock.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 /// By default the kernel may wake this thread 50 µs late.
 pub(crate) fn sharpen_timers() {
     const SLACK_NS: libc::c_ulong = 1000;

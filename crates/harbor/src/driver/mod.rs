@@ -20,10 +20,10 @@ use crate::net::{self, Net};
 use crate::pool::Pool;
 use crate::sys::{Epoll, Events};
 use crate::transaction::token::Reaper;
-use crate::{Error, Result};
+use crate::{Error, Result, View};
 use crew::{Crew, Job, Watchdog};
 use harbor_core::ledger::{Page, ScanId};
-use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time};
+use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
 use milestones::Milestones;
 use parking_lot::{Condvar, Mutex};
 use runs::Runs;
@@ -65,12 +65,16 @@ pub(crate) struct Driver {
     clock: Clock,
     inbox: Arc<Inbox>,
     timers: Timers,
+    view_noted: ViewId,
+    view_watchers: Vec<ViewWatcher>,
     milestones: Milestones,
     /// When the node wants its next `poll`. Every input makes that now.
     poll_at: Time,
     effects: Vec<Effect>,
     inputs: Vec<Input>,
 }
+
+type ViewWatcher = Arc<dyn Fn(&View) + Send + Sync>;
 
 /// What a running node holds, and a stopped one has let go.
 pub(crate) struct World {
@@ -128,6 +132,8 @@ impl Shared {
             clock,
             inbox: inbox.clone(),
             timers: Timers::default(),
+            view_noted: ViewId(0),
+            view_watchers: Vec::new(),
             milestones: Milestones::default(),
             poll_at: Time(0),
             effects: Vec::new(),
@@ -241,7 +247,7 @@ impl Driver {
         }
         let mut effects = std::mem::take(&mut self.effects);
         self.poll_at = self.node.poll(now, &mut effects);
-        self.note_roles();
+        self.note_view();
         self.milestones.note(&self.node);
         for effect in effects.drain(..) {
             let Ok(world) = &mut self.world else { break };
@@ -263,9 +269,23 @@ impl Driver {
         }
     }
 
-    fn note_roles(&mut self) {
-        if let (Ok(world), Some(view)) = (&mut self.world, self.node.view()) {
+    pub fn watch_views(&mut self, watcher: ViewWatcher) {
+        if let Some(view) = self.node.view().cloned() {
+            let watcher = watcher.clone();
+            self.crew.push(Job::Call(Box::new(move || watcher(&view))));
+        }
+        self.view_watchers.push(watcher);
+    }
+
+    fn note_view(&mut self) {
+        let Some(view) = self.node.view().filter(|view| view.id != self.view_noted) else { return };
+        self.view_noted = view.id;
+        if let Ok(world) = &mut self.world {
             world.net.busy = view.holders.contains_key(&self.id);
+        }
+        for watcher in &self.view_watchers {
+            let (watcher, view) = (watcher.clone(), view.clone());
+            self.crew.push(Job::Call(Box::new(move || watcher(&view))));
         }
     }
 
@@ -311,7 +331,7 @@ impl Driver {
                 Input::Disk(_) | Input::Resolved(_) => {}
             }
         }
-        self.crew.dispose(std::mem::take(&mut self.timers));
+        self.crew.dispose((std::mem::take(&mut self.timers), std::mem::take(&mut self.view_watchers)));
     }
 }
 

@@ -1,6 +1,7 @@
 //! Injected delay and injected faults. `journal/injected-delay.md` has the reasons.
 
 use crate::config::Network;
+use crate::sys;
 use harbor_core::NodeId;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -22,6 +23,20 @@ pub enum Fault {
 pub(crate) struct Place {
     pub site: u16,
     pub rack: u16,
+}
+
+/// Goes with a packet whose sender leaves the injected delay to the receiver.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Owed {
+    /// On the clock of the sender's machine.
+    sent: Duration,
+}
+
+impl Owed {
+    /// How much of the delay has passed already, in a socket's buffer. It is known only on the same machine.
+    pub fn elapsed(self) -> Duration {
+        sys::uptime().saturating_sub(self.sent)
+    }
 }
 
 pub(super) struct Conditions {
@@ -49,6 +64,10 @@ impl Conditions {
 
     pub fn reaches(&self, peer: NodeId) -> bool {
         self.island.as_ref().is_none_or(|island| island.contains(&peer))
+    }
+
+    pub fn owed(&self, served_here: bool) -> Option<Owed> {
+        (self.network.is_some() && !served_here).then(|| Owed { sent: sys::uptime() })
     }
 
     /// How long this end holds one packet. Only one of the two ends adds the time for the `distance`.

@@ -1,6 +1,7 @@
 //! The life of one connection: opened, greeted, read and written, closed.
 
-use super::frame::{self, Frame};
+use super::conditions::Owed;
+use super::frame;
 use super::greeting::{self, Hello, MAX_GREETING};
 use super::link::{LinkId, MAX_FRAME, RESTING_CAPACITY, Route, Token};
 use super::socket::Socket;
@@ -187,21 +188,22 @@ impl Net {
         while let Some(connection) = self.connections.get(&token) {
             let link = connection.link.filter(|_| connection.greeted);
             let frame = frame::decode(&bytes[used..], if link.is_some() { MAX_FRAME } else { MAX_GREETING });
-            let Some(frame) = frame.map_err(|error| Hangup::Because(error.to_string()))? else { break };
-            used += frame::HEADER + frame.payload.len();
+            let Some(payload) = frame.map_err(|error| Hangup::Because(error.to_string()))? else { break };
+            used += frame::HEADER + payload.len();
             match link {
-                Some(id) => self.take_packet(now, token, id, frame)?,
-                None => self.take_greeting(now, token, frame.payload)?,
+                Some(id) => self.take_packet(now, token, id, payload)?,
+                None => self.take_greeting(now, token, payload)?,
             }
         }
         self.traffic.bytes_received += used as u64;
         Ok(used)
     }
 
-    fn take_packet(&mut self, now: Time, token: Token, id: LinkId, frame: Frame) -> Result<(), Hangup> {
+    fn take_packet(&mut self, now: Time, token: Token, id: LinkId, payload: &[u8]) -> Result<(), Hangup> {
         let link = self.links.entry(id).or_default();
-        let packet = postcard::from_bytes::<Packet>(frame.payload).ok();
-        let Some(packet) = packet.filter(|packet| packet.lane() == id.1 && link.receiving == Some(token))
+        let packet = postcard::from_bytes::<(Option<Owed>, Packet)>(payload).ok();
+        let Some((owed, packet)) =
+            packet.filter(|(_, packet)| packet.lane() == id.1 && link.receiving == Some(token))
         else {
             return Err(Hangup::Because("a packet is malformed".into()));
         };
@@ -209,8 +211,9 @@ impl Net {
             link.lossy = true;
             return Ok(());
         }
-        let due = now + self.conditions.delay(link.place, frame.owes_delay);
-        link.arrivals.push(packet, frame.payload.len(), due);
+        let elapsed = owed.filter(|_| link.same_machine).map_or(Duration::ZERO, Owed::elapsed);
+        let due = now + self.conditions.delay(link.place, owed.is_some()).saturating_sub(elapsed);
+        link.arrivals.push(packet, payload.len(), due);
         if link.arrivals.overflows() {
             return Err(Hangup::Because("its queue overflowed".into()));
         }
@@ -246,10 +249,10 @@ impl Net {
             Hangup::Because(reason)
         })?;
         let id = (hello.speaker.id, hello.lane);
-        let dialled = connection.link.is_some();
+        let (dialled, same_machine) = (connection.link.is_some(), connection.socket.is_within_this_machine());
         self.note_stream(now, token, id, &hello)?;
         let link = self.links.entry(id).or_default();
-        (link.place, link.failures) = (hello.speaker.place, 0);
+        (link.place, link.same_machine, link.failures) = (hello.speaker.place, same_machine, 0);
         self.refusal.take_if(|(peer, _)| *peer == id.0);
         let adopted = !dialled && link.route.connection().is_none();
         if adopted {

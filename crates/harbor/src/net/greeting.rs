@@ -35,8 +35,7 @@ pub(super) type Greeting = Result<Hello, String>;
 
 pub(super) fn encode(greeting: &Greeting) -> Vec<u8> {
     let mut bytes = Vec::new();
-    frame::encode(&mut bytes, &(MAGIC, WIRE_VERSION, greeting), false, MAX_GREETING)
-        .expect("greetings are short");
+    frame::encode(&mut bytes, &(MAGIC, WIRE_VERSION, greeting), MAX_GREETING).expect("greetings are short");
     bytes
 }
 

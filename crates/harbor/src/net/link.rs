@@ -1,6 +1,6 @@
 //! What a node keeps for one lane to one peer, whichever connections carry it.
 
-use super::conditions::Place;
+use super::conditions::{Owed, Place};
 use super::frame::{self, BadFrame};
 use harbor_core::{Incarnation, Lane, NodeId, Packet, Time};
 use std::collections::VecDeque;
@@ -20,6 +20,7 @@ pub(super) type Token = u64;
 #[derive(Default)]
 pub(super) struct Link {
     pub place: Place,
+    pub same_machine: bool,
     pub address: Option<String>,
     pub route: Route,
     pub outbox: Outbox,
@@ -76,9 +77,9 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, packet: &Packet, owes_delay: bool, due: Time) -> Result<(), BadFrame> {
+    pub fn push(&mut self, packet: &Packet, owed: Option<Owed>, due: Time) -> Result<(), BadFrame> {
         let start = self.bytes.len();
-        frame::encode(&mut self.bytes, packet, owes_delay, MAX_FRAME)?;
+        frame::encode(&mut self.bytes, &(owed, packet), MAX_FRAME)?;
         self.held.push_back((due, self.bytes.len() - start));
         Ok(())
     }

@@ -160,7 +160,7 @@ impl Net {
         let delay_here =
             if id.1 == Lane::Data { self.busy } else { !matches!(link.route, Route::Accepted(_)) };
         let due = now + self.conditions.delay(link.place, delay_here);
-        match link.outbox.push(packet, !delay_here, due) {
+        match link.outbox.push(packet, self.conditions.owed(delay_here), due) {
             Err(error) => self.break_link(now, id, Some(&error.to_string())),
             Ok(()) if link.outbox.overflows() => self.break_link(now, id, Some("its queue overflowed")),
             Ok(()) if due > now => self.reminders.push(Reverse((due, Reminder::Send(id)))),

@@ -97,6 +97,12 @@ impl Socket {
         }
     }
 
+    pub fn is_within_this_machine(&self) -> bool {
+        let here = self.tcp.local_addr().map(|address| address.ip());
+        self.remote()
+            .is_some_and(|there| there.ip().is_loopback() || here.is_ok_and(|here| here == there.ip()))
+    }
+
     pub fn remote(&self) -> Option<SocketAddr> {
         self.tcp.peer_addr().ok()
     }

@@ -278,7 +278,7 @@ fn another_wire_version_is_told_so() {
     let mut b = End::new(&config, 1);
     let mut caller = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
     let mut greeting = Vec::new();
-    frame::encode(&mut greeting, &(*b"harbor", WIRE_VERSION + 1, "whatever it may say"), false, 99).unwrap();
+    frame::encode(&mut greeting, &(*b"harbor", WIRE_VERSION + 1, "whatever it may say"), 99).unwrap();
     caller.write_all(&greeting).unwrap();
     while b.net.callers_refused == 0 {
         b.step();
@@ -297,7 +297,7 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
         let hello =
             greeting::Hello { speaker: a.net.me, to: NodeId(1), lane: Lane::Data, stream: Some(stream) };
         let mut bytes = greeting::encode(&Ok(hello));
-        frame::encode(&mut bytes, &packet(stream), false, 99).unwrap();
+        frame::encode(&mut bytes, &(None::<u64>, packet(stream)), 99).unwrap();
         let damaged = rng.usize(..bytes.len());
         bytes[damaged] ^= rng.u8(1..);
         let mut caller = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
