@@ -199,7 +199,8 @@ impl Control {
     fn follow_raft(&mut self, cx: &mut Context) {
         let group = self.admission.group().filter(|group| group.is_leader());
         if self.leader.as_ref().map(|(term, _)| *term) != group.as_ref().map(|group| group.term()) {
-            self.leader = group.map(|group| (group.term(), Leader::new(cx, group)));
+            let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));
+            self.leader = group.map(|group| (group.term(), Leader::new(cx, group, ousted)));
             self.changed = true;
             if self.leader.is_some() || !self.follower.is_led(cx.now) {
                 self.follower.start_over(cx, 0);

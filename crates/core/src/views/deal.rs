@@ -5,7 +5,7 @@
 //! the hub that was there. The other roles hold nothing, and go to whoever has the least to do.
 
 use super::layout::{groups, split_evenly};
-use super::{Cell, Member, Shard, View};
+use super::{Cell, Member, Reason, Shard, View};
 use crate::ledger::Cut;
 use crate::{Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,7 @@ pub(crate) struct Deal {
     pub holders: BTreeMap<NodeId, Incarnation>,
     pub k: usize,
     pub forced: bool,
+    pub reason: Reason,
 }
 
 /// All that a deal depends on.
@@ -39,6 +40,7 @@ pub(super) struct Table<'a> {
     /// The last view has lasted long enough for its deputies to be warm, so shards may move to even the load.
     pub rebalance: bool,
     pub forced: bool,
+    pub reason: Reason,
 }
 
 pub(super) fn deal(table: &Table) -> Deal {
@@ -61,6 +63,7 @@ pub(super) fn deal(table: &Table) -> Deal {
         holders: BTreeMap::new(),
         k: choose_k(table),
         forced: table.forced,
+        reason: table.reason,
     };
     deal.holders = deal.roles().map(|node| (node, table.eligible[&node])).collect();
     deal
@@ -310,7 +313,7 @@ impl Deal {
     }
 
     pub fn into_view(self, members: Vec<Member>, previous: Option<Cut>) -> View {
-        let Deal { id, cells, sites, root, shards, holders, k, forced } = self;
-        View { id, members, cells, sites, root, shards, holders, k, previous, forced }
+        let Deal { id, cells, sites, root, shards, holders, k, forced, reason } = self;
+        View { id, members, cells, sites, root, shards, holders, k, previous, forced, reason }
     }
 }

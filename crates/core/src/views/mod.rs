@@ -27,7 +27,7 @@ mod tests;
 mod view;
 
 pub(crate) use message::Message;
-pub use view::{Cell, Member, Shard, View};
+pub use view::{Cell, Member, Reason, Shard, View};
 
 use crate::disk::{File, OpId};
 use crate::io::Io;

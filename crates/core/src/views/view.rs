@@ -26,6 +26,24 @@ pub struct View {
     pub previous: Option<Cut>,
     /// The operator has said to recover from whoever is here, whatever that may lose.
     pub forced: bool,
+    pub reason: Reason,
+}
+
+/// Why a view was dealt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// The cluster was founded, or too many of its nodes had restarted.
+    ColdStart,
+    /// A role holder fell silent, restarted, or stepped down.
+    HolderLost,
+    /// Fewer than k + f members answered.
+    TooFewForK,
+    /// Role holders lost touch with each other, or the ledger stood still.
+    Complaints,
+    Membership,
+    Forced,
+    /// After a calm spell: for a larger k, a cell that is back, or homes spread more evenly.
+    Improvement,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,5 +88,20 @@ impl View {
 
     pub fn home_of(&self, object: ObjectId) -> NodeId {
         self.shards[self.shard_of(object)].home
+    }
+}
+
+impl Reason {
+    /// The name of the counter of views dealt for this reason.
+    pub(super) fn path(self) -> &'static str {
+        match self {
+            Reason::ColdStart => "views: dealt after a cold start",
+            Reason::HolderLost => "views: dealt for a lost role holder",
+            Reason::TooFewForK => "views: dealt to lower k",
+            Reason::Complaints => "views: dealt on complaints",
+            Reason::Membership => "views: dealt to change the membership",
+            Reason::Forced => "views: dealt by force",
+            Reason::Improvement => "views: dealt to improve",
+        }
     }
 }

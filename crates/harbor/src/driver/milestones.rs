@@ -23,7 +23,7 @@ impl Milestones {
             let replaced = holders.filter(|&(id, incarnation)| view.holders.get(id) != Some(incarnation));
             let replaced: Vec<u16> = replaced.map(|(NodeId(id), _)| *id).collect();
             let (members, after) = (view.members.len(), self.rare_since(node));
-            tracing::info!(view = view.id.0, members, k = view.k, ?replaced, ?after, "entered a view");
+            tracing::info!(view = view.id.0, reason = ?view.reason, members, k = view.k, ?replaced, ?after, "entered a view");
         }
         if node.is_serving() != self.serving {
             self.serving = !self.serving;

@@ -8,7 +8,7 @@ use super::watch::{Peer, Standing, Watch};
 use crate::views::consensus::{Entry, Group, State};
 use crate::views::context::{Context, Pace};
 use crate::views::deal::{self, Deal, Table};
-use crate::views::{Complaint, Member};
+use crate::views::{Complaint, Member, Reason};
 use crate::{Incarnation, NodeId, Time, ViewId};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,17 +35,6 @@ pub(super) struct Dealing {
     next_look: Time,
     /// Since when some of the joining nodes have been ready.
     joiners_since: Option<Time>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Reason {
-    NoView,
-    HolderLost,
-    TooFewForK,
-    Complaints,
-    Membership,
-    Forced,
-    Improvement,
 }
 
 impl Dealing {
@@ -110,7 +99,7 @@ impl Dealing {
         }
         self.next_look = cx.now + cx.pace.calm / 8;
         self.retreat.note_calm(cx.now - since, cx.pace.calm);
-        let better = self.draft(cx, state, state.view_members(), watch, Time(0));
+        let better = self.draft(cx, state, state.view_members(), watch, Reason::Improvement);
         let improvable = better.is_some_and(|better| {
             better.improves_on(current) || current.is_lopsided() && self.is_warm(cx.now, cx.pace)
         });
@@ -122,7 +111,7 @@ impl Dealing {
     }
 
     fn reason(&mut self, cx: &Context, state: &State, watch: &Watch) -> Option<Reason> {
-        let Some(deal) = state.deal() else { return Some(Reason::NoView) };
+        let Some(deal) = state.deal() else { return Some(Reason::ColdStart) };
         let members = state.view_members();
         let up = members.iter().filter(|member| watch.peers.get(&member.id).is_some_and(Peer::is_up)).count();
         let lost = |(held_as, peer): (Incarnation, &Peer)| {
@@ -168,7 +157,7 @@ impl Dealing {
         let known = |peer: &Peer| peer.is_down() || peer.answered >= Some(since);
         let (wait, seated_too) = match reason {
             // After a cold start everybody is about to answer, and a view without them would be a poor one.
-            Reason::NoView => (4 * patience, true),
+            Reason::ColdStart => (4 * patience, true),
             Reason::Improvement | Reason::Membership => (patience, false),
             _ => (self.backed_off(cx.pace.grace), false),
         };
@@ -186,9 +175,9 @@ impl Dealing {
             self.retreat.fail(&std::mem::take(&mut self.complaints));
         }
         let members = next_members(cx.io.me, state, watch);
-        let deal = self.draft(cx, state, &members, watch, self.survey?)?;
+        let deal = self.draft(cx, state, &members, watch, reason)?;
         assert!(deal.fits(&members), "dealt an unsound view: {deal:?}");
-        cx.io.reached(reason.name());
+        cx.io.reached(reason.path());
         if self.retreat.is_on() {
             cx.io.reached("views: dealt in retreat");
         }
@@ -199,19 +188,19 @@ impl Dealing {
         Some(Entry::View { deal, members, dealer: cx.io.incarnation })
     }
 
-    /// The view that could be dealt to those who have answered `since`.
+    /// The view that could be dealt to those who answer: the survey, if there is one.
     fn draft(
         &self,
         cx: &Context,
         state: &State,
         members: &[Member],
         watch: &Watch,
-        since: Time,
+        reason: Reason,
     ) -> Option<Deal> {
         let answering = |standing: Standing| -> Vec<(&Member, Incarnation)> {
             let incarnation = |node: NodeId| {
                 let peer = watch.peers.get(&node)?;
-                let fit = peer.standing == standing && !peer.is_down() && peer.answered >= Some(since);
+                let fit = peer.standing == standing && !peer.is_down() && peer.answered >= self.survey;
                 Some(peer.identity.filter(|_| fit)?.0)
             };
             members.iter().filter_map(|member| Some((member, incarnation(member.id)?))).collect()
@@ -231,8 +220,9 @@ impl Dealing {
             last: state.last_deal(),
             cell_size: settings.cell_size,
             max_k: [settings.max_k, self.retreat.max_k(up.len())].into_iter().flatten().min(),
-            rebalance: self.is_warm(cx.now, cx.pace) && self.improvable_since.is_some(),
+            rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.pace),
             forced: state.forced,
+            reason,
         }))
     }
 }
@@ -260,19 +250,5 @@ fn next_members(me: NodeId, state: &State, watch: &Watch) -> Vec<Member> {
         next
     } else {
         state.members().to_vec()
-    }
-}
-
-impl Reason {
-    fn name(self) -> &'static str {
-        match self {
-            Reason::NoView => "views: dealt after a cold start",
-            Reason::HolderLost => "views: dealt for a lost role holder",
-            Reason::TooFewForK => "views: dealt to lower k",
-            Reason::Complaints => "views: dealt on complaints",
-            Reason::Membership => "views: dealt to change the membership",
-            Reason::Forced => "views: dealt by force",
-            Reason::Improvement => "views: dealt to improve",
-        }
     }
 }

@@ -33,10 +33,14 @@ pub(super) struct Leader {
 }
 
 impl Leader {
-    pub fn new(cx: &mut Context, group: &Group) -> Leader {
+    /// The `ousted` leader has been silent for a while already, which counts against it.
+    pub fn new(cx: &mut Context, group: &Group, ousted: Option<NodeId>) -> Leader {
         cx.io.reached("views: elected");
         let mut leader = Leader::default();
         leader.state_changed(cx, group);
+        if let Some(ousted) = ousted {
+            leader.link_broken(cx, group, ousted);
+        }
         leader
     }
 

@@ -59,13 +59,14 @@ impl Chaos {
     }
 }
 
-fn run(seed: u64) {
+fn rage(seed: u64, garbling: f64) -> Chaos {
     let mut rng = fastrand::Rng::with_seed(seed);
     let nodes = if rng.u32(..10) == 0 { rng.usize(10..40) } else { rng.usize(1..8) };
     let (all, resizes) = (members(nodes, rng.usize(1..4), rng.usize(1..3)), rng.bool());
     let founders = if resizes { rng.usize(1..=nodes) } else { nodes };
     let cell_size = rng.bool().then(|| rng.usize(1..=nodes));
-    let cluster = Cluster::new(seed, &all, founders, |settings| settings.cell_size = cell_size);
+    let mut cluster = Cluster::new(seed, &all, founders, |settings| settings.cell_size = cell_size);
+    cluster.garbling = garbling;
     let mut chaos =
         Chaos { cluster, all, lost: BTreeSet::new(), old_disks: vec![Disk::new(); nodes], resizes };
     let longest_gap = [10, 100, 1000, 3000][rng.usize(..4)];
@@ -75,6 +76,11 @@ fn run(seed: u64) {
     }
     chaos.mend();
     chaos.cluster.run(ms(2000));
+    chaos
+}
+
+fn recovers(seed: u64) {
+    let mut chaos = rage(seed, 0.0);
     chaos.cluster.settle(ms(15_000));
     // Commands lapse, retreats end and the homes spread; and then nothing more must happen.
     if seed.is_multiple_of(16) {
@@ -87,12 +93,21 @@ fn run(seed: u64) {
 }
 
 /// `HARBOR_SEEDS=A..B` runs others.
-#[test]
-fn views_and_cuts_are_agreed_and_never_lost() {
+fn for_each_seed(test: fn(u64)) {
     let seeds = std::env::var("HARBOR_SEEDS").unwrap_or("0..400".into());
     let (first, end) = seeds.split_once("..").expect("a range");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let failed: Vec<u64> =
-        seeds.filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err()).take(5).collect();
+        seeds.filter(|&seed| std::panic::catch_unwind(|| test(seed)).is_err()).take(5).collect();
     assert!(failed.is_empty(), "seeds {failed:?} failed");
+}
+
+#[test]
+fn views_and_cuts_are_agreed_and_never_lost() {
+    for_each_seed(recovers);
+}
+
+#[test]
+fn garbled_messages_cause_no_panic() {
+    for_each_seed(|seed| _ = rage(seed, [0.002, 0.02, 0.1][seed as usize % 3]));
 }

@@ -1,6 +1,6 @@
 use super::harness::members;
-use crate::views::Member;
 use crate::views::deal::{Deal, Table, deal};
+use crate::views::{Member, Reason};
 use crate::{Incarnation, NodeId, ViewId};
 use std::collections::BTreeSet;
 
@@ -18,6 +18,7 @@ fn deal_to(members: &[Member], down: &[NodeId], last: Option<&Deal>, cell_size: 
         max_k: None,
         rebalance: down.is_empty(),
         forced: false,
+        reason: Reason::HolderLost,
     });
     assert!(dealt.fits(members), "{dealt:?}");
     assert!(dealt.holders.keys().all(|holder| eligible.contains_key(holder)));

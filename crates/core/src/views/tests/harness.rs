@@ -21,6 +21,8 @@ pub struct Cluster {
     /// Directed links that silently lose everything.
     pub cut_links: BTreeSet<(usize, usize)>,
     pub loss: f64,
+    /// The share of messages that arrive with a byte changed. Peers then lie, so agreement is not checked.
+    pub garbling: f64,
     pub views: BTreeMap<ViewId, Arc<View>>,
     pub cuts: BTreeMap<ViewId, Cut>,
     /// An operator has accepted that views may be lost.
@@ -95,6 +97,7 @@ impl Cluster {
             machines: all.iter().enumerate().map(machine).collect(),
             cut_links: BTreeSet::new(),
             loss: 0.0,
+            garbling: 0.0,
             views: BTreeMap::new(),
             cuts: BTreeMap::new(),
             forced: false,
@@ -288,7 +291,12 @@ impl Cluster {
         let wake = loop {
             let wake = process.views.tick(&mut process.io);
             let Some(event) = process.views.next_event() else { break wake };
-            self.check(node, &mut process, event);
+            if self.garbling == 0.0 {
+                self.check(node, &process, &event);
+            }
+            if let Event::Entered(view) = event {
+                process.enter(view);
+            }
         };
         // As a role holder would that misses another.
         if let Some(view) = process.view.as_ref().filter(|view| view.holders.contains_key(&process.io.me))
@@ -307,13 +315,13 @@ impl Cluster {
         self.machines[node].process = Some(process);
     }
 
-    fn check(&mut self, node: usize, process: &mut Process, event: Event) {
+    fn check(&mut self, node: usize, process: &Process, event: &Event) {
         match event {
             Event::Entered(view) => {
                 assert!(process.view.as_ref().is_none_or(|old| old.id < view.id), "node {node} went back");
                 assert_eq!(
                     **self.views.entry(view.id).or_insert(view.clone()),
-                    *view,
+                    **view,
                     "two views with one id"
                 );
                 if !self.forced {
@@ -324,15 +332,6 @@ impl Cluster {
                         "a cut was lost"
                     );
                 }
-                if view.root == process.io.me && view.holders[&view.root] == process.io.incarnation {
-                    let cut = Cut {
-                        members: view.members.clone(),
-                        first_round: Round(view.id.0),
-                        history: Default::default(),
-                    };
-                    process.views.propose_cut(&mut process.io, view.id, cut);
-                }
-                process.view = Some(view);
             }
             Event::Live(cut) => {
                 let view = process.view.as_ref().expect("a view is entered before it is live");
@@ -341,7 +340,7 @@ impl Cluster {
                     let known = later.1.previous.as_ref().map(|cut| cut.first_round);
                     assert!(known >= Some(cut.first_round), "a cut committed behind a later view's back");
                 }
-                self.cuts.insert(view.id, cut);
+                self.cuts.insert(view.id, cut.clone());
             }
         }
     }
@@ -350,12 +349,17 @@ impl Cluster {
         match effect {
             Effect::Send(to, packet) => {
                 let Body::Control(message) = packet.body else { unreachable!("views sends no data") };
-                let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
+                let mut bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
+                if self.garbling > 0.0 && self.rng.f64() < self.garbling {
+                    let at = self.rng.usize(..bytes.len());
+                    bytes[at] = [0, 1, bytes[at].wrapping_add(1), bytes[at].wrapping_sub(1), self.rng.u8(..)]
+                        [self.rng.usize(..5)];
+                }
                 (self.messages, self.bytes) = (self.messages + 1, self.bytes + bytes.len() as u64);
                 let link = (node, to.0 as usize);
                 self.links.insert(link);
                 let lost = self.cut_links.contains(&link) || self.rng.f64() < self.loss;
-                if !lost && process.views.member(to).is_some() {
+                if !lost && process.views.member(to).is_some() && link.1 < self.machines.len() {
                     let last = self.last_arrival.entry(link).or_default();
                     *last = (self.now + Duration::from_micros(self.rng.u64(100..2000))).max(*last);
                     let arrival = *last;
@@ -371,6 +375,20 @@ impl Cluster {
             }
             other => panic!("node {node}: {other:?}"),
         }
+    }
+}
+
+impl Process {
+    fn enter(&mut self, view: Arc<View>) {
+        if view.root == self.io.me && view.holders[&view.root] == self.io.incarnation {
+            let cut = Cut {
+                members: view.members.clone(),
+                first_round: Round(view.id.0),
+                history: Default::default(),
+            };
+            self.views.propose_cut(&mut self.io, view.id, cut);
+        }
+        self.view = Some(view);
     }
 }
 
