@@ -53,7 +53,7 @@ struct Attempt {
 }
 
 impl Best {
-    fn new(mut log: Log) -> Best {
+    fn new(mut log: Log, configured: &[Member]) -> Best {
         let nodes = |seats: &[Seat]| seats.iter().map(|seat| seat.node()).collect::<BTreeSet<_>>();
         log.apply_all_vouched_for();
         let mut electorates = vec![nodes(&log.state.seating.voters)];
@@ -64,6 +64,10 @@ impl Best {
         electorates.push(log.state.members().iter().map(|member| member.id).collect());
         electorates.retain(|nodes| !nodes.is_empty());
         needed.extend(electorates.iter().flatten());
+        // All the members of a small cluster may be a minority of what it grew into, and their disks put back to
+        // before it grew. Only the settings can tell.
+        needed
+            .extend(configured.iter().map(|member| member.id).filter(|&node| !log.state.has_heard_of(node)));
         Best { log, electorates, needed }
     }
 }
@@ -86,16 +90,17 @@ impl Convener {
                     send(cx, from, ColdMessage::Verdict(verdict));
                 }
             }
-            ColdMessage::Fetched(log) if log.is_valid() => self.consider(&log),
+            ColdMessage::Fetched(log) if log.is_valid() => self.consider(cx, &log),
             ColdMessage::Pledged { nonce, presence } => self.hear_pledge(cx, from, nonce, presence),
             ColdMessage::Confirmed(seat) => self.hear_confirmation(cx, from, seat),
             _ => {}
         }
     }
 
-    fn consider(&mut self, log: &Log) {
+    fn consider(&mut self, cx: &Context, log: &Log) {
         if self.attempt.is_none() && self.best.as_ref().is_none_or(|best| log.end() > best.log.end()) {
-            (self.best, self.news, self.next_census) = (Some(Best::new(log.clone())), true, Time(0));
+            (self.best, self.news, self.next_census) =
+                (Some(Best::new(log.clone(), &cx.io.settings.members)), true, Time(0));
         }
     }
 
@@ -118,7 +123,7 @@ impl Convener {
             return self.next_decision;
         }
         self.next_decision = cx.now + cx.pace.grace;
-        self.consider(own);
+        self.consider(cx, own);
         self.forced_since = force.then(|| self.forced_since.unwrap_or(cx.now));
         self.present.retain(|_, (_, heard)| cx.now - *heard < 4 * cx.pace.patience);
         self.present.insert(cx.io.me, (me(cx), cx.now));

@@ -140,6 +140,10 @@ impl Views {
             if let Err(error) = store.disk_done(cx.io.me, op, &data) {
                 cx.io.effects.push(Effect::Stop(error));
             } else if let Some(log) = store.take_loaded().filter(|log| log.era > 0) {
+                let configured = cx.io.settings.members.iter();
+                configured
+                    .filter(|member| log.state.address(member.id).is_none())
+                    .for_each(|member| control.remember(member));
                 control.admission.resume(cx, log);
             }
         });

@@ -26,6 +26,8 @@ pub(crate) struct State {
     last_view: ViewId,
     /// The addresses of those who are members no more, but may still have seats.
     former: Vec<Member>,
+    /// Everybody who was ever told to leave.
+    dismissed: BTreeSet<NodeId>,
     /// What operators have asked for, and no cut has yet brought about. Sorted by id.
     pub joining: Vec<Member>,
     pub leaving: BTreeSet<NodeId>,
@@ -94,6 +96,10 @@ impl State {
     /// Whether the node is a member or on its way to being one.
     pub fn expects(&self, node: NodeId) -> bool {
         [self.members(), self.view_members(), &self.joining].iter().any(|list| find(list, node).is_some())
+    }
+
+    pub fn has_heard_of(&self, node: NodeId) -> bool {
+        self.expects(node) || self.dismissed.contains(&node)
     }
 
     pub fn next_view(&self) -> ViewId {
@@ -219,6 +225,7 @@ impl State {
         {
             return;
         }
+        self.dismissed.extend(&nodes);
         self.joining.retain(|member| !nodes.contains(&member.id));
         let known: Vec<NodeId> = nodes.into_iter().filter(|&node| self.expects(node)).collect();
         self.leaving.extend(known);
@@ -233,6 +240,7 @@ impl State {
         (self.seating, self.resizing) = (Seating::of_voters(seats.collect()), false);
         if !has_majority {
             // The few who are here can only serve by becoming the whole cluster.
+            self.dismissed.extend(&absent);
             self.leaving = absent.into_iter().collect();
         }
         if forced {

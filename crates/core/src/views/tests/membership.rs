@@ -40,6 +40,24 @@ fn once_a_grown_cluster_is_live_it_can_lose_all_that_it_was() {
 }
 
 #[test]
+fn a_founder_put_back_to_when_it_was_alone_does_not_start_alone() {
+    let all = members(3, 1, 1);
+    let mut cluster = Cluster::new(1, &all, 1, |_| {});
+    cluster.run(ms(100));
+    let alone = cluster.machines[0].disk.clone();
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.command(0, Command::Add(all[1..].to_vec()));
+    cluster.run_until(ms(500), has_members(3));
+    cluster.machines[0].settings.members = all;
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.restart(0, Some(alone));
+    cluster.run(ms(10_000));
+    assert!(cluster.status(0).trouble.unwrap().contains("start nodes 1, 2"));
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run_until(ms(1000), has_members(3));
+}
+
+#[test]
 fn a_joiner_that_never_comes_holds_nobody_up() {
     let all = members(5, 1, 1);
     let mut cluster = Cluster::new(1, &all, 3, |_| {});
