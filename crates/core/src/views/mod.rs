@@ -7,7 +7,7 @@
 //! | [`convener`] | The cold start, which founds a group when there is none |
 //! | [`follower`], [`errands`] | Watching the leader, replacing it, and asking things of it |
 //! | [`leader`] | Watching everybody, and deciding when a view is over |
-//! | [`deal`], [`layout`] | Who gets which role |
+//! | [`deal`] | Who gets which role |
 //!
 //! `journal/views.md` has the safety argument.
 
@@ -19,7 +19,7 @@ mod convener;
 mod deal;
 mod errands;
 mod follower;
-mod layout;
+
 mod leader;
 mod message;
 #[cfg(test)]

@@ -101,7 +101,7 @@ impl Dealing {
         self.retreat.note_calm(cx.now - since, cx.pace.calm);
         let better = self.draft(cx, state, state.view_members(), watch, Reason::Improvement);
         let improvable = better.is_some_and(|better| {
-            better.improves_on(current) || current.is_lopsided() && self.is_warm(cx.now, cx.pace)
+            better.improves_on(current) || current.lopsided && self.is_warm(cx.now, cx.pace)
         });
         self.improvable_since = improvable.then(|| self.improvable_since.unwrap_or(cx.now));
     }

@@ -96,7 +96,7 @@ fn after_any_failures_a_warm_node_is_home_and_calm_spreads_the_homes() {
         for _ in 0..3 {
             last = deal_to(&members, &[], Some(&last), cell_size);
         }
-        assert!(!last.is_lopsided(), "seed {seed}");
+        assert!(!last.lopsided, "seed {seed}");
         assert!(!deal_to(&members, &[], Some(&last), cell_size).improves_on(&last), "seed {seed}");
     }
 }

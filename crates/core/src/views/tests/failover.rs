@@ -56,7 +56,7 @@ fn a_site_cut_off_with_the_leader_costs_one_view_and_its_return_another() {
     let view = cluster.view();
     let load = |hub| view.shards.iter().filter(|shard| shard.home == hub).count();
     assert!(view.cells.iter().all(|cell| load(cell.hub) <= 1), "the homes are spread again");
-    assert!(cluster.views.len() <= 5);
+    assert!(cluster.views.len() <= 5 && view.cells.len() == 24);
 }
 
 #[test]

@@ -4,12 +4,16 @@
 //! only when they must. Every home is a hub: when a deputy takes over, its group is split between it and
 //! the hub that was there. The other roles hold nothing, and go to whoever has the least to do.
 
-use super::layout::{groups, split_evenly};
+mod layout;
+mod loads;
+
 use super::{Cell, Member, Reason, Shard, View};
 use crate::ledger::Cut;
 use crate::{Incarnation, NodeId, ViewId};
+use layout::{groups, split_evenly};
+use loads::Loads;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A [`View`] without its members and its cut, which every node has already: a tenth of the bytes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +27,8 @@ pub(crate) struct Deal {
     pub k: usize,
     pub forced: bool,
     pub reason: Reason,
+    /// The homes are spread so unevenly that it is worth view changes to move them.
+    pub lopsided: bool,
 }
 
 /// All that a deal depends on.
@@ -52,7 +58,9 @@ pub(super) fn deal(table: &Table) -> Deal {
     let homes = house_the_homeless(homes, &hubs);
     let cells = form_cells(&groups, &hubs);
     let (sites, root) = dealer.choose_vertices(&cells, &spares);
-    let shards = dealer.choose_deputies(&homes, deputies, &hubs.concat());
+    let loads = Loads::new(&dealer.players, &hubs.concat(), &homes);
+    let lopsided = loads.are_lopsided();
+    let shards = dealer.choose_deputies(&homes, deputies, loads);
     let cells: Vec<Cell> = cells.into_iter().map(|(_, cell)| cell).collect();
     let mut deal = Deal {
         id: table.id,
@@ -64,6 +72,7 @@ pub(super) fn deal(table: &Table) -> Deal {
         k: choose_k(table),
         forced: table.forced,
         reason: table.reason,
+        lopsided,
     };
     deal.holders = deal.roles().map(|node| (node, table.eligible[&node])).collect();
     deal
@@ -131,12 +140,14 @@ impl<'a> Dealer<'a> {
         let Some(last) = self.table.last.filter(|last| last.shards.len() == count) else {
             return (vec![None; count], vec![None; count]);
         };
-        let mut loads = last.loads();
+        let hubs: Vec<NodeId> = last.cells.iter().map(|cell| cell.hub).collect();
+        let homes: Vec<NodeId> = last.shards.iter().map(|shard| shard.home).collect();
+        let mut loads = Loads::new(&self.players, &hubs, &homes);
         let mut inherit = |shard: &Shard| {
             let mut heirs =
                 [Some(shard.home), shard.deputy].into_iter().flatten().filter(|&n| self.survives(n));
             match (heirs.next(), heirs.next()) {
-                (Some(home), Some(deputy)) if self.table.rebalance && shift(&mut loads, home, deputy) => {
+                (Some(home), Some(deputy)) if self.table.rebalance && loads.shift(home, deputy) => {
                     (Some(deputy), Some(home))
                 }
                 pair => pair,
@@ -194,23 +205,22 @@ impl<'a> Dealer<'a> {
         (sites, root.unwrap_or(cells[0].1.hub))
     }
 
-    /// A deputy is as far from its home as can be. But a hub with too many shards gets a hub with too few
-    /// for a deputy, so that a later view can hand the shard over warm.
+    /// A deputy is as far from its home as can be. But a shard in a group with too many gets the hub of a
+    /// group with too few, so that a later view can hand the shard over warm.
     fn choose_deputies(
         &mut self,
         homes: &[NodeId],
         deputies: Vec<Option<NodeId>>,
-        hubs: &[NodeId],
+        mut loads: Loads,
     ) -> Vec<Shard> {
-        let mut loads = count_loads(hubs.iter().copied(), homes.iter().copied());
         let mut shards: Vec<Shard> =
             homes.iter().zip(deputies).map(|(&home, deputy)| Shard { home, deputy }).collect();
         let mut unpromised: Vec<&mut Shard> = shards.iter_mut().collect();
-        unpromised.retain(|shard| !shard.deputy.is_some_and(|deputy| shift(&mut loads, shard.home, deputy)));
+        unpromised.retain(|shard| !shard.deputy.is_some_and(|deputy| loads.shift(shard.home, deputy)));
         for shard in unpromised.into_iter().filter(|shard| shard.deputy.is_none() || self.table.rebalance) {
             let home = self.players[&shard.home];
-            let (&lightest, _) = loads.iter().min_by_key(|&(_, load)| load).expect("there is a hub");
-            if shift(&mut loads, home.id, lightest) {
+            let lightest = loads.lightest_hub();
+            if loads.shift(home.id, lightest) {
                 shard.deputy = Some(self.give(lightest));
             } else if shard.deputy.is_none_or(|deputy| self.players[&deputy].site == home.site) {
                 shard.deputy = (self.pick(|player| player.site != home.site).or(shard.deputy))
@@ -224,7 +234,8 @@ impl<'a> Dealer<'a> {
 
 /// A shard that lost both home and deputy goes to a hub with the fewest, its own group's if possible.
 fn house_the_homeless(homes: Vec<Option<NodeId>>, hubs: &[Vec<NodeId>]) -> Vec<NodeId> {
-    let mut loads = count_loads(hubs.iter().flatten().copied(), homes.iter().flatten().copied());
+    let mut loads: BTreeMap<NodeId, usize> = hubs.iter().flatten().map(|&hub| (hub, 0)).collect();
+    homes.iter().flatten().for_each(|&home| *loads.entry(home).or_default() += 1);
     let mut house = |shard: usize| {
         let best = loads.iter_mut().min_by_key(|(hub, load)| (**load, !hubs[shard].contains(hub)));
         let (&hub, load) = best.expect("there is a hub");
@@ -254,37 +265,10 @@ fn form_cells(groups: &[Vec<&Member>], hubs: &[Vec<NodeId>]) -> Vec<(u16, Cell)>
     cells
 }
 
-/// How many shards each hub is home to.
-type Loads = BTreeMap<NodeId, usize>;
-
-fn count_loads(hubs: impl Iterator<Item = NodeId>, homes: impl Iterator<Item = NodeId>) -> Loads {
-    let mut loads: Loads = hubs.map(|hub| (hub, 0)).collect();
-    homes.for_each(|home| *loads.entry(home).or_default() += 1);
-    loads
-}
-
-/// Moves one shard's load from hub to hub, if that makes them more even.
-fn shift(loads: &mut Loads, from: NodeId, to: NodeId) -> bool {
-    let (Some(&more), Some(&fewer)) = (loads.get(&from), loads.get(&to)) else { return false };
-    if more >= fewer + 2 {
-        loads.extend([(from, more - 1), (to, fewer + 1)]);
-    }
-    more >= fewer + 2
-}
-
 impl Deal {
     fn roles(&self) -> impl Iterator<Item = NodeId> {
         let of_shards = self.shards.iter().flat_map(|shard| [Some(shard.home), shard.deputy]).flatten();
         self.cells.iter().map(|cell| cell.hub).chain(self.sites.clone()).chain([self.root]).chain(of_shards)
-    }
-
-    fn loads(&self) -> Loads {
-        count_loads(self.cells.iter().map(|cell| cell.hub), self.shards.iter().map(|shard| shard.home))
-    }
-
-    pub fn is_lopsided(&self) -> bool {
-        let loads = self.loads();
-        loads.values().max() > loads.values().min().map(|fewest| fewest + 1).as_ref()
     }
 
     /// Whether it gains enough over `old` to be worth the stall of a view change.
@@ -297,6 +281,7 @@ impl Deal {
     pub fn fits(&self, members: &[Member]) -> bool {
         let mut in_cells: Vec<NodeId> = self.cells.iter().flat_map(|cell| cell.members.clone()).collect();
         in_cells.sort_unstable();
+        let hubs: BTreeSet<NodeId> = self.cells.iter().map(|cell| cell.hub).collect();
         let sound = |cell: &Cell| {
             cell.members.is_sorted() && cell.members.contains(&cell.hub) && cell.site < self.sites.len()
         };
@@ -304,7 +289,7 @@ impl Deal {
             && in_cells.iter().eq(members.iter().map(|member| &member.id))
             && self.cells.iter().all(sound)
             && !self.shards.is_empty()
-            && self.loads().len() == self.cells.len()
+            && self.shards.iter().all(|shard| hubs.contains(&shard.home))
             && self.shards.iter().all(|shard| shard.deputy != Some(shard.home))
             && self
                 .roles()
@@ -313,7 +298,7 @@ impl Deal {
     }
 
     pub fn into_view(self, members: Vec<Member>, previous: Option<Cut>) -> View {
-        let Deal { id, cells, sites, root, shards, holders, k, forced, reason } = self;
+        let Deal { id, cells, sites, root, shards, holders, k, forced, reason, lopsided: _ } = self;
         View { id, members, cells, sites, root, shards, holders, k, previous, forced, reason }
     }
 }

@@ -1,6 +1,6 @@
 //! Groups: the cells that a cluster would have if every member were up. There is one shard for each.
 
-use super::Member;
+use crate::views::Member;
 
 /// A cluster this small is one group, wherever its members are: more hubs would only add hops.
 const TINY: usize = 8;
