@@ -58,8 +58,12 @@ impl End {
     }
 
     fn step(&mut self) {
+        self.step_within(Duration::from_micros(50));
+    }
+
+    fn step_within(&mut self, timeout: Duration) {
         let mut events = Events::with_capacity(16);
-        self.epoll.wait(&mut events, Some(Duration::from_micros(50)));
+        self.epoll.wait(&mut events, Some(timeout));
         let now = self.clock.now();
         events.iter().for_each(|(token, readiness)| self.net.ready(now, token, readiness));
         self.resolved.try_iter().for_each(|answer| self.net.resolved(now, answer));
@@ -310,4 +314,38 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
     }
     assert!(b.heard.iter().all(Option::is_none));
     assert_eq!(b.net.strangers, 0);
+}
+
+/// The figures of `journal/injected-delay.md`: `cargo test --release -p harbor -- --ignored --nocapture`.
+#[test]
+#[ignore = "a measurement, for an idle machine"]
+fn measure_injected_delay() {
+    const TRIPS: u64 = 500;
+    let play = |end: &mut End, serves_first: bool| {
+        crate::sys::sharpen_timers();
+        let mut trips = Vec::new();
+        for trip in 0..TRIPS {
+            let start = Instant::now();
+            serves_first.then(|| end.send(trip));
+            while end.heard.pop().is_none() {
+                end.step_within(end.net.next_tick() - end.clock.now());
+            }
+            (!serves_first).then(|| end.send(trip));
+            trips.push(start.elapsed());
+        }
+        trips.sort();
+        trips
+    };
+    for wide in [0.0, 0.2, 0.5, 4.0] {
+        let mut config = cluster();
+        config.network = Some(Network { rtt_ms: RoundTrips { rack: 0.0, site: 0.0, wide }, jitter: 0.0 });
+        let (mut hub, mut member) = (End::new(&config, 0), End::new(&config, 1));
+        hub.net.busy = true;
+        let trips = std::thread::scope(|scope| {
+            scope.spawn(|| play(&mut member, false));
+            play(&mut hub, true)
+        });
+        let [least, median, p90] = [0, 50, 90].map(|percent| trips[trips.len() * percent / 100]);
+        println!("round trip of {wide} ms: least {least:.2?}, median {median:.2?}, p90 {p90:.2?}");
+    }
 }
