@@ -28,10 +28,12 @@ impl Harbor {
             Config::new(vec![NodeConfig::new(NodeId(0), ".")]).save(&file)?;
         }
         let harbor = Harbor::launch(Config::load(&file)?, NodeId(0), directory)?;
-        // Recovery takes as long as the data is large, so only a node that reports trouble is given up on.
+        // Recovery takes as long as the data is large, so we give up only on trouble with no progress.
         loop {
+            let read = harbor.usage().bytes_read;
             match harbor.wait_until_serving(Duration::from_secs(10)) {
                 Err(Error::Failed(Failure::Unavailable)) => {}
+                Err(Error::NotServing(_)) if harbor.usage().bytes_read > read => {}
                 result => return result.map(|()| harbor),
             }
         }

@@ -80,6 +80,7 @@ pub struct Usage {
     pub bytes_received: u64,
     pub syncs: u64,
     pub bytes_written: u64,
+    pub bytes_read: u64,
     /// Those that run the loop and the bodies.
     pub threads: usize,
     /// Times that the loop went to sleep.
@@ -119,6 +120,7 @@ impl Harbor {
             bytes_received: world.net.traffic.bytes_received,
             syncs: world.disk.syncs,
             bytes_written: world.disk.bytes_written,
+            bytes_read: world.disk.bytes_read,
             threads: driver.crew.threads,
             wakeups: driver.crew.wakeups,
             handovers: driver.crew.term,

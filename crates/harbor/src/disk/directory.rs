@@ -5,17 +5,20 @@ use crate::{Error, Result};
 use harbor_core::NodeId;
 use harbor_core::disk::File;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 /// Raise this with any change to what nodes store.
 pub const DISK_VERSION: u32 = 1;
 const IDENTITY: &str = "identity.toml";
 /// Where [`Harbor::open`](crate::Harbor::open) keeps the configuration that it makes up.
 pub(crate) const OWN_CONFIG: &str = "harbor.toml";
+
+/// A node that was just killed keeps its lock until the kernel has finished its writes.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Locked for as long as this exists.
 pub(crate) struct Directory {
@@ -41,17 +44,21 @@ impl Directory {
     pub fn lock(path: &Path) -> Result<Directory> {
         let opened = create(path).and_then(|()| Ok((std::path::absolute(path)?, fs::File::open(path)?)));
         let (path, handle) = opened.map_err(|error| problem(path, error))?;
-        // SAFETY: the descriptor is open.
-        let locked = crate::sys::check(
-            unsafe { libc::flock(handle.as_raw_fd(), libc::LOCK_EX | libc::LOCK_NB) }.into(),
-        );
-        match locked {
-            Ok(_) => Ok(Directory { path, handle }),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Err(problem(
-                &path,
-                "it is in use by another node; stop that one, or choose another directory",
-            )),
-            Err(error) => Err(problem(&path, error)),
+        let start = Instant::now();
+        loop {
+            match handle.try_lock() {
+                Ok(()) => return Ok(Directory { path, handle }),
+                Err(TryLockError::Error(error)) => return Err(problem(&path, error)),
+                Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_PATIENCE => {
+                    std::thread::sleep(LOCK_PATIENCE / 100);
+                }
+                Err(TryLockError::WouldBlock) => {
+                    return Err(problem(
+                        &path,
+                        "it is in use by another node; stop that one, or choose another",
+                    ));
+                }
+            }
         }
     }
 

@@ -39,6 +39,7 @@ pub(crate) struct Disk {
     pub done: Vec<(OpId, File, OpResult)>,
     pub syncs: u64,
     pub bytes_written: u64,
+    pub bytes_read: u64,
 }
 
 #[derive(Default)]
@@ -79,6 +80,7 @@ impl Disk {
             done: Vec::new(),
             syncs: 0,
             bytes_written: 0,
+            bytes_read: 0,
         }
     }
 
@@ -132,6 +134,7 @@ impl Disk {
 
     pub fn finish(&mut self, Finished(Batch { file, ids, handle }, result): Finished) {
         let result = result.map_err(|error| format!("{}: {error}", self.directory.path_of(file).display()));
+        self.bytes_read += result.as_ref().map_or(0, |data| data.len() as u64);
         let results = std::iter::repeat_n(result, ids.len());
         self.done.extend(ids.into_iter().zip(results).map(|(id, result)| (id, file, result)));
         let queue = self.files.get_mut(&file).expect("it was busy");
