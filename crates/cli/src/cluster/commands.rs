@@ -123,22 +123,22 @@ pub fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Up(args) => up(args),
         Command::Start { dir, node } => start(&dir.open()?, NodeId(node)),
-        Command::Down(dir) => dir.open()?.down(),
+        Command::Down(dir) => down(&dir.open()?),
         Command::Fault(args) => fault(args),
         Command::Add(args) => {
             let newcomers = args.nodes.map_or(Newcomers::Hosts(args.hosts), Newcomers::Local);
-            add(&mut args.dir.open()?, &newcomers, args.site.map(|site| (site, args.rack)))
+            let place = args.site.map(|site| (site, args.rack));
+            change_members(&args.dir, |cluster| add(cluster, &newcomers, place))
         }
         Command::Remove { dir, node } => {
-            remove(&mut dir.open()?, &Vec::from_iter(node.into_iter().map(NodeId)))
+            change_members(&dir, |cluster| remove(cluster, &Vec::from_iter(node.into_iter().map(NodeId))))
         }
-        Command::Replace { dir, node, host } => {
-            let mut cluster = dir.open()?;
+        Command::Replace { dir, node, host } => change_members(&dir, |cluster| {
             let old = cluster.config().node(NodeId(node))?.clone();
             let newcomer = host.map_or(Newcomers::Local(1), |host| Newcomers::Hosts(vec![host]));
-            add(&mut cluster, &newcomer, Some((old.site, old.rack)))?;
-            remove(&mut cluster, &[old.id])
-        }
+            add(cluster, &newcomer, Some((old.site, old.rack)))?;
+            remove(cluster, &[old.id])
+        }),
         Command::ForceStart { dir, accept_data_loss } => {
             dir.open()?.force_start(accept_data_loss)?;
             println!(
@@ -208,6 +208,11 @@ fn reopen(args: &Up) -> Result<Cluster> {
     Ok(cluster)
 }
 
+fn down(cluster: &Cluster) -> Result<()> {
+    ensure!(!cluster.local_nodes().is_empty(), "this cluster's nodes are on other machines; stop them there");
+    cluster.down()
+}
+
 fn start(cluster: &Cluster, node: NodeId) -> Result<()> {
     cluster.config().node(node)?;
     ensure!(cluster.local_nodes().contains(&node), "node {node} is on another machine; start it there");
@@ -251,26 +256,22 @@ fn fault(args: FaultArgs) -> Result<()> {
 fn add(cluster: &mut Cluster, newcomers: &Newcomers, place: Option<(u16, u16)>) -> Result<()> {
     let added = cluster.add(newcomers, place)?;
     println!("Added {}.", words::nodes(added));
-    remind_to_copy(cluster);
     Ok(())
 }
 
 fn remove(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<()> {
     cluster.remove(nodes)?;
-    println!(
-        "Removed {}. Nothing on a removed node's disk is needed any more.",
-        words::nodes(nodes.to_vec())
-    );
-    remind_to_copy(cluster);
+    println!("Removed {}. A removed node may be stopped, and its disk erased.", words::nodes(nodes.to_vec()));
     Ok(())
 }
 
-fn remind_to_copy(cluster: &Cluster) {
+fn change_members(dir: &Dir, change: impl FnOnce(&mut Cluster) -> Result<()>) -> Result<()> {
+    let mut cluster = dir.open()?;
+    change(&mut cluster)?;
     if cluster.local_nodes().len() < cluster.config().nodes.len() {
-        println!(
-            "Now copy {CONFIG_FILE} to every host: a node that loses its disk relies on it. None needs a restart."
-        );
+        println!("Now copy {CONFIG_FILE} to every host: a node that loses its disk relies on it.");
     }
+    Ok(())
 }
 
 fn parse_round_trips(text: &str) -> Result<RoundTrips, &'static str> {

@@ -42,7 +42,7 @@ impl Diagnosis {
         let serving = answering >= needed && nodes.iter().any(|node| node.serving);
         let can_lose = if serving { up.saturating_sub(needed) } else { 0 };
 
-        let mut problems = missing_nodes(survey, nodes);
+        let mut problems = missing_nodes(survey, nodes, serving);
         problems.extend(quoted_troubles(survey, nodes));
         problems.extend(strays(survey, config, nodes));
         if serving {
@@ -84,14 +84,16 @@ impl Diagnosis {
     }
 }
 
-fn missing_nodes(survey: &Survey, nodes: &[NodeStatus]) -> Vec<Problem> {
+fn missing_nodes(survey: &Survey, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
     let mut groups = BTreeMap::<(String, &str), Vec<NodeId>>::new();
     for node in nodes.iter().filter(|node| node.member && node.state != State::Up) {
         let group = match (node.state, survey.silent.get(&node.id)) {
-            (State::CatchingUp, _) => (
-                "Catching up".to_owned(),
-                "This ends by itself. Until it does, stop no other node that you can help stopping.",
-            ),
+            (State::CatchingUp, _) if !serving => {
+                ("Running, and waiting for the cluster".to_owned(), "Leave them running.")
+            }
+            (State::CatchingUp, _) => {
+                ("Catching up".to_owned(), "This ends by itself. Until it does, avoid stopping another node.")
+            }
             (_, None) => (
                 "Running, but cut off from the majority".to_owned(),
                 "Check the network between the `peer` addresses. Nothing needs restarting once it is back.",
