@@ -6,7 +6,7 @@ use harbor_core::ledger::{self, Scan};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
 
-const SNAPSHOT_PAGE: usize = 1024;
+const SNAPSHOT_PAGE: usize = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

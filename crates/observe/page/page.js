@@ -6,6 +6,7 @@ import { ask, byId, coloured, compact, element, milliseconds, repeat, whole } fr
 import { forgetTour, showNodes, showTour } from "./map.js";
 
 const STAGES = { directory: "blue", line: "amber", travel: "violet", body: "green", ledger: "teal" };
+const MOST_ROWS = 6;
 const TOUR_PERIOD_MS = 125;
 const RESTING_PERIOD_MS = 500;
 
@@ -48,7 +49,7 @@ function showStatus(status) {
 
 function showRows(id, rows, ifNone) {
   const none = element("tr", "", Object.assign(element("td", "quiet", ifNone), { colSpan: 4 }));
-  byId(id).replaceChildren(...rows.length > 0 ? rows : [none]);
+  byId(id).replaceChildren(...rows.length > 0 ? rows.slice(0, MOST_ROWS) : [none]);
 }
 
 const keyLink = key => Object.assign(element("a", "", key), { href: `#${encodeURIComponent(key)}` });

@@ -29,11 +29,7 @@ pub fn run(args: Args) -> Result<()> {
     show(describe(&status.diagnosis))?;
     if status.diagnosis.health != Health::Unavailable {
         let ClusterStatus { view, objects, object_bytes, .. } = status;
-        show(format_args!(
-            "\nView {view}. About {} in {}.",
-            count(objects, "object"),
-            HumanBytes(object_bytes)
-        ))?;
+        show(format_args!("\nView {view}: {} in {}.", count(objects, "object"), HumanBytes(object_bytes)))?;
     }
     let everyone = args.nodes || status.nodes.len() <= FITS_A_SCREEN;
     let listed = Vec::from_iter(status.nodes.iter().filter(|node| everyone || !node.roles.is_empty()));

@@ -53,6 +53,7 @@ impl Objects {
         }
     }
 
+    /// Harbor's own objects aside.
     pub fn len(&self) -> u64 {
         self.len
     }
@@ -81,16 +82,16 @@ impl Objects {
         if part.len() < part.capacity() / 8 {
             part.shrink_to(2 * part.len());
         }
-        self.forget(old)
+        self.forget(object, old)
     }
 
     /// Keeps even an empty value.
     pub fn insert(&mut self, object: ObjectId, entry: Entry) -> Value {
-        self.len += 1;
+        self.len += u64::from(!object.is_internal());
         self.bytes += weight(&entry.value) as u64;
         let part = self.part_of(object);
         let old = self.parts[part].insert(object, entry);
-        self.forget(old)
+        self.forget(object, old)
     }
 
     /// The first objects in `range`, which lies within the shard, in order; and where the rest begin.
@@ -125,9 +126,9 @@ impl Objects {
         (object.0.wrapping_mul(self.shards) >> (64 - PARTS.ilog2())) as usize
     }
 
-    fn forget(&mut self, old: Option<Entry>) -> Value {
+    fn forget(&mut self, object: ObjectId, old: Option<Entry>) -> Value {
         let Some(Entry { value, .. }) = old else { return Value::ABSENT };
-        self.len -= 1;
+        self.len -= u64::from(!object.is_internal());
         self.bytes -= weight(&value) as u64;
         value
     }
