@@ -59,12 +59,15 @@ fn disks_stay_flat_however_long_it_runs() {
 fn a_paused_member_is_sent_only_a_window_of_rounds() {
     let mut story = Story::new(5);
     let (hub, member) = story.hub_and_member();
+    let paused_at = status(&story, hub).watermark;
     story.pause(member);
     (0..200).for_each(|_| _ = story.commit(hub, txn().add("berth", 1).padded_to(50_000)));
-    let before = story.disk_bytes(member);
     story.resume(member);
     story.run_for(ms(500));
-    assert!(story.disk_bytes(member) <= before + (2 << 20));
+    // Each bundle brings the watermark, so this shows the last that was queued for it.
+    let window = harbor_core::settings::Limits::default().rounds_in_flight;
+    assert!(status(&story, member).watermark.0 <= paused_at.0 + window);
+    assert!(status(&story, hub).watermark.0 >= paused_at.0 + 200);
     assert!(story.is_whole(member), "it never acknowledged what it missed");
 }
 
