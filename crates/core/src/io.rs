@@ -5,6 +5,7 @@ use crate::inspect::Counters;
 use crate::planted::Bug;
 use crate::post::{Message, Post};
 use crate::{Effect, Incarnation, NodeId, Settings, Time, views};
+use std::time::Duration;
 
 pub(crate) struct Io {
     pub now: Time,
@@ -41,16 +42,18 @@ impl Io {
 
     /// Sends within the current view, in order, with the link's next packet. `to` may be this node.
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
-        self.post.push(to, message.into(), false);
+        self.send_if(false, to, message);
     }
 
     /// Like [`Io::send`], but the packet leaves at once. Each such packet wakes a process.
     pub fn send_now(&mut self, to: NodeId, message: impl Into<Message>) {
-        self.post.push(to, message.into(), true);
+        self.send_if(true, to, message);
     }
 
     pub fn send_if(&mut self, urgent: bool, to: NodeId, message: impl Into<Message>) {
-        self.post.push(to, message.into(), urgent);
+        let message = message.into();
+        let pace = if urgent { Duration::ZERO } else { message.pace(&self.settings.timing) };
+        self.post.push(to, message, pace);
     }
 
     /// A peer has broken the protocol. Roles hold nothing that a new view cannot rebuild, so end this one.

@@ -150,7 +150,7 @@ impl Node {
             }
         };
         effects.append(&mut self.io.effects);
-        wake.min(self.io.post.flush(now, self.io.settings.timing.link_pace, &mut self.io.counters, effects))
+        wake.min(self.io.post.flush(now, &mut self.io.counters, effects))
     }
 
     fn probe_links(&mut self) -> Time {

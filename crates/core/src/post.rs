@@ -4,6 +4,7 @@
 //! anything that follows it. This holds whatever the driver loses, so long as it does not reorder.
 
 use crate::inspect::Counters;
+use crate::settings::Timing;
 use crate::table::Map;
 use crate::{Effect, Incarnation, NodeId, Time, ViewId, custody, directory, ledger, probes, views};
 use serde::{Deserialize, Serialize};
@@ -57,13 +58,29 @@ messages! {
     Probe(probes::Message),
 }
 
+impl Message {
+    /// How often a busy link may carry a packet for this message's sake. What a node pays for is packets in all,
+    /// so the fewer links of a kind it has, the more often each may be used.
+    pub fn pace(&self, timing: &Timing) -> Duration {
+        match self {
+            Message::Directory(_) => timing.link_pace / 2,
+            Message::Hub(custody::ToHub::Move { .. }) => timing.mesh_pace,
+            _ => timing.link_pace,
+        }
+    }
+}
+
+/// A link's next packet is likely to be as long as its last, but a burst should not hold on to memory.
+const RESERVED_MESSAGES: usize = 1024;
+
 #[derive(Default)]
 struct Outgoing {
     messages: Vec<Message>,
-    urgent: bool,
+    /// That of the most pressing message.
+    pace_us: u64,
     used: bool,
     sent: u64,
-    quiet_until: Time,
+    last_sent: Time,
 }
 
 pub(crate) struct Post {
@@ -106,20 +123,21 @@ impl Post {
         Packet { sender: self.incarnation, body: Body::Control(message) }
     }
 
-    pub fn push(&mut self, to: NodeId, message: Message, urgent: bool) {
+    pub fn push(&mut self, to: NodeId, message: Message, pace: Duration) {
         if to == self.me {
             return self.to_self.push_back(message);
         }
         let link = self.outgoing.entry(to).or_default();
         if link.messages.is_empty() {
             self.waiting.push(to);
+            link.pace_us = u64::MAX;
         }
         if !link.used && !matches!(message, Message::Probe(_)) {
             link.used = true;
             self.used.push(to);
         }
         link.messages.push(message);
-        link.urgent |= urgent;
+        link.pace_us = link.pace_us.min(pace.as_micros() as u64);
     }
 
     pub fn has_used(&self) -> bool {
@@ -143,31 +161,37 @@ impl Post {
         expected.unwrap_or((sender, 0)) == (sender, number)
     }
 
-    /// Sends what is due, and returns when the rest will be. A link that has been quiet sends at once.
-    pub fn flush(
-        &mut self,
-        now: Time,
-        pace: Duration,
-        counters: &mut Counters,
-        effects: &mut Vec<Effect>,
-    ) -> Time {
-        // All links share one grid of times, so that one wake-up serves them all.
-        let step = (pace.as_micros() as u64).max(1);
-        let next_beat = if pace.is_zero() { now } else { Time((now.0 / step + 1) * step) };
+    /// Sends what is due, and returns when the rest will be.
+    pub fn flush(&mut self, now: Time, counters: &mut Counters, effects: &mut Vec<Effect>) -> Time {
+        let mut wake = Time::NEVER;
         self.waiting.retain(|&to| {
             let link = self.outgoing.get_mut(&to).expect("a waiting peer has a link");
-            // A time beyond the next beat was set before the clock jumped back.
-            if !link.urgent && now < link.quiet_until && link.quiet_until <= next_beat {
+            let due = link.due();
+            // A packet sent in the future means that the clock has jumped back.
+            if (link.last_sent..due).contains(&now) {
+                wake = wake.min(due);
                 return true;
             }
-            let messages = std::mem::take(&mut link.messages);
+            let room = link.messages.len();
+            let messages =
+                std::mem::replace(&mut link.messages, Vec::with_capacity(room.min(RESERVED_MESSAGES)));
             counters.packets_sent += 1;
             counters.messages_sent += messages.len() as u64;
             let body = Body::Data { view: self.view, number: link.sent, messages };
             effects.push(Effect::Send(to, Packet { sender: self.incarnation, body }));
-            (link.sent, link.urgent, link.quiet_until) = (link.sent + 1, false, next_beat);
+            (link.sent, link.last_sent) = (link.sent + 1, now);
             false
         });
-        if self.waiting.is_empty() { Time::NEVER } else { next_beat }
+        wake
+    }
+}
+
+impl Outgoing {
+    /// A link that has been quiet sends at once. Busy ones share a grid of times, so one wake-up serves all.
+    fn due(&self) -> Time {
+        match self.pace_us {
+            0 => Time(0),
+            pace => Time(((self.last_sent.0 + pace / 2) / pace + 1) * pace),
+        }
     }
 }

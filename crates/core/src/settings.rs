@@ -68,6 +68,8 @@ pub enum Scheduler {
 pub struct Timing {
     /// A busy link carries one packet per this span, unless something urgent is in it.
     pub link_pace: Duration,
+    /// The same for the links on which objects go from hub to hub: there are many, and they leave the machine.
+    pub mesh_pace: Duration,
     /// A busy cluster closes one round, and so syncs each disk once, per this span.
     pub round_pace: Duration,
     /// The longest round trip expected between two nodes.
@@ -86,6 +88,7 @@ impl Default for Timing {
     fn default() -> Timing {
         Timing {
             link_pace: Duration::ZERO,
+            mesh_pace: Duration::ZERO,
             round_pace: Duration::ZERO,
             widest_rtt: Duration::from_millis(4),
             turn_deadline: Duration::from_millis(200),
@@ -104,7 +107,12 @@ impl Timing {
         let link_pace = Duration::from_micros(200).mul_f64(crowding);
         let for_the_disk = Duration::from_micros(60) * neighbours as u32;
         let for_the_hubs = Duration::from_micros(10) * nodes as u32;
-        Timing { link_pace, round_pace: for_the_disk.max(for_the_hubs), ..Timing::default() }
+        Timing {
+            link_pace,
+            mesh_pace: link_pace,
+            round_pace: for_the_disk.max(for_the_hubs),
+            ..Timing::default()
+        }
     }
 }
 

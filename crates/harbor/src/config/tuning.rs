@@ -19,6 +19,7 @@ pub struct Tuning {
     pub open_txns: Option<usize>,
     /// By default, from how many nodes share this machine.
     pub link_pace_ms: Option<f64>,
+    pub mesh_pace_ms: Option<f64>,
     pub round_pace_ms: Option<f64>,
     /// By default, from `[network]` if there is one.
     pub widest_rtt_ms: Option<f64>,
@@ -63,6 +64,7 @@ impl Tuning {
         let mut timing = Timing::paced_for(nodes, neighbours, cores);
         for (span, ms) in [
             (&mut timing.link_pace, self.link_pace_ms),
+            (&mut timing.mesh_pace, self.mesh_pace_ms),
             (&mut timing.round_pace, self.round_pace_ms),
             (&mut timing.widest_rtt, self.widest_rtt_ms.or(network.map(Network::widest_rtt_ms))),
             (&mut timing.turn_deadline, self.turn_deadline_ms),
@@ -99,6 +101,7 @@ impl Tuning {
         [
             ("evict_after_s", self.evict_after_s, 0.0),
             ("link_pace_ms", self.link_pace_ms, 0.0),
+            ("mesh_pace_ms", self.mesh_pace_ms, 0.0),
             ("round_pace_ms", self.round_pace_ms, 0.0),
             ("widest_rtt_ms", self.widest_rtt_ms, 0.0),
             ("turn_deadline_ms", self.turn_deadline_ms, 1.0),

@@ -87,6 +87,7 @@ fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
     let turn_deadline = rng.span(4 * exchange..=usual.turn_deadline);
     let suspect_after = rng.span((8 * (exchange + sync + round_pace)).max(ms(50))..=usual.suspect_after);
     Timing {
+        mesh_pace: link_pace,
         link_pace,
         round_pace,
         widest_rtt,
