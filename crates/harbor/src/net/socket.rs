@@ -34,6 +34,9 @@ impl Socket {
     pub fn new(tcp: TcpStream, tls: Option<&tls::Mutual>, calling: Option<NodeId>) -> io::Result<Socket> {
         tcp.set_nonblocking(true)?;
         tcp.set_nodelay(true)?;
+        // Our links carry bursts far below their capacity. BBR, a common default, spreads each burst out to the
+        // rate that it has seen, and all but stops every ten seconds. Reno is the one that every user may pick.
+        SockRef::from(&tcp).set_tcp_congestion(b"reno").ok();
         SockRef::from(&tcp).set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
         SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         let tls = tls.map(|tls| tls.session(calling)).transpose().map_err(io::Error::other)?;
