@@ -4,7 +4,7 @@
 //! the blocks keep coming. Nothing ever waits for a deputy.
 
 use super::message::{Copied, CopyRequest, ToDeputy};
-use super::replica::Replicas;
+use super::replica::{Replicas, State};
 use super::{block, history::Tag};
 use crate::io::Io;
 use crate::views::View;
@@ -44,7 +44,7 @@ impl Deputy {
             ToDeputy::Follow { after, lineage, next_lineage, .. } => {
                 let warm = replicas.get_mut(shard, shards).is_some_and(|replica| {
                     replica.apply(after);
-                    replica.lineage == *lineage && replica.through == after
+                    replica.is_complete() && replica.lineage == *lineage && replica.through == after
                 });
                 if !warm {
                     replicas.reset(io, shard, shards, *lineage, after);
@@ -56,7 +56,7 @@ impl Deputy {
             ToDeputy::Block { block, applied, .. } if self.shards.contains_key(&shard) => {
                 let replica = replicas.own(shard, shards);
                 let Some(block) = block::decode(&block) else {
-                    replica.complete = false;
+                    replica.state = State::Copying;
                     self.shards.remove(&shard);
                     return;
                 };
@@ -74,7 +74,7 @@ impl Deputy {
         let replica = replicas.own(copied.shard, view.shards.len());
         replica.apply(through);
         replica.fill(copied.objects);
-        replica.complete = copied.next.is_none();
+        replica.state = if copied.next.is_none() { State::Complete } else { State::Copying };
         *warmth = copied.next.map_or(Warmth::Warm, |next| Warmth::Cold(next, io.now + PAUSE));
     }
 

@@ -19,13 +19,21 @@ pub(super) struct Replica {
     pub objects: Objects,
     pub lineage: Tag,
     pub through: Round,
-    /// False while it is being copied or rebuilt.
-    pub complete: bool,
+    pub state: State,
     /// The blocks of the rounds that follow `through`.
     pending: VecDeque<Block>,
     /// The view that they come from, and its lineage.
     source: (Tag, Tag),
     snapshots: BTreeMap<SnapshotId, Snapshot>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum State {
+    Complete,
+    /// From another node's table. If the view ends, that work is lost.
+    Copying,
+    /// From the log alone. It is complete once it has replayed this round, in whichever view.
+    Rebuilding(Round),
 }
 
 /// The hub that asked for it, and that hub's number for it.
@@ -57,7 +65,7 @@ impl Replicas {
             objects: Objects::new(shards),
             lineage,
             through,
-            complete: false,
+            state: State::Copying,
             pending: VecDeque::new(),
             source: Default::default(),
             snapshots: BTreeMap::new(),
@@ -77,7 +85,7 @@ impl Replicas {
 
     /// At a new view. Blocks of the last live one, `live`, may yet turn out durable; those through `durable` are.
     pub fn settle(&mut self, io: &mut Io, live: Tag, durable: Round) {
-        self.retain(io, |_, _, replica| replica.complete);
+        self.retain(io, |_, _, replica| replica.state != State::Copying);
         for replica in self.0.values_mut() {
             std::mem::take(&mut replica.snapshots).into_values().for_each(|old| discard(io, Some(old)));
             if replica.source.0 != live {
@@ -89,7 +97,7 @@ impl Replicas {
 
     pub fn tables_of(&self, history: &History) -> Vec<(usize, Round)> {
         let usable = self.0.iter().filter(|&(&(_, shards), replica)| {
-            shards == history.shards && replica.complete && replica.lineage == history.lineage
+            shards == history.shards && replica.is_complete() && replica.lineage == history.lineage
         });
         usable.map(|(&(shard, _), replica)| (shard, replica.through)).collect()
     }
@@ -99,7 +107,7 @@ impl Replicas {
         let mut copied = Copied { shard: request.shard, through: None, objects: Vec::new(), next: None };
         let (source, source_shards) = request.source;
         let replica = self.get_mut(source, source_shards);
-        let Some(replica) = replica.filter(|replica| replica.complete && request.shard < shards) else {
+        let Some(replica) = replica.filter(|replica| replica.is_complete() && request.shard < shards) else {
             return copied;
         };
         replica.apply(request.durable);
@@ -115,6 +123,10 @@ impl Replicas {
 }
 
 impl Replica {
+    pub fn is_complete(&self) -> bool {
+        self.state == State::Complete
+    }
+
     pub fn read(&self, object: ObjectId) -> Value {
         self.objects.get(object).map(|entry| entry.value.clone()).unwrap_or_default()
     }

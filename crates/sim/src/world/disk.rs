@@ -164,7 +164,13 @@ impl Disk {
     /// Spoils one written spot: a flipped bit, or a sector of rubbish.
     pub fn corrupt(&mut self, rng: &mut Rng) {
         self.mount();
-        let written = self.files.0.values_mut().filter_map(|contents| contents.synced.as_mut());
+        self.spoil(rng, |_| true);
+    }
+
+    /// Spoils one synced spot, in one of the files chosen.
+    pub fn spoil(&mut self, rng: &mut Rng, chosen: impl Fn(File) -> bool) {
+        let files = self.files.0.iter_mut().filter(|(file, _)| chosen(**file));
+        let written = files.filter_map(|(_, contents)| contents.synced.as_mut());
         let Some(extents) =
             rng.choice(written.filter(|extents| !extents.runs.is_empty()).collect::<Vec<_>>())
         else {

@@ -3,6 +3,7 @@
 use super::network::Ends;
 use super::{Body, CutId, DiskTrouble, Files, Input, Outcome, Process, World, look};
 use harbor_core::client::Trace;
+use harbor_core::disk::File;
 use harbor_core::views::Member;
 use harbor_core::{Boot, Incarnation, Lane, Node, NodeId, Time};
 use rustc_hash::FxHashMap;
@@ -142,6 +143,12 @@ impl<B: Body> World<B> {
         self.kill(id);
         self.note(id, format_args!("!! its disk is corrupted"));
         self.machines[usize::from(id.0)].disk.corrupt(&mut self.rng);
+    }
+
+    /// Spoils one record of the ledger, behind the back of a node that may be running.
+    pub fn rot(&mut self, id: NodeId) {
+        self.note(id, format_args!("!! a fragment rots on its disk"));
+        self.machines[usize::from(id.0)].disk.spoil(&mut self.rng, |file| matches!(file, File::Segment(_)));
     }
 
     pub fn set_disk_trouble(&mut self, id: NodeId, trouble: Option<DiskTrouble>) {

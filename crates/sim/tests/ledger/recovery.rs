@@ -121,3 +121,56 @@ fn with_too_many_disks_gone_it_refuses_until_forced() {
     power_cycle(&mut story);
     expect_filled(&mut story, 40);
 }
+
+#[test]
+fn a_rebuild_that_a_new_view_interrupts_goes_on_where_it_was() {
+    let mut story = Story::with(small_log(three_cells()));
+    fill(&mut story, NodeId(0), 2000);
+    cut_all_power(&mut story);
+    start_all(&mut story);
+    let before = story.reached("ledger: a shard was rebuilt from fragments");
+    story.run_until("all are rebuilding", |story| {
+        story.reached("ledger: a shard was rebuilt from fragments") == before + 3
+    });
+    story.run_for(ms(25));
+    let view = story.view();
+    assert!(!story.is_serving(view.root));
+    story.break_link(view.root, view.shards[0].home, harbor_core::Lane::Data);
+    expect_filled(&mut story, 2000);
+    assert!(story.reached("ledger: a rebuild went on in a later view") > 0);
+}
+
+#[test]
+fn a_forced_start_keeps_what_it_can_of_a_log_with_holes() {
+    let mut story = Story::new(1);
+    (1..=30).for_each(|number| {
+        _ = story.commit(NodeId(0), txn().set(&format!("ship{number}"), 1).padded_to(3800))
+    });
+    (0..3).for_each(|_| story.rot(NodeId(0)));
+    story.restart(NodeId(0));
+    assert!(!story.happens_within(ms(5000), |story| story.is_serving(NodeId(0))));
+    assert!(trouble(&story).contains("cannot be rebuilt"), "{}", story.describe());
+
+    story.command(NodeId(0), Command::ForceStart);
+    story.settle();
+    power_cycle(&mut story);
+    let kept: i64 = (1..=30).map(|number| story.read_on(NodeId(0), &format!("ship{number}"))).sum();
+    assert!((27..30).contains(&kept), "{kept} of 30 are left");
+}
+
+#[test]
+fn fragments_that_rot_under_running_nodes_are_fetched_from_others() {
+    let mut story = Story::with(three_cells());
+    let view = story.view();
+    fill(&mut story, view.root, 400);
+    story.run_for(ms(100));
+    let (home, deputy) = (view.shards[0].home, view.shards[0].deputy.expect("the shard has a deputy"));
+    for node in story.nodes().into_iter().filter(|node| ![home, deputy].contains(node)).take(3) {
+        (0..10).for_each(|_| story.rot(node));
+    }
+    story.kill(home);
+    story.kill(deputy);
+    await_view_after(&mut story, view.id);
+    assert!(story.reached("ledger: a fragment rotted on disk") > 0);
+    expect_filled(&mut story, 400);
+}

@@ -96,7 +96,11 @@ impl Fetcher {
             holders.iter().map(|&(id, runs)| (id, reach(runs, limit))).collect();
         // The sort is stable, so early members are preferred. Their fragments need no decoding.
         reach.sort_by_key(|&(_, last)| Reverse(last));
-        reach.truncate(k + ((k / 8 + 1) << (2 * self.misses.min(8))));
+        // Spares hide a slow member, but whatever they replace must be decoded, which a long rebuild feels.
+        let originals =
+            reach.iter().zip(&previous.members).take(k).all(|(holder, member)| holder.0 == member.id);
+        let thrifty = originals && k > 1 && self.misses == 0 && limit < plan.last;
+        reach.truncate(k + if thrifty { 0 } else { (k / 8 + 1) << (2 * self.misses.min(8)) });
         Some((Span { first, last: reach.last()?.1 }, reach.into_iter().map(|(member, _)| member).collect()))
     }
 }

@@ -10,7 +10,7 @@ use crate::ledger::history::{Tag, before};
 use crate::ledger::home::Home;
 use crate::ledger::message::{Copied, CopyRequest, Plan, ToRoot};
 use crate::ledger::objects::overlapping;
-use crate::ledger::replica::Replicas;
+use crate::ledger::replica::{Replicas, State};
 use crate::views::{Complaint, View};
 use crate::{NodeId, ObjectId, Round, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -117,18 +117,26 @@ impl Loader {
         let Some(history) = view.previous.as_ref().map(|cut| &cut.history) else {
             return replicas.reset(io, shard, shards, Tag::of(view), Round(0));
         };
-        let lineage = self.lineage(view);
+        let (lineage, plan) = (self.lineage(view), &self.plan);
+        let sources: Option<Vec<_>> =
+            overlapping(shard, shards, history.shards).map(|old| Some((old, plan.sources[old]?))).collect();
         if let Some(own) = replicas.get_mut(shard, shards).filter(|own| own.lineage == history.lineage) {
-            own.apply(self.plan.durable);
-            if own.through.next() >= self.plan.base && own.through <= self.plan.durable {
+            own.apply(plan.durable);
+            let resumes =
+                matches!(own.state, State::Rebuilding(end) if end <= plan.durable && sources.is_none());
+            if (own.is_complete() || resumes)
+                && own.through.next() >= plan.base
+                && own.through <= plan.durable
+            {
+                if resumes {
+                    io.reached("ledger: a rebuild went on in a later view");
+                }
                 own.lineage = lineage;
                 return;
             }
-            io.reached("ledger: a home's own table was too old");
+            io.reached("ledger: a home's own table was of no use");
         }
-        let sources =
-            overlapping(shard, shards, history.shards).map(|old| Some((old, self.plan.sources[old]?)));
-        let Some(sources) = sources.collect() else { return self.start_empty(io, view, replicas, shard) };
+        let Some(sources) = sources else { return self.start_empty(io, view, replicas, shard) };
         io.reached("ledger: a home copied a table");
         replicas.reset(io, shard, shards, lineage, self.plan.durable);
         self.copying.insert(shard, Copying { sources, from: ObjectId(0), asked: false, until: io.now });
@@ -138,6 +146,7 @@ impl Loader {
         io.reached("ledger: a shard was rebuilt from fragments");
         self.copying.remove(&shard);
         replicas.reset(io, shard, view.shards.len(), self.lineage(view), before(self.plan.base));
+        replicas.own(shard, view.shards.len()).state = State::Rebuilding(self.plan.durable);
     }
 
     /// That of the loaded tables. It is the old one if they would serve the old history, should this view fail.
@@ -213,7 +222,7 @@ impl Loader {
         let mut rewrite_rounds = 0;
         for &shard in self.tails.keys() {
             let replica = replicas.own(shard, view.shards.len());
-            (replica.complete, replica.through) = (true, self.plan.durable);
+            (replica.state, replica.through) = (State::Complete, self.plan.durable);
             rewrite_rounds = rewrite_rounds.max(Home::rewrite_rounds(io, view, replica.objects.bytes()));
         }
         io.send_now(view.root, ToRoot::Loaded { rewrite_rounds });
