@@ -45,7 +45,7 @@ const RUN = ["run", (run) => named(run.label, run.colour)];
 const withRun = (columns) => (alone ? columns : [RUN, ...columns]);
 
 function setting(run) {
-  const settings = Object.entries(run.settings).map(([name, value]) => `${name} ${value}`);
+  const settings = Object.entries(run.settings).map(([name, value]) => (value === "true" ? name : `${name} ${value}`));
   const size = `${number(run.nodes)} nodes` + (run.cores ? ` on ${run.cores} cores` : "");
   return [size, `${run.duration_s} s`, `seed ${run.seed}`, ...settings].join(" · ");
 }

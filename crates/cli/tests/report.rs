@@ -1,0 +1,77 @@
+//! The HTML report, from a simulated run to what a real browser shows.
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+/// The stream's name would end the page's data early, and run, if it were not escaped.
+const WORKLOAD: &str = r#"
+    name = "drawn"
+    nodes = 5
+    objects = 1000
+    value_bytes = [16, 32]
+    duration_s = 3
+    stream = [
+        { name = "</script><b>plan", rate = 200, writes = [1, 3], pick = [{ share = 1, range = [0, 1000] }] },
+        { name = "storm", burst = 20, start_s = 1, writes = [1, 1], always = [0], pick = [{ share = 1, range = [0, 1000] }] },
+    ]
+    fault = [{ at_s = 2, do = "pause", target = "nodes:4-5", for_s = 0.1 }]"#;
+
+fn harbor(dir: &Path, args: &str) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_harbor")).current_dir(dir).args(args.split(' ')).output().unwrap()
+}
+
+/// The page's `<main>` once its scripts have run, or `None` without a browser.
+fn shown(dir: &Path, page: &str) -> Option<String> {
+    let mut browser = Command::new("chromium");
+    browser.args([
+        "--headless",
+        "--disable-gpu",
+        "--disable-background-networking",
+        "--disable-component-update",
+    ]);
+    browser.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    browser.arg(format!("--user-data-dir={}", dir.join("browser").display()));
+    let Ok(output) = browser.args(["--enable-logging=stderr", "--dump-dom"]).arg(dir.join(page)).output()
+    else {
+        assert!(std::env::var_os("CI").is_none(), "Chromium is not installed");
+        eprintln!("SKIPPED: Chromium is not installed; scripts/test-tools.sh installs it");
+        return None;
+    };
+    let (dom, log) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(!log.contains(":CONSOLE"), "the page threw an error, or reached for the network: {log}");
+    Some(dom[dom.find("<main>").unwrap()..dom.find("</main>").unwrap()].to_owned())
+}
+
+#[test]
+fn a_run_is_drawn_alone_and_beside_another() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    std::fs::write(dir.join("drawn.toml"), WORKLOAD).unwrap();
+    for args in [
+        "sim drawn.toml --json first.json --html alone.html",
+        "sim drawn.toml --json second.json --scheduler fifo",
+        "report first.json second.json --html both.html",
+    ] {
+        let output = harbor(dir, args);
+        assert!(output.status.success(), "{args}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+    for (page, own) in [("alone.html", "strictly serializable"), ("both.html", "scheduler fifo")] {
+        let Some(shown) = shown(dir, page) else { return };
+        for text in
+            [own, "&lt;/script&gt;&lt;b&gt;plan", "Bursts", "ledger", "pause nodes:4-5", "view changes"]
+        {
+            assert!(shown.contains(text), "{page} lacks {text:?}: {shown}");
+        }
+        assert_eq!(shown.matches("<canvas").count(), 4, "three charts for the plan, and one for the storm");
+        assert!(!shown.contains("NaN") && !shown.contains("undefined"), "{shown}");
+    }
+}
+
+#[test]
+fn a_file_that_is_no_report_is_refused_by_name() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("status.json"), r#"{"view": 3}"#).unwrap();
+    let output = harbor(folder.path(), "report status.json --html out.html");
+    assert!(!output.status.success() && !folder.path().join("out.html").exists());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("status.json is not a report"));
+}
