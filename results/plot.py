@@ -28,8 +28,10 @@ def matches(row, where):
     return all(row[column] in map(str, wanted if isinstance(wanted, list) else [wanted]) for column, wanted in where.items())
 
 
-def distinct(rows, column):
-    return list(dict.fromkeys(row.get(column) for row in rows))
+def distinct(plot, rows, column):
+    """A column's values: in the order that `where` lists them, if it does, and else in the file's."""
+    listed = plot.get("where", {}).get(column)
+    return list(dict.fromkeys(map(str, listed) if isinstance(listed, list) else (row.get(column) for row in rows)))
 
 
 def summarize(rows, x, y):
@@ -62,6 +64,8 @@ def draw_lines(axes, plot, panel, rows, series):
         axes.errorbar([float(x) for x in xs], ys, spread, label=name, color=COLOURS[index % 8],
                       marker=MARKERS[index % 8] if len(xs) < 20 else None, markersize=4, linewidth=1.4, elinewidth=0.7)
     scale(axes.xaxis, axes.set_xscale, plot.get("log_x"))
+    if not plot.get("log_x"):
+        axes.xaxis.set_major_locator(ticker.MaxNLocator(4, steps=[1, 2, 2.5, 5, 10]))
     scale(axes.yaxis, axes.set_yscale, panel.get("log"))
     if not panel.get("log"):
         axes.set_ylim(bottom=0)
@@ -92,7 +96,7 @@ def draw_bars(axes, plot, panel, rows, series, labels):
 
 def draw(name, plot):
     rows, panels, bars = read(plot), plot["panel"], plot["kind"] == "bars"
-    series, labels = distinct(rows, plot.get("series")), distinct(rows, plot["x"])
+    series, labels = distinct(plot, rows, plot.get("series")), distinct(plot, rows, plot["x"])
     height = 1.1 + len(labels) * (0.12 + 0.18 * len(series)) if bars else 3.5
     figure, grid = plt.subplots(1, len(panels), figsize=(min(10, 3 + 2.6 * len(panels)), height),
                                 sharey=bars, squeeze=False, layout="constrained")
