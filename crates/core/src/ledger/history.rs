@@ -1,7 +1,7 @@
 //! Which fragments count: the log as a series of epochs, one for each view that went live.
 
 use crate::views::{Member, View};
-use crate::{Incarnation, Round, ViewId};
+use crate::{Incarnation, NodeId, Round, ViewId};
 use serde::{Deserialize, Serialize};
 
 /// Which rounds of earlier views count, once and for all. `views` stores it and does not look inside.
@@ -24,6 +24,8 @@ pub struct History {
     pub(super) base: Round,
     /// Each ends where the next begins. The last is that of the view that the cut opens, and has no end yet.
     pub(super) epochs: Vec<Epoch>,
+    /// Members that have not reported in this lineage, and so may never have begun a log.
+    pub(super) unheard: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,7 +59,7 @@ pub(crate) struct Progress {
 }
 
 /// A point in the log's past: all epochs before `view`, and that view's own rounds through `round`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Horizon {
     pub view: ViewId,
     pub round: Round,
@@ -108,7 +110,7 @@ impl History {
     /// This history, trimmed to `base`, with everything from `epoch.first` on replaced by `epoch`.
     pub(super) fn continued(&self, base: Round, epoch: Epoch) -> History {
         let kept = self.spans(base).filter(|(_, span)| span.first < epoch.first).map(|(kept, _)| kept);
-        History { base, epochs: kept.chain([epoch]).collect(), ..*self }
+        History { base, epochs: kept.chain([epoch]).collect(), ..self.clone() }
     }
 
     pub(super) fn coverage(&self, base: Round, to: Horizon, holds: impl Fn(Tag, Round) -> bool) -> Coverage {

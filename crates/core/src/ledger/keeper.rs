@@ -20,6 +20,8 @@ pub(super) struct Keeper {
     store: Store,
     horizon: Option<Horizon>,
     whole: bool,
+    /// Whether it started on a disk that had files, of whichever part.
+    found_files: bool,
     /// From the newest cut that it has heard of.
     cut: Option<Cut>,
     /// Whether the store has yet to hear of that cut. It cannot while it is loading.
@@ -43,7 +45,16 @@ struct Link {
 impl Keeper {
     pub fn new(io: &mut Io, files: &[(File, u64)]) -> Keeper {
         let (store, supplier) = (Store::new(io, files), Supplier::default());
-        Keeper { store, horizon: None, whole: false, cut: None, cut_is_news: false, link: None, supplier }
+        Keeper {
+            store,
+            horizon: None,
+            whole: false,
+            found_files: !files.is_empty(),
+            cut: None,
+            cut_is_news: false,
+            link: None,
+            supplier,
+        }
     }
 
     pub fn store(&self) -> &Store {
@@ -86,7 +97,9 @@ impl Keeper {
                 if horizon.view == link.tag.view {
                     horizon.round = horizon.round.min(sent);
                 }
-                self.store.mark_born(*horizon);
+                // One that died while joining has no log, yet has lost none.
+                let unheard = self.cut.as_ref().is_some_and(|cut| cut.history.unheard.contains(&io.me));
+                self.store.mark_born(if unheard && self.found_files { Horizon::default() } else { *horizon });
                 self.check_whole(io);
             }
             ToMember::Store { round, bundle, progress } if link.welcomed => {

@@ -99,15 +99,17 @@ impl Coordinator {
             return None;
         }
         let epoch = Epoch { tag: Tag::of(view), first: plan.durable.next(), k: view.k };
-        let history = match &view.previous {
+        let mut history = match &view.previous {
             Some(previous) if !plan.rewrite => previous.history.continued(plan.base, epoch),
             _ => History {
                 lineage: epoch.tag,
                 shards: view.shards.len(),
                 base: epoch.first,
                 epochs: vec![epoch],
+                unheard: view.members.iter().map(|member| member.id).collect(),
             },
         };
+        history.unheard.retain(|&member| !self.survey.has_heard(member));
         Some(Cut { members: view.members.clone(), first_round: carried.next(), history })
     }
 

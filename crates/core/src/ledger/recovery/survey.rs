@@ -34,6 +34,10 @@ impl Survey {
         self.changed = true;
     }
 
+    pub fn has_heard(&self, member: NodeId) -> bool {
+        self.reports.contains_key(&member)
+    }
+
     pub fn runs_of(&self, member: NodeId) -> &[Span] {
         self.reports.get(&member).map_or(&[], |report| &report.runs)
     }
