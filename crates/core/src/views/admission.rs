@@ -10,7 +10,7 @@
 //! A node is admitted by an entry that was made after it started. So it then knows of every view that an
 //! earlier incarnation of it can have entered, whatever its disk has forgotten.
 
-use super::consensus::{Group, Log, Position, Seat, Store, seats};
+use super::consensus::{Group, LARGEST, Log, Position, Seat, Store, seats};
 use super::context::Context;
 use super::follower::Follower;
 use super::message::{Ack, Beat, ColdMessage, Presence};
@@ -141,7 +141,7 @@ impl Admission {
     /// on its disk may be one that a cold start will need.
     pub fn welcome(&mut self, store: &mut Store, from: Seat, to: Seat, term: u64, log: Arc<Log>) -> bool {
         let sound =
-            log.is_valid() && log.state.seating.contains(to) && log.end().term <= term && term < 1 << 60;
+            log.is_valid() && log.state.seating.contains(to) && log.end().term <= term && term < LARGEST;
         if !sound || to != self.seat() || log.end() < self.log().end() || self.is_foreign(log.state.lineage) {
             return false;
         }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 /// Applied records that are kept for followers who lag. One that is further behind gets the whole log.
 const KEPT_RECORDS: u64 = 8;
 /// No honest term, index or era comes near this, and arithmetic below it cannot overflow.
-pub(super) const LARGEST: u64 = 1 << 60;
+pub(crate) const LARGEST: u64 = 1 << 60;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Log {

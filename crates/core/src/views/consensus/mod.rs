@@ -10,7 +10,7 @@ mod state;
 mod store;
 mod wire;
 
-pub(crate) use log::{Log, Position};
+pub(crate) use log::{LARGEST, Log, Position};
 pub(crate) use seats::{Seat, Seating};
 pub(crate) use state::{Entry, State};
 pub(crate) use store::Store;
@@ -18,7 +18,7 @@ pub(crate) use wire::{Kind, RaftMessage};
 
 use super::Message;
 use super::context::Context;
-use log::{LARGEST, Record};
+use log::Record;
 use raft::eraftpb::{self, ConfChangeTransition, ConfChangeType, ConfChangeV2, HardState, MessageType};
 use raft::{RawNode, StateRole};
 use shelf::Shelf;
@@ -250,10 +250,6 @@ impl Group {
     /// The commit index that a heartbeat may tell this follower.
     pub fn commit_for(&self, seat: Seat) -> u64 {
         self.node.raft.prs().get(seat.0).map_or(0, |progress| progress.matched.min(self.commit()))
-    }
-
-    pub fn has_heard_from(&self, seat: Seat) -> bool {
-        self.commit_for(seat) > 0
     }
 
     pub fn has_caught_up(&self, seat: Seat) -> bool {

@@ -4,7 +4,7 @@
 //! so that later damage to either loses nothing. Terms and votes are not saved: they belong to a seat, and
 //! a seat does not outlive its process.
 
-use super::log::Log;
+use super::log::{LARGEST, Log};
 use crate::disk::{File, Op, OpId};
 use crate::io::Io;
 use crate::{NodeId, Time};
@@ -152,7 +152,7 @@ fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, Log)>, String> {
             "the data directory belongs to node {owner}, not to node {me}; check `data_dir`"
         ));
     }
-    Ok((log.is_valid() && sequence < super::log::LARGEST).then_some((sequence, log)))
+    Ok((log.is_valid() && sequence < LARGEST).then_some((sequence, log)))
 }
 
 fn unwrap(file: &[u8]) -> Option<(u32, &[u8])> {

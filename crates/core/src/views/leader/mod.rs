@@ -48,10 +48,14 @@ impl Leader {
         self.news = true;
         self.dealing.state_changed(cx.now, group.state());
         self.watch.enrol(cx, group);
-        let seating = &group.state().seating;
-        let knocking = self.watch.peers.values().filter(|peer| peer.standing == Standing::Knocking);
-        let seats = knocking.filter(|peer| !peer.is_down()).filter_map(|peer| Some(peer.identity?.1));
-        welcome(cx, group, seats.filter(|&seat| seating.contains(seat) && !group.has_heard_from(seat)));
+        let mut seated = Vec::new();
+        for peer in self.watch.peers.values_mut().filter(|peer| peer.standing == Standing::Knocking) {
+            if let Some((_, seat)) = peer.identity.filter(|&(_, seat)| group.state().seating.contains(seat)) {
+                peer.standing = Standing::Seated;
+                seated.push(seat);
+            }
+        }
+        welcome(cx, group, seated);
     }
 
     pub fn receive(

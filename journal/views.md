@@ -1,0 +1,70 @@
+# Views: agreeing when no disk can be trusted
+
+The code is `crates/core/src/views`. [Raft at 1,000 voters](raft.md) has the costs, and
+[noticing failures](failure-detection.md) the timeouts and the stalls that we measured.
+
+## The problem
+All nodes must agree on a sequence of views, and on each view's cut. Raft does that, if every server remembers its
+votes and its log. Ours may not: the first promise lets any minority of disks be emptied or put back to an older
+state, and a node cannot tell that its disk is old. One such node, voting again, is enough to elect a leader that
+lacks a committed entry.
+
+## Options
+| | For | Against |
+|---|---|---|
+| Trust a disk that looks sound | Plain Raft; a majority restarts the cluster | Wrong. We keep it as a planted bug, and the simulator catches it |
+| Raft's ids are nodes, and a restarted node stays mute until it has caught up | No change of configuration for a restart | An acknowledgement from before the crash can still complete a quorum. Published recovery protocols have been wrong in just this way, and the library could not help us |
+| **Raft's ids are single lives of nodes ("seats"), and a restart is a change of configuration** | Raft's own proof applies as it stands, since no server ever comes back | Two entries for each batch of restarts. A majority restarting ends the group |
+
+We built only the third. Its cost is small: 192 nodes restarting at once are readmitted with 27,500 messages.
+It has one gain that we had not looked for. A vote dies with its seat, so **terms and votes are never written to disk**,
+and an election needs no sync until the winner's first entry.
+
+## Why it is safe
+1. **Within an era** (the life of one Raft group), a seat is drawn at random, taken once, and never taken again. So this
+   is Raft with crash-stop servers and joint consensus. The leader proposes only when its whole log is applied.
+2. **A view is entered only once committed,** and its id is the last one's plus one. A cut is applied only if it names the
+   newest view, and that view has none. So a later view always knows every cut before it, and no cut can follow it.
+3. **A restarted node gets no event until an entry names its new seat.** That entry was made after the node started, and
+   so follows every view that an earlier life of it can have entered or sealed.
+4. **Every committed entry is on a majority of disks.** A follower answers only after its sync. A returning node takes a
+   leader's log only if it ends no earlier than its own, so readmission never destroys a copy.
+5. **A cold start** opens a new era when too few seats are left. It asks *all* members twice. At the first asking each
+   leaves its seat and draws one that only the convener learns; at the second, each confirms that it still has that
+   one. So between the two there was a moment when no group existed and every log was as reported. By 4, and since only a
+   minority of disks is lost, the log that ends furthest holds every committed entry. Only then are the seats filled.
+6. **Blank disks are counted.** Every founder writes to its disk before the first era can begin, so a blank disk is
+   always a lost one. If half or more are blank, and anything at all shows that there was a cluster, the convener refuses.
+7. **A change of membership** is a view with other members. Its cut commits under the old voters; then the voters change;
+   and only then is the view live. So nothing is ever acknowledged under a membership whose minority could stop Raft.
+
+One asking would not do in 5. Node X answers and restarts; L and M readmit it; L and X commit an entry; L is wiped; L and
+M answer. One disk was lost, all three have answered, and no answer has the entry.
+
+A forced start skips the waiting and the counting, and so voids all of this. It jumps the view's id to the next million.
+If a majority is absent, those present become the whole cluster.
+
+## What we got wrong
+- **"The change is done once the joint configuration is left."** The leader knows that a message before anybody else does.
+  We grew 3 to 5 and wiped two of the first three at that instant: the other three had the entry, but not the news that it was
+  committed, and waited for ever for a majority of the old voters. Now one more entry follows, and the view opens with that.
+  Since a leader proposes only when all before is committed, any entry vouches for its predecessors, on a disk too.
+- **"A log knows its own members."** A cluster grows from 1 to 3, and the first node's disk is put back. Its log says that it is
+  alone, so it started alone, and answered from old data. That is a minority of disks, and within the promise. No protocol can tell
+  such a node from a true one-node cluster. Its configuration file can: a cold start now also waits for every node there that
+  the log has never heard of, and `harbor cluster add` rewrites the file.
+- **A voter must be able to answer a candidate that it has never heard of.** Requests for votes now carry an address.
+- **A new leader greeted only members.** Nodes that had just been removed still had seats, heard nothing, and deposed it, again
+  and again. This showed in 4 of the first 6,000 random runs of the control plane.
+
+## How it is tested
+`views/tests` runs the control plane alone, with torn writes, lost messages, partitions, wipes and changes of membership, and checks
+2 and 3 at every event. Being cheap, it runs 400 seeds in every test run. A second test changes bytes in messages, since the library
+panics on nonsense. `crates/sim/tests/views.rs` has the traps, with real transactions.
+
+## Limits
+- If all of an earlier, smaller membership lose their disks *and* have configuration files from that time, they start a
+  cluster of their own. If their disks were empty, each cluster notices that the other is foreign, and neither is overwritten.
+- The convener is the member with the lowest id, and must reach all others. A partial partition can so delay a cold start.
+- Adding a node while a minority of the *old* membership is being lost is safe only until the cut: from there on, "minority"
+  is counted among the new members.
