@@ -137,7 +137,8 @@ impl Chaos {
         self.active.is_empty() && !self.membership.is_changing() && !evicting
     }
 
-    pub fn strike(&mut self, world: &mut World<impl Body>) {
+    /// The `victim`, if there is one, is the first to be struck.
+    pub fn strike(&mut self, world: &mut World<impl Body>, victim: Option<NodeId>) {
         self.tend(world);
         for id in self.living() {
             if !self.old_disks.contains_key(&id) || self.rng.one_in(3) {
@@ -147,7 +148,10 @@ impl Chaos {
         let kind = self.rng.pick(&self.kinds);
         match kind {
             Kind::Grow | Kind::Shrink if !self.membership.can_change() => return,
-            Kind::Grow => self.touched.extend(self.membership.grow(world, &mut self.rng)),
+            Kind::Grow => {
+                let failing = &self.impaired(world) | &self.emptied;
+                self.touched.extend(self.membership.grow(world, &mut self.rng, &failing));
+            }
             Kind::Shrink => {
                 let failing = if self.keeps_majority() { self.impaired(world) } else { self.emptied.clone() };
                 self.membership.shrink(world, &mut self.rng, &failing);
@@ -155,7 +159,7 @@ impl Chaos {
 
             Kind::BrokenLink => self.break_links(world),
             Kind::Blackout => self.inflict(world, Kind::PowerCut, self.living()),
-            _ => match self.targets(world, kind) {
+            _ => match self.targets(world, kind, victim) {
                 targets if targets.is_empty() => return,
                 targets => self.inflict(world, kind, targets),
             },
@@ -166,9 +170,13 @@ impl Chaos {
     fn inflict(&mut self, world: &mut World<impl Body>, kind: Kind, nodes: Vec<NodeId>) {
         self.touched.extend(&nodes);
         self.emptied.extend(nodes.iter().filter(|_| kind.loses_data()));
+        let longest =
+            if self.rng.one_in(10) { 2 * self.timing.give_up_after } else { 5 * self.timing.suspect_after };
+        let shortest = if self.rng.bool() { self.timing.suspect_after } else { ms(1) };
+        let lasts = self.rng.span(shortest..=longest);
         let undo = match kind {
             Kind::Isolate | Kind::OneWay | Kind::Partial => {
-                Some(Undo::Mend(self.partition(world, kind, &nodes)))
+                Some(Undo::Mend(self.partition(world, kind, &nodes, lasts)))
             }
             _ => nodes.iter().map(|&id| self.inflict_on(world, kind, id)).last().flatten(),
         };
@@ -178,10 +186,7 @@ impl Chaos {
         if may_last && (self.evicts || self.rng.one_in(5)) {
             return self.gone.extend(nodes);
         }
-        let longest =
-            if self.rng.one_in(10) { 2 * self.timing.give_up_after } else { 5 * self.timing.suspect_after };
-        let shortest = if self.rng.bool() { self.timing.suspect_after } else { ms(1) };
-        let until = world.now() + self.rng.span(shortest..=longest);
+        let until = world.now() + lasts;
         if matches!(undo, Undo::Start) && self.rng.bool() {
             for id in nodes {
                 let until = until + self.rng.span(ms(1)..=self.timing.suspect_after);
@@ -229,14 +234,23 @@ impl Chaos {
         }
     }
 
-    fn partition(&mut self, world: &mut World<impl Body>, kind: Kind, nodes: &[NodeId]) -> CutId {
+    fn partition(
+        &mut self,
+        world: &mut World<impl Body>,
+        kind: Kind,
+        nodes: &[NodeId],
+        lasts: Duration,
+    ) -> CutId {
         let others: Vec<_> = world.nodes().into_iter().filter(|id| !nodes.contains(id)).collect();
         match kind {
             Kind::OneWay if self.rng.bool() => world.partition_one_way(nodes, &others),
             Kind::OneWay => world.partition_one_way(&others, nodes),
             Kind::Partial => {
                 let count = self.rng.scale(1..=others.len() as u64) as usize;
-                world.partition(nodes, &self.rng.some(&others, count))
+                let far_side = self.rng.some(&others, count);
+                // Harbor does not route around a cut link: a node that long reaches no leader or hub is cut off.
+                self.touched.extend(far_side.iter().filter(|_| lasts > self.timing.give_up_after / 2));
+                world.partition(nodes, &far_side)
             }
             _ => world.partition(nodes, &others),
         }
@@ -250,8 +264,9 @@ impl Chaos {
     }
 
     /// As many of the first candidates as was drawn, or as the budget allows.
-    fn targets(&mut self, world: &World<impl Body>, kind: Kind) -> Vec<NodeId> {
+    fn targets(&mut self, world: &World<impl Body>, kind: Kind, victim: Option<NodeId>) -> Vec<NodeId> {
         let mut candidates = self.candidates(world);
+        candidates.sort_by_key(|&id| Some(id) != victim);
         let most = match self.rng.u32(..6) {
             0..3 => 1,
             3 => candidates.len().saturating_sub(1) / 2,

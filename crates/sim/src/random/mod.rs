@@ -6,12 +6,13 @@
 //! | Strict serializability, and consistent snapshots | the history |
 //! | No body sees an inconsistent state | shadows, in `clients/job.rs` |
 //! | At most one writable version | every step, in `world/writable.rs` |
-//! | No doubt and no refusal on a node that stays with the majority | each answer, in `trial.rs` |
+//! | No doubt and no refusal on a node that stays with the majority | each answer, in `judge.rs` |
 //! | Once faults stop, all commits within `MAX_RETRIES` | a last wave of traffic, in `trial.rs` |
 //! | With too many disks lost, no wrong answer | [`Severity::Beyond`] |
 
 mod chaos;
 mod dice;
+mod judge;
 mod membership;
 mod plan;
 mod snapshots;

@@ -33,12 +33,16 @@ impl Traffic {
                 streams.push(Stream { work_us: work.as_micros() as f64, ..stream });
             }
         }
-        let largest = if rng.one_in(10) { 8000 } else { 100 };
+        let largest = match rng.u32(..50) {
+            0 if setup.settings.members.len() < 10 => 200_000,
+            0..5 => 8000,
+            _ => 100,
+        };
         let workload = Workload {
             name: "random".into(),
             nodes: setup.settings.members.len().min(objects as usize / 4),
             objects,
-            value_bytes: [8, rng.scale(8..=largest) as usize],
+            value_bytes: [8, rng.scale(largest / 12..=largest) as usize],
             warmup_s: 0.0,
             duration_s: 0.0,
             evict_after_s: None,

@@ -3,14 +3,14 @@
 use super::Passed;
 use super::chaos::Chaos;
 use super::dice::Dice;
+use super::judge::Judge;
 use super::plan::{self, Severity};
 use super::snapshots::Snapshots;
 use super::traffic::Traffic;
 use crate::clients::{Clients, Job};
-use crate::{Ended, Outcome, Setup, World, ms};
+use crate::{Setup, World, ms};
 use fastrand::Rng;
-use harbor_core::client::{Failure, MAX_RETRIES};
-use harbor_core::settings::Scheduler;
+use harbor_core::views::Command;
 use harbor_core::{NodeId, Settings, Time};
 use harbor_workload::Anomaly;
 use std::time::Duration;
@@ -25,8 +25,16 @@ pub(super) struct Trial {
     chaos: Chaos,
     snapshots: Snapshots,
     is_loaded: bool,
+    lookout: Lookout,
     /// What is submitted from this moment on must commit, within the bound on retries.
     calm_since: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lookout {
+    Off,
+    Watching,
+    Saw(NodeId),
 }
 
 impl Trial {
@@ -49,6 +57,7 @@ impl Trial {
             chaos,
             rng,
             is_loaded: false,
+            lookout: Lookout::Off,
             calm_since: Time::NEVER,
         }
     }
@@ -70,7 +79,19 @@ impl Trial {
             }
             self.count_everything();
         }
-        self.verdict()
+        let (views, transactions) = (self.world.view().map_or(0, |view| view.id.0), self.check_history());
+        if self.severity == Severity::Beyond {
+            self.force_a_start();
+        }
+        Passed {
+            nodes: self.settings.members.len(),
+            simulated: self.world.now() - Time(0),
+            transactions,
+            views,
+            fingerprint: self.world.fingerprint(),
+            faults: self.chaos.struck.clone(),
+            rare: self.world.counters().rare,
+        }
     }
 
     pub fn describe(&self) -> String {
@@ -84,7 +105,7 @@ impl Trial {
         if self.severity == Severity::Rough && self.rng.one_in(6) {
             let span = self.rng.span(ms(1)..=self.settings.timing.suspect_after);
             self.run_for(span);
-            self.chaos.strike(&mut self.world);
+            self.chaos.strike(&mut self.world, None);
         }
         self.settle("the start");
         let batch = self.rng.scale(4..=64) as u32;
@@ -92,7 +113,7 @@ impl Trial {
         self.is_loaded = true;
     }
 
-    /// A wave of traffic with a fault in its midst, and perhaps another just as a view is being changed.
+    /// A wave of traffic with a fault in its midst, and perhaps more while the cluster recovers.
     fn episode(&mut self) {
         let timing = self.settings.timing.clone();
         let span = self.rng.span(ms(1)..=timing.suspect_after);
@@ -103,17 +124,29 @@ impl Trial {
         if self.rng.one_in(3) {
             self.begin_snapshot();
         }
-        self.chaos.strike(&mut self.world);
-        while self.rng.one_in(3) {
-            let view_of = |world: &World<Job>| world.view().map(|view| view.id);
-            let (before, end) = (view_of(&self.world), self.world.now() + 3 * timing.suspect_after);
-            self.run_until(end, ms(1), |trial| view_of(&trial.world) > before);
-            let delay = self.rng.span(ms(0)..=8 * timing.widest_rtt + ms(10));
-            self.run_for(delay);
-            self.chaos.strike(&mut self.world);
+        self.chaos.strike(&mut self.world, None);
+        while self.rng.u32(..5) < 2 {
+            self.ambush();
         }
         let rest = self.rng.span(ms(4)..=8 * timing.suspect_after);
         self.run_for(rest);
+    }
+
+    /// Strikes just after some node has entered a view or taken a rare path. Those windows are too short to
+    /// be hit often by chance.
+    fn ambush(&mut self) {
+        let (mut victim, end) = (None, self.world.now() + 6 * self.settings.timing.suspect_after);
+        for _ in 0..self.rng.scale(1..=2 * self.chaos.living().len().min(20) as u64) {
+            self.world.take_novelty();
+            self.lookout = Lookout::Watching;
+            self.run_until(end, ms(10), |trial| trial.lookout != Lookout::Watching);
+            if let Lookout::Saw(node) = std::mem::replace(&mut self.lookout, Lookout::Off) {
+                victim = Some(node);
+            }
+        }
+        let delay = self.rng.span(ms(0)..=8 * self.settings.timing.widest_rtt + ms(10));
+        self.run_for(delay);
+        self.chaos.strike(&mut self.world, victim.filter(|_| self.rng.bool()));
     }
 
     /// Waits until every member serves and is whole, and every transaction has had its answer.
@@ -176,25 +209,31 @@ impl Trial {
         self.run_for(span + timing.give_up_after);
     }
 
-    fn verdict(&mut self) -> Passed {
-        let mut passed = Passed {
-            nodes: self.settings.members.len(),
-            simulated: self.world.now() - Time(0),
-            views: self.world.view().map_or(0, |view| view.id.0),
-            fingerprint: self.world.fingerprint(),
-            rare: self.world.counters().rare,
-            faults: self.chaos.struck.clone(),
-            transactions: 0,
-        };
+    /// Stops every node, and returns how many transactions took effect.
+    fn check_history(&mut self) -> u64 {
         self.clients.close(&mut self.world);
-
         match harbor_workload::check(&self.traffic.workload, &self.clients.logs) {
-            Ok(verified) => passed.transactions = verified.transactions,
+            Ok(verified) => verified.transactions,
             Err(wrong) if wrong.anomaly == Anomaly::IncompleteCensus && self.severity == Severity::Beyond => {
+                0
             }
             Err(wrong) => panic!("{wrong}"),
         }
-        passed
+    }
+
+    /// An operator's word may lose anything, but it must give a cluster that works.
+    fn force_a_start(&mut self) {
+        let living = self.chaos.living();
+        let count = if self.rng.bool() { living.len() } else { self.rng.usize(1..=living.len()) };
+        let nodes = self.rng.some(&living, count);
+        nodes.iter().for_each(|&id| self.world.start(id));
+        let (end, interval) = (self.deadline(), self.settings.timing.suspect_after);
+        while !nodes.iter().all(|&id| self.world.serves_newest(id)) {
+            assert!(self.world.now() < end, "stuck after a forced start\n{}", self.world.describe());
+            self.world.run_for(interval);
+            self.world.command(nodes[0], Command::ForceStart);
+        }
+        self.clients.load(&mut self.world, &nodes, 64, |_| {});
     }
 
     fn add_wave(&mut self, span: Duration, most: u64) {
@@ -219,12 +258,8 @@ impl Trial {
                 return false;
             }
             let pause_at = end.min(self.world.now() + interval).min(self.chaos.next_undo());
-            while self.traffic.next_due() <= pause_at {
-                self.world.run_to(self.traffic.next_due());
-                self.traffic.submit_due(&mut self.world, &mut self.clients);
-            }
-            self.world.run_to(pause_at);
-            if self.chaos.next_undo() == pause_at && self.rng.bool() {
+            self.send_traffic_until(pause_at);
+            if self.chaos.next_undo() == self.world.now() && self.rng.bool() {
                 // A node that comes back is most likely to be wrong in its first moments.
                 self.add_wave(2 * self.settings.timing.widest_rtt + ms(5), 30);
             }
@@ -235,36 +270,19 @@ impl Trial {
         }
         true
     }
-}
 
-/// Checks the promises that are about one transaction's answer.
-struct Judge<'a> {
-    settings: &'a Settings,
-    chaos: &'a Chaos,
-    calm_since: Time,
-}
-
-impl Judge<'_> {
-    fn examine(&self, ended: &Ended<Job>) {
-        let Job::Work(work) = &ended.body else { return };
-        let Ended { ticket, node, outcome, runs, .. } = *ended;
-        let is_calm = ended.submitted_at >= self.calm_since;
-        let is_spared = is_calm || self.chaos.stayed_with_majority(node);
-        let overruns = work.transaction.work > self.settings.timing.body_limit;
-        let allowed = match outcome {
-            Outcome::Committed | Outcome::Failed(Failure::Overloaded) => true,
-            Outcome::Failed(Failure::TimeLimit) => overruns || !is_calm,
-            Outcome::Failed(Failure::Unknown | Failure::Unavailable) | Outcome::Lost => !is_spared,
-            Outcome::Failed(Failure::TooLarge | Failure::OutOfMemory) => false,
-        };
-        assert!(allowed, "{outcome:?} with no excuse, for {ticket:?} on node {node}");
-        // The rivals promise no bound.
-        if is_calm && matches!(self.settings.scheduler, Scheduler::Sweep | Scheduler::Fifo) {
-            let retries = runs.saturating_sub(1).max(ended.trace.retries.into());
-            assert!(
-                retries <= MAX_RETRIES.into(),
-                "too many retries: {retries}, for {ticket:?} on node {node}"
-            );
+    /// Stops early if the lookout sees something.
+    fn send_traffic_until(&mut self, end: Time) {
+        while self.world.now() < end {
+            while self.world.step_before(end.min(self.traffic.next_due())) {
+                if self.lookout == Lookout::Watching
+                    && let Some(node) = self.world.take_novelty()
+                {
+                    self.lookout = Lookout::Saw(node);
+                    return;
+                }
+            }
+            self.traffic.submit_due(&mut self.world, &mut self.clients);
         }
     }
 }

@@ -36,6 +36,7 @@ impl<B: Body> World<B> {
             alarm: Time::NEVER,
             busy_until: Time(0),
             idle_polls: 0,
+            experience: (0, None),
         });
         let life = machine.life;
         self.network.process_started(self.now, id, life);

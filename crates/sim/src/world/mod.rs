@@ -27,7 +27,7 @@ use harbor_core::disk::{File, OpId, OpResult};
 use harbor_core::inspect::Counters;
 use harbor_core::ledger::{Page, Scan, ScanId};
 use harbor_core::views::{Command, Member};
-use harbor_core::{Effect, Lane, Node, NodeId, Packet, Time};
+use harbor_core::{Effect, Lane, Node, NodeId, Packet, Time, ViewId};
 use network::{Arrival, Ends, Life, Network};
 use rustc_hash::{FxHashMap, FxHasher};
 use std::collections::hash_map::Entry;
@@ -54,6 +54,8 @@ pub struct World<B> {
     /// The counters of processes that are gone.
     past_counters: Counters,
     fingerprint: FxHasher,
+    /// The node whose process last reached a rare path, or a view, that was new to it.
+    novelty: Option<NodeId>,
 }
 
 struct Machine<B> {
@@ -82,6 +84,8 @@ struct Process<B> {
     alarm: Time,
     busy_until: Time,
     idle_polls: u32,
+    /// How many rare paths it has reached, and its view.
+    experience: (usize, Option<ViewId>),
 }
 
 enum Event {
@@ -114,6 +118,7 @@ impl<B: Body> World<B> {
             writable: Writable::default(),
             past_counters: Counters::default(),
             fingerprint: FxHasher::default(),
+            novelty: None,
             rng,
             setup,
         };
@@ -154,6 +159,11 @@ impl<B: Body> World<B> {
 
     pub fn take_ended(&mut self) -> Vec<Ended<B>> {
         std::mem::take(&mut self.ended)
+    }
+
+    /// A node that has met something new to it since the last call: a good moment for a fault.
+    pub fn take_novelty(&mut self) -> Option<NodeId> {
+        self.novelty.take()
     }
 
     pub fn command(&mut self, node: NodeId, command: Command) {
@@ -277,6 +287,10 @@ impl<B: Body> World<B> {
             "node {id} got a message that breaks the protocol: {:?}",
             counters.rare
         );
+        let experience = (counters.rare.len(), process.node.view().map(|view| view.id));
+        if std::mem::replace(&mut process.experience, experience) != experience {
+            self.novelty = Some(id);
+        }
         process.idle_polls = if wake <= clock { process.idle_polls + 1 } else { 0 };
         assert!(
             process.idle_polls < MOST_IDLE_POLLS,

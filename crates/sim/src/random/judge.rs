@@ -1,0 +1,39 @@
+//! Checks the promises that are about one transaction's answer.
+
+use super::chaos::Chaos;
+use crate::clients::Job;
+use crate::{Ended, Outcome};
+use harbor_core::client::{Failure, MAX_RETRIES};
+use harbor_core::settings::Scheduler;
+use harbor_core::{Settings, Time};
+
+pub(super) struct Judge<'a> {
+    pub settings: &'a Settings,
+    pub chaos: &'a Chaos,
+    pub calm_since: Time,
+}
+
+impl Judge<'_> {
+    pub fn examine(&self, ended: &Ended<Job>) {
+        let Job::Work(work) = &ended.body else { return };
+        let Ended { ticket, node, outcome, runs, .. } = *ended;
+        let is_calm = ended.submitted_at >= self.calm_since;
+        let is_spared = is_calm || self.chaos.stayed_with_majority(node);
+        let overruns = work.transaction.work > self.settings.timing.body_limit;
+        let allowed = match outcome {
+            Outcome::Committed | Outcome::Failed(Failure::Overloaded) => true,
+            Outcome::Failed(Failure::TimeLimit) => overruns || !is_calm,
+            Outcome::Failed(Failure::Unknown | Failure::Unavailable) | Outcome::Lost => !is_spared,
+            Outcome::Failed(Failure::TooLarge | Failure::OutOfMemory) => false,
+        };
+        assert!(allowed, "{outcome:?} with no excuse, for {ticket:?} on node {node}");
+        // The rivals promise no bound.
+        if is_calm && matches!(self.settings.scheduler, Scheduler::Sweep | Scheduler::Fifo) {
+            let retries = runs.saturating_sub(1).max(ended.trace.retries.into());
+            assert!(
+                retries <= MAX_RETRIES.into(),
+                "too many retries: {retries}, for {ticket:?} on node {node}"
+            );
+        }
+    }
+}
