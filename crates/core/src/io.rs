@@ -8,7 +8,10 @@ use crate::{Effect, Incarnation, NodeId, Settings, Time, views};
 use std::time::Duration;
 
 pub(crate) struct Io {
+    /// Never goes back, or every timer would stand still for as long as the driver's clock had lost.
     pub now: Time,
+    /// How far the driver's clock has jumped back in all.
+    clock_lost: Duration,
     pub me: NodeId,
     pub incarnation: Incarnation,
     pub settings: Settings,
@@ -27,6 +30,7 @@ impl Io {
     pub fn new(now: Time, settings: Settings, incarnation: Incarnation, seed: u64) -> Io {
         Io {
             now,
+            clock_lost: Duration::ZERO,
             me: settings.id,
             incarnation,
             rng: fastrand::Rng::with_seed(seed),
@@ -38,6 +42,15 @@ impl Io {
             next_op: 0,
             settings,
         }
+    }
+
+    pub fn advance(&mut self, drivers_time: Time) {
+        self.clock_lost = self.clock_lost.max(self.now - drivers_time);
+        self.now = drivers_time + self.clock_lost;
+    }
+
+    pub fn in_drivers_time(&self, time: Time) -> Time {
+        if time == Time::NEVER { time } else { Time(0) + (time - (Time(0) + self.clock_lost)) }
     }
 
     /// Sends within the current view, in order, with the link's next packet. `to` may be this node.

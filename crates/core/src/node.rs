@@ -76,7 +76,11 @@ impl Node {
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, packet: Packet) {
-        self.io.now = now;
+        self.io.advance(now);
+        self.open(from, packet);
+    }
+
+    fn open(&mut self, from: NodeId, packet: Packet) {
         let current = self.io.post.view();
         match packet.body {
             Body::Control(message) => self.views.receive(&mut self.io, from, packet.sender, message),
@@ -97,7 +101,7 @@ impl Node {
 
     /// A connection closed, could not be made, or was dropped because its queue overflowed.
     pub fn link_broken(&mut self, now: Time, peer: NodeId, lane: Lane) {
-        self.io.now = now;
+        self.io.advance(now);
         self.views.link_broken(&mut self.io, peer);
         if lane == Lane::Data {
             self.lose_messages(peer);
@@ -105,7 +109,7 @@ impl Node {
     }
 
     pub fn disk_done(&mut self, now: Time, op: OpId, file: File, result: OpResult) {
-        self.io.now = now;
+        self.io.advance(now);
         match (result, file) {
             (Ok(data), File::Views(_)) => self.views.disk_done(&mut self.io, op, data),
             (Ok(data), File::Segment(_)) => self.ledger.disk_done(&mut self.io, op, data),
@@ -115,29 +119,29 @@ impl Node {
 
     /// Accepts a transaction, or refuses it at once. `declared` may be in any order, repeat objects, or be empty.
     pub fn submit(&mut self, now: Time, declared: Wants) -> Result<TxnId, Failure> {
-        self.io.now = now;
+        self.io.advance(now);
         self.member.submit(&mut self.io, declared)
     }
 
     /// Reports what a body did with its `Run` or `Resume`.
     pub fn body_stepped(&mut self, now: Time, run: RunId, step: Step) {
-        self.io.now = now;
+        self.io.advance(now);
         self.member.body_stepped(&mut self.io, run, step);
     }
 
     pub fn scan(&mut self, now: Time, scan: Scan, max_objects: usize) -> ScanId {
-        self.io.now = now;
+        self.io.advance(now);
         self.ledger.scan(&mut self.io, scan, max_objects)
     }
 
     pub fn command(&mut self, now: Time, command: Command) {
-        self.io.now = now;
+        self.io.advance(now);
         self.views.command(&mut self.io, command);
     }
 
     /// Finishes what the inputs began, appends the effects, and returns when to call again at the latest.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
-        self.io.now = now;
+        self.io.advance(now);
         let wake = loop {
             let mut wake = self.views.tick(&mut self.io).min(self.member.tick(&mut self.io));
             wake = wake.min(self.ledger.tick(&mut self.io));
@@ -150,7 +154,8 @@ impl Node {
             }
         };
         effects.append(&mut self.io.effects);
-        wake.min(self.io.post.flush(now, &mut self.io.counters, effects))
+        let wake = wake.min(self.io.post.flush(self.io.now, &mut self.io.counters, effects));
+        self.io.in_drivers_time(wake)
     }
 
     fn probe_links(&mut self) -> Time {
@@ -209,7 +214,7 @@ impl Node {
         }
         self.view = Some(view);
         for (from, packet) in std::mem::take(&mut self.early) {
-            self.receive(self.io.now, from, packet);
+            self.open(from, packet);
         }
     }
 

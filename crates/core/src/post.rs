@@ -167,8 +167,7 @@ impl Post {
         self.waiting.retain(|&to| {
             let link = self.outgoing.get_mut(&to).expect("a waiting peer has a link");
             let due = link.due();
-            // A packet sent in the future means that the clock has jumped back.
-            if (link.last_sent..due).contains(&now) {
+            if now < due {
                 wake = wake.min(due);
                 return true;
             }

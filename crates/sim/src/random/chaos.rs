@@ -217,10 +217,10 @@ impl Chaos {
             Kind::FullDisk => world.set_disk_trouble(id, Some(DiskTrouble::Full)),
             Kind::SlowDisk => world.set_disk_trouble(id, Some(DiskTrouble::Slow(delay))),
             Kind::SlowLinks => world.slow(id, delay),
-            Kind::ClockJump if self.rng.bool() => {
-                world.jump_clock(id, self.rng.scale(1000..=3_600_000_000) as i64)
+            Kind::ClockJump => {
+                let micros = self.rng.scale(1000..=3_600_000_000) as i64;
+                world.jump_clock(id, if self.rng.bool() { micros } else { -micros });
             }
-            Kind::ClockJump => world.jump_clock(id, -(self.rng.scale(1000..=1_000_000) as i64)),
             _ => unreachable!("{kind:?} does not strike node by node"),
         }
         match kind {
