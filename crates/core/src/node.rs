@@ -112,7 +112,12 @@ impl Node {
         self.io.advance(now);
         match (result, file) {
             (Ok(data), File::Views(_)) => self.views.disk_done(&mut self.io, op, data),
-            (Ok(data), File::Segment(_)) => self.ledger.disk_done(&mut self.io, op, data),
+            (Ok(data), File::Segment(_)) => {
+                if self.view.is_some() && self.roles.is_none() {
+                    self.member.note_recovery();
+                }
+                self.ledger.disk_done(&mut self.io, op, data);
+            }
             (Err(error), _) => self.io.effects.push(Effect::Stop(format!("the disk failed: {error}"))),
         }
     }

@@ -96,8 +96,8 @@ fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
         suspect_after,
         // Where no majority is ever lost, nobody on its side may give up, so it must outlast a run of faults.
         give_up_after: match severity {
-            Severity::Rough => suspect_after * rng.u32(5..=20),
-            _ => usual.give_up_after.max(20 * suspect_after),
+            Severity::Calm | Severity::Minority => usual.give_up_after.max(20 * suspect_after),
+            Severity::Rough | Severity::Beyond => suspect_after * rng.u32(5..=20),
         },
     }
 }

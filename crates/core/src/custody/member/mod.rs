@@ -80,6 +80,11 @@ impl Member {
         self.session.join(io, hub);
     }
 
+    /// A view's recovery is moving fragments, so it has a majority. With much data, that may outlast any patience.
+    pub fn note_recovery(&mut self) {
+        self.session.note_progress();
+    }
+
     pub fn link_broken(&mut self, io: &mut Io, peer: NodeId) {
         if self.session.hub() == Some(peer) && self.session.restart(io) {
             self.lose_session();

@@ -1,0 +1,38 @@
+//! Bugs that random runs found, retold as stories: a seed's fate changes with every change to the protocol.
+
+use harbor_core::NodeId;
+use harbor_core::views::Command;
+use harbor_sim::{Setup, Story, ms, txn};
+
+#[test]
+fn a_clock_that_jumps_back_stops_no_timer() {
+    let mut story = Story::with(Setup::new(5).with(|settings| settings.timing.link_pace = ms(1)));
+    let (hub, member) = story.hub_and_member();
+    story.commit(member, txn().add("berth", 1));
+    story.jump_clock(hub, -3_600_000_000);
+    let booking = story.submit(member, txn().add("berth", 1));
+    assert!(story.happens_within(ms(50), |story| story.outcome(booking).is_some()));
+    story.expect("berth", 2);
+}
+
+#[test]
+fn a_long_change_of_membership_leaves_nobody_in_doubt() {
+    let give_up_after = ms(500);
+    let mut story = Story::with(Setup::new(3).with(|settings| {
+        settings.timing.give_up_after = give_up_after;
+        settings.limits.segment_bytes = 8192;
+    }));
+    for batch in 0..60 {
+        let load = (0..100).fold(txn(), |load, number| load.set(&format!("stack {batch} {number}"), 1));
+        story.commit(NodeId(0), load.padded_to(2000));
+    }
+    let (old_view, newcomer) = (story.view().id, story.start_newcomer(0, 0));
+    story.command(NodeId(0), Command::Add(vec![newcomer]));
+    story.run_until("the change begins", |story| story.view().id > old_view);
+    let booking = story.submit(NodeId(0), txn().add("berth", 1));
+    let ended = story.expect_commit(booking);
+    assert!(
+        ended.ended_at - ended.submitted_at > 2 * give_up_after,
+        "the change was too quick to show anything"
+    );
+}
