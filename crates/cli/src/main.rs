@@ -54,9 +54,11 @@ enum Command {
 
 fn main() -> ExitCode {
     // Before anything is allocated, for a huge page cannot be taken back.
-    memory::allow_huge_pages(false);
+    memory::set(memory::Temper::Thrifty);
     let command = Cli::parse().command;
-    memory::allow_huge_pages(!matches!(command, Command::Node(_)));
+    if !matches!(command, Command::Node(_)) {
+        memory::set(memory::Temper::Fast);
+    }
     let result = match command {
         Command::Demo(args) => demo::run(args),
         Command::Node(args) => node::run(args),

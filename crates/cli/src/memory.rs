@@ -1,19 +1,30 @@
-//! The program's allocator, and which nodes get huge pages. `journal/allocator.md` has the measurements.
+//! The program's allocator, and its two tempers. `journal/allocator.md` has the measurements.
 
 use harbor::Harbor;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The allocator asks for huge pages wherever it may. They speed up look-ups in large tables, but nearly
-/// double the size of a plain member, of which a machine may have a thousand.
-pub fn allow_huge_pages(allow: bool) {
-    // Either setting is correct, so a refusal does not matter.
-    let _ = rustix::thread::disable_transparent_huge_pages(!allow);
+#[derive(Clone, Copy, PartialEq)]
+pub enum Temper {
+    /// For a plain member, of which a machine may have a thousand: small pages, given back at once.
+    Thrifty,
+    /// For a process with large tables: huge pages, and freed memory is kept for a while.
+    Fast,
 }
 
-/// Only role holders have large tables.
+pub fn set(temper: Temper) {
+    // Either setting is correct, so a refusal does not matter.
+    let _ = rustix::thread::disable_transparent_huge_pages(temper == Temper::Thrifty);
+    let keep_ms = if temper == Temper::Thrifty { 0 } else { 1000 };
+    // SAFETY: it stores one word, which other threads may read in either state.
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, keep_ms) };
+}
+
+/// Of all nodes, only role holders have large tables.
 pub fn follow_roles(harbor: &Harbor) {
     let me = harbor.id();
-    harbor.watch_views(move |view| allow_huge_pages(view.holders.contains_key(&me)));
+    harbor.watch_views(move |view| {
+        set(if view.holders.contains_key(&me) { Temper::Fast } else { Temper::Thrifty })
+    });
 }
