@@ -1,0 +1,41 @@
+# Measuring without disturbing
+
+The benchmark shares 32 cores and one disk with the 600 processes that it measures. Whatever it spends, Harbor
+appears to spend. And it must not flatter: a generator that stalls with its node hides the very delay that we
+are after.
+
+## The generator is a timer, not a thread
+
+Waking an idle process costs tens of microseconds here. A thread that slept until each due time would add a
+wake-up to every transaction, and another to hand it to the node. So the generator is a callback on the node's
+own loop (`Harbor::at`), and submits through the callback API. In a profile of `small.toml` at 30,000 a second
+(32-core Xeon virtual machine, busy), its own functions, the bodies and the recording included, were about 2%
+of all samples.
+
+SLACK
+
+## Offered load comes from the seed
+
+Each node's arrivals follow from the seed. The report draws them again, and matches the node's log against
+them. A transaction that a stalled or dead node never submitted is unanswered, and latency runs from the due
+time, so nothing that a node does can improve its figures except answering.
+
+## Where a history lives
+
+It must outlive SIGKILL and a wiped disk, and hold each run before that run can commit.
+
+| | Cost a transaction | Trouble |
+|---|---|---|
+| Send it to the benchmark | A packet, and a wait for its receipt before committing | Changes the latency that it measures |
+| `write` to a file | Three system calls | 20 MB a second of write-back on the disk whose syncs we time |
+| Map a file in `/dev/shm` | Stores | Often capped at 64 MB in containers, and left behind by a killed benchmark |
+| **Map an anonymous file that the benchmark holds** | Stores | The history must fit in memory, which is checked before starting |
+
+We built only the last. A node maps 256 KiB of it at a time, so a long run does not show as a growing node.
+
+## A fault's target is counted apart, but not for ever
+
+A paused node's transactions wait out the pause, and would swamp the question of whether *other* nodes
+waited. The fault's own start and end were not enough to set them apart: a restarted node needs a moment to be
+readmitted, and a resumed one has a backlog. So a node remains a target until it commits again. That would
+hide a node that never came back, so the allowance ends after 10 s, and the report gives the time taken.
