@@ -12,7 +12,18 @@ own loop (`Harbor::at`), and submits through the callback API. In a profile of `
 (32-core Xeon virtual machine, busy), its own functions, the bodies and the recording included, were about 2%
 of all samples.
 
-SLACK
+The timer has *slack*: a due transaction may wait a little for a wake-up that the node would have had anyway.
+The wait counts toward its latency. We gave 48 nodes the main job's 250 transactions a second each, and the
+paces of 600 nodes on one machine (3.55 ms a link), on the same machine, very busy. Three runs of each:
+
+| Slack | A plain member's processor time a transaction | Mean wait |
+|---|---|---|
+| None | 136, 127, 128 µs | 0.1 to 0.2 ms |
+| **Half the link's pace** | 119, 115, 114 µs | 0.9 to 1.1 ms |
+| The whole pace | 115, 111, 124 µs | 1.3 to 1.5 ms |
+
+Half is the default, and `--slack-us` changes it. We had expected more than this tenth. The effect on the whole
+latency was lost in the noise.
 
 ## Offered load comes from the seed
 
@@ -36,6 +47,6 @@ We built only the last. A node maps 256 KiB of it at a time, so a long run does 
 ## A fault's target is counted apart, but not for ever
 
 A paused node's transactions wait out the pause, and would swamp the question of whether *other* nodes
-waited. The fault's own start and end were not enough to set them apart: a restarted node needs a moment to be
+waited. The fault's own start and end are not enough to set them apart: a restarted node needs a moment to be
 readmitted, and a resumed one has a backlog. So a node remains a target until it commits again. That would
 hide a node that never came back, so the allowance ends after 10 s, and the report gives the time taken.
