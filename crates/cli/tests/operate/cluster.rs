@@ -103,6 +103,8 @@ fn an_isolated_node_stays_so_across_a_restart_until_it_is_healed() {
     cluster.run("cluster fault kill nodes:2-3");
     cluster.run("cluster start --node 2");
     assert_eq!(cluster.redis::<String>(2, "GET berth:1").unwrap_err().code(), Some("TRYAGAIN"));
+    let status = cluster.run("status");
+    assert!(status.contains("cut off from the majority: node 2.") && !status.contains("force"), "{status}");
     assert_eq!(cluster.http(2, "GET /health", None).0, 200);
     assert_eq!(cluster.http(2, "GET /ready", None).0, 503);
 

@@ -252,8 +252,9 @@ fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, forced: bool) -> Op
         let nodes = list(&missing);
         return Some(if founded {
             format!(
-                "too many nodes have restarted to trust a majority, so the cluster waits for every member; \
-                 start {nodes}, or force a start, which may lose acknowledged writes"
+                "too many nodes are out of reach or have restarted, so these wait for every member; start or \
+                 reconnect {nodes}; only if those are gone for good, force a start, which may lose \
+                 acknowledged writes"
             )
         } else {
             format!("a new cluster waits for all of its first members; start {nodes}")

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 /// Of the different things that nodes say, how many are worth showing.
 const MOST_QUOTED: usize = 4;
+/// How the protocol, which knows nothing of the command line, speaks of `harbor cluster force-start`.
+const FORCE: &str = "force a start";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Diagnosis {
@@ -43,7 +45,7 @@ impl Diagnosis {
         let can_lose = if serving { up.saturating_sub(needed) } else { 0 };
 
         let mut problems = missing_nodes(survey, nodes, serving);
-        problems.extend(quoted_troubles(survey, nodes));
+        problems.extend(quoted_troubles(survey, nodes, serving));
         problems.extend(strays(survey, config, nodes));
         if serving {
             problems.extend(fragile_site(nodes, can_lose));
@@ -122,9 +124,11 @@ fn missing_nodes(survey: &Survey, nodes: &[NodeStatus], serving: bool) -> Vec<Pr
 }
 
 /// The protocol knows best why it is stuck, and its words include the remedy.
-fn quoted_troubles(survey: &Survey, nodes: &[NodeStatus]) -> Vec<Problem> {
+fn quoted_troubles(survey: &Survey, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
     let mut sayers = BTreeMap::<&str, Vec<NodeId>>::new();
-    for status in nodes.iter().filter_map(|node| Some(&survey.reports.get(&node.id)?.status)) {
+    // Nodes that are cut off believe the rest to be dead, and following their advice would split the cluster.
+    let credible = nodes.iter().filter(|node| !serving || node.state != State::Down);
+    for status in credible.filter_map(|node| Some(&survey.reports.get(&node.id)?.status)) {
         for trouble in [&status.views.trouble, &status.ledger.trouble].into_iter().flatten() {
             sayers.entry(trouble).or_default().push(status.id);
         }
@@ -133,10 +137,10 @@ fn quoted_troubles(survey: &Survey, nodes: &[NodeStatus]) -> Vec<Problem> {
     let mut troubles = Vec::from_iter(sayers);
     troubles
         .sort_by_key(|(_, ids)| std::cmp::Reverse((leader.is_some_and(|id| ids.contains(&id)), ids.len())));
+    troubles.retain(|(trouble, _)| !(serving && trouble.contains(FORCE)));
     let problem = |(trouble, ids): (&str, _)| Problem {
         what: format!("From {}: {trouble}.", words::nodes(ids)),
-        // The protocol knows nothing of the command line.
-        advice: trouble.contains("force a start").then(|| "See `harbor cluster force-start`.".to_owned()),
+        advice: trouble.contains(FORCE).then(|| "See `harbor cluster force-start`.".to_owned()),
     };
     troubles.into_iter().take(MOST_QUOTED).map(problem).collect()
 }

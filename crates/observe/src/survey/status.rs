@@ -193,7 +193,7 @@ impl State {
         let counts = status.views.admitted && status.ledger.whole;
         if counts && too_few_to_serve {
             State::Up
-        } else if counts && heard == Some(false) {
+        } else if heard == Some(false) && (counts || status.views.leader.is_none()) {
             State::Down
         } else if counts && status.serving {
             State::Up

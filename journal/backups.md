@@ -1,0 +1,38 @@
+# Backups hold keys and values, not disks
+
+## The problem
+
+A backup must be one consistent state, taken under load, and must fit a cluster of another size.
+
+## Options
+
+| Option | |
+|---|---|
+| Copy data directories | Each holds fragments: any k of them, from the same moment, rebuild a block. That means stopping the cluster, and restoring to the same membership and secret |
+| Read every key in one transaction | A transaction takes 10,000 objects at most, and would hold up every writer |
+| Scan live, and then replay the log | Two mechanisms, and the log is trimmed meanwhile |
+| **Homes keep the old values of what changes, while one node walks a round's state** | Costs memory at homes, in proportion to the writes during the walk. Ends if the view changes |
+
+We built only the last. It is also the library's `snapshot`. The node streams the file's own format, so one chain of
+checksums covers the node, the network and the disk. Each frame's checksum runs on from the one before: with separate
+checksums, a file that lacks a whole frame passes. A restore reads the file twice, so that damage at its end cannot leave
+half of it in the cluster, and then writes it as ordinary transactions, 16 at a time, through any nodes.
+
+## Measured
+
+5 million objects (643 MiB) on 60 nodes in 3 sites 4 ms apart, under 10,000 transactions a second, all verified.
+A 32-core Xeon virtual machine with one virtio disk, shared with other work, so each figure is from one noisy run.
+
+| | | Load average |
+|---|---|---|
+| Backup, 1,024 objects a page | 36.5 s | 55 |
+| Backup, 4,096 objects a page (kept) | 23.4 s | 240 |
+| Restore into 9 nodes | 36.6 s | 44 |
+
+No transaction was refused and no view changed. We could not tell the backup's effect on p99 from the machine's noise.
+
+## What is left
+
+The walk asks for one page at a time, so its speed is set by round trips; asking several homes at once would be the next
+step. Until then, a cluster whose views change more often than a backup takes can never finish one. There are no
+incremental backups.
