@@ -68,3 +68,42 @@ pub(super) fn decode(payload: &[u8], me: &Identity) -> Greeting {
         Ok(hello)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a stranger can reach. Set `HARBOR_FUZZ_INPUTS` for a longer run.
+    #[test]
+    fn mangled_greetings_are_refused_or_keep_their_credentials() {
+        let identity = |id| Identity {
+            cluster: ClusterId([1; 8]),
+            secret_fingerprint: [2; 8],
+            id: NodeId(id),
+            incarnation: Incarnation(3),
+            place: Place::default(),
+        };
+        let hello = Hello { speaker: identity(0), to: NodeId(1), lane: Lane::Data, stream: Some(300) };
+        let seeds = [encode(&Ok(hello)), encode(&Err("no".into()))];
+        let inputs = std::env::var("HARBOR_FUZZ_INPUTS").map_or(200_000, |count| count.parse().unwrap());
+        let (mut rng, mut accepted) = (fastrand::Rng::with_seed(1), 0);
+        for input in 0..inputs {
+            let mut bytes = seeds[input % 2].clone();
+            for _ in 0..rng.u8(1..4) {
+                let (at, byte) = (rng.usize(..bytes.len()), rng.u8(..));
+                match rng.u8(..3) {
+                    0 => bytes[at] = byte,
+                    1 => bytes.insert(at, byte),
+                    _ => _ = bytes.remove(at),
+                }
+            }
+            let _ = frame::decode(&bytes, MAX_GREETING);
+            // An attacker would get the checksum right.
+            if decode(&bytes[frame::HEADER..], &identity(1)).is_ok() {
+                assert!(bytes.windows(8).any(|window| window == [2; 8]));
+                accepted += 1;
+            }
+        }
+        assert!(accepted > 0 && accepted < inputs / 4, "{accepted}");
+    }
+}

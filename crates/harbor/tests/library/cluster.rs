@@ -141,3 +141,15 @@ fn a_node_of_another_cluster_says_why_it_cannot_serve() {
     let why = || stranger.wait_until_serving(Duration::ZERO).unwrap_err().to_string();
     eventually(|| why().contains("belongs to cluster"));
 }
+
+#[test]
+fn a_watcher_is_told_of_the_present_view_and_the_next() {
+    let cluster = Cluster::start(3, |_, _| {});
+    let first = cluster.nodes[0].view().unwrap();
+    let (tell, told) = std::sync::mpsc::channel();
+    let root = usize::from(first.root.0);
+    cluster.nodes[(root + 1) % 3].watch_views(move |view| _ = tell.send(view.root));
+    assert_eq!(told.recv_timeout(PATIENCE), Ok(first.root));
+    cluster.nodes[root].halt();
+    while told.recv_timeout(PATIENCE).unwrap() == first.root {}
+}

@@ -1,0 +1,35 @@
+# The allocator has two tempers
+
+## The problem
+In the first profile of 600 nodes, glibc's `malloc` and its helpers took about 15% of the nodes' time. But the median node
+must stay under 30 MB, of which the program's own shared pages are 13.
+
+## Options
+75 nodes at 250 transactions a second each, one run after the other, on a busy 32-core Xeon virtual machine:
+
+| | processor time a commit, µs | hubs, cores | median node, MB |
+|---|---|---|---|
+| glibc | 213 | 1.65 | 20 |
+| jemalloc | 208 | 1.56 | 20 |
+| mimalloc, without huge pages | 205 | 1.58 | 22 |
+| mimalloc as it comes, with huge pages | 191 | 1.45 | 37 |
+
+So most of the gain is in huge pages, and they break the limit. jemalloc also needs `make`, which our build may not.
+
+Repeating runs showed that the machine's noise was as large as these differences. From then on we ran two 48-node clusters
+*at the same time*, one of each kind. Two equal ones then differ by 2%.
+
+| pair | hubs, cores | members, cores | median node, MB |
+|---|---|---|---|
+| glibc → mimalloc with huge pages for role holders | 0.98 → 0.86, 0.78 → 0.69 | 1.19 → 1.19, 1.07 → 1.21 | 22 → 28, 21 → 28 |
+| that → with no huge pages | 0.76 → 0.83 | 1.15 → 1.14 | 28 → 26 |
+| that → freed pages given back at once | 0.78 → 0.85, 0.71 → 0.81 | 1.12 → 1.12, 1.14 → 1.10 | 26 → 21, 26 → 21 |
+| that → given back at once by plain members only | 0.62 → 0.62 | 1.10 → 1.09 | 27 → 21 |
+
+## What we chose
+mimalloc, tuned by role (`crates/cli/src/memory.rs`). A role holder has huge pages and keeps freed memory for a while:
+that saves a hub 12%. A plain member has neither. Each view sets the temper anew. The library sets no allocator; that
+choice belongs to the program that embeds it.
+
+Our wrong guess was that the 15% could be had back. Members gained nothing from any allocator. They run for some tens of
+microseconds at a time on a cold cache, and `malloc` is probably just where they first touch it.
