@@ -18,6 +18,8 @@ use std::time::Duration;
 /// waits for paused nodes, and so must begin earlier while there are any.
 const SURVEY_LEAD: Micros = 200_000;
 const SURVEY_LEAD_WITH_PAUSED: Micros = 1_400_000;
+/// A fault that comes this soon after a survey does without another, unless roles decide its victims.
+const SURVEY_LASTS: Micros = 2_000_000;
 
 pub struct Faults {
     workload: Workload,
@@ -27,8 +29,10 @@ pub struct Faults {
     steps: VecDeque<Step>,
     /// The victims of rewinds that could be chosen at second 0. `None` until the disks are saved.
     chosen_early: Option<BTreeMap<usize, Vec<usize>>>,
-    /// For the next step, if that begins a fault.
-    survey: Option<ClusterStatus>,
+    /// The latest, and when it was taken.
+    survey: Option<(Micros, ClusterStatus)>,
+    /// Whether that was for the next step.
+    surveyed: bool,
     pub injected: Vec<Injected>,
     /// The last word of each process that we killed.
     pub departed: Vec<Progress>,
@@ -45,6 +49,7 @@ impl Faults {
             workload: workload.clone(),
             chosen_early: None,
             survey: None,
+            surveyed: false,
             injected: Vec::new(),
             departed: Vec::new(),
             seed,
@@ -58,7 +63,7 @@ impl Faults {
         let step = self.steps.front()?;
         Some(match () {
             () if self.chosen_early.is_none() => 0,
-            () if step.undo || self.survey.is_some() => step.at,
+            () if !self.needs_survey(step) => step.at,
             () if self.under(|action| action == Action::Pause).is_empty() => step.at - SURVEY_LEAD,
             () => step.at - SURVEY_LEAD_WITH_PAUSED,
         })
@@ -71,16 +76,19 @@ impl Faults {
             self.save_disks(hosts)?;
             return Ok(None);
         }
-        let said = match (step.undo, self.survey.take()) {
-            (true, _) => self.undo(hosts, step.fault)?,
-            (false, Some(survey)) => self.strike(hosts, step.fault, &survey)?,
-            (false, None) => {
-                self.survey = Some(self.cluster.status());
-                return Ok(None);
-            }
-        };
+        if self.needs_survey(&step) {
+            (self.survey, self.surveyed) = (Some((self.clock.now(), self.cluster.status())), true);
+            return Ok(None);
+        }
         self.steps.pop_front();
-        Ok(Some(said))
+        self.surveyed = false;
+        if step.undo { self.undo(hosts, step.fault) } else { self.strike(hosts, step.fault) }.map(Some)
+    }
+
+    fn needs_survey(&self, step: &Step) -> bool {
+        let by_role = matches!(self.workload.faults[step.fault].target, Target::Role(_) | Target::Holder(_));
+        let recent = self.survey.as_ref().is_some_and(|(taken, _)| step.at < taken + SURVEY_LASTS);
+        !step.undo && !self.surveyed && (by_role || !recent)
     }
 
     /// The nodes that are now under a fault of some kinds.
@@ -122,7 +130,8 @@ impl Faults {
         self.workload.faults[index].target.resolve(&self.workload.topology(), scene, seed)
     }
 
-    fn strike(&mut self, hosts: &mut Hosts, index: usize, survey: &ClusterStatus) -> Result<String> {
+    fn strike(&mut self, hosts: &mut Hosts, index: usize) -> Result<String> {
+        let (_, survey) = self.survey.as_ref().expect("a survey comes before the first fault");
         let fault = &self.workload.faults[index];
         let mut scene = Scene {
             statuses: survey.nodes.iter().map(|status| (status.id.0.into(), status)).collect(),
