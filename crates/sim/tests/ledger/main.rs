@@ -68,12 +68,16 @@ fn await_view_after(story: &mut Story, old: ViewId) {
     story.settle();
 }
 
-/// Adds this many members, in racks of five.
-fn grow(story: &mut Story, more: u16) {
-    let members = story.view().members.len() + usize::from(more);
+/// Asks to add this many members, in racks of five.
+fn add(story: &mut Story, more: u16) {
     let newcomers = (0..more).map(|number| story.start_newcomer(0, 1 + number / 5)).collect();
     let leader = story.leader().expect("there is a leader");
     story.command(leader, Command::Add(newcomers));
+}
+
+fn grow(story: &mut Story, more: u16) {
+    let members = story.view().members.len() + usize::from(more);
+    add(story, more);
     await_members(story, members);
 }
 

@@ -179,9 +179,7 @@ fn fragments_that_rot_under_running_nodes_are_fetched_from_others() {
 fn a_member_that_died_while_joining_is_not_counted_as_a_lost_disk() {
     let mut story = Story::new(3);
     fill(&mut story, NodeId(0), 40);
-    let newcomers = vec![story.start_newcomer(0, 0), story.start_newcomer(0, 0)];
-    let leader = story.leader().expect("there is a leader");
-    story.command(leader, Command::Add(newcomers));
+    add(&mut story, 2);
     story.run_until("they are being added", |story| story.view().members.len() == 5);
     story.cut_power(NodeId(4));
     await_members(&mut story, 5);

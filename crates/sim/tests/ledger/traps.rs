@@ -78,7 +78,10 @@ fn growing_makes_old_writes_durable_among_the_new_members() {
     story.hold_from(hub, others[1], STORE);
     story.commit(hub, txn().set("berth", 1));
     story.break_link(hub, others[1], Lane::Data);
-    grow(&mut story, 2);
+    add(&mut story, 2);
+    story.run_until("five serve", |story| story.view().members.len() == 5 && anyone_serves(story));
+    let view = story.view();
+    story.update_configs(&view.members);
 
     cut_all_power(&mut story);
     story.wipe(hub);
@@ -171,6 +174,7 @@ fn a_deputy_fetches_the_acknowledged_blocks_that_it_missed() {
     let view = story.view();
     let (home, deputy) = (view.shards[0].home, view.shards[0].deputy.expect("the shard has a deputy"));
     let berth = story.name_at(home, "berth");
+    story.commit(home, txn().set(&berth, 10));
     story.run_for(ms(100));
     story.hold_from(home, deputy, "Block {");
     for _ in 0..3 {
@@ -181,7 +185,7 @@ fn a_deputy_fetches_the_acknowledged_blocks_that_it_missed() {
     await_view_after(&mut story, view.id);
     assert_eq!(story.home_of(&berth), deputy);
     assert_eq!(story.reached("ledger: a shard was rebuilt from fragments"), 0);
-    story.expect(&berth, 3);
+    story.expect(&berth, 13);
 }
 
 #[test]
@@ -196,11 +200,12 @@ fn a_wiped_node_is_not_whole_while_it_lacks_a_round_that_it_acknowledged() {
     story.run_for(ms(10));
 
     story.wipe(wiped);
-    story.hold_from(hub, wiped, STORE);
-    story.start(wiped);
-    story.run_until("it is readmitted", |story| story.is_holding(hub, wiped));
     others[..need - 2].iter().for_each(|&node| story.release(hub, node));
     story.expect_commit(booking);
+    // It is welcomed, and then sent none of the rounds that would trim the one that it lost.
+    story.hold_from(hub, wiped, STORE);
+    story.start(wiped);
+    story.run_until("it is readmitted", |story| story.is_whole(wiped) || story.is_holding(hub, wiped));
     story.run_for(ms(50));
     assert!(!story.is_whole(wiped));
 

@@ -176,12 +176,8 @@ impl Survey {
         gaps.extend((next <= durable).then_some(Span { first: next, last: durable }));
         let sources =
             tables.iter().map(|table| table.filter(|table| table.0.next() >= base).map(|table| table.1));
-        let rewrite = view.shards.len() != history.shards
-            || !view
-                .members
-                .iter()
-                .map(|member| member.id)
-                .eq(previous.members.iter().map(|member| member.id));
+        let ids = |members: &[Member]| members.iter().map(|member| member.id).collect::<Vec<_>>();
+        let rewrite = view.shards.len() != history.shards || ids(&view.members) != ids(&previous.members);
         let last = before(next).max(durable);
         (Plan { base, durable, last, sources: sources.collect(), rewrite, losses: None }, gaps)
     }
