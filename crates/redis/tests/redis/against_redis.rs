@@ -20,7 +20,7 @@ const TEMPLATES: &[&str] = &[
     "lpush L F F? V?", "rpush L F F F? F?", "lpushx L F", "rpushx L F V?", "lpop L I?", "rpop L I?", "llen L",
     "lrange L I I", "lrange L 0 -1", "lindex L I", "lset L I V", "ltrim L I I", "lrem L I F", "linsert L B F V",
     "lmove L L E E", "rpoplpush L L", "lmpop 2 L L E", "lmpop 1 L E count I", "lmpop I L L E", "lpos L F",
-    "lpos L F rank I", "lpos L F count I maxlen I", "lpos L F rank I count I",
+    "lpos L F rank R", "lpos L F count I maxlen I", "lpos L F rank R count I",
     "hset H F V", "hset H F N F V", "hmset H F V F N", "hsetnx H F V", "hget H F", "hmget H F F F?", "hdel H F F?",
     "hgetall H", "hkeys H", "hvals H", "hlen H", "hexists H F", "hstrlen H F", "hincrby H F I", "hincrbyfloat H F N",
     "hrandfield H 100 withvalues?", "hrandfield H 0", "hscan H 0", "hscan H 0 match G count I",
@@ -74,7 +74,8 @@ impl Requests {
             "I" | "N" if rarely => {
                 self.pick("9223372036854775807 -9223372036854775808 9223372036854775808 01 +1 -0 x ")
             }
-            "I" => self.rng.i8(-6..7).to_string(),
+            // Redis overflows on the least integer as a rank.
+            "I" | "R" => self.rng.i8(-6..7).to_string(),
             "J" => self.pick("0 0 1 5 20 -1 x"),
             "N" => self
                 .pick("0.1 0.2 -0.3 1 17 -5 1e3 2.5e-7 1e30 .5 5. 123456.789 inf -inf nan 1e5000 1e-30 1e"),

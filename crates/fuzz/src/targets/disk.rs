@@ -1,0 +1,58 @@
+//! An input is a node's disk with one record mangled, or a file cut short. The cluster starts on it, and
+//! runs until it commits again or has had its chance.
+
+use super::Tally;
+use crate::cluster::{Cluster, Disk};
+use crate::mangle::mangle;
+use fastrand::Rng;
+use harbor_core::disk::{ALIGN, File};
+use std::time::Duration;
+
+const INPUTS: usize = 500;
+const STEP: Duration = Duration::from_millis(50);
+
+pub fn episode(rng: &mut Rng, tally: &mut Tally) {
+    let mut cluster = Cluster::start(rng.fork(), vec![Disk::new(); if rng.u8(..16) == 0 { 3 } else { 1 }]);
+    let commits = rng.u64(1..12);
+    while cluster.commits < commits {
+        cluster.offer_work();
+        cluster.run_honestly(STEP);
+    }
+    for _ in 0..INPUTS {
+        let mut disks = cluster.disks.clone();
+        let (file, bytes) = rng.choice(&mut disks[rng.usize(..cluster.disks.len())]).expect("a node that ran has files");
+        damage(rng, *file, bytes);
+        tally.inputs += 1;
+        let mut restarted = Cluster::start(rng.fork(), disks);
+        restarted.offer_work();
+        let serves = (0..100).any(|_| {
+            restarted.run_honestly(STEP);
+            restarted.commits > 0
+        });
+        tally.accepted += u64::from(serves);
+    }
+}
+
+fn damage(rng: &mut Rng, file: File, bytes: &mut Vec<u8>) {
+    // Both formats go on with a checksum, a version and a length, which may or may not count the header.
+    let (magic, header_counts): (&[u8], _) = match file {
+        File::Segment(_) => (b"HbLg", true),
+        File::Views(_) => (b"HRBVIEWS", false),
+    };
+    let starts: Vec<usize> = (0..bytes.len()).step_by(ALIGN).filter(|&at| bytes[at..].starts_with(magic)).collect();
+    let Some(start) = rng.choice(starts).filter(|_| rng.u8(..20) > 0) else {
+        return bytes.truncate(rng.usize(..=bytes.len()));
+    };
+    let (header, field) = (magic.len() + 12, |index: usize| magic.len() + 4 * index..magic.len() + 4 * index + 4);
+    let uncounted = if header_counts { 0 } else { header };
+    let length = u32::from_le_bytes(bytes[start..][field(2)].try_into().expect("four bytes")) as usize + uncounted;
+    let mut record = bytes[start..start + length].to_vec();
+    mangle(rng, &mut record, bytes);
+    if record.len() >= header && rng.u8(..10) > 0 {
+        let length = (record.len() - uncounted) as u32;
+        record[field(2)].copy_from_slice(&length.to_le_bytes());
+        let checksum = crc32fast::hash(&record[field(1).start..]);
+        record[field(0)].copy_from_slice(&checksum.to_le_bytes());
+    }
+    bytes.splice(start..bytes.len().min(start + record.len()), record);
+}

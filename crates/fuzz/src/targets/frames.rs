@@ -1,0 +1,76 @@
+//! An input is one connection to a real node's port for peers: what another node really said on calling
+//! it, mangled.
+
+use super::{Tally, scratch};
+use crate::mangle::mangle;
+use fastrand::Rng;
+use harbor::{Config, Harbor, NodeConfig, NodeId};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
+
+const INPUTS: usize = 10_000;
+const HEADER: usize = 9;
+
+pub fn episode(rng: &mut Rng, tally: &mut Tally) {
+    let (dir, host) = (scratch(), Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), 2));
+    let ports = [0, 1, 2].map(|_| TcpListener::bind((host, 0)).expect("loopback has a free port"));
+    let nodes = (0..).zip(&ports).map(|(id, port)| NodeConfig {
+        peer: port.local_addr().ok().map(|address| address.to_string()),
+        ..NodeConfig::new(NodeId(id), dir.path().join(id.to_string()))
+    });
+    let config = Config::new(nodes.collect());
+    let [port, ..] = { ports };
+    let (address, said) = (port.local_addr().expect("it is bound"), overhear(&config, port));
+
+    let node = Harbor::start(config, NodeId(0)).expect("the node starts");
+    for _ in 0..INPUTS {
+        let mut payloads = [renumbered(&said[0], tally.inputs), said[1].clone(), said[1].clone()];
+        let mut stream = Vec::new();
+        let victim = rng.usize(..=payloads.len());
+        for (index, payload) in payloads.iter_mut().enumerate() {
+            if index == victim {
+                mangle(rng, payload, &said[1]);
+            }
+            stream.extend(frame(payload, rng.u8(..2)));
+        }
+        if victim == payloads.len() {
+            mangle(rng, &mut stream, &said[0]);
+        }
+        let mut caller = TcpStream::connect(address).expect("the node still listens");
+        let (early, late) = stream.split_at(rng.usize(..=stream.len()));
+        let _ = caller.set_nodelay(true).and(caller.write_all(early)).and(caller.write_all(late));
+        let _ = caller.shutdown(Shutdown::Write);
+        // The node must hang up. Only to a caller that it accepts does it name its cluster.
+        let mut answer = Vec::new();
+        let _ = caller.read_to_end(&mut answer);
+        tally.inputs += 1;
+        tally.accepted += u64::from(answer.windows(8).any(|bytes| bytes == node.config().cluster.0));
+    }
+    node.halt();
+}
+
+/// The greeting and the first packet that node 1 sends to whoever listens in node 0's place.
+fn overhear(config: &Config, port: TcpListener) -> [Vec<u8>; 2] {
+    let caller = Harbor::start(config.clone(), NodeId(1)).expect("the node starts");
+    let (mut stream, _) = port.accept().expect("node 1 calls");
+    let said = [(); 2].map(|()| {
+        let mut header = [0; HEADER];
+        stream.read_exact(&mut header).expect("a frame comes");
+        let mut payload = vec![0; u32::from_le_bytes([header[0], header[1], header[2], header[3]]) as usize];
+        stream.read_exact(&mut payload).expect("a frame is whole");
+        payload
+    });
+    caller.halt();
+    said
+}
+
+/// A greeting ends with the number of its connection, and one that is not the highest yet is ignored.
+fn renumbered(greeting: &[u8], number: u64) -> Vec<u8> {
+    postcard::to_extend(&(number + 1), greeting[..greeting.len() - 1].to_vec()).expect("a number can be written")
+}
+
+fn frame(payload: &[u8], flags: u8) -> Vec<u8> {
+    let head = [&(payload.len() as u32).to_le_bytes()[..], &[flags]].concat();
+    let checksum = crc32fast::hash(&[&head, payload].concat());
+    [&head[..], &checksum.to_le_bytes(), payload].concat()
+}

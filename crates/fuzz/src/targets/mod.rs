@@ -1,0 +1,28 @@
+//! What is fuzzed. Each target's `episode` sets something up and gives it many inputs.
+
+pub mod client;
+pub mod disk;
+pub mod frames;
+pub mod packets;
+
+use fastrand::Rng;
+
+#[derive(Default)]
+pub struct Tally {
+    pub inputs: u64,
+    /// Inputs that were not thrown out at first sight. If there are few, the target tests little.
+    pub accepted: u64,
+}
+
+/// Believes a length that it reads.
+pub fn canary(rng: &mut Rng, tally: &mut Tally) {
+    let mut bytes = b"\x05berth".to_vec();
+    crate::mangle::mangle(rng, &mut bytes, b"");
+    tally.inputs += 1;
+    tally.accepted += u64::from(bytes[1..=usize::from(bytes[0])].is_ascii());
+}
+
+/// In memory if possible: syncs are not what is tested here.
+fn scratch() -> tempfile::TempDir {
+    tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).expect("there is a folder for temporary files")
+}
