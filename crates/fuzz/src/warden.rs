@@ -63,7 +63,7 @@ pub fn report() -> u64 {
 }
 
 fn give_up(why: std::fmt::Arguments) -> ! {
-    eprintln!("{why}");
+    eprintln!("{why}\n{}", std::backtrace::Backtrace::capture());
     std::process::abort()
 }
 

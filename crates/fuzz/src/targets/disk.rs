@@ -20,7 +20,8 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
     }
     for _ in 0..INPUTS {
         let mut disks = cluster.disks.clone();
-        let (file, bytes) = rng.choice(&mut disks[rng.usize(..cluster.disks.len())]).expect("a node that ran has files");
+        let disk = rng.choice(&mut disks).expect("there is a node");
+        let (file, bytes) = rng.choice(disk).expect("a node that ran has files");
         damage(rng, *file, bytes);
         tally.inputs += 1;
         let mut restarted = Cluster::start(rng.fork(), disks);

@@ -22,6 +22,7 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
     let [port, ..] = { ports };
     let (address, said) = (port.local_addr().expect("it is bound"), overhear(&config, port));
 
+    let name = postcard::to_stdvec(&config.cluster).expect("it can be written");
     let node = Harbor::start(config, NodeId(0)).expect("the node starts");
     for _ in 0..INPUTS {
         let mut payloads = [renumbered(&said[0], tally.inputs), said[1].clone(), said[1].clone()];
@@ -44,7 +45,7 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
         let mut answer = Vec::new();
         let _ = caller.read_to_end(&mut answer);
         tally.inputs += 1;
-        tally.accepted += u64::from(answer.windows(8).any(|bytes| bytes == node.config().cluster.0));
+        tally.accepted += u64::from(answer.windows(name.len()).any(|bytes| bytes == name));
     }
     node.halt();
 }
