@@ -16,12 +16,18 @@ pub struct ViewId(pub u64);
 
 /// The stamp of a transaction: all that hubs accept in one round becomes durable together, or not at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Round(pub u64);
+pub struct Round(#[serde(deserialize_with = "counter")] pub u64);
 
 impl Round {
     pub fn next(self) -> Round {
         Round(self.0 + 1)
     }
+}
+
+/// No honest count comes near the top of its type, so arithmetic on one that is let in cannot overflow.
+pub(crate) fn counter<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let count = u64::deserialize(deserializer)?;
+    (count < 1 << 60).then_some(count).ok_or_else(|| serde::de::Error::custom("a count is out of range"))
 }
 
 /// The protocol knows an object only by a keyed hash of its name. Names that collide share one object.

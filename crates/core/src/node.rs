@@ -225,7 +225,9 @@ impl Node {
 
     fn go_live(&mut self, cut: &Cut) {
         let Some(view) = self.view.as_ref().filter(|_| !self.io.halted) else { return };
-        self.ledger.go_live(&mut self.io, cut);
+        if !self.ledger.go_live(&mut self.io, cut) {
+            return self.io.nonsense("a cut does not belong to its view");
+        }
         self.roles = Some(Roles::new(&self.io, view, cut.first_round));
         if let Some(cell) = view.cell_of(self.io.me) {
             self.member.join(&self.io, view.cells[cell].hub);

@@ -29,7 +29,8 @@ pub struct Cluster {
 impl Cluster {
     pub fn start(rng: Rng, disks: Vec<Disk>) -> Cluster {
         let nodes = disks.iter().map(|_| None).collect();
-        let mut cluster = Cluster { rng, disks, in_flight: VecDeque::new(), commits: 0, now: Time(1 << 40), nodes };
+        let mut cluster =
+            Cluster { rng, disks, in_flight: VecDeque::new(), commits: 0, now: Time(1 << 40), nodes };
         cluster.ids().for_each(|id| cluster.boot(id));
         cluster
     }
@@ -46,9 +47,13 @@ impl Cluster {
     pub fn boot(&mut self, id: NodeId) {
         let member = |id: NodeId| Member { id, site: id.0 / 4, rack: id.0 / 2 % 2, address: String::new() };
         let mut settings = Settings::new(id, self.ids().map(member).collect());
+        // Disks here take no time, so only this keeps rounds apart.
+        settings.timing.round_pace = Duration::from_millis(1);
+        settings.cell_size = Some(3);
         settings.limits.segment_bytes = 32 << 10;
         settings.limits.resting_bytes = 400;
-        let files = self.disks[usize::from(id.0)].iter().map(|(&file, bytes)| (file, bytes.len() as u64)).collect();
+        let files =
+            self.disks[usize::from(id.0)].iter().map(|(&file, bytes)| (file, bytes.len() as u64)).collect();
         let boot = Boot { incarnation: Incarnation(self.rng.u64(..)), seed: self.rng.u64(..), files };
         if self.nodes[usize::from(id.0)].replace((Node::new(self.now, settings, boot), self.now)).is_some() {
             self.in_flight.retain(|(from, to, _)| ![*from, *to].contains(&id));
@@ -58,7 +63,9 @@ impl Cluster {
 
     /// Tells `id` that it has lost its connections to `peer`.
     pub fn break_links(&mut self, id: NodeId, peer: NodeId) {
-        self.give(id, |node, now| [Lane::Control, Lane::Data].into_iter().for_each(|lane| node.link_broken(now, peer, lane)));
+        self.give(id, |node, now| {
+            [Lane::Control, Lane::Data].into_iter().for_each(|lane| node.link_broken(now, peer, lane))
+        });
     }
 
     /// Submits a transaction on a few of a few objects, or now and then a scan.
@@ -101,14 +108,17 @@ impl Cluster {
 
     /// Gives a node an input, and carries out all that follows from it on that node.
     fn give(&mut self, id: NodeId, input: impl FnOnce(&mut Node, Time)) {
-        let Some((mut node, _)) = self.nodes.get_mut(usize::from(id.0)).and_then(Option::take) else { return };
+        let Some((mut node, _)) = self.nodes.get_mut(usize::from(id.0)).and_then(Option::take) else {
+            return;
+        };
         input(&mut node, self.now);
-        for _ in 0..MOST_POLLS {
+        for polls in 0.. {
             let mut effects = Vec::new();
             let wake = node.poll(self.now, &mut effects);
             if effects.is_empty() {
                 return self.nodes[usize::from(id.0)] = Some((node, wake));
             }
+            assert!(polls < MOST_POLLS, "node {id} never comes to rest: {:?}", effects[0]);
             for effect in effects {
                 match effect {
                     Effect::Send(to, packet) => self.in_flight.push_back((id, to, packet)),
@@ -116,14 +126,15 @@ impl Cluster {
                         let read = operate(&mut self.disks[usize::from(id.0)], file, op);
                         node.disk_done(self.now, op_id, file, Ok(read));
                     }
-                    Effect::Client(Call::Run(run, objects) | Call::Resume(run, objects)) => self.play(&mut node, run, objects),
+                    Effect::Client(Call::Run(run, objects) | Call::Resume(run, objects)) => {
+                        self.play(&mut node, run, objects)
+                    }
                     Effect::Client(Call::Done(_, result, _)) => self.commits += u64::from(result.is_ok()),
                     Effect::Stop(_) => return,
                     _ => {}
                 }
             }
         }
-        panic!("node {id} never comes to rest");
     }
 
     /// A body that mostly writes what it was given, and sometimes wants more.

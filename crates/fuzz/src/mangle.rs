@@ -14,7 +14,10 @@ pub fn mangle(rng: &mut Rng, bytes: &mut Vec<u8>, other: &[u8]) {
             9..=11 => (1, extreme_number(rng)),
             12 => (some, Vec::new()),
             13 => (0, (0..some).map(|_| rng.u8(..)).collect()),
-            14 => (rng.usize(..64), other[rng.usize(..=other.len())..].iter().take(rng.usize(..64)).copied().collect()),
+            14 => (
+                rng.usize(..64),
+                other[rng.usize(..=other.len())..].iter().take(rng.usize(..64)).copied().collect(),
+            ),
             _ => (bytes.len(), Vec::new()),
         };
         bytes.splice(at..bytes.len().min(at + removed), inserted);

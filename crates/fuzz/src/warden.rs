@@ -57,7 +57,7 @@ pub fn oversee(seed: u64, episode: impl FnOnce()) {
 
 /// Lists the panics, and returns how many there were.
 pub fn report() -> u64 {
-    let panics = PANICS.lock();
+    let panics = std::mem::take(&mut *PANICS.lock());
     panics.iter().for_each(|(place, (count, story))| println!("{count:>6} × {place}: {story}"));
     panics.values().map(|(count, _)| count).sum()
 }

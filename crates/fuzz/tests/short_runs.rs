@@ -12,7 +12,8 @@ fn fuzz(target: &str, inputs: u64) -> (bool, String) {
 fn survives(target: &str, inputs: u64) {
     let (survived, report) = fuzz(target, inputs);
     assert!(survived, "{report}");
-    let accepted: u64 = report.rsplit("; ").nth(1).and_then(|part| part.split(' ').next()?.parse().ok()).unwrap();
+    let accepted: u64 =
+        report.rsplit("; ").nth(1).and_then(|part| part.split(' ').next()?.parse().ok()).unwrap();
     assert!(accepted > inputs / 10, "too few inputs got anywhere: {report}");
 }
 

@@ -82,6 +82,14 @@ pub(super) fn before(round: Round) -> Round {
 }
 
 impl Cut {
+    /// Whether a cut from a peer or a disk is safe to work with, as that of this many members.
+    pub(crate) fn fits(&self, members: usize) -> bool {
+        let History { shards, epochs, .. } = &self.history;
+        (1..=members).contains(shards)
+            && !epochs.is_empty()
+            && epochs.iter().all(|epoch| (1..=members).contains(&epoch.k))
+    }
+
     pub(super) fn progress(&self) -> Progress {
         let History { lineage, base, .. } = self.history;
         Progress { view: self.history.tag().view, lineage, durable: before(self.first_round), base }
@@ -89,6 +97,12 @@ impl Cut {
 }
 
 impl History {
+    #[cfg(test)]
+    pub(crate) fn begun_by(view: &View) -> History {
+        let epoch = Epoch { tag: Tag::of(view), first: Round(1), k: view.k };
+        History { lineage: epoch.tag, shards: view.shards.len(), base: epoch.first, epochs: vec![epoch] }
+    }
+
     /// The view that the cut opens.
     pub(super) fn tag(&self) -> Tag {
         self.epochs.last().map_or(Tag::default(), |epoch| epoch.tag)

@@ -116,10 +116,10 @@ impl Ledger {
     }
 
     /// From here on, a home can [`Ledger::read`] its shards. Its messages may arrive before this call.
-    pub fn go_live(&mut self, io: &mut Io, cut: &Cut) {
-        let Some(roles) = self.roles.as_mut().filter(|roles| Tag::of(&roles.view) == cut.history.tag())
-        else {
-            return;
+    /// Returns false if the cut is not one that this view's recovery could have made.
+    pub fn go_live(&mut self, io: &mut Io, cut: &Cut) -> bool {
+        let Some(roles) = self.roles.as_mut().filter(|roles| roles.could_have_made(cut)) else {
+            return false;
         };
         roles.live = true;
         self.keeper.go_live(cut);
@@ -130,6 +130,7 @@ impl Ledger {
         if let Some(steward) = &mut roles.steward {
             steward.go_live(io, &roles.view, &mut self.replicas, cut);
         }
+        true
     }
 
     pub fn receive(&mut self, io: &mut Io, from: NodeId, message: Message) {
@@ -253,6 +254,11 @@ impl Ledger {
 }
 
 impl Roles {
+    fn could_have_made(&self, cut: &Cut) -> bool {
+        let ready = self.steward.as_ref().is_none_or(|steward| steward.is_ready());
+        ready && Tag::of(&self.view) == cut.history.tag()
+    }
+
     fn trouble(&self) -> Option<String> {
         let recovery = self.coordinator.as_ref().and_then(|coordinator| coordinator.trouble());
         recovery.or_else(|| self.steward.as_ref()?.trouble(&self.view))

@@ -49,8 +49,12 @@ impl Steward {
         }
     }
 
+    /// A cut is proposed only once every hub is.
+    pub fn is_ready(&self) -> bool {
+        matches!(self.phase, Phase::Ready)
+    }
+
     pub fn go_live(&mut self, io: &mut Io, view: &View, replicas: &mut Replicas, cut: &Cut) {
-        assert!(matches!(self.phase, Phase::Ready), "a cut is proposed only once every hub is ready");
         self.phase = Phase::Live(before(cut.first_round));
         self.hub.go_live(cut.progress());
         self.apply(io, view, replicas);

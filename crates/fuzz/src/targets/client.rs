@@ -17,7 +17,8 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
     let dir = scratch();
     let service = Service::new(&Harbor::open(dir.path()).expect("the node starts"));
     let word = |word: &str| word.replace('·', " ").into_bytes();
-    let samples: Vec<Vec<Vec<u8>>> = REQUESTS.lines().map(|line| line.split(' ').map(word).collect()).collect();
+    let samples: Vec<Vec<Vec<u8>>> =
+        REQUESTS.lines().map(|line| line.split(' ').map(word).collect()).collect();
     let mut session = Session::new(&service);
     for _ in 0..INPUTS {
         let mut input: Vec<u8> = (0..rng.usize(1..4)).flat_map(|_| request(rng, &samples)).collect();
@@ -27,14 +28,16 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
             mangle(rng, &mut input, &other);
         }
         let (mut output, (early, late)) = (Vec::new(), input.split_at(rng.usize(..=input.len())));
-        let mut goes_on = |bytes| session.receive(bytes, &mut output).expect("a vector takes any write").is_continue();
+        let mut goes_on =
+            |bytes| session.receive(bytes, &mut output).expect("a vector takes any write").is_continue();
         // Garbage may leave the parser waiting for megabytes, which would swallow the next inputs.
         if !(goes_on(early) && goes_on(late)) || garbled && rng.bool() {
             session = Session::new(&service);
         }
         let mut rest = &output[..];
         while !rest.is_empty() {
-            rest = skip_reply(rest).unwrap_or_else(|| panic!("{} got a malformed reply", input.escape_ascii()));
+            rest =
+                skip_reply(rest).unwrap_or_else(|| panic!("{} got a malformed reply", input.escape_ascii()));
         }
         tally.inputs += 1;
         tally.accepted += u64::from(output.first().is_some_and(|&kind| kind != b'-'));
@@ -60,7 +63,8 @@ fn request(rng: &mut Rng, samples: &[Vec<Vec<u8>>]) -> Vec<u8> {
         let quoted = words.iter().map(|word| format!("\"{}\"", word.escape_ascii()));
         return (quoted.collect::<Vec<_>>().join(" ") + "\r\n").into();
     }
-    let bulks = words.iter().flat_map(|word| [format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
+    let bulks =
+        words.iter().flat_map(|word| [format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
     format!("*{}\r\n", words.len()).bytes().chain(bulks).collect()
 }
 
@@ -72,7 +76,9 @@ fn skip_reply(bytes: &[u8]) -> Option<&[u8]> {
     match kind {
         b'$' | b'*' if text == b"-1" => Some(rest),
         b'$' | b'=' => rest.get(count()?..)?.strip_prefix(b"\r\n"),
-        b'*' | b'~' | b'%' => (0..count()? << u8::from(*kind == b'%')).try_fold(rest, |rest, _| skip_reply(rest)),
+        b'*' | b'~' | b'%' => {
+            (0..count()? << u8::from(*kind == b'%')).try_fold(rest, |rest, _| skip_reply(rest))
+        }
         _ => b"+-:_#,".contains(kind).then_some(rest),
     }
 }

@@ -40,13 +40,16 @@ fn damage(rng: &mut Rng, file: File, bytes: &mut Vec<u8>) {
         File::Segment(_) => (b"HbLg", true),
         File::Views(_) => (b"HRBVIEWS", false),
     };
-    let starts: Vec<usize> = (0..bytes.len()).step_by(ALIGN).filter(|&at| bytes[at..].starts_with(magic)).collect();
+    let starts: Vec<usize> =
+        (0..bytes.len()).step_by(ALIGN).filter(|&at| bytes[at..].starts_with(magic)).collect();
     let Some(start) = rng.choice(starts).filter(|_| rng.u8(..20) > 0) else {
         return bytes.truncate(rng.usize(..=bytes.len()));
     };
-    let (header, field) = (magic.len() + 12, |index: usize| magic.len() + 4 * index..magic.len() + 4 * index + 4);
+    let (header, field) =
+        (magic.len() + 12, |index: usize| magic.len() + 4 * index..magic.len() + 4 * index + 4);
     let uncounted = if header_counts { 0 } else { header };
-    let length = u32::from_le_bytes(bytes[start..][field(2)].try_into().expect("four bytes")) as usize + uncounted;
+    let length =
+        u32::from_le_bytes(bytes[start..][field(2)].try_into().expect("four bytes")) as usize + uncounted;
     let mut record = bytes[start..start + length].to_vec();
     mangle(rng, &mut record, bytes);
     if record.len() >= header && rng.u8(..10) > 0 {

@@ -67,7 +67,8 @@ fn overhear(config: &Config, port: TcpListener) -> [Vec<u8>; 2] {
 
 /// A greeting ends with the number of its connection, and one that is not the highest yet is ignored.
 fn renumbered(greeting: &[u8], number: u64) -> Vec<u8> {
-    postcard::to_extend(&(number + 1), greeting[..greeting.len() - 1].to_vec()).expect("a number can be written")
+    postcard::to_extend(&(number + 1), greeting[..greeting.len() - 1].to_vec())
+        .expect("a number can be written")
 }
 
 fn frame(payload: &[u8], flags: u8) -> Vec<u8> {

@@ -24,5 +24,7 @@ pub fn canary(rng: &mut Rng, tally: &mut Tally) {
 
 /// In memory if possible: syncs are not what is tested here.
 fn scratch() -> tempfile::TempDir {
-    tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).expect("there is a folder for temporary files")
+    tempfile::tempdir_in("/dev/shm")
+        .or_else(|_| tempfile::tempdir())
+        .expect("there is a folder for temporary files")
 }

@@ -204,7 +204,9 @@ pub fn lpos(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (mut options, mut rank, mut count, mut depth) = (Options(&args[3..]), 1, None, 0);
     while let Some(word) = options.word() {
         match &word[..] {
-            b"rank" => rank = Some(symmetric(options.value()?)?).filter(|&rank| rank != 0).ok_or(ZERO_RANK)?,
+            b"rank" => {
+                rank = Some(symmetric(options.value()?)?).filter(|&rank| rank != 0).ok_or(ZERO_RANK)?
+            }
             b"count" => count = Some(at_least(0, options.value()?, "ERR COUNT can't be negative")?),
             b"maxlen" => depth = at_least(0, options.value()?, "ERR MAXLEN can't be negative")?,
             _ => return Err(SYNTAX.into()),

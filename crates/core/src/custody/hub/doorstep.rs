@@ -72,6 +72,9 @@ impl Doorstep {
             self.advance(object, ledger.watermark(), rounds);
         }
         for (object, to) in self.fetches.drain(..) {
+            if self.view.home_of(object) != io.me {
+                return io.nonsense("an object was fetched from a node that is not its home");
+            }
             let parcel = Parcel { value: ledger.read(object), ..Parcel::default() };
             send_parcel(io, &self.view, object, parcel, Destination::Turn(to), false);
         }

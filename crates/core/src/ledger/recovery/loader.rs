@@ -16,6 +16,9 @@ use crate::{NodeId, ObjectId, Round, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+/// In rounds, and far beyond any that a root would honestly plan.
+const LONGEST_TAIL: u64 = 1 << 20;
+
 pub(in crate::ledger) struct Loader {
     pub plan: Plan,
     /// By this node's shards.
@@ -39,7 +42,9 @@ struct Copying {
 impl Loader {
     pub fn new(io: &mut Io, view: &View, replicas: &mut Replicas, plan: Plan) -> Option<Loader> {
         let old_shards = view.previous.as_ref().map_or(0, |cut| cut.history.shards);
-        if plan.sources.len() != old_shards || plan.last < plan.durable {
+        if plan.sources.len() != old_shards
+            || !(plan.durable.0..plan.durable.0 + LONGEST_TAIL).contains(&plan.last.0)
+        {
             return None;
         }
         let mut loader =

@@ -31,6 +31,7 @@ pub(super) type Key = (Tag, Round);
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Label {
     /// Counts records.
+    #[serde(deserialize_with = "crate::ids::counter")]
     pub serial: u64,
     /// Where the log stood when this disk was found empty.
     pub born: Option<Horizon>,

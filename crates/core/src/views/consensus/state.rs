@@ -200,7 +200,7 @@ impl State {
 
     /// Only the newest view takes a cut, and only one: a later view's recovery may already rely on that.
     fn apply_cut(&mut self, view: ViewId, cut: Cut) {
-        if !self.awaits_cut(view) {
+        if !self.awaits_cut(view) || !cut.fits(self.view_members().len()) {
             return;
         }
         let newest = self.newest.as_mut().expect("a view awaits its cut");
@@ -258,6 +258,8 @@ impl State {
             && sorted(&self.members_before)
             && sorted(&self.joining)
             && self.last_deal().is_none_or(|deal| deal.fits(self.view_members()))
+            && self.cut_before.as_ref().is_none_or(|cut| cut.fits(self.members_before.len()))
+            && self.cut().is_none_or(|cut| cut.fits(cut.members.len()))
     }
 }
 

@@ -384,7 +384,7 @@ impl Process {
             let cut = Cut {
                 members: view.members.clone(),
                 first_round: Round(view.id.0),
-                history: Default::default(),
+                history: crate::ledger::History::begun_by(&view),
             };
             self.views.propose_cut(&mut self.io, view.id, cut);
         }
