@@ -240,7 +240,9 @@ impl Shelf {
         let Some(mut parcel) = parcel else {
             return io.nonsense("a hub was told to give what it has given away");
         };
-        debug_assert!(parcel.copy_of.is_none_or(|cell| cell == self.cell));
+        if parcel.copy_of.is_some_and(|cell| cell != self.cell) {
+            return io.nonsense("a hub was told to give another hub's copy");
+        }
         self.value_bytes -= parcel.value.len();
         // A writer takes its value from the original, and a home has it already.
         if parcel.copy_of.is_some() || matches!(to, Destination::Home(_)) {
