@@ -9,7 +9,7 @@ use std::io::{Read, Write};
 use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
 
 const INPUTS: usize = 10_000;
-const HEADER: usize = 9;
+const HEADER: usize = 8;
 
 pub fn episode(rng: &mut Rng, tally: &mut Tally) {
     let (dir, host) = (scratch(), Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), 2));
@@ -32,7 +32,7 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
             if index == victim {
                 mangle(rng, payload, &said[1]);
             }
-            stream.extend(frame(payload, rng.u8(..2)));
+            stream.extend(frame(payload));
         }
         if victim == payloads.len() {
             mangle(rng, &mut stream, &said[0]);
@@ -71,8 +71,9 @@ fn renumbered(greeting: &[u8], number: u64) -> Vec<u8> {
         .expect("a number can be written")
 }
 
-fn frame(payload: &[u8], flags: u8) -> Vec<u8> {
-    let head = [&(payload.len() as u32).to_le_bytes()[..], &[flags]].concat();
-    let checksum = crc32fast::hash(&[&head, payload].concat());
-    [&head[..], &checksum.to_le_bytes(), payload].concat()
+fn frame(payload: &[u8]) -> Vec<u8> {
+    let length = payload.len() as u32;
+    let mut checksum = crc32fast::Hasher::new_with_initial(!length);
+    checksum.update(payload);
+    [&length.to_le_bytes(), &checksum.finalize().to_le_bytes(), payload].concat()
 }
