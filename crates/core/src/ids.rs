@@ -24,10 +24,14 @@ impl Round {
     }
 }
 
-/// No honest count comes near the top of its type, so arithmetic on one that is let in cannot overflow.
+/// Peers and disks may name no greater count, so that arithmetic on what they say cannot overflow.
+pub(crate) const LARGEST_COUNT: u64 = 1 << 60;
+
 pub(crate) fn counter<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     let count = u64::deserialize(deserializer)?;
-    (count < 1 << 60).then_some(count).ok_or_else(|| serde::de::Error::custom("a count is out of range"))
+    (count <= LARGEST_COUNT)
+        .then_some(count)
+        .ok_or_else(|| serde::de::Error::custom("a count is out of range"))
 }
 
 /// The protocol knows an object only by a keyed hash of its name. Names that collide share one object.

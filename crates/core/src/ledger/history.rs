@@ -75,7 +75,7 @@ pub(super) enum Coverage {
     Unknown,
 }
 
-pub(super) const ENDLESS: Round = Round(u64::MAX);
+pub(super) const ENDLESS: Round = Round(crate::ids::LARGEST_COUNT);
 
 pub(super) fn before(round: Round) -> Round {
     Round(round.0.saturating_sub(1))
@@ -100,7 +100,13 @@ impl History {
     #[cfg(test)]
     pub(crate) fn begun_by(view: &View) -> History {
         let epoch = Epoch { tag: Tag::of(view), first: Round(1), k: view.k };
-        History { lineage: epoch.tag, shards: view.shards.len(), base: epoch.first, epochs: vec![epoch] }
+        History {
+            lineage: epoch.tag,
+            shards: view.shards.len(),
+            base: epoch.first,
+            epochs: vec![epoch],
+            ..History::default()
+        }
     }
 
     /// The view that the cut opens.
