@@ -140,6 +140,11 @@ impl Post {
         link.pace_us = link.pace_us.min(pace.as_micros() as u64);
     }
 
+    /// Whether anything has been sent to that peer in this view.
+    pub fn has_link(&self, to: NodeId) -> bool {
+        to == self.me || self.outgoing.contains_key(&to)
+    }
+
     pub fn has_used(&self) -> bool {
         !self.used.is_empty()
     }

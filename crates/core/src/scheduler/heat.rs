@@ -55,6 +55,12 @@ impl Heat {
         })
     }
 
+    /// Among the marked objects.
+    pub fn longest_line(&self, claims: &[Claim]) -> u32 {
+        let lines = claims.iter().filter(|claim| claim.hot).filter_map(|claim| self.lines.get(&claim.object));
+        lines.map(|line| line.writers + line.readers).max().unwrap_or(0)
+    }
+
     /// The hottest of the marked objects, and its tour.
     fn hottest(&self, claims: &[Claim]) -> Option<(ObjectId, ObjectId)> {
         let ranked =

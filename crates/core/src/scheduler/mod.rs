@@ -41,8 +41,8 @@ pub(crate) struct Scheduler {
 struct Flight {
     claims: SmallVec<[Claim; 8]>,
     admitted: Time,
-    /// The tour and the batch of it, if it was parked.
-    swept: Option<(ObjectId, u64)>,
+    /// Its tour, if it was parked.
+    swept: Option<ObjectId>,
 }
 
 pub(crate) enum Offer {
@@ -76,7 +76,7 @@ impl Scheduler {
             self.take_off(io.now, &request, None);
             return Offer::Admit(request);
         };
-        let tour = self.tours.entry(name).or_insert_with(Tour::new);
+        let tour = self.tours.entry(name).or_insert_with(|| Tour::new(io.now));
         // Only a transaction that has not begun is refused: one that has was promised an end.
         if request.priority == 0 && tour.is_overloaded(io.now) {
             io.reached("scheduler: an overloaded object refuses");
@@ -94,9 +94,9 @@ impl Scheduler {
     pub fn sweep(&mut self, now: Time) -> Option<Box<Request>> {
         while let Some(&name) = self.stirred.last() {
             let tour = self.tours.get_mut(&name).expect("a stirred tour exists");
-            if let Some((batch, Parked { since, mut request })) = tour.next(now, self.turnaround) {
+            if let Some(Parked { since, mut request }) = tour.next(|claims| self.heat.longest_line(claims)) {
                 request.age_us = request.age_us.saturating_add(now.0.saturating_sub(since.0));
-                self.take_off(now, &request, Some((name, batch)));
+                self.take_off(now, &request, Some(name));
                 return Some(request);
             }
             tour.stirred = false;
@@ -129,7 +129,7 @@ impl Scheduler {
         self.heat.knows(object)
     }
 
-    fn take_off(&mut self, now: Time, request: &Request, swept: Option<(ObjectId, u64)>) {
+    fn take_off(&mut self, now: Time, request: &Request, swept: Option<ObjectId>) {
         self.heat.admit(&request.claims);
         let claims = SmallVec::from_slice(&request.claims);
         self.flights.insert(request.ticket, Flight { claims, admitted: now, swept });
@@ -137,9 +137,12 @@ impl Scheduler {
 
     fn land(&mut self, ran: Option<Time>, flight: &Flight) {
         self.heat.finish(&flight.claims, flight.swept.is_some());
-        if let Some((name, batch)) = flight.swept {
+        if let Some(name) = flight.swept {
             let tour = self.tours.get_mut(&name).expect("a tour lasts as long as its flights");
-            tour.landed(batch, ran, self.turnaround);
+            match ran {
+                Some(now) => tour.ran(now - flight.admitted, self.turnaround),
+                None => tour.withdrawn(),
+            }
             self.stir(name);
         }
     }

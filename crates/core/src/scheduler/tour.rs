@@ -1,23 +1,27 @@
-//! One hot spot's sweep: parked requests go in tree order, a batch at a time, round and round.
+//! One hot spot's sweep: parked requests are admitted in tree order, round and round.
 //!
-//! The depth, how many batches are admitted ahead, is a congestion window. Too shallow, and the hot object
-//! waits for news to reach this vertex and for the next batch's cold objects to arrive. Too deep, and those
-//! cold objects wait in line, and late arrivals miss a lap that they could have made.
+//! How far ahead is a congestion window: the longest line that the tour may put on any one object. Too short,
+//! and the object waits for news to reach this vertex and for cold objects to arrive. Too long, and those cold
+//! objects wait in line, and late arrivals miss a lap that they could have made. So the window is steered
+//! until a swept request takes a little longer than one that meets nobody.
 //!
 //! Invariant: the cursor never skips a stop, and takes only what was there when it came. So a request waits
 //! for one lap at most.
 
 use crate::Time;
-use crate::directory::Request;
+use crate::directory::{Claim, Request};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-const FIRST_DEPTH: f32 = 4.0;
-const MAX_DEPTH: f32 = 64.0;
-const BATCH_SIZES: (usize, usize) = (4, 512);
-/// A backlog that would take this long to serve is refused more.
-const OVERLOAD: Duration = Duration::from_secs(2);
+const LEAST_WINDOW: f32 = 4.0;
+const FIRST_WINDOW: f32 = 16.0;
+const LARGEST_WINDOW: f32 = 4096.0;
+/// How long a swept request should take, as a multiple of an undisturbed one's time.
+const AIM: f32 = 1.75;
+/// A backlog is refused more once it has this many requests, and would take two periods to serve.
+const BACKLOG: usize = 512;
+const PERIOD: Duration = Duration::from_secs(1);
 
 pub(super) struct Tour {
     /// By cell; at a hub, by member. Oldest first.
@@ -26,28 +30,20 @@ pub(super) struct Tour {
     /// What is left of the stop at the cursor, in order of admission.
     visiting: VecDeque<Parked>,
     parked: usize,
-    /// In flight, oldest first. The front one has the number `first_batch`.
-    batches: VecDeque<Batch>,
-    first_batch: u64,
-    /// How many of `visiting` still belong to the newest batch.
-    to_admit: usize,
-    depth: f32,
-    last_landing: Time,
-    /// The time that the hot object takes for each request, when it has not had to wait for any.
-    service: Duration,
+    in_flight: usize,
+    window: f32,
+    /// The least that any of its requests took. It stands in for an undisturbed one where there is none.
+    quickest: Duration,
+    period_began: Time,
+    /// How many requests ran in this period, and in each of the two before, if the tour is that old.
+    served: usize,
+    served_before: [Option<usize>; 2],
     pub stirred: bool,
 }
 
 pub(super) struct Parked {
     pub since: Time,
     pub request: Box<Request>,
-}
-
-struct Batch {
-    size: u32,
-    unfinished: u32,
-    admitted: Time,
-    landed: Option<Time>,
 }
 
 impl Parked {
@@ -57,18 +53,18 @@ impl Parked {
 }
 
 impl Tour {
-    pub fn new() -> Tour {
+    pub fn new(now: Time) -> Tour {
         Tour {
             stops: BTreeMap::new(),
             cursor: 0,
             visiting: VecDeque::new(),
             parked: 0,
-            batches: VecDeque::new(),
-            first_batch: 0,
-            to_admit: 0,
-            depth: FIRST_DEPTH,
-            last_landing: Time(0),
-            service: Duration::from_micros(50),
+            in_flight: 0,
+            window: FIRST_WINDOW,
+            quickest: Duration::MAX,
+            period_began: now,
+            served: 0,
+            served_before: [None; 2],
             stirred: false,
         }
     }
@@ -78,78 +74,60 @@ impl Tour {
         self.parked += 1;
     }
 
-    /// The next request to admit, and its batch, if the depth allows one.
-    pub fn next(&mut self, now: Time, turnaround: Duration) -> Option<(u64, Parked)> {
-        if self.to_admit == 0 {
-            if self.parked == 0 || self.batches.len() >= self.depth as usize {
-                return None;
-            }
-            if self.visiting.is_empty() {
-                self.advance();
-            }
-            // A batch claims its cold objects until it has run, so it must not run for long.
-            let fits = turnaround.div_duration_f32(self.service) as usize;
-            self.to_admit = self.visiting.len().min(fits.clamp(BATCH_SIZES.0, BATCH_SIZES.1));
-            let size = self.to_admit as u32;
-            self.batches.push_back(Batch { size, unfinished: size, admitted: now, landed: None });
+    /// The next request to admit, if the window allows it.
+    pub fn next(&mut self, longest_line: impl Fn(&[Claim]) -> u32) -> Option<Parked> {
+        // A stop is taken only when its first request can go, so that it has as many as it can get.
+        let next = self.visiting.front().or_else(|| self.stops[&self.next_stop()?].first())?;
+        if self.in_flight > 0 && longest_line(&next.request.claims) >= self.window as u32 {
+            return None;
         }
-        self.to_admit -= 1;
-        self.parked -= 1;
-        let parked = self.visiting.pop_front().expect("a batch is cut from what is being visited");
-        Some((self.first_batch + self.batches.len() as u64 - 1, parked))
+        if self.visiting.is_empty() {
+            self.cursor = self.next_stop()?;
+            let mut waiting = self.stops.remove(&self.cursor)?;
+            waiting.sort_by_key(|parked| (parked.request.member, Reverse(parked.request.priority)));
+            self.visiting = waiting.into();
+        }
+        (self.parked, self.in_flight) = (self.parked - 1, self.in_flight + 1);
+        self.visiting.pop_front()
     }
 
-    fn advance(&mut self) {
+    fn next_stop(&self) -> Option<u16> {
         let ahead = self.stops.range(self.cursor.wrapping_add(1)..).next();
-        self.cursor = *ahead.or(self.stops.first_key_value()).expect("something is parked").0;
-        let mut waiting = self.stops.remove(&self.cursor).expect("the cursor is at a stop");
-        waiting.sort_by_key(|parked| (parked.request.member, Reverse(parked.request.priority)));
-        self.visiting = waiting.into();
+        ahead.or(self.stops.first_key_value()).map(|(&stop, _)| stop)
     }
 
-    /// One request of `batch` is over: it ran at that time, or was withdrawn.
-    pub fn landed(&mut self, batch: u64, ran: Option<Time>, turnaround: Duration) {
-        let batch = &mut self.batches[(batch - self.first_batch) as usize];
-        batch.unfinished -= 1;
-        batch.landed = batch.landed.max(ran);
-        while let Some(batch) = self.batches.pop_front_if(|batch| batch.unfinished == 0) {
-            self.first_batch += 1;
-            if let Some(landed) = batch.landed {
-                self.adapt(&batch, landed, turnaround);
-            }
+    pub fn withdrawn(&mut self) {
+        self.in_flight -= 1;
+    }
+
+    pub fn ran(&mut self, took: Duration, undisturbed: Duration) {
+        self.in_flight -= 1;
+        self.served += 1;
+        self.quickest = self.quickest.min(took);
+        let aim = undisturbed.max(self.quickest).max(Duration::from_micros(1)).mul_f32(AIM);
+        let slack = (1.0 - took.div_duration_f32(aim)).max(-1.0);
+        let step = match slack {
+            ..0.0 => slack / 2.0,
+            // A window that holds nobody back has shown nothing about a longer one.
+            _ if self.parked == 0 => 0.0,
+            ..0.25 => slack / 2.0,
+            _ => 1.0,
+        };
+        self.window = (self.window + step).clamp(LEAST_WINDOW, LARGEST_WINDOW);
+    }
+
+    /// A burst may be large for a moment, and the cluster may stall for one; neither is overload.
+    pub fn is_overloaded(&mut self, now: Time) -> bool {
+        if now - self.period_began >= PERIOD {
+            self.served_before = [Some(self.served), self.served_before[0]];
+            (self.period_began, self.served) = (now, 0);
         }
-    }
-
-    fn adapt(&mut self, batch: &Batch, landed: Time, turnaround: Duration) {
-        let could_begin = batch.admitted + turnaround;
-        if self.last_landing < could_begin {
-            // The object waited for this batch. That is the depth's fault only if requests are waiting too.
-            if self.parked > 0 {
-                self.depth = MAX_DEPTH.min(self.depth + 0.5);
-            }
-        } else if self.last_landing > could_begin + turnaround / 2 {
-            self.depth = 1f32.max(self.depth - 0.5);
-        }
-        let each = (landed - self.last_landing.max(could_begin)) / batch.size;
-        self.service = ((self.service * 7 + each) / 8).max(Duration::from_micros(1));
-        self.last_landing = self.last_landing.max(landed);
-    }
-
-    /// A burst may be large for a moment, and one slow body may hold up a few; neither is overload.
-    pub fn is_overloaded(&self, now: Time) -> bool {
-        let long_waited = |parked: &Parked| now - parked.since > OVERLOAD / 2;
-        self.parked > BATCH_SIZES.1
-            && self.service.saturating_mul(self.parked as u32) > OVERLOAD
-            && self
-                .stops
-                .values()
-                .filter_map(|stop| stop.first())
-                .chain(self.visiting.back())
-                .any(long_waited)
+        let best = self.served_before[0].max(self.served_before[1]);
+        self.parked > BACKLOG && best.is_some_and(|best| self.parked / 2 > best.max(self.served))
     }
 
     pub fn is_over(&self) -> bool {
-        self.parked == 0 && self.batches.is_empty()
+        self.parked == 0 && self.in_flight == 0
     }
 
     pub fn parked(&self) -> impl Iterator<Item = &Parked> {

@@ -112,6 +112,10 @@ impl Member {
                 if let Some(turn) = self.turn_of(from).and_then(|id| self.txns.get_mut(&id)?.hold.turn_mut())
                 {
                     turn.passes.push((object, member, to));
+                    // Opening a link takes longer than the relay saves, so do it while the object is on its way.
+                    if !io.post.has_link(member) {
+                        io.send_now(member, ToMember::Ping);
+                    }
                 }
             }
             ToMember::Revoked(ask) if self.is_current(ask) => self.revoked(io, ask.txn),
