@@ -25,7 +25,7 @@ between is shown by its hash. In one look at a storm on 1,000 nodes that was 4 o
 
 ## Measured
 
-On a 32-core Xeon virtual machine, shared with other work (load average 60 to 300), in a build with `opt-level = 2`.
+On a 32-core Xeon virtual machine, shared with other work (load average 60 to 170), in a build with `opt-level = 2`.
 
 | `harbor status` | |
 |---|---|
