@@ -12,9 +12,9 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use driver::{Done, Job, Work};
 use harbor_workload::Workload;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
-use stores::{Contender, Store};
+use stores::{Contender, Setup, Store};
 
 /// Compares Harbor with PostgreSQL and Redis. Needs Debian's `postgresql` and `redis-server`, or their like
 #[derive(Parser)]
@@ -22,6 +22,12 @@ struct Args {
     /// By default, all of them
     #[arg(value_delimiter = ',')]
     stores: Vec<Name>,
+    /// Run only the contenders whose names contain this, such as `Lua`
+    #[arg(long, default_value = "")]
+    only: String,
+    /// Change one of Harbor's settings, such as `cell_size=1`
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
     /// How long to run the mix with each number of clients
     #[arg(long, default_value_t = 3.0)]
     seconds: f64,
@@ -70,28 +76,34 @@ fn main() -> Result<()> {
 
 async fn compare(args: &Args, workload: &Workload) -> Result<()> {
     println!("{COLUMNS}");
-    let span = Duration::from_secs_f64(args.seconds);
     for name in if args.stores.is_empty() { Name::value_variants() } else { &args.stores } {
         let dir = tempfile::Builder::new().prefix("harbor-peers-").tempdir_in(&args.dir)?;
+        let setup = Setup { dir: dir.path(), workload, harbor_settings: &args.set };
         let rows = match name {
-            Name::Postgres => measure::<stores::postgres::Postgres>(dir.path(), workload, span).await,
-            Name::Redis => measure::<stores::redis::Redis>(dir.path(), workload, span).await,
-            Name::Harbor => measure::<stores::harbor::Cluster>(dir.path(), workload, span).await,
+            Name::Postgres => measure::<stores::postgres::Postgres>(setup, args).await,
+            Name::Redis => measure::<stores::redis::Redis>(setup, args).await,
+            Name::Harbor => measure::<stores::harbor::Cluster>(setup, args).await,
         };
         rows.with_context(|| format!("measuring {name:?}"))?.iter().for_each(|row| println!("{row}"));
     }
     Ok(())
 }
 
-async fn measure<S: Store>(dir: &Path, workload: &Workload, span: Duration) -> Result<Vec<String>> {
-    let mut store = S::start(dir, workload).await?;
+async fn measure<S: Store>(setup: Setup<'_>, args: &Args) -> Result<Vec<String>> {
+    let (workload, span) = (setup.workload, Duration::from_secs_f64(args.seconds));
+    let contenders: Vec<_> =
+        S::CONTENDERS.iter().filter(|contender| contender.name.contains(&args.only)).collect();
+    let [first, last] =
+        [contenders.first(), contenders.last()].map(|contender| contender.map(|contender| contender.way));
+    let (Some(first), Some(last)) = (first, last) else { return Ok(Vec::new()) };
+    let mut store = S::start(setup).await?;
     let chore = |work| Job { work, clients: 18, seed: 0 };
-    store.perform(S::CONTENDERS[0].way, chore(Work::Load)).await.context("loading")?;
+    store.perform(first, chore(Work::Load)).await.context("loading")?;
     store.settle().await?;
 
     let storm = Work::Storm(workload.streams[1].burst.expect("checked at the start"));
     let (mut history, mut rows) = (Vec::new(), Vec::new());
-    for &Contender { name, way, mix_clients, storm_clients } in S::CONTENDERS {
+    for &Contender { name, way, mix_clients, storm_clients } in contenders {
         history.append(&mut store.perform(way, Job { clients: 64, ..chore(Work::Mix(span / 2)) }).await?);
         let mixes = mix_clients.iter().map(|&clients| (Work::Mix(span), clients));
         for (work, clients) in mixes.chain(storm_clients.iter().map(|&clients| (storm, clients))) {
@@ -105,7 +117,6 @@ async fn measure<S: Store>(dir: &Path, workload: &Workload, span: Duration) -> R
         }
     }
     // Read the way of the last writer: Harbor's Redis protocol keeps a header on each value, which its library shows.
-    let last = S::CONTENDERS[S::CONTENDERS.len() - 1].way;
     let census = store.perform(last, chore(Work::Census)).await.context("taking the census")?;
     verify::verify(workload.objects, &history, &census).context("WRONG ANSWER")?;
     Ok(rows)

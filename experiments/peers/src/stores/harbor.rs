@@ -1,9 +1,9 @@
-//! Harbor: a process for each node, with default settings and, like its peers here, no injected delay.
+//! Harbor: a process for each node, in the workload's sites but, like its peers here, with no injected delay.
 //!
 //! Each process is this program again. It embeds a node, serves the Redis protocol as `harbor node` does, and runs
 //! its share of the library's clients when its standard input tells it to.
 
-use super::{Contender, Server, Store, free_addresses, redis};
+use super::{Contender, Server, Setup, Store, free_addresses, redis};
 use crate::body::{self, Count, Object};
 use crate::driver::{self, Answer, Done, Job, Share};
 use anyhow::{Context, Result};
@@ -57,15 +57,18 @@ impl Store for Cluster {
         },
     ];
 
-    async fn start(dir: &Path, workload: &Workload) -> Result<Cluster> {
+    async fn start(Setup { dir, workload, harbor_settings }: Setup<'_>) -> Result<Cluster> {
         let mut peers = free_addresses(2 * workload.nodes)?;
         let resp = peers.split_off(workload.nodes);
         let node = |id: usize| NodeConfig {
+            site: workload.topology().site_of(id) as u16,
             peer: Some(peers[id].to_string()),
             resp: Some(resp[id].to_string()),
             ..NodeConfig::new(NodeId(id as u16), format!("node-{id}"))
         };
-        Config::new((0..workload.nodes).map(node).collect()).save(dir.join("harbor.toml"))?;
+        let mut config = Config::new((0..workload.nodes).map(node).collect());
+        config.settings = toml::from_str(&harbor_settings.join("\n")).context("in --set")?;
+        config.save(dir.join("harbor.toml"))?;
         std::fs::write(dir.join("workload.toml"), workload.to_toml())?;
         let spawn = |id: usize| {
             let mut command = Command::new(std::env::current_exe()?);

@@ -20,12 +20,20 @@ pub trait Store: Sized {
     type Way: Copy + 'static;
     const CONTENDERS: &[Contender<Self::Way>];
 
-    async fn start(dir: &Path, workload: &Workload) -> Result<Self>;
+    async fn start(setup: Setup) -> Result<Self>;
     /// Whatever an expert would do between loading and measuring.
     async fn settle(&mut self) -> Result<()> {
         Ok(())
     }
     async fn perform(&mut self, way: Self::Way, job: Job) -> Result<Vec<Done>>;
+}
+
+#[derive(Clone, Copy)]
+pub struct Setup<'a> {
+    pub dir: &'a Path,
+    pub workload: &'a Workload,
+    /// Lines for the `[settings]` of Harbor's cluster file.
+    pub harbor_settings: &'a [String],
 }
 
 pub struct Contender<Way> {

@@ -1,7 +1,7 @@
 //! PostgreSQL: a primary and two standbys, one of which must have synced each commit. So it survives the loss of
 //! any one of the three.
 
-use super::{Contender, Server, Store, free_addresses, patiently};
+use super::{Contender, Server, Setup, Store, free_addresses, patiently};
 use crate::body::{self, Count, Object};
 use crate::driver::{self, Answer, Done, Job, Share};
 use anyhow::{Context, Result, ensure};
@@ -9,7 +9,7 @@ use harbor_workload::Workload;
 use rustix::process::Signal;
 use std::ops::Range;
 use std::os::unix::{fs::MetadataExt, process::CommandExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use tokio_postgres::{NoTls, Statement, types::Type};
 
@@ -65,7 +65,7 @@ impl Store for Postgres {
         },
     ];
 
-    async fn start(dir: &Path, workload: &Workload) -> Result<Postgres> {
+    async fn start(Setup { dir, workload, .. }: Setup<'_>) -> Result<Postgres> {
         let ports = free_addresses(3)?.iter().map(|address| address.port()).collect();
         let mut postgres =
             Postgres { servers: Vec::new(), ports, dir: dir.into(), workload: workload.clone() };

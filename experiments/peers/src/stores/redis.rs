@@ -1,7 +1,7 @@
 //! Redis: one server that syncs its log before each answer. It has no replica, because Redis cannot make one part
 //! of a commit; so it survives a crash, and not a lost disk. Harbor's Redis protocol meets the same clients.
 
-use super::{Contender, Server, Store, free_addresses, patiently};
+use super::{Contender, Server, Setup, Store, free_addresses, patiently};
 use crate::body::{self, Count, Object};
 use crate::driver::{self, Answer, Done, Job, Share};
 use anyhow::Result;
@@ -11,10 +11,9 @@ use redis::{AsyncCommands, AsyncConnectionConfig, RedisError, Script};
 use rustix::process::Signal;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::path::Path;
 use std::process::{Command, Stdio};
 
-/// No snapshot and no rewriting of the log falls inside a run.
+/// No snapshot and no rewriting of the log falls inside a run. Threads for the sockets gain up to a fifth.
 const SETTINGS: &str = "
     bind 127.0.0.1
     appendonly yes
@@ -22,6 +21,8 @@ const SETTINGS: &str = "
     save \"\"
     auto-aof-rewrite-percentage 0
     tcp-backlog 4096
+    io-threads 4
+    io-threads-do-reads yes
 ";
 /// Scripts need no connection of their own, so they are pipelined over this many.
 const SHARED_CONNECTIONS: usize = 36;
@@ -57,7 +58,7 @@ impl Store for Redis {
         },
     ];
 
-    async fn start(dir: &Path, workload: &Workload) -> Result<Redis> {
+    async fn start(Setup { dir, workload, .. }: Setup<'_>) -> Result<Redis> {
         let address = free_addresses(1)?[0];
         std::fs::write(dir.join("redis.conf"), format!("{SETTINGS}port {}\n", address.port()))?;
         let mut command = Command::new("redis-server");
