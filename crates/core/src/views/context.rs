@@ -77,6 +77,8 @@ pub(super) struct Pace {
     pub slow_beat: Duration,
     /// How long things must be quiet before a view is changed merely to improve it.
     pub calm: Duration,
+    /// From near 0 in a small cluster to 1 in a large one, where every campaign is costly.
+    pub size: f32,
 }
 
 impl Pace {
@@ -88,6 +90,7 @@ impl Pace {
             fast_beat: unit / 8,
             slow_beat: unit / 8 * (members as u32 / 60).clamp(2, 16),
             calm: unit * 10,
+            size: (members as f32 / 500.0).min(1.0),
         }
     }
 }

@@ -93,11 +93,17 @@ impl Control {
             Message::Beat(beat) if beat.leader.id == from && beat.from.node() == from => {
                 self.remember(&beat.leader);
                 self.admission.hear_beat(cx, &mut self.follower, beat);
+                self.follower.prepare_to_lead(cx, self.admission.log().state.members());
             }
             Message::Welcome { from, to, term, log } => self.receive_welcome(cx, store, from, to, term, log),
             Message::Dismissed(at) => self.admission.hear_dismissal(cx, at),
-            Message::Campaign { handover: false } => self.follower.nominate(cx.now),
-            Message::Campaign { handover: true } => {
+            Message::Nominate => {
+                if let (Some(group), None) = (self.admission.group(), &self.leader) {
+                    self.follower.hear_nomination(cx, group, from);
+                }
+            }
+            Message::Hello => {}
+            Message::TakeOver => {
                 if let Some(group) = self.admission.group().filter(|_| self.follower.leader == Some(from)) {
                     group.campaign(store, true);
                 }
@@ -133,11 +139,12 @@ impl Control {
         term: u64,
         log: Arc<Log>,
     ) {
+        let was_seated = self.admission.is_seated();
         if !self.admission.welcome(store, from, to, term, log) {
             return;
         }
         (self.changed, self.convener, self.verdict) = (true, None, None);
-        if !self.follower.is_led(cx.now) {
+        if !was_seated && !self.follower.is_led(cx.now) {
             let place = self.state().seating.voters.iter().position(|&seat| seat == to);
             self.follower.start_over(cx, place.unwrap_or_default());
         }

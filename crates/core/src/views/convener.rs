@@ -250,14 +250,21 @@ fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, forced: bool) -> Op
     let missing: Vec<NodeId> = best.needed.iter().copied().filter(|node| !here.contains_key(node)).collect();
     if !missing.is_empty() {
         let nodes = list(&missing);
-        return Some(if founded {
+        let restarted =
+            here.values().filter(|presence| !best.log.state.seating.contains(presence.seat)).count();
+        return Some(if !founded {
+            format!("a new cluster waits for all of its first members; start {nodes}")
+        } else if 2 * restarted >= best.log.state.members().len() {
             format!(
                 "too many nodes are out of reach or have restarted, so these wait for every member; start or \
                  reconnect {nodes}; only if those are gone for good, force a start, which may lose \
                  acknowledged writes"
             )
         } else {
-            format!("a new cluster waits for all of its first members; start {nodes}")
+            format!(
+                "no majority is within reach; mend the network, or start {nodes}. Force a start only if they \
+                 are gone for good: they may be serving beyond a partition"
+            )
         });
     }
     best.electorates.iter().filter(|_| founded).find_map(|nodes| {

@@ -3,15 +3,22 @@
 //! A candidate must reach every node, so hundreds of them at once would swamp each other. The leader ranks
 //! its followers; the first stands as soon as it misses the leader, and each other only well after the last.
 
-use super::Message;
 use super::consensus::{Group, Kind, RaftMessage, Store};
 use super::context::{Context, Pace};
 use super::message::Rank;
+use super::{Member, Message};
 use crate::{NodeId, Time};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Requests for a vote that are held at once, at most.
 const DOUBTS: usize = 4;
+/// The first few in line keep a link open to everybody, in clusters of this size or more. Opening hundreds at
+/// once, with TLS, takes so long that the next in line would start doing the same.
+const PREPARED: u16 = 3;
+const LARGE: usize = 100;
+/// Links opened at each heartbeat, the first time round. Later rounds, for nodes that restart, open one.
+const HELLOS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Follower {
@@ -21,6 +28,8 @@ pub(super) struct Follower {
     trusted_until: Time,
     rank: Rank,
     next_campaign: Time,
+    /// How far other candidates may put that off.
+    campaign_by: Option<Time>,
     campaigns: u32,
     /// Whether this campaign has been passed on to a node with a better log.
     deferred: bool,
@@ -28,6 +37,7 @@ pub(super) struct Follower {
     /// cannot hear the leader cannot depose it.
     doubts: Vec<RaftMessage>,
     pinged: bool,
+    hellos_sent: usize,
 }
 
 impl Follower {
@@ -43,8 +53,17 @@ impl Follower {
         let silence = if rank.officer { cx.pace.patience } else { cx.pace.patience + 2 * cx.pace.slow_beat };
         let trusted_until = cx.now + silence;
         let next_campaign = trusted_until + turn(cx.pace, rank);
-        let leader = Some(leader);
-        *self = Follower { leader, trusted_until, rank, next_campaign, ..Follower::default() };
+        let (leader, hellos_sent) = (Some(leader), self.hellos_sent);
+        *self = Follower { leader, hellos_sent, trusted_until, rank, next_campaign, ..Follower::default() };
+    }
+
+    pub fn prepare_to_lead(&mut self, cx: &mut Context, members: &[Member]) {
+        if self.rank.officer && self.rank.number < PREPARED && members.len() >= LARGE {
+            for _ in 0..if self.hellos_sent < members.len() { HELLOS } else { 1 } {
+                cx.send(members[self.hellos_sent % members.len()].id, Message::Hello);
+                self.hellos_sent += 1;
+            }
+        }
     }
 
     /// For a node that has just taken a seat, or given up leading: no leader, and no rank but `number`.
@@ -58,11 +77,18 @@ impl Follower {
         self.next_campaign = now;
     }
 
-    /// A failed candidate has found this node's log to be better than its own.
-    pub fn nominate(&mut self, now: Time) {
-        if !self.is_led(now) && self.campaigns == 0 {
-            self.campaign_now(now);
+    /// A candidate has found this node's log to be better than its own. But it may be the only one that reaches
+    /// a majority, so it gets the log too: just what it could have got, late, from the leader that wrote it.
+    pub fn hear_nomination(&mut self, cx: &mut Context, group: &Group, candidate: NodeId) {
+        let Some(to) = group.state().seating.seat_of(candidate).filter(|_| !self.is_led(cx.now)) else {
+            return;
+        };
+        if self.campaigns == 0 {
+            self.campaign_now(cx.now);
         }
+        cx.io.reached("views: a candidate was given a better log");
+        let log = Arc::new(group.log().clone());
+        cx.send(candidate, Message::Welcome { from: group.seat(), to, term: log.end().term, log });
     }
 
     pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
@@ -93,23 +119,19 @@ impl Follower {
             }
             Kind::PreVote => {
                 // Another candidate would most likely do no better. But this one may be deaf, so not for ever.
-                let turn = turn(cx.pace, self.rank);
-                self.hold_off(
-                    (cx.now + turn).min(self.trusted_until + 16 * turn).max(cx.now + 2 * cx.pace.grace),
-                );
+                let wait = turn(cx.pace, self.rank).mul_f32(cx.pace.size).max(2 * cx.pace.grace);
+                let limit = *self.campaign_by.get_or_insert(self.next_campaign + 8 * wait);
+                self.hold_off((cx.now + wait).min(limit));
             }
             Kind::Vote => self.hold_off(cx.now + cx.pace.patience),
             Kind::PreVoted if message.reject && group.is_canvassing() && !self.deferred => {
                 self.deferred = true;
-                cx.send(message.from.node(), Message::Campaign { handover: false });
+                cx.send(message.from.node(), Message::Nominate);
             }
+            Kind::PreVoted | Kind::Voted if !message.reject => self.hold_off(cx.now + cx.pace.patience),
             _ => {}
         }
-        let canvassing = group.is_canvassing();
         group.step(message);
-        if canvassing && !group.is_canvassing() {
-            self.hold_off(cx.now + cx.pace.patience);
-        }
     }
 
     /// Gives an election that is under way the time to finish.
@@ -135,15 +157,16 @@ impl Follower {
             return cx.now + cx.pace.fast_beat;
         }
         cx.io.reached("views: campaign");
-        (self.campaigns, self.deferred) = (self.campaigns + 1, false);
+        (self.campaigns, self.deferred, self.campaign_by) = (self.campaigns + 1, false, None);
         let pause = (cx.pace.patience + turn(cx.pace, self.rank)) * self.campaigns.min(2);
         self.next_campaign = cx.now + pause + cx.pace.grace.mul_f32(cx.io.rng.f32());
         self.next_campaign
     }
 }
 
-/// The gaps widen, so that even a long time without a majority draws only a few nodes into campaigning.
+/// In a large cluster the gaps widen, so that even a long time without a majority draws only a few nodes into
+/// campaigning.
 fn turn(pace: Pace, rank: Rank) -> Duration {
-    let number = u32::from(rank.number);
-    pace.grace * (number * (number + 1) / 2)
+    let number = f32::from(rank.number);
+    pace.grace.mul_f32(number + pace.size * number * (number - 1.0) / 2.0)
 }

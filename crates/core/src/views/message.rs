@@ -23,10 +23,14 @@ pub(crate) enum Message {
     },
     /// As of this entry, you are no member.
     Dismissed(Position),
-    /// Stand for election now. In a `handover`, the leader itself asks.
-    Campaign {
-        handover: bool,
-    },
+    /// Stand for election now, in my place.
+    TakeOver,
+
+    // Among followers.
+    /// To one who has refused a vote: your log is better, so stand yourself, and let me have it.
+    Nominate,
+    /// Says nothing. It opens a link that an election would need.
+    Hello,
 
     // To the leader.
     Ack(Ack),

@@ -65,6 +65,11 @@ impl Dealing {
         self.survey.is_some()
     }
 
+    /// In a recovery, role holders open their links and load their shards, and may be slow to answer.
+    pub fn patience(&self, pace: Pace) -> Duration {
+        self.backed_off(pace.patience).max(pace.patience * if self.live_since.is_some() { 1 } else { 2 })
+    }
+
     pub fn backed_off(&self, span: Duration) -> Duration {
         span + span / 2 * self.backoff
     }

@@ -122,7 +122,7 @@ impl Leader {
             return self.next_decision;
         }
         self.watch.tick(cx, group);
-        let patience = self.dealing.backed_off(cx.pace.patience);
+        let patience = self.dealing.patience(cx.pace);
         self.watch.sweep(cx.now, patience, self.dealing.backed_off(cx.pace.grace));
         if let Some(me) = self.watch.peers.get_mut(&cx.io.me) {
             let standing = if retiring { Standing::Retiring } else { Standing::Admitted };
@@ -165,7 +165,7 @@ impl Leader {
         if let Some(heir) = heir.filter(|_| cx.now >= self.next_handover && group.is_idle()) {
             cx.io.reached("views: handed over the leadership");
             self.next_handover = cx.now + cx.pace.patience;
-            cx.send(heir, Message::Campaign { handover: true });
+            cx.send(heir, Message::TakeOver);
         }
     }
 

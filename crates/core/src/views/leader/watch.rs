@@ -30,6 +30,8 @@ pub(super) struct Peer {
     asked: Option<Time>,
     /// A link to it has broken since its last answer.
     hinted: bool,
+    /// About its slowest answer of the last few hundred.
+    slowest: Duration,
     pub down_since: Option<Time>,
     pub rank: Rank,
 }
@@ -70,7 +72,9 @@ impl Peer {
     /// Returns whether that is news.
     pub fn hear(&mut self, now: Time, identity: (Incarnation, Seat), standing: Standing) -> bool {
         let news = self.is_down() || (self.identity, self.standing) != (Some(identity), standing);
+        let took = if self.is_down() { Duration::ZERO } else { self.silent_for(now) };
         *self = Peer {
+            slowest: took.max(self.slowest - self.slowest / 128),
             identity: Some(identity),
             standing,
             answered: Some(now),
@@ -105,38 +109,41 @@ impl Watch {
         self.beat(cx, group, |node, _| new.contains(&node));
     }
 
-    /// Successors come first, then the other officers, then the rest. Neighbours in the line are far apart in
-    /// the cluster, so that no failure of a rack or a site takes many in a row.
-    fn rank(&mut self, me: NodeId, state: &State) {
-        let holds_role = |node: NodeId| state.deal().is_some_and(|deal| deal.holders.contains_key(&node));
+    /// Members without a role, one from each cell if there are enough, and outside the leader's site first.
+    /// Their order does not otherwise depend on who leads, so that they keep the use of links they have opened.
+    fn successors(&self, me: NodeId, state: &State) -> Vec<NodeId> {
+        let site = |node: NodeId| state.address(node).map(|member| member.site);
         let may_lead = |node: &NodeId| {
             *node != me
                 && self.peers.get(node).is_some_and(Peer::is_up)
                 && state.is_member(*node)
                 && !state.leaving.contains(node)
-                && !holds_role(*node)
+                && !holds_role(state, *node)
         };
-        let mut free: Vec<Vec<NodeId>> = match state.deal() {
+        let cells: Vec<Vec<NodeId>> = match state.deal() {
             Some(deal) => deal.cells.iter().map(|cell| cell.members.clone()).collect(),
             None => vec![state.members().iter().map(|member| member.id).collect()],
         };
-        free.iter_mut().for_each(|cell| cell.retain(may_lead));
-        let own_cell =
-            state.deal().and_then(|deal| deal.cells.iter().position(|cell| cell.members.contains(&me)));
-        let mut successors: Vec<((usize, u32), NodeId)> = Vec::new();
-        for (index, cell) in free.iter().enumerate() {
-            let away = (index + free.len() - own_cell.unwrap_or(0)) % free.len();
-            let order = spread(away, free.len());
-            successors
-                .extend(cell.iter().take(SUCCESSORS).enumerate().map(|(nth, &node)| ((nth, order), node)));
+        let mut line = Vec::new();
+        for (index, cell) in cells.iter().enumerate() {
+            let free = cell.iter().copied().filter(may_lead).take(SUCCESSORS).enumerate();
+            line.extend(
+                free.map(|(nth, node)| (nth, site(node) == site(me), spread(index, cells.len()), node)),
+            );
         }
-        successors.sort_unstable();
-        successors.truncate(SUCCESSORS);
+        line.sort_unstable();
+        line.into_iter().take(SUCCESSORS).map(|(.., node)| node).collect()
+    }
+
+    /// Successors come first, then the other officers, then the rest. Neighbours in the line are far apart in
+    /// the cluster, so that no failure of a rack or a site takes many in a row.
+    fn rank(&mut self, me: NodeId, state: &State) {
+        let successors = self.successors(me, state);
 
         let count = self.peers.len();
         let mut line: Vec<_> =
             self.peers.iter_mut().enumerate().filter(|(_, (node, _))| **node != me).collect();
-        let place = |node: NodeId| successors.iter().position(|&(_, successor)| successor == node);
+        let place = |node: NodeId| successors.iter().position(|&successor| successor == node);
         line.sort_by_cached_key(|(index, (node, peer))| {
             (
                 place(**node).unwrap_or(SUCCESSORS),
@@ -147,7 +154,7 @@ impl Watch {
         });
         let mut numbers = [0u16; 2];
         for (_, (&node, peer)) in line {
-            let officer = place(node).is_some() || holds_role(node);
+            let officer = place(node).is_some() || holds_role(state, node);
             let number = &mut numbers[usize::from(officer)];
             peer.rank = Rank { officer, number: *number };
             *number = number.saturating_add(1);
@@ -167,7 +174,9 @@ impl Watch {
     /// Marks those who have been silent for too long.
     pub fn sweep(&mut self, now: Time, patience: Duration, grace: Duration) {
         for peer in self.peers.values_mut() {
-            if peer.silent_for(now) >= if peer.hinted { grace } else { patience } {
+            // One that has lately been slow is more likely busy than gone.
+            let allowed = if peer.hinted { grace } else { (3 * peer.slowest).clamp(patience, 4 * patience) };
+            if peer.silent_for(now) >= allowed {
                 peer.down_since.get_or_insert(now);
             }
         }
@@ -202,6 +211,10 @@ impl Watch {
             send_beat(cx, group, node, peer);
         }
     }
+}
+
+fn holds_role(state: &State, node: NodeId) -> bool {
+    state.deal().is_some_and(|deal| deal.holders.contains_key(&node))
 }
 
 fn send_beat(cx: &mut Context, group: &Group, node: NodeId, peer: &mut Peer) {

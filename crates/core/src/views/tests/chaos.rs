@@ -1,6 +1,7 @@
 //! Random faults, within the promise: at any time, only a minority of disks is lost and not yet made good.
 
 use super::harness::{Cluster, Disk, members, ms};
+use crate::NodeId;
 use crate::views::{Command, Member};
 use std::collections::BTreeSet;
 
@@ -44,6 +45,7 @@ impl Chaos {
             10 => cluster.cut_links.extend(some.iter().map(|&to| (node, to)).filter(|(a, b)| a != b)),
             11 => cluster.loss = cluster.rng.f64() / 4.0,
             12 => cluster.command(node, Command::StepDown),
+            13 if cluster.garbling > 0.0 => cluster.command(node, Command::ForceStart),
             _ => self.mend(),
         }
     }
@@ -108,6 +110,29 @@ fn views_and_cuts_are_agreed_and_never_lost() {
 }
 
 #[test]
-fn garbled_messages_cause_no_panic() {
+fn a_lasting_partition_ends_in_a_view_if_any_node_reaches_a_majority() {
+    for_each_seed(|seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (nodes, share) = (rng.usize(3..16), rng.f64() * 0.6);
+        let mut cluster = Cluster::serving(nodes, rng.usize(1..4), rng.usize(1..3));
+        let links = (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to)));
+        cluster.cut_links = links.filter(|(from, to)| from != to && rng.f64() < share).collect();
+        let cut = cluster.cut_links.clone();
+        let apart =
+            |a: usize| Vec::from_iter((0..nodes).filter(|&b| cut.contains(&(a, b)) || cut.contains(&(b, a))));
+        let fit: Vec<(usize, Vec<usize>)> =
+            (0..nodes).map(|node| (node, apart(node))).filter(|(_, apart)| 2 * apart.len() < nodes).collect();
+        if !fit.is_empty() {
+            cluster.run_until(ms(30_000), |cluster| {
+                fit.iter().any(|(node, apart)| {
+                    cluster.status(*node).leader == Some(NodeId(*node as u16)) && cluster.is_settled(apart)
+                })
+            });
+        }
+    });
+}
+
+#[test]
+fn garbled_messages_and_forced_starts_cause_no_panic() {
     for_each_seed(|seed| _ = rage(seed, [0.002, 0.02, 0.1][seed as usize % 3]));
 }

@@ -13,7 +13,10 @@ fn clusters_of_any_size_found_themselves_in_one_view() {
         cluster.run(ms(10_000));
         assert_eq!(cluster.views.len(), 1);
         assert_eq!(cluster.view().k, ((nodes - cluster.view().f()) / 2).max(1));
-        assert_eq!(cluster.links.len(), 2 * (nodes - 1), "only the leader talks to everybody");
+        assert!(
+            cluster.links.len() <= 5 * (nodes - 1),
+            "only the leader and its successors talk to everybody"
+        );
     }
 }
 
