@@ -93,7 +93,7 @@ impl Control {
             Message::Beat(beat) if beat.leader.id == from && beat.from.node() == from => {
                 self.remember(&beat.leader);
                 self.admission.hear_beat(cx, &mut self.follower, beat);
-                self.follower.prepare_to_lead(cx, self.admission.log().state.members());
+                self.follower.prepare_to_lead(cx, &self.admission.log().state);
             }
             Message::Welcome { from, to, term, log } => self.receive_welcome(cx, store, from, to, term, log),
             Message::Dismissed(at) => self.admission.hear_dismissal(cx, at),

@@ -256,9 +256,8 @@ fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, forced: bool) -> Op
             format!("a new cluster waits for all of its first members; start {nodes}")
         } else if 2 * restarted >= best.log.state.members().len() {
             format!(
-                "too many nodes are out of reach or have restarted, so these wait for every member; start or \
-                 reconnect {nodes}; only if those are gone for good, force a start, which may lose \
-                 acknowledged writes"
+                "too many nodes have restarted to trust a majority, so the cluster waits for every member; \
+                 start {nodes}. Only if those are gone for good, force a start, which may lose acknowledged writes"
             )
         } else {
             format!(

@@ -3,10 +3,10 @@
 //! A candidate must reach every node, so hundreds of them at once would swamp each other. The leader ranks
 //! its followers; the first stands as soon as it misses the leader, and each other only well after the last.
 
-use super::consensus::{Group, Kind, RaftMessage, Store};
+use super::Message;
+use super::consensus::{Group, Kind, RaftMessage, State, Store};
 use super::context::{Context, Pace};
 use super::message::Rank;
-use super::{Member, Message};
 use crate::{NodeId, Time};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,8 +57,9 @@ impl Follower {
         *self = Follower { leader, hellos_sent, trusted_until, rank, next_campaign, ..Follower::default() };
     }
 
-    pub fn prepare_to_lead(&mut self, cx: &mut Context, members: &[Member]) {
-        if self.rank.officer && self.rank.number < PREPARED && members.len() >= LARGE {
+    pub fn prepare_to_lead(&mut self, cx: &mut Context, state: &State) {
+        let members = state.members();
+        if self.rank.officer && self.rank.number < PREPARED && members.len() >= LARGE && state.is_cut() {
             for _ in 0..if self.hellos_sent < members.len() { HELLOS } else { 1 } {
                 cx.send(members[self.hellos_sent % members.len()].id, Message::Hello);
                 self.hellos_sent += 1;
