@@ -1,6 +1,6 @@
 //! `harbor cluster ...`
 
-use super::membership::Newcomers;
+use super::newcomers::Newcomers;
 use super::{CONFIG_FILE, Cluster, preflight};
 use crate::operate::Dir;
 use crate::progress;

@@ -16,6 +16,7 @@ mod disks;
 mod faults;
 mod layout;
 mod membership;
+mod newcomers;
 mod ports;
 mod preflight;
 mod process;

@@ -89,6 +89,11 @@ fn place_nodes(args: &Args) -> Result<Vec<NodeConfig>> {
         Ok(NodeConfig { site, rack, ..node })
     };
     let nodes: Vec<NodeConfig> = args.hosts.iter().enumerate().map(place).collect::<Result<_>>()?;
+    check_addresses(&nodes)?;
+    Ok(nodes)
+}
+
+pub fn check_addresses(nodes: &[NodeConfig]) -> Result<()> {
     let mut taken = BTreeSet::new();
     for address in nodes.iter().flat_map(|node| [&node.resp, &node.peer, &node.metrics]).flatten() {
         ensure!(
@@ -96,7 +101,7 @@ fn place_nodes(args: &Args) -> Result<Vec<NodeConfig>> {
             "two nodes would listen on {address}; give each a HOST:PORT, 3 ports apart"
         );
     }
-    Ok(nodes)
+    Ok(())
 }
 
 /// A node on `host`, with its data in a directory beside `sibling`.

@@ -24,6 +24,7 @@ fn init_makes_a_cluster_that_runs_and_keeps_strangers_out() {
     }
 
     cluster.run("cluster up");
+    cluster.refuses(&format!("cluster add --hosts {}", hosts[0]), "two nodes would listen");
     cluster.run(&format!("cluster add --hosts {}", hosts[3]));
     cluster.wait_for_states("up up up up");
     cluster.refuses("cluster fault isolate all", "only a test cluster");

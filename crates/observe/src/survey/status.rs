@@ -110,6 +110,13 @@ impl Survey {
         }
     }
 
+    /// Whether `view` has finished its recovery, and so its membership is final.
+    pub fn view_is_live(&self) -> bool {
+        let id = self.view.as_ref().map(|view| view.id);
+        let mut statuses = self.reports.values().map(|report| &report.status);
+        statuses.any(|status| Some(status.views.view) == id && status.views.live && status.serving)
+    }
+
     /// Whoever most nodes of the newest view follow: one that is cut off may still believe that it leads.
     pub fn leader(&self) -> Option<NodeId> {
         let mut followers = BTreeMap::<NodeId, usize>::new();
