@@ -20,13 +20,19 @@ fn value(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome<Option<Vec<u8>>> {
 fn assign(keyspace: &mut Keyspace, key: &[u8], fields: &[(&[u8], &[u8])]) -> Outcome<usize> {
     let old = keyspace.get_packed(Hash, key)?;
     let mut unassigned: BTreeMap<_, _> = fields.iter().copied().collect();
-    let mut items = Vec::with_capacity(old.len() + 2 * fields.len());
-    for (field, value) in old.pairs() {
-        items.extend([field, unassigned.remove(field).unwrap_or(value)]);
+    let places =
+        old.pairs().take(old.len() / 2).enumerate().filter(|(_, (field, _))| unassigned.contains_key(field));
+    let places: Vec<usize> = places.map(|(place, _)| 2 * place).collect();
+    let added = unassigned.len().saturating_sub(places.len());
+    // Only the stretch from the first change to the last is packed anew.
+    let end = places.last().filter(|_| added == 0).map_or(old.len(), |last| last + 2);
+    let stretch = places.first().map_or(end, |&first| first)..end;
+    let mut items: Vec<&[u8]> = old.range(stretch.clone()).collect();
+    for [field, value] in items.as_chunks_mut().0 {
+        *value = unassigned.remove(field).unwrap_or(value);
     }
-    let added = unassigned.len();
     items.extend(fields.iter().filter_map(|(field, _)| Some([*field, unassigned.remove(field)?])).flatten());
-    keyspace.update_packed(Hash, key, items.into_iter().collect()).map(|()| added)
+    keyspace.update_packed(Hash, key, old.splice(stretch, items)).map(|()| added)
 }
 
 pub fn hset(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {

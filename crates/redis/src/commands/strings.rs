@@ -4,12 +4,11 @@ use super::args::{Options, add, integer};
 use super::expiry::{Unit, expire_at, invalid_time, persist};
 use super::float::{Float, NOT_A_FLOAT};
 use crate::error::{Error, Outcome, REPLY_TOO_LARGE, SYNTAX, quoted};
-use crate::keyspace::{Entry, Keyspace, Kind, check_size};
+use crate::keyspace::{Data, Entry, Keyspace, Kind, check_size};
 use crate::limits;
 use crate::resp::{Arg, Reply};
-use std::rc::Rc;
 
-fn string(keyspace: &mut Keyspace, key: &[u8]) -> Outcome<Option<Rc<Vec<u8>>>> {
+fn string(keyspace: &mut Keyspace, key: &[u8]) -> Outcome<Option<Data>> {
     Ok(keyspace.get_as(Kind::String, key)?.map(|entry| entry.data))
 }
 
@@ -63,7 +62,7 @@ impl<'a> SetOptions<'a> {
 }
 
 pub fn get(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    Ok(string(keyspace, &args[1])?.map_or(Reply::Nil, |data| Reply::Bulk(Rc::unwrap_or_clone(data))))
+    Ok(Reply::bulk_or_nil(string(keyspace, &args[1])?.as_deref()))
 }
 
 pub fn set(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -169,7 +168,7 @@ pub fn setrange(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     if args[3].is_empty() {
         return strlen(keyspace, args);
     }
-    let mut data = Rc::unwrap_or_clone(string(keyspace, &args[1])?.unwrap_or_default());
+    let mut data = string(keyspace, &args[1])?.unwrap_or_default().to_vec();
     let end = start + args[3].len();
     check_size(end)?;
     let length = data.len().max(end);
@@ -180,7 +179,7 @@ pub fn setrange(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 
 pub fn increase(keyspace: &mut Keyspace, key: &[u8], increment: i64) -> Outcome {
     let sum = add(string(keyspace, key)?.map_or(Ok(0), |data| integer(&data))?, increment)?;
-    keyspace.update(Kind::String, key, sum.to_string().into()).map(|()| Reply::Integer(sum))
+    keyspace.update(Kind::String, key, sum.to_string().into_bytes()).map(|()| Reply::Integer(sum))
 }
 
 pub fn incrby(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -194,5 +193,5 @@ pub fn decrby(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 pub fn incrbyfloat(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let old = string(keyspace, &args[1])?.map_or(Some(Float::ZERO), |data| Float::parse(&data));
     let sum = old.ok_or(NOT_A_FLOAT)?.plus(Float::parse(&args[2]).ok_or(NOT_A_FLOAT)?)?;
-    keyspace.update(Kind::String, &args[1], sum.clone().into()).map(|()| Reply::bulk(sum))
+    keyspace.update(Kind::String, &args[1], sum.clone().into_bytes()).map(|()| Reply::bulk(sum))
 }

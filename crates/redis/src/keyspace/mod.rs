@@ -8,7 +8,7 @@ mod entry;
 mod key_set;
 mod packed;
 
-pub use entry::{Entry, Kind, Mark};
+pub use entry::{Data, Entry, Kind, Mark};
 pub use key_set::KeySet;
 pub use packed::Packed;
 
@@ -66,7 +66,7 @@ impl<'a> Keyspace<'a> {
 
     /// A list or a hash. One that is missing is empty.
     pub fn get_packed(&mut self, kind: Kind, key: &[u8]) -> Outcome<Packed> {
-        Ok(self.get_as(kind, key)?.map(|entry| Packed::new(entry.data)).unwrap_or_default())
+        Ok(self.get_as(kind, key)?.map(|entry| Packed(entry.data)).unwrap_or_default())
     }
 
     /// Writes an entry under a new mark, even if nothing else about it changed.
@@ -77,7 +77,7 @@ impl<'a> Keyspace<'a> {
     }
 
     /// Replaces a key's data, and keeps its expiry.
-    pub fn update(&mut self, kind: Kind, key: &[u8], data: Vec<u8>) -> Outcome<()> {
+    pub fn update(&mut self, kind: Kind, key: &[u8], data: impl Into<Data>) -> Outcome<()> {
         let expires = self.get(key)?.and_then(|entry| entry.expires);
         self.put(key, Entry::new(kind, data, expires))
     }
@@ -87,7 +87,7 @@ impl<'a> Keyspace<'a> {
         if packed.is_empty() {
             return self.write(key, None);
         }
-        self.update(kind, key, std::rc::Rc::unwrap_or_clone(packed.into_buffer()))
+        self.update(kind, key, packed.0)
     }
 
     /// Returns whether the key existed.
@@ -161,7 +161,7 @@ impl<'a> Keyspace<'a> {
         if let Some(written) = self.layers.iter().rev().find_map(|layer| layer.writes.get(key)) {
             return Ok(written.clone());
         }
-        let entry = self.tx.get_raw(key)?.map(|bytes| Entry::decode(&bytes));
+        let entry = self.tx.get_raw(key)?.map(Entry::decode);
         if entry.as_ref().is_some_and(|entry| entry.has_expired(self.now)) {
             self.tx.delete_raw(key)?;
             self.met_expired = true;

@@ -4,25 +4,17 @@
 //! without decoding the rest, and a push or a pop costs one copy of memory, however many items there are.
 //! A malformed buffer, which only a user of the Rust library could write, just ends early.
 
+use super::Data;
 use std::ops::Range;
-use std::rc::Rc;
 
 /// In place of a one-byte length, says that four bytes on its inner side hold the length.
 const LONG: u8 = u8::MAX;
 const COUNT_BYTES: usize = 4;
 
 #[derive(Clone, Default)]
-pub struct Packed(Rc<Vec<u8>>);
+pub struct Packed(pub(super) Data);
 
 impl Packed {
-    pub fn new(buffer: Rc<Vec<u8>>) -> Packed {
-        Packed(buffer)
-    }
-
-    pub fn into_buffer(self) -> Rc<Vec<u8>> {
-        self.0
-    }
-
     pub fn len(&self) -> usize {
         self.0.first_chunk().map_or(0, |count| (u32::from_le_bytes(*count) as usize).min(self.0.len()))
     }
@@ -58,7 +50,7 @@ impl Packed {
         }
         buffer.extend_from_slice(&old[self.offset(range.end)..]);
         buffer[..COUNT_BYTES].copy_from_slice(&(count as u32).to_le_bytes());
-        Packed(Rc::new(buffer))
+        Packed(buffer.into())
     }
 
     /// Where an item begins, found from the nearer end.
@@ -140,8 +132,9 @@ mod tests {
     fn rubbish_causes_no_panic() {
         let mut rng = fastrand::Rng::with_seed(2);
         for _ in 0..20_000 {
-            let bytes = (0..rng.usize(..24)).map(|_| [0, 0, 1, 2, 3, LONG][rng.usize(..6)]).collect();
-            let packed = Packed::new(Rc::new(bytes));
+            let bytes: Vec<u8> =
+                (0..rng.usize(..24)).map(|_| [0, 0, 1, 2, 3, LONG][rng.usize(..6)]).collect();
+            let packed = Packed(bytes.into());
             let range = rng.usize(..=packed.len())..packed.len();
             packed.range(range.clone()).rev().for_each(drop);
             packed.splice(range, [b"x"]).pairs().for_each(drop);

@@ -16,7 +16,6 @@ use crate::limits;
 use crate::resp::{Arg, Reply};
 use harbor::Mode;
 use sandbox::Script;
-use std::rc::Rc;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 
@@ -34,7 +33,7 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         .ok_or("ERR Number of keys can't be greater than number of args")?;
     let source = match by_digest {
         true => keyspace.get(&key(&args[1]))?.ok_or(NO_SCRIPT)?.data,
-        false => Rc::new(args[1].clone()),
+        false => args[1].clone().into(),
     };
     let script = Script::compile(&source)?;
     if !by_digest && !keyspace.read_only && keyspace.get(&key_of(&source))?.is_none() {

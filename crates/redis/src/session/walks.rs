@@ -103,9 +103,9 @@ fn visible(harbor: &Harbor, page: Vec<harbor::Entry>) -> harbor::Result<Vec<(Arg
 pub fn reclaim(harbor: &Harbor, page: Vec<harbor::Entry>) -> harbor::Result<Vec<(Arg, Kind)>> {
     let (now, mut alive, mut expired) = (unix_millis(), Vec::new(), Vec::new());
     for harbor::Entry { key, value, .. } in page {
-        match Entry::decode(&value) {
-            entry if entry.has_expired(now) => expired.push(key),
-            entry => alive.push((key, entry.kind)),
+        match Entry::header(&value) {
+            Some((_, _, Some(expires))) if expires < now => expired.push(key),
+            header => alive.push((key, header.map_or(Kind::String, |(kind, ..)| kind))),
         }
     }
     // To look at a key deletes it if it is still expired, and spares it if it has been written since.
