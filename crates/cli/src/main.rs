@@ -5,11 +5,11 @@ mod changes;
 mod cluster;
 mod demo;
 mod html;
-mod memory;
 mod node;
 mod operate;
 mod progress;
 mod sim;
+mod temper;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -54,10 +54,10 @@ enum Command {
 
 fn main() -> ExitCode {
     // Before anything is allocated, for a huge page cannot be taken back.
-    memory::set(memory::Temper::Thrifty);
+    temper::set(temper::Temper::Thrifty);
     let command = Cli::parse().command;
     if !matches!(command, Command::Node(_)) {
-        memory::set(memory::Temper::Fast);
+        temper::set(temper::Temper::Fast);
     }
     let result = match command {
         Command::Demo(args) => demo::run(args),

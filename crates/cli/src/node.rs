@@ -69,7 +69,7 @@ pub fn run(args: Args) -> Result<()> {
 
     // First the library, which decides whether these addresses may be opened at all.
     let harbor = Harbor::start(config, me.id)?;
-    crate::memory::follow_roles(&harbor);
+    crate::temper::follow_roles(&harbor);
     let _redis =
         listen(&me.resp, "resp")?.map(|listener| harbor_redis::serve_on(&harbor, listener)).transpose()?;
     start_admin_thread(&harbor, listen(&me.metrics, "metrics")?, &file)?;

@@ -1,10 +1,9 @@
-# The allocator has two tempers
+# Role holders and plain members ask different things of their machine
 
-## The problem
+## The allocator
 In the first profile of 600 nodes, glibc's `malloc` and its helpers took about 15% of the nodes' time. But the median node
 must stay under 30 MB, of which the program's own shared pages are 13.
 
-## Options
 75 nodes at 250 transactions a second each, one run after the other, on a busy 32-core Xeon virtual machine:
 
 | | processor time a commit, µs | hubs, cores | median node, MB |
@@ -26,10 +25,30 @@ Repeating runs showed that the machine's noise was as large as these differences
 | that → freed pages given back at once | 0.78 → 0.85, 0.71 → 0.81 | 1.12 → 1.12, 1.14 → 1.10 | 26 → 21, 26 → 21 |
 | that → given back at once by plain members only | 0.62 → 0.62 | 1.10 → 1.09 | 27 → 21 |
 
-## What we chose
-mimalloc, tuned by role (`crates/cli/src/memory.rs`). A role holder has huge pages and keeps freed memory for a while:
+We chose mimalloc, tuned by role (`crates/cli/src/temper.rs`). A role holder has huge pages and keeps freed memory for a while:
 that saves a hub 12%. A plain member has neither. Each view sets the temper anew. The library sets no allocator; that
 choice belongs to the program that embeds it.
 
 Our wrong guess was that the 15% could be had back. Members gained nothing from any allocator. They run for some tens of
 microseconds at a time on a cold cache, and `malloc` is probably just where they first touch it.
+
+## The scheduler's share
+When other work filled the machine, a 600-node run fell seconds behind in the directory while its root got only 0.3 of a core.
+Linux shares processors equally among threads that want one, and a hub does the work of twenty members.
+
+Two 48-node clusters at the same time, each pinned to two cores and offered 16,200 transactions a second, which is about all
+that those can do. Other work came and went on the same cores, so compare only within a row.
+
+| change | p50 without → with, ms | p99 without → with, ms |
+|---|---|---|
+| role holders at `nice` −5 | 293 → 162 | refusals → 544 |
+| | 2,041 → 460 | refusals → refusals |
+| | 1,134 → 136 | refusals → 369 |
+| | 78 → 63 | 495 → 111 |
+| plain members under `SCHED_BATCH` | 63 → 56 | 122 → 111 |
+| | 67 → 62 | 228 → 168 |
+
+So `harbor node` asks for −5 while it holds a role. That needs root or `LimitNICE`, and is silently done without otherwise.
+Making members nicer would need no privilege, but could not be undone when one of them becomes a hub. `SCHED_BATCH` needs
+none either and helps a little; we left it out because it delays each member's wake-up, and we have not measured what that
+does to a hot object's tour. A shorter time slice for role holders did not help in the one pair that we ran.

@@ -1,0 +1,45 @@
+//! How much of its machine a process asks for. `journal/tempers.md` has the measurements.
+
+use harbor::Harbor;
+use rustix::process::{Pid, getpriority_process, setpriority_process};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Steps of `nice` by which a role holder goes ahead of plain members: three times their weight.
+const PRECEDENCE: i32 = 5;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Temper {
+    /// For a plain member, of which a machine may have a thousand: small pages, given back at once.
+    Thrifty,
+    /// For a process with large tables: huge pages, and freed memory is kept for a while.
+    Fast,
+}
+
+/// Only speed depends on any of this, so whatever the system refuses is done without.
+pub fn follow_roles(harbor: &Harbor) {
+    let (me, usual) = (harbor.id(), getpriority_process(None).unwrap_or(0));
+    harbor.watch_views(move |view| {
+        let holds_role = view.holders.contains_key(&me);
+        set(if holds_role { Temper::Fast } else { Temper::Thrifty });
+        // On a full machine a hub would get the share of one member, while it does the work of twenty.
+        set_nice(if holds_role { usual - PRECEDENCE } else { usual });
+    });
+}
+
+pub fn set(temper: Temper) {
+    let _ = rustix::thread::disable_transparent_huge_pages(temper == Temper::Thrifty);
+    let keep_ms = if temper == Temper::Thrifty { 0 } else { 1000 };
+    // SAFETY: it stores one word, which other threads may read in either state.
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, keep_ms) };
+}
+
+/// Linux keeps it for each thread. New threads inherit it.
+fn set_nice(nice: i32) {
+    for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        if let Some(id) = thread.file_name().to_str().and_then(|name| name.parse().ok()) {
+            let _ = setpriority_process(Pid::from_raw(id), nice);
+        }
+    }
+}
