@@ -75,6 +75,10 @@ impl Crew {
         self.calls.push_back(Box::new(|| drop(value)));
     }
 
+    pub fn callbacks_waiting(&self) -> usize {
+        self.calls.len()
+    }
+
     pub fn has_job(&self) -> bool {
         !self.calls.is_empty() || (!self.bodies.is_empty() && self.followers > 0)
     }

@@ -11,7 +11,8 @@ use parking_lot::{Mutex, MutexGuard};
 use std::io;
 
 const TOKEN: u64 = 0;
-/// The node has a limit of its own on open transactions. This one only matters while the loop stands still.
+/// The node has a limit of its own on open transactions. This one matters only when the loop, or the user's
+/// callbacks, cannot keep up even with refusing.
 const CAPACITY: usize = 1 << 16;
 
 pub(crate) struct Inbox {
@@ -29,6 +30,8 @@ pub(crate) enum Input {
 #[derive(Default)]
 struct State {
     inputs: Vec<Input>,
+    /// Callbacks that waited to be run when the loop last looked.
+    backlog: usize,
     asleep: bool,
     /// The node is shutting down, and takes no new transactions.
     draining: bool,
@@ -45,7 +48,7 @@ impl Inbox {
     /// Calls the submission's callback here and now if it is refused.
     pub fn submit(&self, submission: Submission) {
         let mut state = self.state.lock();
-        let refusal = match state.inputs.len() {
+        let refusal = match state.inputs.len() + state.backlog {
             _ if state.draining || state.closed => Failure::Unavailable,
             CAPACITY.. => Failure::Overloaded,
             _ => {
@@ -81,14 +84,14 @@ impl Inbox {
     /// Returns false if there is work. Call it under the driver's lock, or a `rouse` could slip past.
     pub fn fall_asleep(&self) -> bool {
         let mut state = self.state.lock();
-        state.asleep = state.inputs.is_empty();
+        (state.asleep, state.backlog) = (state.inputs.is_empty(), 0);
         state.asleep
     }
 
     /// Swaps the inputs for an empty list.
-    pub fn take(&self, inputs: &mut Vec<Input>) {
+    pub fn take(&self, inputs: &mut Vec<Input>, backlog: usize) {
         let mut state = self.state.lock();
-        state.asleep = false;
+        (state.asleep, state.backlog) = (false, backlog + state.inputs.len());
         std::mem::swap(&mut state.inputs, inputs);
     }
 

@@ -203,7 +203,7 @@ impl Driver {
     fn gather(&mut self) {
         let now = self.clock.now();
         let mut inputs = std::mem::take(&mut self.inputs);
-        self.inbox.take(&mut inputs);
+        self.inbox.take(&mut inputs, self.crew.callbacks_waiting());
         for input in inputs.drain(..) {
             match (input, &mut self.world) {
                 (Input::Submit(submission), _) => self.submit(now, submission),

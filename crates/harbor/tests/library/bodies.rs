@@ -114,3 +114,20 @@ fn an_idle_node_falls_asleep_for_good() {
         harbor.usage().wakeups == before
     });
 }
+
+#[test]
+fn a_flood_with_slow_callbacks_is_pushed_back_on_its_sender() {
+    let cluster = one_node();
+    let (sender, waiting) = (std::thread::current().id(), Arc::new(AtomicUsize::new(0)));
+    for _ in 0..150_000 {
+        let waiting = waiting.clone();
+        assert!(waiting.fetch_add(1, SeqCst) < 100_000);
+        let done = move |_, _| {
+            if std::thread::current().id() != sender {
+                std::thread::sleep(Duration::from_micros(20));
+            }
+            waiting.fetch_sub(1, SeqCst);
+        };
+        cluster.nodes[0].transaction().submit(|_| Ok(()), done);
+    }
+}
