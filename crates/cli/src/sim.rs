@@ -81,7 +81,7 @@ fn run_random(args: &Args) -> anyhow::Result<()> {
     let bar = progress_bar(seeds.end - seeds.start).with_message("seeds");
     let watch = |result: &Result<Passed, Failed>| {
         if let Err(failed) = result {
-            bar.println(format!("seed {} failed at {}", failed.seed, failed.place));
+            bar.suspend(|| eprintln!("seed {} failed at {}", failed.seed, failed.place));
         }
         bar.inc(1);
     };
