@@ -32,14 +32,7 @@ fn membership(page: &mut Page, harbor: &Harbor, status: &Status) {
     let Some(view) = harbor.view() else { return };
     page.gauge("members", "Nodes in the membership.", view.members.len());
     page.gauge("members_expendable", "The largest minority: how many members may be lost in all.", view.f());
-    let roles = [
-        ("hub", view.cells.iter().any(|cell| cell.hub == *id)),
-        ("site", view.sites.contains(id)),
-        ("root", view.root == *id),
-        ("home", view.shards.iter().any(|shard| shard.home == *id)),
-        ("deputy", view.shards.iter().any(|shard| shard.deputy == Some(*id))),
-        ("leader", views.leader == Some(*id)),
-    ];
+    let roles = view.roles_of(*id).into_iter().chain([("leader", views.leader == Some(*id))]);
     page.labelled(
         "role",
         GAUGE,

@@ -82,6 +82,17 @@ impl View {
         self.cells.iter().position(|cell| cell.members.binary_search(&member).is_ok())
     }
 
+    /// Every role that a view deals, by the name that operators know it by, and whether this node has it.
+    pub fn roles_of(&self, node: NodeId) -> [(&'static str, bool); 5] {
+        [
+            ("hub", self.cells.iter().any(|cell| cell.hub == node)),
+            ("site", self.sites.contains(&node)),
+            ("root", self.root == node),
+            ("home", self.shards.iter().any(|shard| shard.home == node)),
+            ("deputy", self.shards.iter().any(|shard| shard.deputy == Some(node))),
+        ]
+    }
+
     pub fn shard_of(&self, object: ObjectId) -> usize {
         object.shard(self.shards.len())
     }

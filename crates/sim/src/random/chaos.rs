@@ -26,8 +26,7 @@ pub(super) struct Chaos {
     gone: Nodes,
     /// Their disks were lost, damaged or put back, and they have not been whole since.
     emptied: Nodes,
-    /// They may rightly refuse to start.
-    corrupted: Nodes,
+
     /// Ever a fault's target, or a newcomer.
     touched: Nodes,
     old_disks: BTreeMap<NodeId, Files>,
@@ -43,6 +42,7 @@ pub enum Kind {
     Wipe,
     Rewind,
     Corrupt,
+    Rot,
     FailedSyncs,
     FullDisk,
     SlowDisk,
@@ -75,16 +75,16 @@ enum Undo {
 
 impl Kind {
     #[rustfmt::skip]
-    const ALL: [Kind; 19] = {
+    const ALL: [Kind; 20] = {
         use Kind::*;
         [
-            Kill, PowerCut, Blackout, Pause, Wipe, Rewind, Corrupt, FailedSyncs, FullDisk, SlowDisk, Isolate,
-            OneWay, Partial, SlowLinks, BrokenLink, ClockJump, StepDown, Grow, Shrink,
+            Kill, PowerCut, Blackout, Pause, Wipe, Rewind, Corrupt, Rot, FailedSyncs, FullDisk, SlowDisk,
+            Isolate, OneWay, Partial, SlowLinks, BrokenLink, ClockJump, StepDown, Grow, Shrink,
         ]
     };
 
     fn loses_data(self) -> bool {
-        matches!(self, Kind::Wipe | Kind::Rewind | Kind::Corrupt)
+        matches!(self, Kind::Wipe | Kind::Rewind | Kind::Corrupt | Kind::Rot)
     }
 }
 
@@ -109,7 +109,7 @@ impl Chaos {
             active: Vec::new(),
             gone: Nodes::new(),
             emptied: Nodes::new(),
-            corrupted: Nodes::new(),
+
             touched: Nodes::new(),
             old_disks: BTreeMap::new(),
             struck: BTreeMap::new(),
@@ -199,7 +199,7 @@ impl Chaos {
 
     fn inflict_on(&mut self, world: &mut World<impl Body>, kind: Kind, id: NodeId) -> Option<Undo> {
         let delay = self.rng.span(ms(1)..=self.timing.suspect_after);
-        if kind.loses_data() && self.rng.bool() {
+        if kind.loses_data() && kind != Kind::Rot && self.rng.bool() {
             world.cut_power(id);
         }
         match kind {
@@ -207,10 +207,8 @@ impl Chaos {
             Kind::PowerCut => world.cut_power(id),
             Kind::Wipe => world.wipe(id),
             Kind::Rewind => world.rewind(id, self.old_disks[&id].clone()),
-            Kind::Corrupt => {
-                self.corrupted.insert(id);
-                world.corrupt(id);
-            }
+            Kind::Corrupt => world.corrupt(id),
+            Kind::Rot => world.rot(id),
             Kind::Pause => world.pause(id),
             Kind::StepDown => world.command(id, Command::StepDown),
             Kind::FailedSyncs => world.set_disk_trouble(id, Some(DiskTrouble::FailedSyncs)),
@@ -226,7 +224,7 @@ impl Chaos {
         match kind {
             Kind::ClockJump => None,
             Kind::Pause => Some(Undo::Resume),
-            Kind::StepDown => Some(Undo::Restart),
+            Kind::StepDown | Kind::Rot => Some(Undo::Restart),
             Kind::FailedSyncs | Kind::FullDisk => Some(Undo::RepairDisk),
             Kind::SlowDisk => Some(Undo::SpeedUpDisk),
             Kind::SlowLinks => Some(Undo::SpeedUpLinks),
@@ -331,7 +329,9 @@ impl Chaos {
         for fault in self.active.extract_if(.., |fault| fault.until <= now).collect::<Vec<_>>() {
             self.undo(world, fault);
         }
-        self.emptied.retain(|&id| !world.is_whole(id));
+        // A node with a rotten disk takes itself for whole, until it restarts and reads it.
+        let is_struck = |id| self.active.iter().any(|fault| fault.nodes.contains(&id));
+        self.emptied.retain(|&id| is_struck(id) || !world.is_whole(id));
         for id in self.membership.observe(world) {
             assert!(!self.evicts || self.gone.contains(&id), "node {id} was evicted, though it never failed");
             // A removed node that is left running must do no harm.
@@ -367,20 +367,11 @@ impl Chaos {
         }
     }
 
-    /// A node may stop itself only for a bad disk, or because it is being removed.
-    fn see_why_stopped(&mut self, world: &mut World<impl Body>, id: NodeId) {
+    /// A node may stop itself only while its disk fails.
+    fn see_why_stopped(&self, world: &World<impl Body>, id: NodeId) {
         let Some(reason) = world.why_stopped(id) else { return };
         let repair_due = |fault: &Active| matches!(fault.undo, Undo::RepairDisk) && fault.nodes.contains(&id);
-        if self.active.iter().any(repair_due)
-            || self.membership.is_leaving(id)
-            || self.severity == Severity::Beyond
-        {
-            return;
-        }
-        assert!(self.corrupted.contains(&id), "node {id} stopped for no good reason: {reason}");
-        self.emptied.insert(id);
-        world.wipe(id);
-        world.start(id);
+        assert!(self.active.iter().any(repair_due), "node {id} stopped for no good reason: {reason}");
     }
 
     /// Cuts the power everywhere, wipes as many disks as the promise allows, and starts everything again.

@@ -14,10 +14,12 @@ pub(super) struct Snapshots {
     objects: u32,
     shadowed: u32,
     walk: Option<Walk>,
+    pub completed: u64,
 }
 
 struct Walk {
     node: NodeId,
+    scan: Scan,
     /// The snapshot is no older than this.
     fresh_as_of: Micros,
     asked: ScanId,
@@ -26,15 +28,16 @@ struct Walk {
 
 impl Snapshots {
     pub fn new(rng: Rng, objects: u32, shadowed: u32) -> Snapshots {
-        Snapshots { rng, objects, shadowed, walk: None }
+        Snapshots { rng, objects, shadowed, walk: None, completed: 0 }
     }
 
     pub fn is_walking(&self) -> bool {
         self.walk.is_some()
     }
 
-    /// Begins a snapshot, unless one is under way or the node has yet to acknowledge anything.
-    pub fn begin(&mut self, world: &mut World<Job>, clients: &Clients, node: NodeId) {
+    /// Begins a walk, unless one is under way or the node has yet to acknowledge anything. A live walk counts
+    /// as a snapshot too, so ask for one only while nothing is written.
+    pub fn begin(&mut self, world: &mut World<Job>, clients: &Clients, node: NodeId, scan: Scan) {
         // A snapshot need only include what this process has acknowledged, and so all that came before that.
         let started = clients.micros(world.started_at(node));
         let log = clients.logs.get(usize::from(node.0)).into_iter().flatten().rev();
@@ -42,8 +45,8 @@ impl Snapshots {
             .take_while(|record| record.submitted > started)
             .find(|record| record.outcome == Outcome::Committed);
         if let (None, Some(last), true) = (&self.walk, last, world.is_awake(node)) {
-            let asked = world.scan(node, Scan::Snapshot, self.page_size());
-            self.walk = Some(Walk { node, fresh_as_of: last.submitted, asked, found: BTreeMap::new() });
+            let asked = world.scan(node, scan.clone(), self.page_size());
+            self.walk = Some(Walk { node, scan, fresh_as_of: last.submitted, asked, found: BTreeMap::new() });
         }
     }
 
@@ -62,13 +65,18 @@ impl Snapshots {
                 let Some(cursor) = page.cursor else {
                     return self.record(walk, clients.micros(world.now()), clients);
                 };
-                walk.asked = world.scan(walk.node, Scan::SnapshotFrom { cursor }, self.page_size());
+                let next = if walk.scan == Scan::Snapshot {
+                    Scan::SnapshotFrom { cursor }
+                } else {
+                    Scan::Live { cursor }
+                };
+                walk.asked = world.scan(walk.node, next, self.page_size());
                 self.walk = Some(walk);
             }
         }
     }
 
-    fn record(&self, mut walk: Walk, now: Micros, clients: &mut Clients) {
+    fn record(&mut self, mut walk: Walk, now: Micros, clients: &mut Clients) {
         let generator = clients.generator(walk.node);
         let mut run = generator.run(&generator.census(0..self.objects, now));
         while let Some(access) = run.next_access() {
@@ -78,6 +86,7 @@ impl Snapshots {
             check_shadow(seen, &walk.found.remove(&shadow_of(seen.object)).unwrap_or_default());
         }
         assert!(walk.found.is_empty(), "a snapshot lists objects that nobody wrote: {:?}", walk.found);
+        self.completed += 1;
         clients.note_revealed(walk.fresh_as_of, now, run.seen());
     }
 

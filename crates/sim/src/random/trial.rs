@@ -10,6 +10,7 @@ use super::traffic::Traffic;
 use crate::clients::{Clients, Job};
 use crate::{Setup, World, ms};
 use fastrand::Rng;
+use harbor_core::ledger::Scan;
 use harbor_core::views::Command;
 use harbor_core::{NodeId, Settings, Time};
 use harbor_workload::Anomaly;
@@ -122,7 +123,7 @@ impl Trial {
         let lead = span.mul_f64(self.rng.f64()) + self.rng.span(ms(0)..=4 * timing.widest_rtt);
         self.run_for(lead);
         if self.rng.one_in(3) {
-            self.begin_snapshot();
+            self.begin_scan(Scan::Snapshot);
         }
         self.chaos.strike(&mut self.world, None);
         while self.rng.u32(..5) < 2 {
@@ -187,9 +188,13 @@ impl Trial {
         assert!(self.take_census(), "stuck: the census got no answer\n{}", self.world.describe());
         let end = self.deadline();
         self.run_until(end, ms(2), |trial| !trial.snapshots.is_walking());
-        self.begin_snapshot();
-        let ended = self.run_until(end, ms(2), |trial| !trial.snapshots.is_walking());
-        assert!(ended, "stuck: a snapshot got no answer\n{}", self.world.describe());
+        let (before, scan) =
+            (self.snapshots.completed, self.rng.pick(&[Scan::Snapshot, Scan::Live { cursor: 0 }]));
+        while self.snapshots.completed == before {
+            assert!(self.world.now() < end, "stuck: {scan:?} got no answer\n{}", self.world.describe());
+            self.begin_scan(scan.clone());
+            self.run_for(ms(2));
+        }
     }
 
     fn take_census(&mut self) -> bool {
@@ -242,9 +247,9 @@ impl Trial {
         }
     }
 
-    fn begin_snapshot(&mut self) {
+    fn begin_scan(&mut self, scan: Scan) {
         let node = self.rng.pick(&self.chaos.living());
-        self.snapshots.begin(&mut self.world, &self.clients, node);
+        self.snapshots.begin(&mut self.world, &self.clients, node, scan);
     }
 
     fn run_for(&mut self, span: Duration) {

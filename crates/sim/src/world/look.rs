@@ -79,15 +79,8 @@ impl<B: Body> World<B> {
     pub fn roles(&self, id: NodeId) -> Vec<&'static str> {
         let Some(view) = self.view() else { return Vec::new() };
         let leads = self.node(id).is_some_and(|node| node.status().views.leader == Some(id));
-        let roles = [
-            ("hub", view.cells.iter().any(|cell| cell.hub == id)),
-            ("site", view.sites.contains(&id)),
-            ("root", view.root == id),
-            ("home", view.shards.iter().any(|shard| shard.home == id)),
-            ("deputy", view.shards.iter().any(|shard| shard.deputy == Some(id))),
-            ("leader", leads),
-        ];
-        roles.into_iter().filter_map(|(role, held)| held.then_some(role)).collect()
+        let roles = view.roles_of(id).into_iter().chain([("leader", leads)]);
+        roles.filter_map(|(role, held)| held.then_some(role)).collect()
     }
 
     /// Transactions that a running node has accepted and not answered.

@@ -1,0 +1,104 @@
+# The simulator
+
+**The problem.** Harbor's promises are about what happens in windows of a few hundred microseconds: a power
+cut between two syncs, a rewound disk that meets a new view. Real processes hit such a window seldom, and
+never twice. We needed runs that are cheap, that repeat exactly, and that check every promise; and we needed
+to know what the protocol alone costs at 600 nodes, apart from the machine under it.
+
+`crates/sim` is a second driver of the same `Node`. Times below are from a 32-core Xeon virtual machine that
+was busy with other work (load average over 100), so they are upper bounds.
+
+## Choices
+
+**An event heap of our own, not turmoil or madsim.** Both simulate async code, and the core has none. We did
+not try them. A world is two heaps and a seeded generator.
+
+**The network is TCP as a process sees it, not datagrams that vanish at random.** Random loss is easier to
+write, but no real driver ever shows it, and it hides the case that matters: a partition says *nothing*.
+Packets wait, then arrive late, or are lost when the connection times out. A killed process resets its
+connections at once; a machine without power does not.
+
+**The disk keeps the contract in `disk.rs` and no more.** A kill and a power cut differ: after a kill,
+unsynced writes are still in the page cache, and the next process reads them. Writing that down showed that
+the real driver must sync every file when it starts, or it would vouch for bytes that a power cut can still
+take. Files are shared runs of bytes, so saving 600 disks for a later rewind copies no data.
+
+**Bodies are replayed, not run on threads.** A body that lacks an object returns, and is played again from
+its start when the object comes. That also checks that a resumed body finds its reads unchanged.
+
+**One checker, shared with `harbor bench`.** It needs every write to follow a read, which rules out blind
+writes and deletions. A general checker for those is a search that can take exponential time. Instead some
+objects have a *shadow*: a second object whose value, often absent, is a function of the first one's. Writers
+set or delete it blindly, with or without declaring it, and anyone who reads both compares them on the spot.
+That costs twenty lines, and checks one thing more: that a run that is later *abandoned* saw a consistent
+state too. Snapshots and confirmed reads (`WATCH`) enter the history as readers of their own.
+
+**Four severities, because one cannot check everything.**
+
+| Severity | Share | Faults | What it adds |
+|---|---|---|---|
+| Calm | 10% | nodes join, leave, step down | nobody is refused or left in doubt |
+| Minority | 40% | any, while a majority stays up, whole and connected; some for good | the same, for every node never struck |
+| Rough | 46% | any, whole-cluster power cuts too, with at most a minority of disks lost or not yet whole | everything comes back |
+| Beyond | 4% | more than a minority wiped | no wrong answer; then a forced start must work |
+
+**Few kinds of fault in each run, and ambushes.** Each seed enables a random subset of twenty kinds: with all
+at once, nodes would be down too often for a broken link to matter. Two strikes in five are followed by one
+that waits until some process enters a view or takes a rare path for the first time, and often hits that very
+process. We did not measure either against its alternative.
+
+**One thread for each world.** A parallel simulation, with sites in step at their 2 ms distance, would
+shorten a full-size run, but a campaign gains nothing from it: seeds are parallel already.
+
+## What it costs
+
+| Run | Processor time | Memory |
+|---|---|---|
+| One random seed, mean of 10,000 (410 transactions, 4 views, 6.6 simulated seconds) | 98 ms | small |
+| `shift-change.toml`: 600 nodes, 5 million objects loaded and counted, 3 s at 150,000 a second | 107 s | 9.7 GB |
+
+We had hoped for tens of milliseconds a seed. The profile is flat: no function has over a tenth, and the
+largest is the walk behind "at most one writable version at every step". Most of the full-size run's memory
+is its 600 disks, of 11 MB each.
+
+## Can the checks fail?
+
+`tests/planted.rs` switches on each bug of `planted.rs` and runs the ordinary seeds until one fails.
+
+PLANTED
+
+## Bugs found
+
+Seeds name a run only together with a commit, so each is retold as a story, in `tests/found_at_random.rs` or
+beside the part's own.
+
+| # | How it showed | Cause | Fix |
+|---|---|---|---|
+| 1 | A node asked to be polled at once, for ever (3 of 1,500 seeds) | After its clock jumped back, a link's next turn lay in the future, but its wake-up did not | See 5 |
+| 2 | **Two clusters.** Grow from 1 to 3, rewind the first node's disk: it cold-starts alone and serves old data (1 of 3,000; then every time on real processes) | A rewound minority can be the *whole* of an older membership, and its log says so | A cold start also waits for every node in the config file that the log has never heard of |
+| 3 | Shrink, stop the removed nodes, lose power 16 ms later: the rest wait for the removed for ever (2 of 3,000) | The view went live before the new majority had on disk that the old voters were gone | It goes live only then |
+| 4 | `TRYAGAIN` on a node that reached a majority, under a partial partition (1 of 6,000) | Not traced. It went away when role holders began to probe their links, which a story had just shown to be needed | |
+| 5 | `UNKNOWN` after the faults had stopped | A hub's clock had jumped back 0.9 s, and every timer stood still for that long | A node's time never goes back |
+| 6 | `UNKNOWN` with no fault at all, while a node joined or left (3 of 18,000, once values could be large) | A change of membership writes the whole state again, which outlasted `give_up_after` | Fragments that move in a recovery count as progress |
+MORE
+
+And one limit, which we did not lift: a node that reaches a majority, but for longer than `give_up_after`
+not the leader or its hub, is cut off like any other. Harbor does not route around a dead link. The random
+runs therefore excuse both sides of a long partial partition.
+
+## Our wrong guesses
+
+- Of the 78 failures in the first 1,500 seeds, about 70 were the harness's. Traffic began before the load had
+  ended, and nodes were told to step down and then never stopped.
+- We took "a minority before and after" for the budget of a growing cluster. Newcomers may join in several
+  steps, and a minority of the final membership can be half of one on the way.
+- A fixed deadline for settling called slow runs stuck: one hot object at 225 ms a round trip is slow, and
+  right. Now a run is stuck only if its open transactions get no fewer.
+- Our first thought on bug 6 was to give those runs more patience, since their limits were tiny. But three
+  real nodes with a few gigabytes would have met the same. The system changed, and the test did not.
+
+## What it does not model
+
+Processor time and bandwidth: a node is never busy, so overload, pacing and the cost of a visit show only on
+real processes. The real driver, the library and the Redis protocol are not under it. Clocks jump but do not
+drift. A disk never returns a wrong answer with a right checksum.
