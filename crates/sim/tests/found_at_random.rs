@@ -3,6 +3,7 @@
 use harbor_core::NodeId;
 use harbor_core::views::Command;
 use harbor_sim::{Setup, Story, ms, txn};
+use std::time::Duration;
 
 #[test]
 fn a_clock_that_jumps_back_stops_no_timer() {
@@ -35,4 +36,21 @@ fn a_long_change_of_membership_leaves_nobody_in_doubt() {
         ended.ended_at - ended.submitted_at > 2 * give_up_after,
         "the change was too quick to show anything"
     );
+}
+
+#[test]
+fn the_only_member_that_stays_may_crash_at_any_moment_of_a_shrink() {
+    for delay in (0..15_000).step_by(250) {
+        let mut story = Story::new(5);
+        let stays = NodeId(4);
+        story.commit(stays, txn().add("berth", 1));
+        story.command(stays, Command::Remove((0..4).map(NodeId).collect()));
+        story.run_until("the change begins", |story| story.view().members.len() == 1);
+        story.run_for(Duration::from_micros(delay));
+        story.kill(stays);
+        story.run_for(ms(1000));
+        story.start(stays);
+        story.run_until("it serves", |story| story.serves_newest(stays));
+        assert_eq!(story.read_on(stays, "berth"), 1);
+    }
 }

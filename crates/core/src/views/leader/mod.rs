@@ -202,7 +202,7 @@ impl Leader {
     /// Every member votes and every joiner learns, each from the newest seat that it has asked for.
     fn reseat(&self, group: &Group) -> Option<Reseat> {
         let (state, mut next) = (group.state(), Seating::default());
-        let seating = &state.seating;
+        let (seating, me) = (&state.seating, group.seat().node());
         for (&node, peer) in &self.watch.peers {
             let asked_for =
                 peer.identity.filter(|_| peer.standing == Standing::Knocking).map(|(_, seat)| seat);
@@ -210,6 +210,9 @@ impl Leader {
                 // Only a forced start leaves a member without a seat, and that one is on its way out.
                 let vacant = (!state.leaving.contains(&node)).then_some(Seat::vacant(node));
                 next.voters.extend(asked_for.or(seating.seat_of(node)).or(vacant));
+            } else if let Some(seat) = seats::find(&seating.voters, node).filter(|_| !state.is_member(me)) {
+                // A removed leader leaves the unseating to its heir, but may first have to seat one that restarted.
+                next.voters.push(seat);
             } else if state.expects(node) {
                 let seat = asked_for.or(seats::find(&seating.learners, node));
                 next.learners.extend(seat.filter(|&seat| !seating.votes(seat)));
