@@ -54,3 +54,21 @@ fn the_only_member_that_stays_may_crash_at_any_moment_of_a_shrink() {
         assert_eq!(story.read_on(stays, "berth"), 1);
     }
 }
+
+#[test]
+fn deaf_candidates_do_not_keep_the_majority_from_an_election() {
+    for size in [15, 47, 120] {
+        let mut story = Story::with(Setup::new(size).spread(3, 2));
+        story.run_for(ms(1000));
+        // The leader, and the plain members that are first in line to succeed it.
+        let (mut deaf, view) = (story.plain_members(), story.view());
+        deaf.sort_by_key(|&id| {
+            let cell = &view.cells[view.cell_of(id).unwrap()];
+            (story.leader() != Some(id), cell.members.iter().position(|&member| member == id))
+        });
+        deaf.truncate((size - 1) / 2);
+        let others: Vec<_> = story.nodes().into_iter().filter(|id| !deaf.contains(id)).collect();
+        story.partition_one_way(&others, &deaf);
+        story.commit(others[0], txn().add("berth", 1));
+    }
+}
