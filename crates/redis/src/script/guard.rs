@@ -14,9 +14,15 @@ pub struct Guard {
     reason: RefCell<Option<Error>>,
 }
 
-impl Guard {
-    pub fn start() -> Guard {
+impl Default for Guard {
+    fn default() -> Guard {
         Guard { deadline: Cell::new(Instant::now() + limits::SCRIPT_TIME), reason: RefCell::new(None) }
+    }
+}
+
+impl Guard {
+    pub fn restart(&self) {
+        self.deadline.set(Instant::now() + limits::SCRIPT_TIME);
     }
 
     /// Fails from the moment the script must stop.
@@ -33,6 +39,7 @@ impl Guard {
         mlua::Error::runtime("the script was stopped")
     }
 
+    /// Why the script was stopped, if it was. This readies the guard for the next.
     pub fn take_reason(&self) -> Option<Error> {
         self.reason.take()
     }

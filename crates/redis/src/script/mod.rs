@@ -3,6 +3,7 @@
 //! A script's text is an object like any other, named by its digest. So `EVALSHA` works on every node,
 //! from a read-only copy, and survives restarts.
 
+mod caller;
 mod cjson;
 mod convert;
 mod guard;
@@ -14,8 +15,9 @@ use crate::error::{Outcome, settle};
 use crate::keyspace::{Entry, KeySet, Keyspace, Kind, reserved_key};
 use crate::limits;
 use crate::resp::{Arg, Reply};
+use caller::Caller;
 use harbor::Mode;
-use sandbox::Script;
+use sandbox::Sandbox;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 
@@ -35,23 +37,31 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         true => keyspace.get(&key(&args[1]))?.ok_or(NO_SCRIPT)?.data,
         false => args[1].clone().into(),
     };
-    let script = Script::compile(&source)?;
-    if !by_digest && !keyspace.read_only && keyspace.get(&key_of(&source))?.is_none() {
-        let expires = Some(keyspace.after(limits::SCRIPT_RETENTION));
-        keyspace.put(&key_of(&source), Entry::new(Kind::String, source.to_vec(), expires))?;
+    if !by_digest && !keyspace.read_only {
+        remember(keyspace, &source, Some(keyspace.after(limits::SCRIPT_RETENTION)))?;
     }
-    let read_only = keyspace.read_only || command.ends_with(b"_ro");
+    let never_writes = memchr::memmem::find(sandbox::header(&source), b"no-writes").is_some();
+    let read_only = keyspace.read_only || never_writes || command.ends_with(b"_ro");
+    let outcome = keyspace.attempt(|keyspace| {
+        let caller = Caller { keyspace: keyspace.into(), read_only };
+        Sandbox::with(|sandbox| sandbox.run(&source, keys, arguments, &caller))
+    });
     // A script that fails is remembered all the same.
-    Ok(settle(keyspace.attempt(|keyspace| script.run(keyspace, keys, arguments, read_only)))?)
+    Ok(settle(outcome)?)
 }
 
 pub fn load(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let source = &args[2];
-    Script::compile(source)?;
-    if keyspace.get(&key_of(source))?.is_none_or(|known| known.expires.is_some()) {
-        keyspace.put(&key_of(source), Entry::new(Kind::String, source.clone(), None))?;
+    remember(keyspace, &args[2], None).map(|()| Reply::bulk(digest(&args[2])))
+}
+
+/// Stores a script that compiles. It writes only if it must, since every node may hold a copy.
+fn remember(keyspace: &mut Keyspace, source: &[u8], expires: Option<i64>) -> Outcome<()> {
+    let key = key_of(source);
+    if keyspace.get(&key)?.is_some_and(|known| known.expires.is_none() || expires.is_some()) {
+        return Ok(());
     }
-    Ok(Reply::bulk(digest(source)))
+    Sandbox::with(|sandbox| sandbox.compile(source).map(drop))?;
+    keyspace.put(&key, Entry::new(Kind::String, source.to_vec(), expires))
 }
 
 pub fn exists(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {

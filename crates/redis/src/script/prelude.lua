@@ -1,8 +1,9 @@
--- Runs before every script, and leaves it only what is safe.
+-- Makes Lua's library safe, and returns the function that launches scripts.
 --
 -- The time limit is checked between instructions, so no function written in C may run for long. Those
 -- that could are replaced here, or refuse the arguments that would make them.
-local find, caught, fail = ...
+local natives, cjson = ...
+local find, caught, fail, note_line, setresp, sha1hex = unpack(natives)
 local error, pcall, select, tonumber, type = error, pcall, select, tonumber, type
 local rep, sub, unpack = string.rep, string.sub, unpack
 local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
@@ -91,6 +92,7 @@ function table.sort(list, before)
   sort(list, before and function(a, b) return before(a, b) end or ascending)
 end
 
+local redis = { setresp = setresp, sha1hex = sha1hex }
 function redis.status_reply(text)
   return type(text) == 'string' and { ok = text } or { err = 'ERR wrong number or type of arguments' }
 end
@@ -105,18 +107,33 @@ function redis.replicate_commands() return true end
 redis.LOG_DEBUG, redis.LOG_VERBOSE, redis.LOG_NOTICE, redis.LOG_WARNING = 0, 1, 2, 3
 
 string.dump, string.gfind, table.foreach, table.foreachi, table.setn = nil
-local allowed = {
-  _G = 1, _VERSION = 1, assert = 1, cjson = 1, error = 1, getmetatable = 1, ipairs = 1, math = 1, next = 1,
-  pairs = 1, pcall = 1, rawequal = 1, rawget = 1, rawset = 1, redis = 1, select = 1, setmetatable = 1,
-  string = 1, table = 1, tonumber = 1, tostring = 1, type = 1, unpack = 1, xpcall = 1, KEYS = 1, ARGV = 1,
-}
-for name in pairs(_G) do
-  if not allowed[name] then _G[name] = nil end
-end
-setmetatable(_G, {
+
+-- Scripts share this state, so none may get hold of a table that outlives it. Each gets empty tables of its
+-- own, which show the shared ones through metatables that it cannot reach.
+local function showing(shared) return { __index = shared, __metatable = false } end
+getmetatable('').__metatable = false
+local functions = setmetatable({
+  _VERSION = _VERSION, assert = assert, error = error, getmetatable = getmetatable, ipairs = ipairs, next = next,
+  pairs = pairs, pcall = _G.pcall, rawequal = rawequal, rawget = rawget, rawset = rawset, select = select,
+  setmetatable = setmetatable, tonumber = tonumber, tostring = tostring, type = type, unpack = _G.unpack,
+  xpcall = xpcall,
+}, {
   __index = function(_, name)
     error("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'", 2)
   end,
-  __newindex = function() error('Attempt to modify a readonly table', 2) end,
 })
-return real_xpcall
+local show = {
+  globals = showing(functions), redis = showing(redis), cjson = showing(cjson),
+  math = showing(math), string = showing(string), table = showing(table),
+}
+function show.globals.__newindex() error('Attempt to modify a readonly table', 2) end
+
+return function(script, keys, arguments, call, try)
+  local globals = {
+    KEYS = keys, ARGV = arguments, redis = setmetatable({ call = call, pcall = try }, show.redis),
+    cjson = setmetatable({}, show.cjson), math = setmetatable({}, show.math),
+    string = setmetatable({}, show.string), table = setmetatable({}, show.table),
+  }
+  globals._G = globals
+  return real_xpcall(setfenv(script, setmetatable(globals, show.globals)), note_line)
+end

@@ -1,171 +1,160 @@
-//! Runs one script, once, in a Lua state of its own. Nothing is left for the next script to find, and a
-//! node that runs none holds no Lua at all.
+//! A Lua state in which scripts run one after another, and leave nothing for each other to find.
+//!
+//! Making a state takes far longer than most scripts run, so each thread that has run one keeps its state,
+//! with the scripts that it has compiled. A node that runs none holds no Lua at all.
 
+use super::caller::{Caller, Raised};
 use super::guard::{Guard, OUT_OF_MEMORY};
 use super::{cjson, convert, digest, pattern};
-use crate::commands::{Command, Handler, Request};
-use crate::error::{Error, Outcome};
-use crate::keyspace::Keyspace;
+use crate::error::Outcome;
 use crate::limits;
-use crate::resp::{Arg, Protocol, Reply};
-use harbor::config::Role;
+use crate::resp::{Arg, Protocol};
 use mlua::chunk::ChunkMode;
-use mlua::{Function, HookTriggers, Lua, LuaOptions, LuaString, MultiValue, StdLib, Table, Value, VmState};
-use std::cell::{Cell, RefCell};
+use mlua::{Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Value, VmState};
+use std::cell::Cell;
+use std::collections::HashMap;
 use std::rc::Rc;
-use std::sync::OnceLock;
 
 const NAME: &str = "@user_script";
 /// Few, because one instruction may copy many megabytes.
 const INSTRUCTIONS_PER_CHECK: u32 = 100;
+/// A state that has grown beyond either is not kept.
+const KEPT_BYTES: usize = 1 << 20;
+const KEPT_SCRIPTS: usize = 64;
 
-pub struct Script<'a> {
-    source: &'a [u8],
-    /// Its first line is `#!lua flags=no-writes`, or the like.
-    never_writes: bool,
-    function: Function,
+pub struct Sandbox {
+    /// What the prelude returned: it calls a script with globals of its own.
+    launch: Function,
+    /// By source.
+    compiled: HashMap<Vec<u8>, Function>,
+    run: Rc<Run>,
     lua: Lua,
 }
 
-/// A command's error on its way through Lua. Unlike Lua's own errors, it has its code already.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct Raised(String);
-
-/// What `redis.call` needs.
-struct Caller<'a, 'tx> {
-    keyspace: RefCell<&'a mut Keyspace<'tx>>,
+/// What the functions in the state know of the script that is running.
+#[derive(Default)]
+struct Run {
     guard: Rc<Guard>,
-    read_only: bool,
     protocol: Cell<Protocol>,
+    /// Of its last error.
+    line: Cell<usize>,
 }
 
-impl<'a> Script<'a> {
-    pub fn compile(source: &'a [u8]) -> Outcome<Script<'a>> {
+impl Sandbox {
+    /// Lends out this thread's.
+    pub fn with<T>(work: impl FnOnce(&mut Sandbox) -> Outcome<T>) -> Outcome<T> {
+        thread_local!(static KEPT: Cell<Option<Sandbox>> = const { Cell::new(None) });
+        let mut sandbox = KEPT.take().map_or_else(Sandbox::new, Ok)?;
+        let outcome = work(&mut sandbox);
+        if sandbox.lua.used_memory() <= KEPT_BYTES && sandbox.compiled.len() <= KEPT_SCRIPTS {
+            KEPT.set(Some(sandbox));
+        }
+        outcome
+    }
+
+    fn new() -> mlua::Result<Sandbox> {
+        let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
+        let run = Rc::new(Run::default());
+        let prelude = lua.load(include_str!("prelude.lua")).set_name("@prelude");
+        let launch = prelude.call((natives(&lua, &run)?, cjson::library(&lua, &run.guard)?))?;
+        let guard = run.guard.clone();
+        let triggers = HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_CHECK);
+        lua.set_hook(triggers, move |_, _| guard.check().map(|()| VmState::Continue))?;
+        lua.set_memory_limit(limits::SCRIPT_MEMORY)?;
+        Ok(Sandbox { launch, compiled: HashMap::new(), run, lua })
+    }
+
+    pub fn compile(&mut self, source: &[u8]) -> Outcome<Function> {
+        if let Some(function) = self.compiled.get(source) {
+            return Ok(function.clone());
+        }
         if source.len() > limits::SCRIPT_BYTES {
             return Err("ERR the script is over the limit of 128 KiB".into());
         }
-        let header = source.iter().take_while(|&&byte| source.starts_with(b"#!") && byte != b'\n').count();
-        let (header, code) = source.split_at(header);
-        let compile = || {
-            let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
-            // Lua 5.1's parser is not safe against a collection in mid-parse. Bytecode is not safe at all.
-            lua.gc_stop();
-            let function = lua.load(code).set_name(NAME).set_mode(ChunkMode::Text).into_function()?;
-            let never_writes = memchr::memmem::find(header, b"no-writes").is_some();
-            Ok(Script { source, never_writes, function, lua })
-        };
-        compile()
-            .map_err(|error| format!("ERR Error compiling script (new function): {}", message(&error)).into())
+        // Lua 5.1's parser is not safe against a collection in mid-parse. Bytecode is not safe at all.
+        let chunk = self.lua.load(&source[header(source).len()..]).set_name(NAME).set_mode(ChunkMode::Text);
+        self.lua.gc_stop();
+        let function = chunk.into_function();
+        self.lua.gc_restart();
+        let function = function
+            .map_err(|error| format!("ERR Error compiling script (new function): {}", message(&error)))?;
+        self.compiled.insert(source.to_vec(), function.clone());
+        Ok(function)
     }
 
-    pub fn run(self, keyspace: &mut Keyspace, keys: &[Arg], arguments: &[Arg], read_only: bool) -> Outcome {
-        let caller = Caller {
-            keyspace: RefCell::new(keyspace),
-            guard: Rc::new(Guard::start()),
-            read_only: read_only || self.never_writes,
-            protocol: Cell::default(),
+    pub fn run(&mut self, source: &[u8], keys: &[Arg], arguments: &[Arg], caller: &Caller) -> Outcome {
+        let script = self.compile(source)?;
+        self.run.guard.restart();
+        self.run.protocol.take();
+        self.run.line.take();
+        let outcome = match self.launch(script, keys, arguments, caller) {
+            Ok(Ok(result)) => convert::to_reply(result, self.run.protocol.get()),
+            Ok(Err(problem)) => {
+                Err(format!("{problem} script: {}, on {NAME}:{}.", digest(source), self.run.line.get())
+                    .into())
+            }
+            Err(error) if matches!(cause(&error), mlua::Error::MemoryError(_)) => Err(OUT_OF_MEMORY.into()),
+            Err(error) => Err(format!("ERR {}", message(cause(&error))).into()),
         };
-        let outcome = self.call(&caller, keys, arguments).unwrap_or_else(|error| match cause(&error) {
-            mlua::Error::MemoryError(_) => Err(OUT_OF_MEMORY.into()),
-            other => Err(format!("ERR {}", message(other)).into()),
-        });
-        caller.guard.take_reason().map_or(outcome, Err)
+        self.run.guard.take_reason().map_or(outcome, Err)
     }
 
-    fn call(&self, caller: &Caller, keys: &[Arg], arguments: &[Arg]) -> mlua::Result<Outcome> {
-        let (lua, guard, line) = (&self.lua, &caller.guard, Cell::new(0));
-        lua.set_memory_limit(limits::SCRIPT_MEMORY)?;
-        for (name, words) in [("KEYS", keys), ("ARGV", arguments)] {
+    /// What the script returned, or the error that it raised.
+    fn launch(
+        &self,
+        script: Function,
+        keys: &[Arg],
+        arguments: &[Arg],
+        caller: &Caller,
+    ) -> mlua::Result<Result<Value, String>> {
+        let (lua, Run { guard, protocol, line }) = (&self.lua, &*self.run);
+        let table = |words: &[Arg]| {
             let table = lua.create_table_with_capacity(words.len(), 0)?;
-            words.iter().try_for_each(|word| table.raw_push(lua.create_string(word)?))?;
-            lua.globals().raw_set(name, table)?;
-        }
+            words.iter().try_for_each(|word| table.raw_push(lua.create_string(word)?)).map(|()| table)
+        };
         lua.scope(|scope| {
-            let redis = caller.library(lua, scope)?;
-            lua.globals().raw_set("redis", redis)?;
-            lua.globals().raw_set("cjson", cjson::library(lua, guard)?)?;
-            let find = scope.create_function(|lua, args| pattern::find(lua, guard, args))?;
-            let caught = scope.create_function(|lua, problem| caught(lua, guard, problem))?;
-            let fail = scope.create_function(|_, text: String| Err::<(), _>(mlua::Error::runtime(text)))?;
-            let xpcall: Function = prelude(lua)?.call((find, caught, fail))?;
-            let note_line = scope.create_function(|lua, problem: Value| {
-                line.set(current_line(lua));
-                Ok(problem)
+            let call = scope.create_function(|lua, args| {
+                convert::to_lua(lua, caller.call(guard, args)?, protocol.get())
             })?;
-
-            let for_hook = guard.clone();
-            let triggers = HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_CHECK);
-            lua.set_hook(triggers, move |_, _| for_hook.check().map(|()| VmState::Continue))?;
-            lua.gc_restart();
-            match xpcall.call((&self.function, note_line))? {
-                (true, result) => Ok(convert::to_reply(result, caller.protocol.get())),
-                (false, problem) => {
-                    let (text, line) = (describe(lua, guard, problem, line.get())?, line.get());
-                    Ok(Err(format!("{text} script: {}, on {NAME}:{line}.", digest(self.source)).into()))
-                }
+            let pcall = scope.create_function(|lua, args| {
+                convert::to_lua(lua, caller.pcall(guard, args)?, protocol.get())
+            })?;
+            match self.launch.call((script, table(keys)?, table(arguments)?, call, pcall))? {
+                (true, result) => Ok(Ok(result)),
+                (false, problem) => describe(lua, guard, problem, line.get()).map(Err),
             }
         })
     }
 }
 
-impl Caller<'_, '_> {
-    /// The part of the `redis` table that needs Rust. The prelude adds the rest.
-    fn library<'s>(&'s self, lua: &Lua, scope: &'s mlua::Scope<'s, '_>) -> mlua::Result<Table> {
-        let raise = |text: &str| mlua::Error::external(Raised(text.into()));
-        let call = scope.create_function(move |lua, args| match self.call(args)? {
-            Reply::Error(text) => Err(raise(&text)),
-            reply => convert::to_lua(lua, reply, self.protocol.get()),
-        })?;
-        let pcall =
-            scope.create_function(|lua, args| convert::to_lua(lua, self.call(args)?, self.protocol.get()))?;
-        let setresp = scope.create_function(move |_, version: f64| {
-            let protocol =
-                [(2.0, Protocol::Resp2), (3.0, Protocol::Resp3)].into_iter().find(|known| known.0 == version);
-            self.protocol.set(protocol.ok_or_else(|| raise("ERR RESP version must be 2 or 3."))?.1);
-            Ok(())
-        })?;
-        let sha1hex = scope.create_function(move |_, text: Option<LuaString>| {
-            self.guard.check()?;
-            Ok(digest(&text.ok_or_else(|| raise("ERR wrong number of arguments"))?.as_bytes()))
-        })?;
-        lua.create_table_from([("call", call), ("pcall", pcall), ("setresp", setresp), ("sha1hex", sha1hex)])
-    }
-
-    fn call(&self, args: MultiValue) -> mlua::Result<Reply> {
-        self.guard.check()?;
-        let outcome = convert::to_args(args).and_then(|args| self.admit(args)).and_then(|request| {
-            let mut keyspace = self.keyspace.borrow_mut();
-            self.guard.excuse(|| keyspace.prefetch(request.keys(), request.mode()))?;
-            request.run(&mut keyspace)
-        });
-        crate::error::settle(outcome).map_err(|error| self.guard.stop(Error::Harbor(error)))
-    }
-
-    fn admit(&self, args: Vec<Arg>) -> Outcome<Request> {
-        let command = Command::of(&args).map_err(|_| "ERR Unknown Redis command called from script")?;
-        if !command.accepts(&args) {
-            return Err("ERR Wrong number of args calling Redis command from script".into());
-        }
-        if !matches!(command.handler, Handler::Data(_) | Handler::Local(_)) {
-            return Err("ERR This Redis command is not allowed from script".into());
-        }
-        if self.read_only && command.role > Role::ReadOnly {
-            return Err("ERR Write commands are not allowed from read-only scripts.".into());
-        }
-        Request::parse(args)
-    }
+/// A first line such as `#!lua flags=no-writes`, or nothing.
+pub fn header(source: &[u8]) -> &[u8] {
+    source.split(|&byte| byte == b'\n').next().filter(|line| line.starts_with(b"#!")).unwrap_or_default()
 }
 
-/// It is compiled once: that would take longer than most scripts run.
-fn prelude(lua: &Lua) -> mlua::Result<Function> {
-    static BYTECODE: OnceLock<Vec<u8>> = OnceLock::new();
-    let bytecode = BYTECODE.get_or_init(|| {
-        let lua = Lua::new();
-        let prelude = lua.load(include_str!("prelude.lua")).set_name("@prelude").into_function();
-        prelude.expect("the prelude compiles").dump(false)
-    });
-    lua.load(&bytecode[..]).set_mode(ChunkMode::Binary).into_function()
+/// The functions that the prelude needs from Rust.
+fn natives(lua: &Lua, run: &Rc<Run>) -> mlua::Result<Table> {
+    let [for_find, for_caught, for_line, for_resp, for_sha] = [(); 5].map(|()| run.clone());
+    let find = lua.create_function(move |lua, args| pattern::find(lua, &for_find.guard, args))?;
+    let caught = lua.create_function(move |lua, problem| caught(lua, &for_caught.guard, problem))?;
+    let fail = lua.create_function(|_, text: String| Err::<(), _>(mlua::Error::runtime(text)))?;
+    let note_line = lua.create_function(move |lua, problem: Value| {
+        for_line.line.set(current_line(lua));
+        Ok(problem)
+    })?;
+    let setresp = lua.create_function(move |_, version: f64| {
+        for_resp.protocol.set(match version {
+            2.0 => Protocol::Resp2,
+            3.0 => Protocol::Resp3,
+            _ => return Err(Raised::error("ERR RESP version must be 2 or 3.")),
+        });
+        Ok(())
+    })?;
+    let sha1hex = lua.create_function(move |_, text: Option<LuaString>| {
+        for_sha.guard.check()?;
+        Ok(digest(&text.ok_or_else(|| Raised::error("ERR wrong number of arguments"))?.as_bytes()))
+    })?;
+    lua.create_sequence_from([find, caught, fail, note_line, setresp, sha1hex])
 }
 
 /// What `pcall` hands to the script, unless the script must not go on.

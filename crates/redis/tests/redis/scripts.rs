@@ -39,7 +39,8 @@ fn files_the_system_and_lua_s_back_doors_are_out_of_reach() {
         "print('noise')",
     ];
     expect_failures(&scripts, "nonexistent global variable");
-    expect_failures(&["string.dump(pcall)", "setmetatable(_G, nil) io.open('/etc/passwd')"], "a nil value");
+    expect_failures(&["string.dump(pcall)"], "a nil value");
+    expect_failures(&["setmetatable(_G, nil)", "setmetatable(string, nil)"], "protected metatable");
 }
 
 #[test]
@@ -47,8 +48,16 @@ fn bytecode_is_refused_and_scripts_share_nothing() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
     assert!(client.call(&["EVAL", "\x1bLuaQ", "0"]).contains("attempt to load a binary chunk"));
-    client.call(&["EVAL", "rawset(_G, 'left', 1) string.upper = nil", "0"]);
-    assert_eq!(client.call(&["EVAL", "return {('a'):upper(), rawget(_G, 'left')}", "0"]), "*[\"A\"]");
+    // In one block, so that they run on one thread, and so in one Lua state.
+    let vandal = "rawset(_G, 'left', 1) string.upper = 1 redis.sha1hex = 1 redis.setresp(3) \
+                  pcall(function() getmetatable('').__index.lower = 1 end) \
+                  pcall(function() getmetatable(math).__index.abs = 1 end)";
+    let witness =
+        "return {('a'):upper(), ('B'):lower(), math.abs(-1), #redis.sha1hex(''), true, rawget(_G, 'left')}";
+    for command in [&["MULTI"][..], &["EVAL", vandal, "0"], &["EVAL", witness, "0"]] {
+        client.call(command);
+    }
+    assert_eq!(client.ask("EXEC"), r#"*[$-1, *["A", "b", :1, :40, :1]]"#);
 }
 
 #[test]

@@ -1,0 +1,61 @@
+//! `redis.call` and `redis.pcall`: a script's way to its transaction.
+
+use super::convert;
+use super::guard::Guard;
+use crate::commands::{Command, Handler, Request};
+use crate::error::{Outcome, settle};
+use crate::keyspace::Keyspace;
+use crate::resp::{Arg, Reply};
+use harbor::config::Role;
+use mlua::MultiValue;
+use std::cell::RefCell;
+
+pub struct Caller<'a, 'tx> {
+    pub keyspace: RefCell<&'a mut Keyspace<'tx>>,
+    pub read_only: bool,
+}
+
+/// A command's error on its way through Lua. Unlike Lua's own errors, it has its code already.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Raised(String);
+
+impl Caller<'_, '_> {
+    pub fn call(&self, guard: &Guard, args: MultiValue) -> mlua::Result<Reply> {
+        match self.pcall(guard, args)? {
+            Reply::Error(text) => Err(Raised::error(&text)),
+            reply => Ok(reply),
+        }
+    }
+
+    /// Fails only if the script must stop.
+    pub fn pcall(&self, guard: &Guard, args: MultiValue) -> mlua::Result<Reply> {
+        guard.check()?;
+        let outcome = convert::to_args(args).and_then(|args| self.admit(args)).and_then(|request| {
+            let mut keyspace = self.keyspace.borrow_mut();
+            guard.excuse(|| keyspace.prefetch(request.keys(), request.mode()))?;
+            request.run(&mut keyspace)
+        });
+        settle(outcome).map_err(|error| guard.stop(error.into()))
+    }
+
+    fn admit(&self, args: Vec<Arg>) -> Outcome<Request> {
+        let command = Command::of(&args).map_err(|_| "ERR Unknown Redis command called from script")?;
+        if !command.accepts(&args) {
+            return Err("ERR Wrong number of args calling Redis command from script".into());
+        }
+        if !matches!(command.handler, Handler::Data(_) | Handler::Local(_)) {
+            return Err("ERR This Redis command is not allowed from script".into());
+        }
+        if self.read_only && command.role > Role::ReadOnly {
+            return Err("ERR Write commands are not allowed from read-only scripts.".into());
+        }
+        Request::parse(args)
+    }
+}
+
+impl Raised {
+    pub fn error(text: &str) -> mlua::Error {
+        mlua::Error::external(Raised(text.into()))
+    }
+}
