@@ -66,5 +66,8 @@ served the page keeps about 12 MB more than its neighbours. Any number of viewer
   it are not quoted, and their own words put the network first.
 - **A cap on connections** made newcomers wait, so 128 idle sockets would have made a healthy node look dead. Now the
   oldest connection without credentials makes way.
+- **`top` listed only who waited at the instant of each look.** With a storm on one key every half second, four of six
+  looks missed it altogether. An object now stays listed for 10 s, as it was at its worst. A single storm shorter than
+  the gap between two looks can still pass unseen, except in the slow log.
 - **"Catching up; this ends by itself"** was also said of nodes that were waiting for a missing member, which does not
   end by itself. We saw it when we rehearsed the deployment guide on four network namespaces.

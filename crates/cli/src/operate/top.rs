@@ -65,7 +65,7 @@ fn screen(overview: &Overview) -> String {
     parts.extend(overview.history.back().map(throughput));
     parts.push(match &overview.hot[..] {
         [] => "Nobody is waiting for an object.".to_owned(),
-        hot => table(["HOTTEST OBJECTS", ">WAITING", ">LONGEST WAIT"], hot.iter().map(row)),
+        hot => table(["HOTTEST IN 10 S", ">WAITING", ">LONGEST WAIT"], hot.iter().map(row)),
     });
     if !overview.slow.is_empty() {
         parts.push(format!("The slowest of the last minute:\n{}", slow::listing(&overview.slow)));

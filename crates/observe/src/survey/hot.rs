@@ -10,9 +10,10 @@ use futures_util::future::join_all;
 use harbor::{HotObject, NodeId, ObjectId, Sighting, View};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 const MOST_SHOWN: usize = 10;
-const MOST_NAMES: usize = 4096;
+const LINGER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hot {
@@ -24,62 +25,96 @@ pub struct Hot {
     pub longest_wait_ms: f64,
 }
 
+/// A storm can come and go between two looks, so each object stays listed for a while, as it was at its worst.
 #[derive(Default)]
 pub(super) struct HotList {
-    names: BTreeMap<ObjectId, String>,
+    peaks: Vec<Peak>,
+}
+
+struct Peak {
+    hot: HotObject,
+    /// The role holder at which it had been awaited longest.
+    at: NodeId,
+    seen: Instant,
 }
 
 impl HotList {
     pub async fn ask(&mut self, client: &Client, view: &View) -> Vec<Hot> {
-        let mut hottest = Vec::from_iter(sum_over_holders(client, view).await.into_values());
-        hottest.sort_by_key(|(hot, _)| std::cmp::Reverse((hot.waiting, hot.longest_wait)));
-        hottest.truncate(MOST_SHOWN);
+        self.merge(sum_over_holders(client, view).await, Instant::now());
+        let unnamed = self.peaks.iter_mut().filter(|peak| peak.hot.key.is_none());
+        join_all(unnamed.map(async |peak| peak.hot.key = find_key(client, peak.hot.object, peak.at).await))
+            .await;
 
-        if self.names.len() > MOST_NAMES {
-            self.names.clear();
-        }
-        let unnamed = hottest.iter().filter(|(hot, _)| !self.names.contains_key(&hot.object));
-        let found = join_all(unnamed.map(|(hot, at)| find_name(client, hot, *at))).await;
-        self.names.extend(found.into_iter().flatten());
-
-        let show = |(hot, _): (HotObject, NodeId)| Hot {
-            key: self.names.get(&hot.object).cloned(),
+        let show = |Peak { hot, .. }: &Peak| Hot {
+            key: hot.key.as_deref().map(words::key),
             object: format!("{:016x}", hot.object.0),
             waiting: hot.waiting,
             longest_wait_ms: in_ms(hot.longest_wait),
         };
-        hottest.into_iter().map(show).collect()
+        self.peaks.iter().map(show).collect()
+    }
+
+    fn merge(&mut self, mut latest: BTreeMap<ObjectId, Peak>, now: Instant) {
+        for old in self.peaks.drain(..) {
+            let key = old.hot.key.clone();
+            let object = old.hot.object;
+            let is_outdone = latest.get(&object).is_some_and(|new| new.hot.waiting >= old.hot.waiting);
+            if now - old.seen < LINGER && !is_outdone {
+                latest.insert(object, old);
+            }
+            latest.entry(object).and_modify(|peak| peak.hot.key = peak.hot.key.take().or(key));
+        }
+        self.peaks.extend(latest.into_values());
+        self.peaks.sort_by_key(|peak| std::cmp::Reverse((peak.hot.waiting, peak.hot.longest_wait)));
+        self.peaks.truncate(MOST_SHOWN);
     }
 }
 
-/// Each object comes with the role holder at which it has been awaited longest.
-async fn sum_over_holders(client: &Client, view: &View) -> BTreeMap<ObjectId, (HotObject, NodeId)> {
-    let mut sums = BTreeMap::new();
-    for (at, list) in
-        client.get_each::<Vec<HotObject>>(view.holders.keys().copied(), "/api/hot", TIMEOUT).await
-    {
-        for hot in list.unwrap_or_default().into_iter().filter(|hot| !hot.object.is_internal()) {
-            let (sum, longest_at) =
-                sums.entry(hot.object).or_insert((HotObject { waiting: 0, ..hot.clone() }, at));
-            sum.waiting += hot.waiting;
-            sum.key = sum.key.take().or(hot.key);
-            if hot.longest_wait > sum.longest_wait {
-                (sum.longest_wait, *longest_at) = (hot.longest_wait, at);
+async fn sum_over_holders(client: &Client, view: &View) -> BTreeMap<ObjectId, Peak> {
+    let lists = client.get_each::<Vec<HotObject>>(view.holders.keys().copied(), "/api/hot", TIMEOUT).await;
+    let (mut sums, seen) = (BTreeMap::new(), Instant::now());
+    for (at, list) in lists {
+        for hot in list.unwrap_or_default() {
+            let sum = sums.entry(hot.object).or_insert(Peak {
+                hot: HotObject { waiting: 0, ..hot.clone() },
+                at,
+                seen,
+            });
+            sum.hot.waiting += hot.waiting;
+            sum.hot.key = sum.hot.key.take().or(hot.key);
+            if hot.longest_wait > sum.hot.longest_wait {
+                (sum.hot.longest_wait, sum.at) = (hot.longest_wait, at);
             }
         }
     }
     sums
 }
 
-async fn find_name(client: &Client, hot: &HotObject, at: NodeId) -> Option<(ObjectId, String)> {
-    let mut key = hot.key.clone();
-    if key.is_none() {
-        let sighting: Sighting = client.get(at, &sighting_path(hot.object), TIMEOUT).await.ok()?;
-        // The last to be served are the likeliest to be waiting still when our question arrives.
-        let last = sighting.line.iter().chain(&sighting.parked).rev().take(3).map(|waiter| waiter.node);
-        let path = format!("/api/key?object={}", hot.object.0);
-        let answers = client.get_each(BTreeSet::from_iter(last.chain(sighting.member)), &path, TIMEOUT).await;
-        key = answers.into_iter().find_map(|(_, key)| key.ok()?);
+async fn find_key(client: &Client, object: ObjectId, at: NodeId) -> Option<Vec<u8>> {
+    let sighting: Sighting = client.get(at, &sighting_path(object), TIMEOUT).await.ok()?;
+    // The last to be served are the likeliest to be waiting still when our question arrives.
+    let last = sighting.line.iter().chain(&sighting.parked).rev().take(3).map(|waiter| waiter.node);
+    let path = format!("/api/key?object={}", object.0);
+    let answers = client.get_each(BTreeSet::from_iter(last.chain(sighting.member)), &path, TIMEOUT).await;
+    answers.into_iter().find_map(|(_, key)| key.ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peak_lingers_and_its_name_outlasts_it() {
+        let (mut list, start, object) = (HotList::default(), Instant::now(), ObjectId(7));
+        let mut look = |after: Duration, waiting: usize, key: Option<&str>| {
+            let hot = HotObject { object, key: key.map(Vec::from), waiting, longest_wait: Duration::ZERO };
+            let peak = (waiting > 0).then_some((object, Peak { hot, at: NodeId(0), seen: start + after }));
+            list.merge(BTreeMap::from_iter(peak), start + after);
+            list.peaks.first().map(|peak| (peak.hot.waiting, peak.hot.key.is_some()))
+        };
+        assert_eq!(look(Duration::ZERO, 900, Some("berth")), Some((900, true)));
+        assert_eq!(look(LINGER / 2, 0, None), Some((900, true)));
+        assert_eq!(look(LINGER, 3, None), Some((3, true)));
+        assert_eq!(look(LINGER * 2, 0, None), None);
     }
-    Some((hot.object, words::key(&key?)))
 }
