@@ -16,6 +16,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 use stores::{Contender, Setup, Store};
 
+/// The one that `harbor node` uses. It serves every store's clients too.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Compares Harbor with PostgreSQL and Redis. Needs Debian's `postgresql` and `redis-server`, or their like
 #[derive(Parser)]
 struct Args {

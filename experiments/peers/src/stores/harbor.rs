@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+/// Clients are dealt from the last node backwards, since the first is apt to be a hub, and would flatter a lone one.
 pub struct Cluster {
     nodes: Vec<Server>,
     resp: Vec<SocketAddr>,
@@ -76,7 +77,7 @@ impl Store for Cluster {
             Server::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()), Signal::KILL)
         };
         let nodes = (0..workload.nodes).map(spawn).collect::<Result<_>>()?;
-        Ok(Cluster { nodes, resp, workload: workload.clone() })
+        Ok(Cluster { nodes, resp: resp.into_iter().rev().collect(), workload: workload.clone() })
     }
 
     async fn perform(&mut self, way: Way, job: Job) -> Result<Vec<Done>> {
@@ -104,7 +105,6 @@ pub fn be_node(dir: &Path, id: u16) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let share = Share { own: id.into(), of: workload.nodes as u64 };
     while let Ok(job) = receive::<Job>(&mut std::io::stdin()) {
-        // From the last node backwards, since the first ones hold the roles: a lone client gets no short cut.
         let own = (workload.nodes - 1 - usize::from(id)..job.clients).step_by(workload.nodes);
         let clients = own.map(|_| Client(harbor.clone())).collect();
         send(&mut std::io::stdout(), &runtime.block_on(driver::drive(clients, &workload, job, share))?)?;
