@@ -65,7 +65,19 @@ is its 600 disks, of 11 MB each.
 
 `tests/planted.rs` switches on each bug of `planted.rs` and runs the ordinary seeds until one fails.
 
-PLANTED
+All were caught the first time that we tried, by these seeds:
+
+| Planted bug | Seed | What was seen |
+|---|---|---|
+| Acknowledge at k + f - 1 | 5 | a stale read |
+| Skip the seal | 63 | a lost write |
+| Skip a sync | 21 | the cluster did not come back from a power cut |
+| Trust a restarted node | 439 | the cluster got stuck after a rewind |
+| Accept a fenced record | 82 | a lost write |
+| Accept a revoked record | 61 | a value that no transaction committed |
+| Acknowledge before durable | 0 | a stale read |
+| Run again without settling | 0 | a value that no transaction committed |
+| Write despite copies | 101 | a stale read |
 
 ## Bugs found
 
@@ -80,7 +92,8 @@ beside the part's own.
 | 4 | `TRYAGAIN` on a node that reached a majority, under a partial partition (1 of 6,000) | Not traced. It went away when role holders began to probe their links, which a story had just shown to be needed | |
 | 5 | `UNKNOWN` after the faults had stopped | A hub's clock had jumped back 0.9 s, and every timer stood still for that long | A node's time never goes back |
 | 6 | `UNKNOWN` with no fault at all, while a node joined or left (3 of 18,000, once values could be large) | A change of membership writes the whole state again, which outlasted `give_up_after` | Fragments that move in a recovery count as progress |
-MORE
+| 7 | Stuck for good: shrink to one node, which crashes between the cut and the change of voters (2 of 50,000) | A removed node became leader. It would not unseat itself, and its only heir had no seat | A removed leader first seats the members, and leaves the unseating to its heir |
+| 8 | No leader for over 8 s under a one-way partition, so `UNKNOWN` on the majority's side (1 of 50,000) | Candidates that could speak but not hear kept putting off everybody else's campaign | Others may put a campaign off only so far. The story elects in 2.3 to 4.6 s, at 15 to 120 nodes |
 
 And one limit, which we did not lift: a node that reaches a majority, but for longer than `give_up_after`
 not the leader or its hub, is cut off like any other. Harbor does not route around a dead link. The random
