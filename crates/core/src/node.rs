@@ -93,6 +93,13 @@ impl Node {
                 if !self.io.post.follows(from, packet.sender, number) {
                     self.lose_messages(from);
                 }
+                if let Some(roles) = &self.roles {
+                    for message in &messages {
+                        if let Message::Directory(message) = message {
+                            roles.warm(message);
+                        }
+                    }
+                }
                 messages.into_iter().for_each(|message| self.deliver(from, message));
             }
             Body::Data { .. } => {}

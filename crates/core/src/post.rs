@@ -65,6 +65,8 @@ impl Message {
         match self {
             Message::Directory(_) => timing.link_pace / 2,
             Message::Hub(custody::ToHub::Move { .. }) => timing.mesh_pace,
+            // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
+            Message::Hub(_) => Duration::ZERO,
             _ => timing.link_pace,
         }
     }

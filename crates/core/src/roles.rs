@@ -31,6 +31,19 @@ impl Roles {
         self.hub.is_none() && self.site.is_none() && self.root.is_none()
     }
 
+    /// The tables are far larger than the cache, and a miss costs more than all else that a message asks for.
+    /// So a packet's objects are all looked at first.
+    pub fn warm(&self, message: &directory::Message) {
+        match (message.level(), message) {
+            (Level::Hub, directory::Message::Down(_, message)) => {
+                self.hub.iter().for_each(|hub| hub.warm(message))
+            }
+            (Level::Hub, directory::Message::Up(..)) => {}
+            (Level::Site, _) => self.site.iter().for_each(|site| site.warm(message)),
+            (Level::Root, _) => self.root.iter().for_each(|root| root.warm(message)),
+        }
+    }
+
     pub fn receive(&mut self, io: &mut Io, message: directory::Message) {
         match (message.level(), &mut self.hub, &mut self.site, &mut self.root, message) {
             (Level::Hub, Some(hub), _, _, directory::Message::Down(_, message)) => {

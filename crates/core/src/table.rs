@@ -27,6 +27,11 @@ impl<V> Table<V> {
         self.parts[Self::part_of(object)].get(&object)
     }
 
+    /// Brings an entry into the cache. A run of these overlaps its misses, which real work between them would not.
+    pub fn warm(&self, object: ObjectId) {
+        std::hint::black_box(self.get(object).is_some());
+    }
+
     pub fn get_mut(&mut self, object: ObjectId) -> Option<&mut V> {
         self.parts[Self::part_of(object)].get_mut(&object)
     }

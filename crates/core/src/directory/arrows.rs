@@ -40,6 +40,10 @@ impl Arrows {
         self.table.get(claim.object).is_some_and(|arrow| arrow.exclusive || claim.mode == Mode::Read)
     }
 
+    pub fn warm(&self, object: ObjectId) {
+        self.table.warm(object);
+    }
+
     /// Makes `child` the only holder anywhere, and returns the former holders.
     pub fn turn_for_write(&mut self, object: ObjectId, child: Child) -> Children {
         let former = self.table.insert(object, Arrow { child, exclusive: true, has_copies: false });

@@ -61,6 +61,23 @@ impl Vertex {
         }
     }
 
+    pub fn warm(&self, message: &Message) {
+        match message {
+            // A site looks no further than a request's first object that it lacks.
+            Message::Up(Level::Root, Up::Request(request)) => self.warm_claims(&request.claims),
+            Message::Up(_, Up::Request(request)) => {
+                self.warm_claims(&request.claims[..request.claims.len().min(2)])
+            }
+            Message::Down(_, Down::Admit { claims, .. }) => self.warm_claims(claims),
+            Message::Down(_, Down::Give { object, .. }) => self.arrows.warm(*object),
+            _ => {}
+        }
+    }
+
+    fn warm_claims(&self, claims: &[Claim]) {
+        claims.iter().for_each(|claim| self.arrows.warm(claim.object));
+    }
+
     /// Admits whatever the scheduler lets go.
     pub fn tick(&mut self, io: &mut Io) {
         let is_root = self.parent.is_none();

@@ -151,6 +151,10 @@ impl Replica {
             && let Some(block) = self.pending.pop_front()
         {
             self.lineage = self.source.1;
+            // Looking first lets the cache misses overlap.
+            for &(object, _) in &block {
+                std::hint::black_box(self.objects.get(object).and_then(|old| old.value.first().copied()));
+            }
             self.replay(self.through.next(), block);
         }
     }

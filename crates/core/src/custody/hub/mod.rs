@@ -98,6 +98,14 @@ impl Hub {
         }
     }
 
+    pub fn warm(&self, message: &Down) {
+        match message {
+            Down::Admit { claims, .. } => claims.iter().for_each(|claim| self.shelf.warm(claim.object)),
+            Down::Give { object, .. } => self.shelf.warm(*object),
+            _ => {}
+        }
+    }
+
     pub fn going_down(&mut self, io: &mut Io, message: Down) {
         match message {
             Down::Admit { ticket, claims, counted_by, pins } => {

@@ -99,6 +99,12 @@ impl Shelf {
         self.slots.get(claim.object).is_some_and(|slot| slot.reach >= Some(claim.mode))
     }
 
+    /// The value too: an object that is wanted is about to be sent.
+    pub fn warm(&self, object: ObjectId) {
+        let value = self.slots.get(object).and_then(|slot| Some(&slot.parcel.as_ref()?.value));
+        std::hint::black_box(value.map(|value| (value.first().copied(), value.last().copied())));
+    }
+
     pub fn line_up(&mut self, object: ObjectId, number: u64, mode: Mode) {
         let slot = self.slots.entry(object).or_default();
         slot.reach = slot.reach.max(Some(mode));

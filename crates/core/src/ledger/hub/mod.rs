@@ -226,9 +226,13 @@ impl Hub {
             };
             if !std::mem::replace(&mut slot.stored[member], true) {
                 slot.count += 1;
-                // Telling wakes every hub, so it is done at once only where it is likely to decide the round.
-                let decisive = (slot.told < quota && slot.count >= quota) || slot.count >= everyone;
-                self.tell_at = self.tell_at.min(if decisive { io.now } else { io.now + linger(io) });
+                // Telling wakes every hub, and a cell's answers come close together, so try to tell only once.
+                let wait = match slot.count {
+                    count if count >= everyone => Duration::ZERO,
+                    count if count >= quota && slot.told < quota => linger(io) / 4,
+                    _ => linger(io),
+                };
+                self.tell_at = self.tell_at.min(io.now + wait);
             }
         }
         self.send_bundles(io, view, member);
@@ -322,7 +326,7 @@ impl Slot {
 
 /// How long news that is unlikely to decide a round may wait for more.
 fn linger(io: &Io) -> Duration {
-    (io.settings.timing.round_pace / 4).max(Duration::from_micros(250))
+    (io.settings.timing.round_pace / 3).max(Duration::from_micros(250))
 }
 
 /// Bundling in reverse: one member's fragments go to the homes that are loading each old shard.
