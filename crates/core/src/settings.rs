@@ -15,7 +15,7 @@ pub struct Settings {
     pub scheduler: Scheduler,
     /// Members to a hub. By default, about the square root of their number.
     pub cell_size: Option<usize>,
-    /// How many fragments rebuild a block, at most. By default, half the margin over a bare minority.
+    /// How many fragments rebuild a block, at most. By default, half to two thirds of the margin over a minority.
     pub max_k: Option<usize>,
     /// Whether members keep the objects that they reuse.
     pub keep: bool,

@@ -81,9 +81,9 @@ pub(super) fn deal(table: &Table) -> Deal {
 /// Part of the margin over f goes to coding, and the rest is slack for members that fail or lag: a third of it,
 /// but in a small cluster half. Every byte is written N / k times, so k is worth much.
 fn choose_k(table: &Table) -> usize {
-    const AMPLE_SLACK: usize = 50;
+    const AMPLE_SLACK: usize = 64;
     let margin = table.up.saturating_sub((table.members.len() - 1) / 2);
-    let ideal = margin - margin.div_ceil(2).min(AMPLE_SLACK).max(margin / 3);
+    let ideal = margin.saturating_sub(AMPLE_SLACK).clamp(margin / 2, margin * 2 / 3);
     // A few members down are no reason to change it.
     let last = table.last.map_or(0, |last| last.k);
     let k = if last <= ideal + margin / 8 { last.max(ideal) } else { ideal };

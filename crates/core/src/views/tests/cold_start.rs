@@ -7,12 +7,14 @@ fn trouble(cluster: &Cluster, node: usize) -> String {
 
 #[test]
 fn clusters_of_any_size_found_themselves_in_one_view() {
-    for (nodes, sites, racks) in [(1, 1, 1), (2, 1, 1), (3, 3, 1), (9, 3, 1), (60, 3, 2), (600, 3, 8)] {
+    for (nodes, sites, racks, k) in
+        [(1, 1, 1, 1), (2, 1, 1, 1), (3, 3, 1, 1), (9, 3, 1, 2), (60, 3, 2, 15), (600, 3, 8, 200)]
+    {
         let mut cluster = Cluster::new(1, &members(nodes, sites, racks), nodes, |_| {});
         cluster.settle(ms(if nodes == 1 { 30 } else { 300 }));
         cluster.run(ms(10_000));
         assert_eq!(cluster.views.len(), 1);
-        assert_eq!(cluster.view().k, ((nodes - cluster.view().f()) / 2).max(1));
+        assert_eq!(cluster.view().k, k);
         assert!(
             cluster.links.len() <= 5 * (nodes - 1),
             "only the leader and its successors talk to everybody"

@@ -29,7 +29,7 @@ fn deal_to(members: &[Member], down: &[NodeId], last: Option<&Deal>, cell_size: 
 fn the_main_job_gets_a_cell_a_rack_and_a_node_for_each_role() {
     let members = members(600, 3, 8);
     let dealt = deal_to(&members, &[], None, None);
-    assert_eq!((dealt.cells.len(), dealt.sites.len(), dealt.k), (24, 3, 150));
+    assert_eq!((dealt.cells.len(), dealt.sites.len(), dealt.k), (24, 3, 200));
     assert_eq!(dealt.holders.len(), 24 + 3 + 1 + 24);
     assert!(dealt.holders.keys().all(|node| node.0 != 0 && node.0 % 25 < 4));
     for (shard, cell) in dealt.shards.iter().zip(&dealt.cells) {

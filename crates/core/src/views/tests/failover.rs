@@ -51,7 +51,7 @@ fn a_site_cut_off_with_the_leader_costs_one_view_and_its_return_another() {
     assert!(cluster.reached("views: campaign") < 100 && cluster.links.len() < 20_000);
     cluster.cut_links.clear();
     cluster.run(ms(10_000));
-    assert_eq!((cluster.views.len(), cluster.view().k), (3, 150));
+    assert_eq!((cluster.views.len(), cluster.view().k), (3, 200));
     cluster.run(ms(100_000));
     let view = cluster.view();
     let load = |hub| view.shards.iter().filter(|shard| shard.home == hub).count();
