@@ -4,7 +4,7 @@
 //! acknowledged every round that it could have been sent: all up to its *horizon*. It is *whole* once it
 //! holds each of those that the log still needs. Until then it counts as one of the f that may fail.
 
-use super::history::{Coverage, ENDLESS, History, Horizon, Tag};
+use super::history::{Coverage, ENDLESS, History, Horizon, Progress, Tag};
 use super::message::{Report, ToHub, ToMember};
 use super::recovery::Supplier;
 use super::replica::Replicas;
@@ -15,6 +15,7 @@ use crate::io::Io;
 use crate::views::View;
 use crate::{NodeId, Round, Time};
 use smallvec::{SmallVec, smallvec};
+use std::time::Duration;
 
 pub(super) struct Keeper {
     store: Store,
@@ -26,6 +27,8 @@ pub(super) struct Keeper {
     cut: Option<Cut>,
     /// Whether the store has yet to hear of that cut. It cannot while it is loading.
     cut_is_news: bool,
+    /// When the audit may read its next segment. `None` until there is reason for one.
+    audit_at: Option<Time>,
     link: Option<Link>,
     supplier: Supplier,
 }
@@ -52,6 +55,7 @@ impl Keeper {
             found_files: !files.is_empty(),
             cut: None,
             cut_is_news: false,
+            audit_at: None,
             link: None,
             supplier,
         }
@@ -138,7 +142,7 @@ impl Keeper {
             io.reached("ledger: a fragment rotted on disk");
             self.store.retain(io, |tag, round| (tag, round) != damaged);
             (self.whole, self.horizon) = (false, Some(Horizon { view: link.tag.view, round: ENDLESS }));
-            (link.welcomed, link.repeat_at) = (false, io.now);
+            (link.welcomed, link.repeat_at, self.audit_at) = (false, io.now, Some(io.now));
         }
         self.check_whole(io);
     }
@@ -151,10 +155,27 @@ impl Keeper {
             self.adopt_cut(io);
         }
         self.store.flush(io);
-        let Some(link) = &self.link else { return Time::NEVER };
-        if let Some(cut) = &self.cut {
+        if let Some((link, cut)) = self.link.as_ref().zip(self.cut.as_ref()) {
             self.supplier.tick(io, link.hub, &cut.history, &self.store);
         }
+        self.audit(io).min(self.speak(io, replicas))
+    }
+
+    /// In a live view the audit takes its time. Otherwise recovery may be waiting for it.
+    fn audit(&mut self, io: &mut Io) -> Time {
+        let Some(due) = self.audit_at.filter(|_| !self.store.is_audited()) else { return Time::NEVER };
+        if io.now < due && self.link.as_ref().is_some_and(|link| link.live) {
+            return due;
+        }
+        if self.store.audit(io) {
+            self.audit_at = Some(io.now + audit_pause(io));
+        }
+        Time::NEVER
+    }
+
+    /// Says hello until it is welcomed, and then reports until the view is live.
+    fn speak(&mut self, io: &mut Io, replicas: &Replicas) -> Time {
+        let Some(link) = &self.link else { return Time::NEVER };
         // Only a marked disk reports, so that a quorum of disks can always be told from wiped ones.
         if link.welcomed && (link.live || self.store.born().is_none()) {
             return Time::NEVER;
@@ -172,7 +193,7 @@ impl Keeper {
     }
 
     /// What a hub learned as such goes into its report like anything else.
-    pub fn note(&mut self, progress: super::history::Progress) {
+    pub fn note(&mut self, progress: Progress) {
         self.store.progress_mut().merge(progress);
     }
 
@@ -195,7 +216,11 @@ impl Keeper {
     fn check_whole(&mut self, io: &mut Io) {
         let Some(horizon) = self.horizon.filter(|_| !self.whole && self.store.is_loaded()) else { return };
         let coverage = self.coverage(horizon);
-        self.whole = coverage == Coverage::Complete && self.store.born().is_some();
+        let covered = coverage == Coverage::Complete && self.store.born().is_some();
+        self.whole = covered && self.store.is_audited();
+        if covered && self.audit_at.is_none() {
+            self.audit_at = Some(io.now + audit_pause(io));
+        }
         let needs = if let Coverage::Lacks(round) = coverage { Some(round.next()) } else { None };
         if let Some(link) = self.link.as_mut().filter(|link| link.welcomed && link.needs != needs) {
             link.needs = needs;
@@ -226,4 +251,9 @@ impl Keeper {
             tables: history.map(|history| replicas.tables_of(history)).unwrap_or_default(),
         }
     }
+}
+
+/// The pace of rounds reflects how many nodes share the disk. Random, because they may all have restarted.
+fn audit_pause(io: &mut Io) -> Duration {
+    io.settings.timing.round_pace * io.rng.u32(..100)
 }

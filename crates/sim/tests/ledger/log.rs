@@ -113,3 +113,19 @@ fn deleting_everything_gives_the_disk_back() {
     story.run_for(ms(1000));
     assert_eq!(status(&story, hub).watermark, watermark);
 }
+
+#[test]
+fn a_restarted_member_vouches_for_nothing_that_it_has_not_read_back() {
+    let mut story = Story::with(small_log(Setup::new(3)));
+    let (hub, member) = story.hub_and_member();
+    fill(&mut story, hub, 1000);
+    story.run_for(ms(3000));
+    (0..8).for_each(|_| story.rot(member));
+    story.restart(member);
+    story.settle();
+    assert!(story.reached("ledger: an audit found damage") > 0);
+
+    story.wipe(hub);
+    power_cycle(&mut story);
+    expect_filled(&mut story, 1000);
+}

@@ -1,7 +1,8 @@
 //! A member's fragments on disk: one synced write for whatever bundles are waiting, and an index in memory.
 //!
-//! Invariant: the index lists only bundles that were synced by this process, or read back intact at its start.
+//! Invariant: once it is audited, the index lists only bundles that this process synced or read back intact.
 
+mod intake;
 mod record;
 mod segments;
 
@@ -10,9 +11,10 @@ use crate::disk::{ALIGN, File, Op, OpId};
 use crate::io::Io;
 use crate::planted::Bug;
 use crate::{Effect, Round};
-use record::{Key, Label, OtherVersion};
+use intake::Intake;
+use record::{Entry, Key, Label, Listing, OtherVersion};
 use segments::Segments;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A hub sends no more while half of this is unacknowledged, so only repeats can fill the queue.
 pub(super) const QUEUE_BYTES: usize = 8 << 20;
@@ -29,9 +31,13 @@ pub(super) struct Store {
     synced: Option<(Label, u32)>,
     queue: Vec<(Key, Vec<u8>)>,
     writing: Option<Writing>,
-    /// At the start: the segment being read, and those still to read.
-    loading: Option<(OpId, u32)>,
-    unread: Vec<(u32, u64)>,
+    /// What has been written to the current segment.
+    listing: Option<Listing>,
+    /// Until the start's reading is over, with each segment's length.
+    intake: Option<(Intake, Vec<(u32, u64)>)>,
+    /// Segments that were indexed from a listing, with their bundles; and the one being read to check it.
+    unaudited: BTreeMap<u32, Vec<Key>>,
+    auditing: Option<(OpId, u32)>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,25 +53,40 @@ struct Place {
 struct Writing {
     op: OpId,
     label: Label,
-    keys: Vec<Key>,
-    place: Place,
+    segment: u32,
+    entry: Entry,
 }
 
 impl Store {
     pub fn new(io: &mut Io, files: &[(File, u64)]) -> Store {
-        let mut store = Store::default();
-        for &(file, len) in files {
-            if let File::Segment(segment) = file {
-                store.segments.found(segment, len);
-                store.unread.push((segment, len));
-            }
+        let lens = files.iter().filter_map(|&(file, len)| match file {
+            File::Segment(segment) => Some((segment, len)),
+            File::Views(_) => None,
+        });
+        let lens: Vec<_> = lens.collect();
+        Store {
+            intake: (!lens.is_empty()).then(|| (Intake::new(io, lens.clone()), lens)),
+            ..Store::default()
         }
-        store.load_next(io);
-        store
     }
 
     pub fn is_loaded(&self) -> bool {
-        self.loading.is_none()
+        self.intake.is_none()
+    }
+
+    pub fn is_audited(&self) -> bool {
+        self.unaudited.is_empty()
+    }
+
+    /// Reads back one segment that was indexed from its listing. Returns false if it is busy with one.
+    pub fn audit(&mut self, io: &mut Io) -> bool {
+        let Some(&segment) = self.unaudited.keys().next().filter(|_| self.auditing.is_none()) else {
+            return false;
+        };
+        let len = self.segments.len_in_use(segment).unwrap_or(0) as usize;
+        let read = Op::Read { offset: 0, len: len.next_multiple_of(ALIGN) };
+        self.auditing = Some((io.disk(File::Segment(segment), read), segment));
+        true
     }
 
     pub fn holds(&self, tag: Tag, round: Round) -> bool {
@@ -136,7 +157,7 @@ impl Store {
     /// Queues a bundle, unless it is on its way already. Returns false if there is no room.
     pub fn push(&mut self, tag: Tag, round: Round, bundle: Vec<u8>) -> bool {
         let key = (tag, round);
-        let writing = self.writing.as_ref().is_some_and(|writing| writing.keys.contains(&key));
+        let writing = self.writing.as_ref().is_some_and(|writing| writing.entry.keys.contains(&key));
         if writing || self.queue.iter().any(|(queued, _)| *queued == key) {
             return true;
         }
@@ -158,29 +179,40 @@ impl Store {
         if self.writing.is_some() || !self.is_loaded() || (self.queue.is_empty() && !newborn) {
             return;
         }
-        self.label.serial += 1;
-        let data = record::write(self.label, &self.queue);
-        let keys: Vec<Key> = self.queue.drain(..).map(|(key, _)| key).collect();
-        let (segment, offset) = self.segments.place(io, data.len() as u64);
-        let place = Place::new(segment, offset, data.len(), keys.len());
-        let op =
-            io.disk(File::Segment(segment), Op::Write { offset, data, sync: !io.planted(Bug::SkipSync) });
-        self.writing = Some(Writing { op, label: self.label, keys, place });
+        // The serial number before this one is kept for a segment's opening record.
+        self.label.serial += 2;
+        let mut data = record::write(self.label, None, &self.queue);
+        let len = data.len();
+        if !self.segments.has_room(io, len as u64) {
+            let opening = Label { serial: self.label.serial - 1, ..self.label };
+            let (segment, serial) = (self.segments.open(io, opening.serial), opening.serial);
+            let previous = self.listing.replace(Listing { segment, serial, records: Vec::new() });
+            data = [record::write(opening, previous, &[]), data].concat();
+        }
+        let (segment, offset) = self.segments.append(data.len() as u64);
+        let keys = self.queue.drain(..).map(|(key, _)| key).collect();
+        let entry = Entry { offset: offset + (data.len() - len) as u64, len: len as u32, keys };
+        let sync = !io.planted(Bug::SkipSync);
+        let op = io.disk(File::Segment(segment), Op::Write { offset, data, sync });
+        self.writing = Some(Writing { op, label: self.label, segment, entry });
         self.segments.prepare(io);
     }
 
     /// Returns the bundles that the operation made durable.
     pub fn disk_done(&mut self, io: &mut Io, op: OpId, data: &[u8]) -> Vec<Key> {
-        if let Some((_, segment)) = self.loading.filter(|&(loading, _)| loading == op) {
-            self.load(io, segment, data);
+        self.load(io, op, data);
+        if let Some((_, segment)) = self.auditing.take_if(|&mut (auditing, _)| auditing == op) {
+            self.finish_audit(io, segment, data);
         }
-        let Some(Writing { label, keys, place, .. }) = self.writing.take_if(|writing| writing.op == op)
+        let Some(Writing { label, segment, entry, .. }) = self.writing.take_if(|writing| writing.op == op)
         else {
             return Vec::new();
         };
-        keys.iter().for_each(|&key| self.insert(key, place));
+        self.insert(segment, &entry);
+        let keys = entry.keys.clone();
+        self.listing.as_mut().expect("a segment is open").records.push(entry);
         let trims = label.progress.base != self.synced_progress().base;
-        self.note_synced(label, place.segment);
+        self.note_synced(label, segment);
         if trims {
             self.trim(io);
         }
@@ -196,9 +228,8 @@ impl Store {
             }
             kept
         });
-        if self.is_loaded() {
-            self.segments.shed(io);
-        }
+        self.unaudited.retain(|&segment, _| self.segments.len_in_use(segment).is_some());
+        self.segments.shed(io);
     }
 
     /// Reads the first of these rounds, and as many of the rest as lie right behind it.
@@ -226,44 +257,60 @@ impl Store {
         self.retain(io, |tag, round| round >= base || tag.view > view);
     }
 
-    fn load_next(&mut self, io: &mut Io) {
-        self.loading = self.unread.pop().map(|(segment, len)| {
-            let read = Op::Read { offset: 0, len: (len as usize).next_multiple_of(ALIGN) };
-            (io.disk(File::Segment(segment), read), segment)
-        });
-    }
-
-    fn load(&mut self, io: &mut Io, segment: u32, pages: &[u8]) {
-        let records = match record::read_all(pages) {
-            Ok(records) => records,
-            Err(OtherVersion(version)) => {
-                let ours = record::VERSION;
-                return io.effects.push(Effect::Stop(format!(
-                    "the data directory has ledger format {version}, and this program reads format {ours}; \
-                     run the release that wrote it"
-                )));
-            }
+    fn load(&mut self, io: &mut Io, op: OpId, pages: &[u8]) {
+        let Some((intake, _)) = &mut self.intake else { return };
+        if let Err(OtherVersion(version)) = intake.disk_done(io, op, pages) {
+            let ours = record::VERSION;
+            return io.effects.push(Effect::Stop(format!(
+                "the data directory has ledger format {version}, and this program reads format {ours}; run the \
+                 release that wrote it"
+            )));
+        }
+        let Some((Intake { serials, findings, .. }, lens)) =
+            self.intake.take_if(|(intake, _)| intake.is_done())
+        else {
+            return;
         };
-        for record in records {
-            let place = Place::new(segment, record.offset as u64, record.len, record.bundles.len());
-            record.bundles.iter().for_each(|&(key, _)| self.insert(key, place));
-            if self.synced.is_none_or(|(newest, _)| newest.serial < record.label.serial) {
-                self.note_synced(record.label, segment);
+        for (segment, len) in lens {
+            self.segments.found(segment, len, serials.get(&segment).copied().unwrap_or(0));
+        }
+        for Listing { segment, records, .. } in findings.listings {
+            records.iter().for_each(|entry| self.insert(segment, entry));
+            if findings.unaudited.contains(&segment) {
+                self.unaudited.insert(segment, records.into_iter().flat_map(|entry| entry.keys).collect());
             }
         }
-        self.load_next(io);
-        if let Some((label, _)) = self.synced.filter(|_| self.is_loaded()) {
+        if let Some((label, segment)) = findings.label {
             self.label = label;
-            self.trim(io);
+            self.note_synced(label, segment);
+        }
+        // Serial numbers must not repeat, even if the newest records were lost.
+        self.label.serial = serials.into_values().fold(self.label.serial, u64::max);
+        self.trim(io);
+    }
+
+    fn finish_audit(&mut self, io: &mut Io, segment: u32, pages: &[u8]) {
+        let (listed, found) = (self.unaudited.remove(&segment).unwrap_or_default(), Store::bundles_in(pages));
+        let here = |key: &Key| self.index.get(key).is_some_and(|place| place.segment == segment);
+        let lost: BTreeSet<Key> =
+            listed.into_iter().filter(|key| here(key) && !found.contains_key(key)).collect();
+        if !lost.is_empty() {
+            io.reached("ledger: an audit found damage");
+            self.retain(io, |tag, round| !lost.contains(&(tag, round)));
         }
     }
 
-    fn insert(&mut self, key: Key, place: Place) {
-        self.segments.retain(place.segment);
-        self.log_bytes += u64::from(place.weight);
-        if let Some(old) = self.index.insert(key, place) {
-            self.segments.release(old.segment);
-            self.log_bytes -= u64::from(old.weight);
+    fn insert(&mut self, segment: u32, entry: &Entry) {
+        for &key in &entry.keys {
+            let weight = entry.len / entry.keys.len() as u32;
+            self.segments.retain(segment);
+            self.log_bytes += u64::from(weight);
+            if let Some(old) =
+                self.index.insert(key, Place { segment, offset: entry.offset, len: entry.len, weight })
+            {
+                self.segments.release(old.segment);
+                self.log_bytes -= u64::from(old.weight);
+            }
         }
     }
 
@@ -276,10 +323,6 @@ impl Store {
 }
 
 impl Place {
-    fn new(segment: u32, offset: u64, len: usize, bundles: usize) -> Place {
-        Place { segment, offset, len: len as u32, weight: (len / bundles.max(1)) as u32 }
-    }
-
     fn end(&self) -> u64 {
         self.offset + u64::from(self.len)
     }

@@ -6,7 +6,8 @@
 //! ```
 //!
 //! The first four fields are the same in every version. A record stands alone, so damage to one costs no
-//! other, and those left over in a recycled segment are merely old.
+//! other, and those left over in a recycled segment are merely old. A segment's first record has no
+//! bundles, and lists those of the segment before.
 
 use crate::Round;
 use crate::disk::ALIGN;
@@ -22,6 +23,7 @@ pub(super) struct Record<'a> {
     /// With its padding.
     pub len: usize,
     pub label: Label,
+    pub previous: Option<Listing>,
     pub bundles: Vec<(Key, &'a [u8])>,
 }
 
@@ -38,9 +40,26 @@ pub(super) struct Label {
     pub progress: Progress,
 }
 
+/// What one segment holds.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Listing {
+    pub segment: u32,
+    /// That of its first record.
+    pub serial: u64,
+    pub records: Vec<Entry>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub offset: u64,
+    pub len: u32,
+    pub keys: Vec<Key>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Head {
     label: Label,
+    previous: Option<Listing>,
     bundles: Vec<(Key, usize)>,
 }
 
@@ -48,8 +67,16 @@ struct Head {
 #[derive(Debug)]
 pub(super) struct OtherVersion(pub u32);
 
-pub(super) fn write(label: Label, bundles: &[(Key, Vec<u8>)]) -> Vec<u8> {
-    let head = Head { label, bundles: bundles.iter().map(|(key, bundle)| (*key, bundle.len())).collect() };
+impl Record<'_> {
+    pub fn entry(&self) -> Entry {
+        let keys = self.bundles.iter().map(|&(key, _)| key).collect();
+        Entry { offset: self.offset as u64, len: self.len as u32, keys }
+    }
+}
+
+pub(super) fn write(label: Label, previous: Option<Listing>, bundles: &[(Key, Vec<u8>)]) -> Vec<u8> {
+    let head =
+        Head { label, previous, bundles: bundles.iter().map(|(key, bundle)| (*key, bundle.len())).collect() };
     let room = 128 + bundles.iter().map(|(_, bundle)| 40 + bundle.len()).sum::<usize>();
     let mut bytes = Vec::with_capacity(room.next_multiple_of(ALIGN));
     bytes.resize(PREFIX, 0);
@@ -90,7 +117,13 @@ fn parse(offset: usize, bytes: &[u8]) -> Option<Record<'_>> {
     let (head, mut rest) = postcard::take_from_bytes::<Head>(&bytes[PREFIX..]).ok()?;
     let bundles = head.bundles.iter().map(|&(key, len)| Some((key, rest.split_off(..len)?)));
     let bundles = bundles.collect::<Option<_>>()?;
-    Some(Record { offset, len: bytes.len().next_multiple_of(ALIGN), label: head.label, bundles })
+    Some(Record {
+        offset,
+        len: bytes.len().next_multiple_of(ALIGN),
+        label: head.label,
+        previous: head.previous,
+        bundles,
+    })
 }
 
 fn set_field(bytes: &mut [u8], index: usize, value: u32) {
@@ -102,7 +135,7 @@ mod tests {
     use super::*;
 
     fn record(round: u64, len: usize) -> Vec<u8> {
-        write(Label::default(), &[((Tag::default(), Round(round)), vec![7; len])])
+        write(Label::default(), None, &[((Tag::default(), Round(round)), vec![7; len])])
     }
 
     fn rounds(pages: &[u8]) -> Vec<u64> {

@@ -19,13 +19,15 @@ pub(super) struct Segments {
 #[derive(Default)]
 struct Segment {
     len: u64,
+    /// The serial number of its first record.
+    serial: u64,
     /// Needed bundles in it, and one more if it has the newest label. Without any, it is free.
     uses: usize,
 }
 
 impl Segments {
-    pub fn found(&mut self, segment: u32, len: u64) {
-        self.files.insert(segment, Segment { len, uses: 0 });
+    pub fn found(&mut self, segment: u32, len: u64, serial: u64) {
+        self.files.insert(segment, Segment { len, serial, uses: 0 });
     }
 
     pub fn retain(&mut self, segment: u32) {
@@ -40,14 +42,27 @@ impl Segments {
         self.files.values().map(|file| file.len).sum()
     }
 
-    /// Finds room for a record. One that is larger than a segment gets a file to itself.
-    pub fn place(&mut self, io: &mut Io, len: u64) -> (u32, u64) {
-        let room = self.end.filter(|&(_, offset)| offset + len <= io.settings.limits.segment_bytes);
-        let (segment, offset) = room.unwrap_or_else(|| {
-            self.prepare_at = Some(io.rng.u64(..=io.settings.limits.segment_bytes * 7 / 8));
-            let free = self.free().next();
-            (free.unwrap_or_else(|| self.create()), 0)
-        });
+    /// Its length, if anything in it is needed.
+    pub fn len_in_use(&self, segment: u32) -> Option<u64> {
+        self.files.get(&segment).filter(|file| file.uses > 0).map(|file| file.len)
+    }
+
+    pub fn has_room(&self, io: &Io, len: u64) -> bool {
+        self.end.is_some_and(|(_, offset)| offset + len <= io.settings.limits.segment_bytes)
+    }
+
+    /// Moves on to a free segment, whose first record will have this serial number.
+    pub fn open(&mut self, io: &mut Io, serial: u64) -> u32 {
+        let segment = self.next();
+        self.file(segment).serial = serial;
+        self.end = Some((segment, 0));
+        self.prepare_at = Some(io.rng.u64(..=io.settings.limits.segment_bytes * 7 / 8));
+        segment
+    }
+
+    /// Takes the next bytes of the current segment. A very large record makes the file grow.
+    pub fn append(&mut self, len: u64) -> (u32, u64) {
+        let (segment, offset) = self.end.expect("a segment is open");
         self.end = Some((segment, offset + len));
         let file = self.file(segment);
         file.len = file.len.max(offset + len);
@@ -59,17 +74,16 @@ impl Segments {
         let Some((segment, offset)) = self.end else { return };
         self.allocate(io, segment);
         if self.prepare_at.take_if(|&mut at| offset > at).is_some() {
-            let free = self.free().next();
-            let next = free.unwrap_or_else(|| self.create());
+            let next = self.next();
             self.allocate(io, next);
         }
     }
 
     /// Removes free segments that are oversized, or more than the log is likely to fill again soon.
     pub fn shed(&mut self, io: &mut Io) {
-        let free: Vec<u32> = self.free().collect();
+        let free = self.free();
         let spare = ((self.files.len() - free.len()) / 2).max(3);
-        for (index, segment) in free.into_iter().enumerate() {
+        for (index, segment) in free.into_iter().rev().enumerate() {
             if index >= spare || self.file(segment).len > 2 * io.settings.limits.segment_bytes {
                 self.files.remove(&segment);
                 io.disk(File::Segment(segment), Op::Remove);
@@ -85,16 +99,22 @@ impl Segments {
         }
     }
 
-    fn free(&self) -> impl Iterator<Item = u32> {
+    /// Oldest first. They are reused in that order, so that each keeps its listing in the next.
+    fn free(&self) -> Vec<u32> {
         let current = self.end.map(|(segment, _)| segment);
-        let free =
-            self.files.iter().filter(move |&(&segment, file)| file.uses == 0 && Some(segment) != current);
-        free.map(|(&segment, _)| segment)
+        let mut free: Vec<u32> = self.files.keys().copied().collect();
+        free.retain(|&segment| self.files[&segment].uses == 0 && Some(segment) != current);
+        free.sort_by_key(|segment| self.files[segment].serial);
+        free
+    }
+
+    fn next(&mut self) -> u32 {
+        self.free().first().copied().unwrap_or_else(|| self.create())
     }
 
     fn create(&mut self) -> u32 {
         let segment = (0..).find(|segment| !self.files.contains_key(segment)).expect("some number is free");
-        self.found(segment, 0);
+        self.found(segment, 0, 0);
         segment
     }
 
