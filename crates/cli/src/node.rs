@@ -1,7 +1,6 @@
 //! `harbor node`: the library's node, with a Redis port and an HTTP port.
 //!
-//! A thousand of these may share a machine. Beyond the library's threads it has one for each port, and none
-//! of them wakes unless someone connects.
+//! A thousand of these may share a machine. Beyond the library's threads, an idle one has one for each port.
 
 use crate::bench::agent::{self, Agent};
 use crate::cluster::{self, CONFIG_FILE};

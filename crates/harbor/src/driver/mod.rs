@@ -181,6 +181,8 @@ impl Driver {
 
     /// Whether every transaction submitted so far has had its callback.
     pub fn has_answered_all(&mut self) -> bool {
+        // Gathering marks the leader as awake, so it had better be: no later `rouse` would reach it.
+        self.inbox.rouse();
         self.gather();
         self.runs.is_empty() && !self.crew.has_job()
     }
