@@ -58,6 +58,17 @@ fn a_founder_put_back_to_when_it_was_alone_does_not_start_alone() {
 }
 
 #[test]
+fn the_last_member_may_restart_at_any_moment_of_a_removal() {
+    for moment in 0..60 {
+        let mut cluster = Cluster::serving(5, 1, 1);
+        cluster.command(4, Command::Remove((0..4).map(NodeId).collect()));
+        cluster.run(ms(moment));
+        cluster.restart(4, None);
+        cluster.run_until(ms(8000), has_members(1));
+    }
+}
+
+#[test]
 fn a_joiner_that_never_comes_holds_nobody_up() {
     let all = members(5, 1, 1);
     let mut cluster = Cluster::new(1, &all, 3, |_| {});
