@@ -20,7 +20,7 @@ that was very busy (load average over 100); we give the range of two runs.
 | | 1,000 | 10,349 | 3.4 | 39-44 | 0.5 |
 | The leader killed | 600 | 10,740 | 0.3 | 40-94 | 0.1 |
 | | 1,000 | 17,900 | 0.5 | 137-161 | 0.2 |
-| A third of the nodes restarted | 600 | 27,500 | 10.7 | 128-132 | 1.5-1.7 |
+| A third of the nodes restarted | 600 | 27,500 | 10.7-11.0 | 128-132 | 1.5-1.7 |
 | One second of idling | 600 | 4,484 | 0.14 | 4 | 0.005 |
 | | 1,000 | 5,910 | 0.19 | 7 | 0.006 |
 

@@ -23,6 +23,7 @@ and an election needs no sync until the winner's first entry.
 ## Why it is safe
 1. **Within an era** (the life of one Raft group), a seat is drawn at random, taken once, and never taken again. So this
    is Raft with crash-stop servers and joint consensus. The leader proposes only when its whole log is applied.
+   A follower may get a log second-hand, but only one whose last term is no older than its own: a late message from that term's leader.
 2. **A view is entered only once committed,** and its id is the last one's plus one. A cut is applied only if it names the
    newest view, and that view has none. So a later view always knows every cut before it, and no cut can follow it.
 3. **A restarted node gets no event until an entry names its new seat.** That entry was made after the node started, and
@@ -56,6 +57,8 @@ If a majority is absent, those present become the whole cluster.
 - **A voter must be able to answer a candidate that it has never heard of.** Requests for votes now carry an address.
 - **A new leader greeted only members.** Nodes that had just been removed still had seats, heard nothing, and deposed it, again
   and again. This showed in 4 of the first 6,000 random runs of the control plane.
+- **A removed node that is elected could not readmit its heir,** since the new seating had no place for itself. The old voters now stay until it has
+  handed over.
 
 ## How it is tested
 `views/tests` runs the control plane alone, with torn writes, lost messages, partitions, wipes and changes of membership, and checks
@@ -65,6 +68,7 @@ panics on nonsense. `crates/sim/tests/views.rs` has the traps, with real transac
 ## Limits
 - If all of an earlier, smaller membership lose their disks *and* have configuration files from that time, they start a
   cluster of their own. If their disks were empty, each cluster notices that the other is foreign, and neither is overwritten.
+- Nor does the configuration file help if every node that it adds had once been removed, before the old disk was copied.
 - The convener is the member with the lowest id, and must reach all others. A partial partition can so delay a cold start.
 - Adding a node while a minority of the *old* membership is being lost is safe only until the cut: from there on, "minority"
   is counted among the new members.

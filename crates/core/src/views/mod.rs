@@ -2,12 +2,12 @@
 //!
 //! | | |
 //! |---|---|
-//! | [`consensus`] | The Raft group, its state, and its log on disk |
-//! | [`admission`] | How a node, which cannot trust its disk, gets a seat in that group |
-//! | [`convener`] | The cold start, which founds a group when there is none |
-//! | [`follower`], [`errands`] | Watching the leader, replacing it, and asking things of it |
-//! | [`leader`] | Watching everybody, and deciding when a view is over |
-//! | [`deal`] | Who gets which role |
+//! | `consensus` | The Raft group, its state, and its log on disk |
+//! | `admission` | How a node, which cannot trust its disk, gets a seat in that group |
+//! | `convener` | The cold start, which founds a group when there is none |
+//! | `follower`, `errands` | Watching the leader, replacing it, and asking things of it |
+//! | `leader` | Watching everybody, and deciding when a view is over |
+//! | `deal` | Who gets which role |
 //!
 //! `journal/views.md` has the safety argument.
 

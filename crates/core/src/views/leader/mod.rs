@@ -206,16 +206,12 @@ impl Leader {
         for (&node, peer) in &self.watch.peers {
             let asked_for =
                 peer.identity.filter(|_| peer.standing == Standing::Knocking).map(|(_, seat)| seat);
-            // A leader that is no member must hand over before the old voters go, and may first have to seat its heir.
-            let votes_still =
-                !state.is_member(group.seat().node()) && seats::find(&seating.voters, node).is_some();
+            // A removed leader leaves the unseating to its heir, but may first have to seat one that restarted.
+            let votes_still = !state.is_member(me) && seats::find(&seating.voters, node).is_some();
             if state.is_member(node) || votes_still {
                 // Only a forced start leaves a member without a seat, and that one is on its way out.
                 let vacant = (!state.leaving.contains(&node)).then_some(Seat::vacant(node));
                 next.voters.extend(asked_for.or(seating.seat_of(node)).or(vacant));
-            } else if let Some(seat) = seats::find(&seating.voters, node).filter(|_| !state.is_member(me)) {
-                // A removed leader leaves the unseating to its heir, but may first have to seat one that restarted.
-                next.voters.push(seat);
             } else if state.expects(node) {
                 let seat = asked_for.or(seats::find(&seating.learners, node));
                 next.learners.extend(seat.filter(|&seat| !seating.votes(seat)));
