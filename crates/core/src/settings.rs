@@ -105,9 +105,9 @@ impl Timing {
     pub fn paced_for(nodes: usize, neighbours: usize, cores: usize) -> Timing {
         let crowding = (neighbours as f64 / cores as f64 - 1.0).max(0.0);
         let link_pace = Duration::from_micros(300).mul_f64(crowding).min(Duration::from_millis(4));
-        let mesh_pace = (link_pace * 5 / 2).min(Duration::from_millis(6));
+        let mesh_pace = (link_pace * 4).min(Duration::from_millis(6));
         let for_the_disk = Duration::from_micros(60) * neighbours as u32;
-        let for_the_hubs = Duration::from_micros(10) * nodes as u32 + link_pace * 4;
+        let for_the_hubs = Duration::from_micros(10) * nodes as u32 + link_pace * 6;
         Timing { link_pace, mesh_pace, round_pace: for_the_disk.max(for_the_hubs), ..Timing::default() }
     }
 }
