@@ -1,0 +1,49 @@
+# Custody: what a record names, and how a relay can fail
+
+## The problem
+A member runs bodies on objects that it was granted, that it keeps, or that its neighbour has just handed it. It may die or
+stall at any moment, holding 20,000 of them. The hub must carry on within half a second, with no vote, and no transaction may
+ever run twice.
+
+## What a record names
+| | For | Against |
+|---|---|---|
+| The versions that it read (the first design) | The hub can check any record by itself | A count is not enough: a refused write and an accepted one can both make "version 4", so versions need a writer's name. A revoked record may still be current (trap 17), so it must name its turn as well |
+| **Its grant alone** | One comparison, and nothing for each object on the wire | Kept objects and relays each need a rule of their own |
+
+We built the second. The two rules turned out to be simpler than the versions:
+
+- **A member keeps an object only after its record is accepted,** by a separate message, and gives back what it keeps before it
+  asks for a turn on it. So grants and kept objects never meet, and a record on kept objects can be refused only by fencing.
+  The hub notes the session beside each kept object, so fencing frees any number by adding one to a counter.
+- **A grant falls with the grants that may have fed it,** and is made again under a new id. So no body sees one object from
+  before a refused write and another from after it.
+
+## The relay is a hint
+The first design sent a *trip* round the cell: one message with all stops, all objects, and the records so far. In a storm a cell
+has 125 turns, so that message would be about 90 KB at every hop of the one path that must be quick.
+
+Instead each member gets its own grant, early, with the hot object left out, and its predecessor is told to pass that one object
+on. Records go straight to the hub, which accepts them in line order. If a relay is lost, or the order to pass came too late, the hub
+supplies the object itself. So links between members need not be reliable, or even exist.
+
+**Wrong guess:** that this was all. The first storm in the simulator took 377 ms and the second 210. Each relay was the first packet
+between its two members, and paid for a handshake. A member now opens the link when it is told to pass, while the object is still
+some way off: 201 and 179 ms, measured together with a change to the tour.
+
+## A run outlives its turn
+When a turn is revoked, a session is fenced or a view ends, the body's result is kept, with the values that it read. At the next
+turn those are compared, by value, with what is there. If nothing changed it commits without running again. The same comparison lets a
+body that discovers objects go on after each fetch. Values, unlike version numbers, mean the same in every view and after an
+object has been home, so nothing needs numbering.
+
+## Who learns what after a crash
+A hub that dies may have accepted a record without saying so. So it logs, in the same round, one small object for each member: "through
+number 812, except 809". After a view change a member with unsettled records reads that object, by an ordinary turn, before it makes
+another. The same value is what the hub sends as the acknowledgement, and on attaching again. At 600 members and a round every
+15 ms this adds at most 40,000 writes a second to the main job's 750,000, of about 25 bytes each.
+
+## Silence and slowness
+There are no heartbeats between a hub and its members. A member is watched only while it owes a turn, a recalled object or the pin
+token. After 50 ms of silence it is pinged, and after 150 more it is fenced. If it answers but a turn is late, only that turn is revoked.
+Asking before accusing means that a hub which was itself stalled fences nobody.
