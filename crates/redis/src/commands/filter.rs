@@ -51,6 +51,10 @@ impl<'a> Glob<'a> {
 
     /// Only the latest star is ever tried again, so no pattern takes exponential time.
     pub fn matches(self, mut text: &[u8]) -> bool {
+        // In Redis, though one star matches the empty text, two do not.
+        if text.is_empty() {
+            return matches!(self.0, [] | [b'*']);
+        }
         let (mut pattern, mut after_star) = (self.0, None);
         loop {
             if let [b'*', rest @ ..] = pattern {

@@ -137,3 +137,12 @@ pub static COMMANDS: &[Command] = &[
     command("select",        2, ReadOnly,  NONE, Local(|args| keys::check_database(&args[1]).map(|()| Reply::OK))),
     command("time",          1, ReadOnly,  NONE, Local(local::time)),
 ];
+
+#[test]
+fn the_manual_lists_every_command() {
+    let manual = include_str!("../../../../docs/redis.md");
+    let table: String = manual.lines().filter(|line| line.starts_with('|')).collect();
+    for word in COMMANDS.iter().flat_map(|command| command.name.split('|')) {
+        assert!(table.contains(&format!("`{}`", word.to_uppercase())), "{word} is not in docs/redis.md");
+    }
+}

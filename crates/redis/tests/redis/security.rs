@@ -40,6 +40,15 @@ fn a_client_without_a_password_is_refused() {
 }
 
 #[test]
+fn one_that_never_logs_in_loses_its_connection() {
+    let cluster = Cluster::start_with(1, |config, _| config.users = users());
+    let (mut known, mut stranger) = (cluster.client(0), cluster.client(0));
+    known.converse("AUTH default-secret -> +OK");
+    assert_eq!(stranger.reply(), "closed");
+    known.converse("PING -> +PONG");
+}
+
+#[test]
 fn each_role_may_do_only_its_share() {
     let cluster = Cluster::start_with(1, |config, _| config.users = users());
     let mut client = cluster.client(0);

@@ -60,6 +60,7 @@ fn contend(attempt: fn(&mut Client, i64) -> String) -> usize {
         threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).max().unwrap()
     });
     assert_eq!(number(&cluster.client(1).ask("GET counter")), (clients * loops) as i64);
+    println!("at most {worst} failures in a loop");
     assert!(worst > 0, "nobody contended");
     worst
 }
@@ -84,6 +85,16 @@ fn so_does_one_that_reads_and_writes_other_keys_before_its_multi() {
         client.ask("INCR attempts");
         let reply = client.exec(&[&format!("SET counter {}", seen + 1)]);
         client.ask("UNWATCH");
+        reply
+    });
+    assert!(worst <= BOUND, "{worst}");
+}
+
+#[test]
+fn so_does_one_that_retries_on_another_connection() {
+    let worst = contend(|client, seen| {
+        let reply = client.exec(&[&format!("SET counter {}", seen + 1)]);
+        *client = Client::connect(client.0.get_ref().peer_addr().unwrap());
         reply
     });
     assert!(worst <= BOUND, "{worst}");
