@@ -38,8 +38,11 @@ struct State {
     number: u64,
     asked: Option<Batch>,
     answered: Option<Vec<Answer>>,
-    /// How long runs have waited for the client, in all.
+    /// Whether the connection is busy with a transaction outside the turn.
+    aside: bool,
+    /// How long runs have waited for the client, in all, and for such transactions.
     waited: Duration,
+    waited_aside: Duration,
     dropped: bool,
     ended: Option<harbor::Result<Last>>,
 }
@@ -79,19 +82,33 @@ impl Turn {
         }
     }
 
+    /// Holds the keys while the connection does something that needs none of them.
+    pub fn aside<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.desk.update(|state| state.aside = true);
+        let result = work();
+        self.desk.update(|state| state.aside = false);
+        result
+    }
+
     pub fn has_ended(&self) -> bool {
         self.desk.state.lock().ended.is_some()
     }
 
     /// Whether the client used up all the time that it had.
     pub fn was_overrun(&self) -> bool {
-        self.desk.state.lock().waited >= limits::TURN_PATIENCE
+        self.desk.state.lock().is_overrun()
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
         self.desk.update(|state| state.dropped = true);
+    }
+}
+
+impl State {
+    fn is_overrun(&self) -> bool {
+        self.waited >= limits::TURN_PATIENCE || self.waited_aside >= limits::TURN_PATIENCE_ASIDE
     }
 }
 
@@ -124,12 +141,12 @@ impl Desk {
             if let Some(batch) = &state.asked {
                 return Ok(Some((state.number, batch.clone())));
             }
-            if state.dropped || state.waited >= limits::TURN_PATIENCE {
+            if state.dropped || state.is_overrun() {
                 return Ok(None);
             }
-            let began = Instant::now();
+            let (began, aside) = (Instant::now(), state.aside);
             self.changed.wait_for(&mut state, POLL);
-            state.waited += began.elapsed();
+            *(if aside { &mut state.waited_aside } else { &mut state.waited }) += began.elapsed();
         }
     }
 

@@ -25,8 +25,9 @@ pub fn scan(session: &mut Session, args: &[Arg]) -> Outcome {
             break;
         };
         let page = harbor.scan(from, left)?;
-        (cursor, left) = (page.cursor, left.saturating_sub(page.entries.len()));
-        let found = visible(harbor, page.entries)?.into_iter().filter(|(key, kind)| {
+        let seen = visible(harbor, page.entries)?;
+        (cursor, left) = (page.cursor, left.saturating_sub(seen.len()));
+        let found = seen.into_iter().filter(|(key, kind)| {
             filter.pattern.matches(key) && filter.kind.is_none_or(|wanted| is(wanted, kind.name()))
         });
         keys.extend(found.map(|(key, _)| key));

@@ -68,12 +68,13 @@ impl Watch {
     /// Runs a batch as a transaction of its own, unless that would have to wait for this connection's turn.
     pub fn run(&mut self, harbor: &Harbor, batch: Batch) -> harbor::Result<Vec<Answer>> {
         let keys = batch.keys();
-        if let Some(turn) = self.turn.as_ref().filter(|turn| turn.keys.overlaps(&keys))
-            && let Some(answers) = turn.run(&batch)
-        {
-            return answers;
+        let alone =
+            |batch: Batch| keys.declare(harbor).run(move |tx| batch.run(tx).map(|(answers, _)| answers));
+        match &self.turn {
+            Some(turn) if turn.keys.overlaps(&keys) => turn.run(&batch).unwrap_or_else(|| alone(batch)),
+            Some(turn) => turn.aside(|| alone(batch)),
+            None => alone(batch),
         }
-        keys.declare(harbor).run(move |tx| batch.run(tx).map(|(answers, _)| answers))
     }
 
     /// Notes a `WATCH` that succeeded. A key that is watched twice keeps its first mark.

@@ -1,0 +1,60 @@
+# The Redis protocol on top of the library
+
+Measured on a 32-core Xeon virtual machine with one virtio disk, which was very busy (load about 160), so we
+compare processor time: that of one whole `harbor node`, under `redis-benchmark` with 50 connections, one run each.
+`WATCH` has [an entry of its own](watch.md).
+
+| µs of processor a command | first version | now |
+|---|---|---|
+| `SET`, `GET`, random keys | 59, 59 | 80, 68 (the same code: this is the noise) |
+| `SET`, pipelines of 16 | 8 | 7 |
+| `EVALSHA` of one `INCR` | 200 | 85 |
+| `LPUSH` onto one list, growing to 100 KB | 170 | 136 |
+| `HSET` into one hash, growing to 10,000 fields | 595 | 364 |
+
+## A thread for each connection
+A connection waits for commits, for turns and for slow clients, and as a thread it can simply block. A node with
+no clients, as nearly all of a 1,000-node benchmark are, has one sleeping thread. An event loop would save
+two wake-ups a command, and we did not build one. The first two rows bound what it could gain.
+
+## A pipeline is one transaction
+One transaction for each command would have to be chained to keep the order, and the library has no chains.
+So all commands that have arrived run in one body, each in a layer of writes that is dropped if it fails. If the
+whole fails on a limit it certainly changed nothing, so we halve it and try again, until the culprit stands alone.
+
+## Lists and hashes stay packed
+A key is one object, and the ledger logs whole objects, so a push costs the list's size whatever we do. We only
+avoid making it worse: items have their length on both sides, and a push or pop is one copy with no decoding.
+Splitting a list over many objects would cure it, at the price of a discovered object in every command. The manual
+says to keep busy lists short.
+
+## Lua
+The first version made a fresh state for every script: perfect isolation with no thought, and, we guessed,
+cheap beside a commit. It was not. Commits are shared, while bodies run one after another on the node's thread, and
+the profile was all string tables, bytecode checks and collection. Now each thread keeps a state and its
+compiled scripts, and a script gets empty tables of its own that show the shared ones.
+
+A hook every 100 instructions is not a time limit by itself. These get past it, and each has a test:
+
+| Trick | Answer |
+|---|---|
+| `pcall` around the loop | The reason for stopping is kept in Rust, and `pcall` raises it again |
+| A loop in `xpcall`'s handler, where Lua turns hooks off | Ours runs the handler after unwinding |
+| A pattern that backtracks, inside one C call | Our own matcher, which watches the clock; compared with Lua's on random patterns |
+| `string.rep("", 2^31)`, `table.insert` at -2^31, `table.sort` | Wrapped |
+| A result whose 30 tables share parts, and unfold to 2^30 | Results and JSON are charged as they are built |
+
+The one crate that we found with cjson's own C code binds another Lua wrapper; the others are thin layers over
+`serde_json`, and we did not try them. So `serde_json` parses, and a short writer of ours follows cjson's habits.
+
+## Expiry
+A heap of deadlines at the writing node would be prompt, but dies with the node, so a scan is needed anyway. A
+durable index would add a contended object to every such write. We kept only the scan: one node reads 256 objects
+every 100 ms, and does not rest while over 5% have expired. An idle 9-node cluster wrote 0 bytes in 8 s with it
+running. On 5 million objects a pass takes over half an hour, which costs memory and never an answer.
+
+## What the real Redis taught us
+The differential test compares every reply byte for byte. It corrected us on how an unknown command quotes
+binary arguments, and on `**`, which in Redis does not match the empty key. We had expected `INCRBYFLOAT` to
+differ, and so use 80-bit floats in software: with doubles, 0.1 + 0.2 is not 0.3. Two things we do not copy:
+`LPOS ... RANK -9223372036854775808` overflows in 7.0.15, and the script `error({})` crashed it.
