@@ -19,8 +19,10 @@ use crate::{ObjectId, Round, disk};
 const LOG_GROWTH: f64 = 3.0;
 /// How many objects that need no logging a pass looks at in one round, about.
 const SKIPS_PER_ROUND: usize = 8192;
-/// What all disks together are given in a round that only a hurried pass fills.
+/// What all disks together are given in a round that only a hurried pass fills, at most.
 const HURRIED_ROUND_BYTES: usize = 12 << 20;
+/// Within that, a hurried pass takes no more rounds than this, however large the table.
+const HURRIED_ROUNDS: u64 = 1024;
 
 /// One shard's.
 pub(super) struct Checkpoint {
@@ -72,7 +74,7 @@ impl Checkpoint {
         }
         let Some(pass) = &mut self.pass else { return };
         let written = block.iter().map(|(_, value)| weight(value)).sum();
-        if pass.slice(replica, pace.allowance(io, view, written, self.base), block) {
+        if pass.slice(replica, pace.allowance(io, view, written, self.base, replica.objects.bytes()), block) {
             io.reached("ledger: a pass finished");
             self.base = pass.target;
             self.pass = None;
@@ -142,12 +144,12 @@ impl Pace {
     }
 
     /// How many bytes a pass may add to a block of `written`.
-    fn allowance(&self, io: &Io, view: &View, written: usize, base: Round) -> usize {
+    fn allowance(&self, io: &Io, view: &View, written: usize, base: Round, table_bytes: u64) -> usize {
         // However empty a round, it takes a page on every disk.
         let cost = written.max(disk::ALIGN * view.k / view.shards.len());
         let steady = (cost as f64 * (0.125 + 2.0 * self.excess.clamp(0.0, 1.0))) as usize;
         // A pass for the sake of a few members must not show in transactions' latency.
-        let fill = hurried_bytes(io, view) / if self.urgent { 1 } else { 4 };
+        let fill = hurried_bytes(io, view, table_bytes) / if self.urgent { 1 } else { 4 };
         let hurried = fill.saturating_sub(written).max(written / 4);
         if self.needed > base { steady.max(hurried) } else { steady }.max(1)
     }
@@ -164,8 +166,9 @@ pub(in crate::ledger) fn is_bloated(io: &Io, view: &View, store: &Store, table_b
     store.log_bytes() as f64 > 2.0 * budget(io, view, table_bytes) + (32 * disk::ALIGN) as f64
 }
 
-/// What one shard logs in a round when nothing else waits.
-pub(super) fn hurried_bytes(io: &Io, view: &View) -> usize {
-    let per_member = (HURRIED_ROUND_BYTES / view.members.len()).min(crate::ledger::batch_bytes(io));
-    (per_member * view.k).div_ceil(view.shards.len())
+/// What a shard of this size logs in a round when nothing else waits.
+pub(super) fn hurried_bytes(io: &Io, view: &View, table_bytes: u64) -> usize {
+    let per_shard = |per_member: usize| (per_member * view.k).div_ceil(view.shards.len());
+    let wanted = per_shard(crate::ledger::batch_bytes(io)).max((table_bytes / HURRIED_ROUNDS) as usize);
+    wanted.min(per_shard(HURRIED_ROUND_BYTES / view.members.len()))
 }

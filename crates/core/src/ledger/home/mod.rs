@@ -59,7 +59,7 @@ impl Home {
 
     /// How many rounds it takes to log a whole table of this size.
     pub fn rewrite_rounds(io: &Io, view: &View, table_bytes: u64) -> u64 {
-        table_bytes / rewrite_bytes(io, view) as u64 + 1
+        table_bytes / rewrite_bytes(io, view, table_bytes) as u64 + 1
     }
 
     /// Begins this view's log, with tables as of `plan.durable` and the tail's blocks for each shard.
@@ -98,9 +98,10 @@ impl Home {
         if io.now < self.rest_until {
             return self.rest_until;
         }
-        let bytes = if self.next == self.carried { usize::MAX } else { rewrite_bytes(io, view) };
         for log in &mut self.logs {
             let replica = replicas.own(log.shard, view.shards.len());
+            let is_last = self.next == self.carried;
+            let bytes = if is_last { usize::MAX } else { rewrite_bytes(io, view, replica.objects.bytes()) };
             // A rewrite's slices change nothing, so neither table needs them.
             let (writes, logged) = match log.tail.pop_front() {
                 Some(writes) => (writes, None),
@@ -201,6 +202,6 @@ impl Sender {
     }
 }
 
-fn rewrite_bytes(io: &Io, view: &View) -> usize {
-    2 * checkpoint::hurried_bytes(io, view)
+fn rewrite_bytes(io: &Io, view: &View, table_bytes: u64) -> usize {
+    2 * checkpoint::hurried_bytes(io, view, table_bytes)
 }

@@ -1,0 +1,93 @@
+# The ledger
+
+Figures are from a 32-core Xeon virtual machine with one virtio disk, which was busy with other work throughout.
+[Recovery](recovery.md) has its own entry.
+
+## The problem
+An acknowledged write must survive the loss of any 299 of 600 disks. Three copies lose an eighth of all objects when
+that happens. 300 copies of the main job's 110 MB/s would be 33 GB/s. So each block is Reed-Solomon coded into one
+fragment for every member, any k of which rebuild it, and is durable once k + f members have synced theirs. At k = 150
+that is four times the bytes, and 151 members may lag or die without anyone waiting for them.
+
+What remains is to make 600 syncs a round affordable, to keep the log short, and to know which disks can be believed.
+
+## One message and one sync a round
+Homes do not talk to members. Each sends a hub one *piece*, the fragments for that hub's cell, and the hub joins all
+shards' pieces into one *bundle* for each member. A member so gets one packet, makes one aligned write and sends one
+answer, however many shards there are. If a write is under way, the bundles that arrive meanwhile share the next.
+
+Because a bundle holds every shard, a round has a single count of acknowledgements, and cannot be durable for one shard
+and not for another. Hubs tell each other their counts, and each works out the watermark for itself.
+
+Telling costs 576 packets at 24 hubs, so a hub cannot do it at each acknowledgement. It tells at once when its cell
+reaches its proportional share of k + f, and again when the cell is complete; anything else waits a quarter of the round
+pace. If all cells are alike, the first message decides the round. If one is slow, the others' second messages do.
+
+A member that does not keep up is sent 16 rounds and then nothing. It simply misses what became durable without it.
+
+## Coding in strips
+The code works on columns of 64 bytes. We round fragments up to whole columns, which wastes 32 bytes a block on average
+and lets us choose how much each call is given (`results/ledger-coding.csv`):
+
+| Bytes of each fragment in one call | 64 | 256 | 1,024 | 8,192 | 32,768 | 131,072 |
+|---|---|---|---|---|---|---|
+| Encoding, ms for 1 MB | 1.5 | 1.1 | 1.1 | 1.1 | 1.5 | 2.3 |
+| Decoding, ms for 1 MB | 54 | 16 | 6.7 | 5.5 | 6.5 | 13 |
+
+Encoding hardly cares, so long as it stays in the cache: the main job's costs an eighth of one core. Decoding small
+blocks one by one costs ten times too much, so recovery lays many end to end and decodes 8 KiB of each fragment at a
+time. A block of 64 bytes or less is replicated, as is everything at k = 1. Only homes ever build the coder's tables.
+
+## Checkpoints are ordinary writes
+A separate checkpoint would need its own coding, its own count, its own files and its own recovery. We log old objects
+again instead, in the same blocks. Once nothing before some round is the only record of an object, that round is the
+log's new *base*. The question is what to log again. We modelled three rules on the main job's writes
+(`results/ledger-trimming.csv`; a length of 3 means three times the table):
+
+| Rule | Peak length of the log | Bytes added |
+|---|---|---|
+| The whole table, round and round | 10.0 | 25% |
+| | 4.0 | 100% |
+| The same, less what was written since the pass began | 5.1 | 25% |
+| | 3.1 | 100% |
+| Only what the log's old end still holds | 2.8 | 25% |
+| | **3.3** | **16%** |
+| | 4.2 | 8% |
+
+The design called for the second. The third wins everywhere, because the old end is where most objects have already
+been overwritten; it costs a round number in each table entry. Our estimate on paper was about 10% at a length of 2.5.
+The model says 25%, as objects that are logged again lengthen the log too, so we settled on 3. A longer log is cheaper
+still, but a cold start must replay it.
+
+A pass leaves out objects with a write on its way. The table's value is older than that write, and would follow it
+into the log.
+
+An idle cluster logs nothing. It makes rounds of its own only to make a member whole, or after a mass deletion.
+
+## Believing a disk
+A restarted node cannot know whether its disk is old. It assumes that it acknowledged every round that its hub had sent
+it, and is *whole* when it holds all of those that are still needed. If it missed none, that is as soon as it has read
+them back. Otherwise the homes hurry the base past what it lacks. We did not build the alternative, fetching the missing
+fragments: each would have to be decoded from k others and coded again, by a node that otherwise needs no coder.
+
+A hurried pass adds a quarter to a busy round, and fills an idle one. It is gentler while few members need it.
+
+## Files
+Segments are 2 MiB, zeroed ahead and recycled, since overwriting is the cheap kind of sync ([syncing](syncing.md)).
+Each record has its own checksum, so damage costs that record alone, and what a recycled segment still holds is merely
+old. The index is only in memory.
+
+All members fill their segments in step. At first each zeroed its next when the current one was half full, which on one
+disk is 1.2 GB at the same instant. A run at 2,000 transactions a second showed stalls of 0.6 to 0.9 s that fitted this,
+though on so busy a machine we could not prove it. The moment is now random.
+
+## A bare majority
+With 301 of 600 up, k is 1 and everyone stores everything. Rounds then shrink in proportion (`round_allowance`), which
+holds transactions back at the hubs, and the log's budget grows in proportion, which puts checkpoints off.
+
+## What it is bad at
+- Every round costs every member a wake-up and a page, however little it holds. In `minority.toml`, at 2,000
+  transactions a second on 600 nodes, we measured 3.8 ms of processor time a commit.
+- A round of nothing but reads is logged like any other.
+- Nothing scrubs a running node's disk. Rot is found when a fragment is fetched, or at the next start.
+- Damage to the last records of a one-node cluster looks like a torn write, and is taken for one.
