@@ -119,12 +119,7 @@ impl Node {
         self.io.advance(now);
         match (result, file) {
             (Ok(data), File::Views(_)) => self.views.disk_done(&mut self.io, op, data),
-            (Ok(data), File::Segment(_)) => {
-                if self.view.is_some() && self.roles.is_none() {
-                    self.member.note_recovery();
-                }
-                self.ledger.disk_done(&mut self.io, op, data);
-            }
+            (Ok(data), File::Segment(_)) => self.ledger.disk_done(&mut self.io, op, data),
             (Err(error), _) => self.io.effects.push(Effect::Stop(format!("the disk failed: {error}"))),
         }
     }
@@ -197,6 +192,10 @@ impl Node {
         while let Some(message) = self.io.post.next_to_self() {
             passed = true;
             self.deliver(self.io.me, message);
+        }
+        // The hub may be cut off together with this node. Then no leader is heard.
+        if self.ledger.take_news_of_recovery() && self.views.status().leader.is_some() {
+            self.member.note_recovery();
         }
         let view = self.io.post.view();
         if let Some(cut) = self.ledger.take_cut() {

@@ -1,8 +1,9 @@
 //! Bugs that random runs found, retold as stories: a seed's fate changes with every change to the protocol.
 
 use harbor_core::NodeId;
+use harbor_core::client::Failure;
 use harbor_core::views::Command;
-use harbor_sim::{Setup, Story, ms, txn};
+use harbor_sim::{Outcome, Setup, Story, ms, txn};
 use std::time::Duration;
 
 #[test]
@@ -70,5 +71,39 @@ fn deaf_candidates_do_not_keep_the_majority_from_an_election() {
         let others: Vec<_> = story.nodes().into_iter().filter(|id| !deaf.contains(id)).collect();
         story.partition_one_way(&others, &deaf);
         story.commit(others[0], txn().add("berth", 1));
+    }
+}
+
+#[test]
+fn a_long_copy_of_a_table_leaves_nobody_in_doubt_unless_cut_off() {
+    for is_cut_off in [false, true] {
+        let mut setup = Setup::new(9).spread(3, 1);
+        (setup.network.rack_rtt, setup.network.site_rtt) = (ms(4), ms(4));
+        let mut story = Story::with(setup.with(|settings| {
+            settings.cell_size = Some(3);
+            settings.timing.give_up_after = ms(1000);
+            settings.limits.segment_bytes = 8192;
+        }));
+        for batch in 0..60 {
+            let load = (0..100).fold(txn(), |load, number| load.set(&format!("stack {batch} {number}"), 1));
+            story.commit(NodeId(0), load.padded_to(2000));
+        }
+        // More members mean more shards, and each new home copies its share from the old ones.
+        let old_view = story.view().id;
+        let newcomers = (0..9).map(|number| story.start_newcomer(number % 3, 1)).collect();
+        story.command(NodeId(0), Command::Add(newcomers));
+        story.run_until("the change begins", |story| story.view().id > old_view);
+        let (view, leader) = (story.view(), story.leader().unwrap());
+        let cell =
+            view.cells.iter().find(|cell| !cell.members.contains(&leader) && cell.members[0].0 < 9).unwrap();
+        let booking = story.submit(cell.members[0], txn().add("berth", 1));
+        if is_cut_off {
+            story.run_for(ms(500));
+            story.isolate(&cell.members);
+            assert!(story.happens_within(ms(2500), |story| story.outcome(booking).is_some()));
+            assert_eq!(story.outcome(booking), Some(Outcome::Failed(Failure::Unavailable)));
+        } else {
+            story.expect_commit(booking);
+        }
     }
 }

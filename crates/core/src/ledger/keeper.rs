@@ -43,6 +43,7 @@ struct Link {
     repeat_at: Time,
     /// What the hub was last told that this member needs.
     needs: Option<Round>,
+    heard_of_recovery: bool,
 }
 
 impl Keeper {
@@ -65,6 +66,10 @@ impl Keeper {
         &self.store
     }
 
+    pub fn take_news_of_recovery(&mut self) -> bool {
+        self.link.as_mut().is_some_and(|link| std::mem::take(&mut link.heard_of_recovery))
+    }
+
     pub fn is_whole(&self) -> bool {
         self.whole
     }
@@ -82,7 +87,15 @@ impl Keeper {
         self.horizon.get_or_insert(Horizon { view: view.id, round: ENDLESS });
         (self.cut, self.cut_is_news) = (view.previous.clone(), true);
         let (tag, hub) = (Tag::of(view), hub_of(view, io.me));
-        self.link = Some(Link { tag, hub, live: false, welcomed: false, repeat_at: io.now, needs: None });
+        self.link = Some(Link {
+            tag,
+            hub,
+            live: false,
+            welcomed: false,
+            repeat_at: io.now,
+            needs: None,
+            heard_of_recovery: false,
+        });
     }
 
     pub fn go_live(&mut self, cut: &Cut) {
@@ -119,6 +132,7 @@ impl Keeper {
                 io.send_now(from, ToHub::Stored(smallvec![]))
             }
             ToMember::Knock { .. } => (link.welcomed, link.repeat_at) = (false, io.now),
+            ToMember::Recovering => link.heard_of_recovery = true,
             ToMember::Fetch(fetch) => self.supplier.push(*fetch),
             ToMember::Welcome { .. } | ToMember::Store { .. } => {}
         }

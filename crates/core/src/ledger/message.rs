@@ -95,6 +95,8 @@ pub(crate) enum ToMember {
         attached: bool,
     },
     Fetch(Box<Fetch>),
+    /// Answers a repeated `Report`: enough members have reported, and recovery is at work.
+    Recovering,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

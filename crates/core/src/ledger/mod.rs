@@ -108,6 +108,11 @@ impl Ledger {
         });
     }
 
+    /// Whether the hub has said, since the last call, that recovery has its reports and is at work.
+    pub fn take_news_of_recovery(&mut self) -> bool {
+        self.keeper.take_news_of_recovery()
+    }
+
     pub fn take_cut(&mut self) -> Option<Cut> {
         let roles = self.roles.as_mut()?;
         let cut = roles.coordinator.as_ref()?.cut(&roles.view)?;

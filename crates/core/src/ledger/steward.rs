@@ -4,7 +4,7 @@ use super::batch_bytes;
 use super::history::{Cut, before};
 use super::home::{self, Home};
 use super::hub::Hub;
-use super::message::{Message, ToLoader, ToRoot};
+use super::message::{Message, ToHub, ToLoader, ToMember, ToRoot};
 use super::recovery::Loader;
 use super::replica::Replicas;
 use super::scan::Rounds;
@@ -85,6 +85,9 @@ impl Steward {
                     *phase = Phase::Live(round);
                 }
                 self.home.closed(round, writes);
+            }
+            (Message::Hub(ToHub::Report(_)), Phase::Loading(_) | Phase::Carrying(_) | Phase::Ready) => {
+                io.send_now(from, ToMember::Recovering);
             }
             (Message::Hub(message), _) => {
                 let durable = self.hub.durable();

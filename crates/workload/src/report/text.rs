@@ -11,7 +11,8 @@ const AFTERMATH_S: f64 = 3.0;
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> Result {
         let Report { workload, nodes, cores, duration_s, seed, .. } = self;
-        write!(f, "{workload}: {nodes} nodes on {cores} cores for {duration_s} s, seed {seed}")?;
+        let machine = if self.has_machine() { format!(" on {cores} cores") } else { String::new() };
+        write!(f, "{workload}: {nodes} nodes{machine} for {duration_s} s, seed {seed}")?;
         self.settings.iter().try_for_each(|(name, value)| write!(f, ", {name} {value}"))?;
         writeln!(f)?;
         for (name, stream) in &self.streams {
@@ -66,16 +67,13 @@ impl Report {
         }
     }
 
-    fn write_costs(&self, f: &mut Formatter) -> Result {
-        writeln!(
-            f,
-            "a commit: {:.2} moves of {:.2} hops, {:.1} messages in {:.2} packets, {:.0} µs of processor",
-            self.moves_per_commit,
-            self.hops_per_move,
-            self.messages_per_commit,
-            self.packets_per_commit,
-            self.cpu_us_per_commit
-        )?;
+    /// A simulated run has no processor time or memory to report.
+    fn has_machine(&self) -> bool {
+        self.cores > 0
+    }
+
+    fn write_machine_costs(&self, f: &mut Formatter) -> Result {
+        writeln!(f, ", {:.0} µs of processor", self.cpu_us_per_commit)?;
         let (rss, disk) = (&self.rss_mb, &self.disk_mb);
         writeln!(
             f,
@@ -88,6 +86,20 @@ impl Report {
                 "  {:>4} {role:<28} {:>6.2} cores, busiest {:.2}, largest {} MB",
                 usage.nodes, usage.cores, usage.busiest_cores, usage.largest_rss_mb
             )?;
+        }
+        Ok(())
+    }
+
+    fn write_costs(&self, f: &mut Formatter) -> Result {
+        write!(
+            f,
+            "a commit: {:.2} moves of {:.2} hops, {:.1} messages in {:.2} packets",
+            self.moves_per_commit, self.hops_per_move, self.messages_per_commit, self.packets_per_commit
+        )?;
+        if self.has_machine() {
+            self.write_machine_costs(f)?
+        } else {
+            writeln!(f)?
         }
         let failures = self.streams.values().any(|stream| stream.refused + stream.unanswered > 0);
         let backlog = match (self.growing_backlog, failures) {

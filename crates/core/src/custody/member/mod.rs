@@ -80,7 +80,7 @@ impl Member {
         self.session.join(io, hub);
     }
 
-    /// A view's recovery is moving fragments, so it has a majority. With much data, that may outlast any patience.
+    /// A majority is recovering the view. With much data, that may outlast any patience.
     pub fn note_recovery(&mut self) {
         self.session.note_progress();
     }
