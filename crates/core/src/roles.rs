@@ -58,8 +58,10 @@ impl Roles {
 
     /// Returns when it next needs a call.
     pub fn tick(&mut self, io: &mut Io, ledger: &Ledger) -> Time {
-        self.root.iter_mut().chain(&mut self.site).for_each(|vertex| vertex.tick(io));
-        self.hub.as_mut().map_or(Time::NEVER, |hub| hub.tick(io, ledger))
+        let vertices = self.root.iter_mut().chain(&mut self.site).map(|vertex| vertex.tick(io));
+        vertices
+            .fold(Time::NEVER, Time::min)
+            .min(self.hub.as_mut().map_or(Time::NEVER, |hub| hub.tick(io, ledger)))
     }
 
     pub fn sighting(&self, now: Time, object: ObjectId) -> Sighting {

@@ -128,6 +128,8 @@ pub(crate) struct Report {
     grant: Option<GrantId>,
     /// How many `Pass` orders the member carried out. The hub makes up for the rest.
     passed: u32,
+    /// Since the grant came. The rest of the time that the hub saw pass was spent on the link.
+    held_us: u64,
     /// `None` if the turn is just handed back.
     record: Option<Record>,
 }

@@ -5,6 +5,7 @@ use crate::ObjectId;
 use crate::io::Io;
 use crate::scheduler::{Offer, Scheduler};
 use crate::table::Set;
+use crate::views::View;
 use std::collections::VecDeque;
 
 pub(crate) struct Gate {
@@ -25,10 +26,10 @@ pub(crate) enum Decision {
 }
 
 impl Gate {
-    pub fn new(io: &Io, level: Level) -> Gate {
+    pub fn new(io: &Io, view: &View, level: Level) -> Gate {
         Gate {
             level,
-            scheduler: Scheduler::new(io, level),
+            scheduler: Scheduler::new(io, level, view.cells.iter().map(|cell| cell.site).collect()),
             pinned: Set::default(),
             blocked: VecDeque::new(),
             unblocked: VecDeque::new(),
@@ -59,18 +60,18 @@ impl Gate {
         loop {
             let (request, counted_by) = match self.unblocked.pop_front() {
                 Some(request) => (request, None),
-                None => (self.scheduler.sweep(io.now)?, Some(self.level)),
+                None => (self.scheduler.sweep(io)?, Some(self.level)),
             };
             let ticket = request.ticket;
             // While it was held it claimed nothing, so its objects may have left the subtree.
             if !request.claims.iter().all(&covers) {
                 io.reached("directory: a held request climbs");
-                self.scheduler.withdraw(ticket);
+                self.scheduler.withdraw(io.now, ticket);
                 return Some(Decision::Climb(request));
             }
             match self.unless_pinned(io, request) {
                 Some(request) => return Some(Decision::Admit(request, counted_by)),
-                None => self.scheduler.withdraw(ticket),
+                None => self.scheduler.withdraw(io.now, ticket),
             }
         }
     }

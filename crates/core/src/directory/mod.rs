@@ -41,6 +41,8 @@ pub(crate) struct Request {
     pub priority: u8,
     /// How long it had waited before it came to this vertex.
     pub age_us: u64,
+    /// The round trip between its member and its hub, of late.
+    pub lag_us: u32,
     /// Set if its transaction holds the pin token, or wants it: the ticket of the first such request.
     pub pin: Option<Ticket>,
 }

@@ -5,10 +5,10 @@ use super::token::Token;
 use super::{
     CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Message, Request, Ticket, Tree, Up,
 };
-use crate::ObjectId;
 use crate::client::Mode;
 use crate::io::Io;
 use crate::views::View;
+use crate::{ObjectId, Time};
 use std::sync::Arc;
 
 pub(crate) struct Vertex {
@@ -47,7 +47,7 @@ impl Vertex {
             children,
             toward,
             arrows: Arrows::default(),
-            gate: Gate::new(io, level),
+            gate: Gate::new(io, view, level),
             pinned_toward: None,
             token: Token::default(),
             returns: 0,
@@ -78,12 +78,13 @@ impl Vertex {
         claims.iter().for_each(|claim| self.arrows.warm(claim.object));
     }
 
-    /// Admits whatever the scheduler lets go.
-    pub fn tick(&mut self, io: &mut Io) {
+    /// Admits whatever the scheduler lets go, and returns when it next needs a call.
+    pub fn tick(&mut self, io: &mut Io) -> Time {
         let is_root = self.parent.is_none();
         while let Some(decision) = self.gate.release(io, |claim| is_root || self.arrows.covers(claim)) {
             self.carry_out(io, decision);
         }
+        self.gate.scheduler.next_look()
     }
 
     fn going_up(&mut self, io: &mut Io, message: Up) {

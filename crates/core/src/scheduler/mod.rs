@@ -1,15 +1,30 @@
 //! The scheduler: who gets each object next. Every vertex runs one, for what it admits.
 //!
 //! A request that meets only short lines is admitted at once. One that meets a congested object is parked,
-//! claiming nothing, so that cold objects never queue behind a hot one. Parked requests belong to a
-//! [`tour`], which admits them in tree order, a little ahead of the object. So a hot object visits each
-//! member once a lap, and serves all who wait there.
+//! claiming nothing, so that cold objects never queue behind a hot one. A tour then admits parked requests in
+//! tree order, a little ahead of the object. So a hot object visits each member once a lap, and serves all
+//! who wait there.
+//!
+//! | part | owns |
+//! |---|---|
+//! | [`lines`] | how many wait for each object, and so which are hot |
+//! | [`spot`] | one hot object: its window, which tour it takes, and whether it is overloaded |
+//! | [`tour`] | parked requests, in the order in which they will go |
+//! | [`exile`] | the evidence that one object holds the common tour up |
+//! | [`laggards`] | members on slow links, and their hot requests between visits |
+//! | [`route`] | the distances between members |
+//! | [`turnaround`] | how long an undisturbed request takes |
 //!
 //! Nothing here affects safety: any order of admission is a correct one.
 
-mod heat;
+mod exile;
+mod laggards;
+mod lines;
 pub(crate) mod rivals;
+mod route;
+mod spot;
 mod tour;
+mod turnaround;
 
 use crate::client::Mode;
 use crate::directory::{Claim, Level, Request, Ticket};
@@ -17,32 +32,49 @@ use crate::inspect::{HotObject, Waiter};
 use crate::io::Io;
 use crate::table::Map;
 use crate::{ObjectId, Time, settings};
-use heat::Heat;
+use exile::Blame;
+use laggards::Laggards;
+use lines::Lines;
+use route::{Route, Stop};
 use smallvec::SmallVec;
+use spot::Leg;
+use std::collections::VecDeque;
 use std::time::Duration;
 use tour::{Parked, Tour};
+use turnaround::Turnaround;
 
 /// A body that has lost this many runs to conflicts no longer parks: each lap would cost it another.
 const URGENT_PRIORITY: u8 = 4;
+/// A line that has stood still for this many turnarounds is stuck.
+const STUCK: u32 = 4;
+/// After this many, a request joins a stuck line like any other. That bounds its wait.
+const MAX_ASIDES: u8 = 3;
+/// A member lags if its link's round trip exceeds a turnaround by this much.
+const LAG: Duration = Duration::from_millis(5);
 
 pub(crate) struct Scheduler {
-    level: Level,
-    heat: Heat,
+    lines: Lines,
     /// Admitted here, and not yet done.
     flights: Map<Ticket, Flight>,
-    /// Each is named for the object that it was started for.
-    tours: Map<ObjectId, Tour>,
-    /// Tours that may have something to admit.
-    stirred: Vec<ObjectId>,
-    /// From admission until the news of the turn's end, for a request that waits for nobody.
-    turnaround: Duration,
+    /// Only those with something parked. Whichever admits goes to the back.
+    tours: VecDeque<Tour>,
+    /// Hot requests that wait for a stuck line to move, or they would take their hot objects into it.
+    set_aside: Map<ObjectId, Vec<Parked>>,
+    laggards: Laggards,
+    blame: Blame,
+    /// No tour can go on before this, unless a window opens.
+    next_look: Time,
+    route: Route,
+    turnaround: Turnaround,
 }
 
 struct Flight {
     claims: SmallVec<[Claim; 8]>,
+    /// One for each hot claim.
+    legs: Vec<Leg>,
     admitted: Time,
-    /// Its tour, if it was parked.
-    swept: Option<ObjectId>,
+    undisturbed: bool,
+    lagging: bool,
 }
 
 pub(crate) enum Offer {
@@ -53,17 +85,31 @@ pub(crate) enum Offer {
     Refuse(Ticket),
 }
 
+/// What to do with the request at a tour's cursor.
+enum Verdict {
+    Admit,
+    /// This object's window is full.
+    Wait(ObjectId),
+    SetAside(ObjectId),
+    /// An object that it wants has been exiled since it was parked.
+    Transfer,
+}
+
 impl Scheduler {
-    pub fn new(io: &Io, level: Level) -> Scheduler {
+    /// `sites` has each cell's site.
+    pub fn new(io: &Io, level: Level, sites: Vec<usize>) -> Scheduler {
         let timing = &io.settings.timing;
         let across = if level == Level::Root { timing.widest_rtt * 3 / 2 } else { Duration::ZERO };
         Scheduler {
-            level,
-            heat: Heat::default(),
+            lines: Lines::default(),
             flights: Map::default(),
-            tours: Map::default(),
-            stirred: Vec::new(),
-            turnaround: across + timing.link_pace * 3 + Duration::from_micros(500),
+            tours: VecDeque::new(),
+            set_aside: Map::default(),
+            laggards: Laggards::default(),
+            blame: Blame::default(),
+            next_look: Time::NEVER,
+            route: Route::new(sites, timing.widest_rtt),
+            turnaround: Turnaround::new(across + timing.link_pace * 3 + Duration::from_micros(500)),
         }
     }
 
@@ -71,86 +117,196 @@ impl Scheduler {
         if io.settings.scheduler != settings::Scheduler::Sweep {
             return Offer::Uncounted(request);
         }
-        let name = self.heat.mark_hot(&mut request.claims).filter(|_| request.priority < URGENT_PRIORITY);
-        let Some(name) = name else {
-            self.take_off(io.now, &request, None);
+        let (stop, turnaround) = (Stop::of(&request), self.turnaround.get());
+        let lag = Some(Duration::from_micros(request.lag_us.into())).filter(|&lag| lag > turnaround + LAG);
+        for parked in self.laggards.note(request.member, lag) {
+            self.join_tour(io.now, parked);
+        }
+        let hot = self.lines.mark_hot(io.now, &mut request.claims, stop, turnaround);
+        if !hot || request.priority >= URGENT_PRIORITY {
+            self.take_off(io.now, &request);
             return Offer::Admit(request);
-        };
-        let tour = self.tours.entry(name).or_insert_with(|| Tour::new(io.now));
+        }
+        let parked = Parked { since: io.now, asides: 0, request };
         // Only a transaction that has not begun is refused: one that has was promised an end.
-        if request.priority == 0 && tour.is_overloaded(io.now) {
+        if parked.request.priority == 0
+            && parked.hot_objects().any(|hot| self.lines.spot(hot).is_overloaded(io.now))
+        {
             io.reached("scheduler: an overloaded object refuses");
-            return Offer::Refuse(request.ticket);
+            return Offer::Refuse(parked.request.ticket);
         }
         io.counters.parked += 1;
-        self.heat.join_tour(&request.claims);
-        let stop = if self.level == Level::Hub { request.member.0 } else { request.ticket.cell };
-        tour.park(stop, Parked { since: io.now, request });
-        self.stir(name);
+        self.lines.count_parked(&parked.request.claims, 1);
+        if lag.is_some() {
+            io.reached("scheduler: a lagging member's request is gathered");
+            self.laggards.gather(parked);
+            self.next_look = io.now;
+        } else {
+            self.join_tour(io.now, parked);
+        }
         Offer::Parked
     }
 
     /// The next parked request to admit. Report its end with [`Scheduler::done`] or [`Scheduler::withdraw`].
-    pub fn sweep(&mut self, now: Time) -> Option<Box<Request>> {
-        while let Some(&name) = self.stirred.last() {
-            let tour = self.tours.get_mut(&name).expect("a stirred tour exists");
-            if let Some(Parked { since, mut request }) = tour.next(|claims| self.heat.longest_line(claims)) {
-                request.age_us = request.age_us.saturating_add(now.0.saturating_sub(since.0));
-                self.take_off(now, &request, Some(name));
-                return Some(request);
+    pub fn sweep(&mut self, io: &mut Io) -> Option<Box<Request>> {
+        if io.now < self.next_look {
+            return None;
+        }
+        for parked in self.laggards.release(io.now) {
+            self.join_tour(io.now, parked);
+        }
+        let mut waiting = 0;
+        while waiting < self.tours.len() {
+            let mut tour = self.tours.pop_front()?;
+            let verdict = self.judge(io, &tour);
+            let taken = if matches!(verdict, Verdict::Wait(_)) { None } else { tour.take() };
+            if tour.len() > 0 {
+                self.tours.push_back(tour);
             }
-            tour.stirred = false;
-            self.stirred.pop();
-            if tour.is_over() {
-                self.tours.remove(&name);
+            waiting = if taken.is_some() { 0 } else { waiting + 1 };
+            match (verdict, taken) {
+                (_, None) => {}
+                (Verdict::Transfer, Some(parked)) => self.join_tour(io.now, parked),
+                (Verdict::SetAside(object), Some(parked)) => {
+                    io.reached("scheduler: a request is set aside for a stuck line");
+                    self.set_aside
+                        .entry(object)
+                        .or_default()
+                        .push(Parked { asides: parked.asides + 1, ..parked });
+                }
+                (_, Some(parked)) => return Some(self.unpark(io.now, parked)),
             }
         }
+        let again = if self.tours.is_empty() { Time::NEVER } else { io.now + self.turnaround.get() };
+        self.next_look = again.min(self.laggards.next_release());
         None
+    }
+
+    /// When [`Scheduler::sweep`] next needs a call, if nothing else happens.
+    pub fn next_look(&self) -> Time {
+        self.next_look
     }
 
     pub fn done(&mut self, now: Time, ticket: Ticket) {
         let Some(flight) = self.flights.remove(&ticket) else { return };
-        if flight.swept.is_none() {
-            // An average that a few long waits cannot drag far.
-            let sample = (now - flight.admitted).min(self.turnaround * 2 + Duration::from_micros(100));
-            self.turnaround = (self.turnaround * 255 + sample) / 256;
+        let took = now - flight.admitted;
+        if flight.undisturbed {
+            self.turnaround.sample(now, took);
         }
-        self.land(Some(now), &flight);
+        for &leg in &flight.legs {
+            self.lines.spot(leg.object).served(leg, took, self.turnaround.get());
+        }
+        self.land(now, &flight);
     }
 
     /// Forgets a request that [`Scheduler::sweep`] gave and the vertex could not admit.
-    pub fn withdraw(&mut self, ticket: Ticket) {
+    pub fn withdraw(&mut self, now: Time, ticket: Ticket) {
         if let Some(flight) = self.flights.remove(&ticket) {
-            self.land(None, &flight);
+            self.land(now, &flight);
         }
     }
 
     pub fn is_wanted(&self, object: ObjectId) -> bool {
-        self.heat.knows(object)
+        self.lines.knows(object)
     }
 
-    fn take_off(&mut self, now: Time, request: &Request, swept: Option<ObjectId>) {
-        self.heat.admit(&request.claims);
-        let claims = SmallVec::from_slice(&request.claims);
-        self.flights.insert(request.ticket, Flight { claims, admitted: now, swept });
+    fn join_tour(&mut self, now: Time, parked: Parked) {
+        let exile = self.exile_among(now, &parked);
+        let place = self.tours.iter().position(|tour| tour.exile == exile).unwrap_or_else(|| {
+            let object = exile.or(parked.hot_objects().next()).expect("a parked request has a hot claim");
+            self.tours.push_back(Tour::new(exile, self.lines.spot(object).last));
+            self.next_look = now;
+            self.tours.len() - 1
+        });
+        self.tours[place].park(parked);
     }
 
-    fn land(&mut self, ran: Option<Time>, flight: &Flight) {
-        self.heat.finish(&flight.claims, flight.swept.is_some());
-        if let Some(name) = flight.swept {
-            let tour = self.tours.get_mut(&name).expect("a tour lasts as long as its flights");
-            match ran {
-                Some(now) => tour.ran(now - flight.admitted, self.turnaround),
-                None => tour.withdrawn(),
+    /// The exile that it wants, or the one with most parked if there are several.
+    fn exile_among(&mut self, now: Time, parked: &Parked) -> Option<ObjectId> {
+        let exiles = parked.hot_objects().filter_map(|object| {
+            let spot = self.lines.spot(object);
+            if spot.exile.is_on() {
+                // A backlog that outweighs the whole common tour would only hold it up again.
+                let common = self.tours.iter().find(|tour| tour.exile.is_none()).map_or(0, Tour::len);
+                if spot.parked as usize <= common + 8 {
+                    spot.exile.end_if_served(now);
+                }
             }
-            self.stir(name);
-        }
+            spot.exile.is_on().then_some((spot.parked, object))
+        });
+        exiles.max().map(|(_, object)| object)
     }
 
-    fn stir(&mut self, name: ObjectId) {
-        let tour = self.tours.get_mut(&name).expect("only a tour that exists is stirred");
-        if !std::mem::replace(&mut tour.stirred, true) {
-            self.stirred.push(name);
+    fn judge(&mut self, io: &mut Io, tour: &Tour) -> Verdict {
+        let (next, turnaround) = (tour.peek().expect("a tour has something parked"), self.turnaround.get());
+        if tour.exile.is_some() {
+            return self.obstacle(io.now, next, tour.exile);
+        }
+        self.blame.go_on(io.now, turnaround);
+        if next.hot_objects().any(|object| self.lines.spot(object).exile.is_on()) {
+            return Verdict::Transfer;
+        }
+        let verdict = self.obstacle(io.now, next, None);
+        if let Verdict::Wait(object) = verdict
+            && let Some(culprit) = self.blame.wait(io.now, next, object, turnaround)
+            && exile::is_deserved(culprit, tour, &self.lines)
+        {
+            io.reached("scheduler: an object that holds the tour up is exiled");
+            self.lines.spot(culprit).exile.begin(io.now, turnaround);
+            return self.judge(io, tour);
+        }
+        verdict
+    }
+
+    /// An exile's tour has nobody to hold up but its own, so it waits for its object however long that takes.
+    fn obstacle(&mut self, now: Time, next: &Parked, exile: Option<ObjectId>) -> Verdict {
+        let long = self.turnaround.get() * STUCK;
+        let mut claims = next.request.claims.iter().filter(|claim| Some(claim.object) != exile);
+        if next.asides < MAX_ASIDES
+            && !self.laggards.contains(next.request.member)
+            && let Some(claim) = claims.find(|claim| self.lines.is_stuck(now, claim, long))
+        {
+            return Verdict::SetAside(claim.object);
+        }
+        let full = next.hot_objects().find(|&object| !self.lines.spot(object).window.has_room());
+        full.map_or(Verdict::Admit, Verdict::Wait)
+    }
+
+    fn unpark(&mut self, now: Time, parked: Parked) -> Box<Request> {
+        self.lines.count_parked(&parked.request.claims, -1);
+        let mut request = parked.request;
+        request.age_us = request.age_us.saturating_add(now.0.saturating_sub(parked.since.0));
+        self.take_off(now, &request);
+        request
+    }
+
+    fn take_off(&mut self, now: Time, request: &Request) {
+        let lagging = self.laggards.contains(request.member);
+        let (mut legs, mut undisturbed) = (Vec::new(), !lagging);
+        for claim in &request.claims {
+            undisturbed &= !self.lines.join(now, claim, lagging);
+            if claim.hot {
+                legs.push(self.lines.spot(claim.object).extend(claim, Stop::of(request), &self.route));
+            }
+        }
+        let claims = SmallVec::from_slice(&request.claims);
+        self.flights.insert(request.ticket, Flight { claims, legs, admitted: now, undisturbed, lagging });
+    }
+
+    fn land(&mut self, now: Time, flight: &Flight) {
+        for &leg in &flight.legs {
+            self.lines.spot(leg.object).window.shorten(leg);
+            self.next_look = now;
+        }
+        for claim in &flight.claims {
+            self.lines.leave(now, claim, flight.lagging);
+            if !self.set_aside.is_empty()
+                && !self.lines.is_stuck(now, &Claim { mode: Mode::Write, ..*claim }, Duration::MAX)
+            {
+                for parked in self.set_aside.remove(&claim.object).unwrap_or_default() {
+                    self.join_tour(now, parked);
+                }
+            }
         }
     }
 }
@@ -177,6 +333,7 @@ impl Scheduler {
     }
 
     fn parked(&self) -> impl Iterator<Item = &Parked> {
-        self.tours.values().flat_map(Tour::parked)
+        let touring = self.tours.iter().flat_map(Tour::parked);
+        touring.chain(self.set_aside.values().flatten()).chain(self.laggards.parked())
     }
 }

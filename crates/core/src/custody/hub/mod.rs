@@ -56,7 +56,7 @@ impl Hub {
         Some(Hub {
             cell,
             parent: Tree(view).parent_of_hub(cell),
-            gate: Gate::new(io, Level::Hub),
+            gate: Gate::new(io, view, Level::Hub),
             shelf: Shelf::new(view.clone(), cell),
             turns: Turns::default(),
             roster: Roster::new(&view.cells[usize::from(cell)].members),
@@ -155,7 +155,7 @@ impl Hub {
         let supplies = self.turns.supply_late(io, &self.shelf, &self.roster);
         let eviction = self.eviction.tick(io, &mut self.shelf, &self.roster, self.parent);
         let rounds = self.rounds.tick(io, ledger, &mut self.roster);
-        self.next_patrol.min(supplies).min(eviction).min(rounds)
+        self.next_patrol.min(self.gate.scheduler.next_look()).min(supplies).min(eviction).min(rounds)
     }
 
     fn take_request(&mut self, io: &mut Io, seat: Seat, request: Request) {
@@ -171,6 +171,7 @@ impl Hub {
             claims: claims.collect(),
             priority: request.retries,
             age_us: request.age_us,
+            lag_us: self.roster.lag_us(seat),
             pin: request.pins.then(|| self.roster.pin(io.now, seat, request.ask.txn, ticket)),
         });
         self.turns.open(ticket.number, seat, request);

@@ -8,6 +8,7 @@ use crate::custody::{Record, Report, ToMember};
 use crate::directory::{Level, Ticket, Up};
 use crate::io::Io;
 use crate::planted::Bug;
+use std::time::Duration;
 
 impl Hub {
     pub(super) fn take_report(&mut self, io: &mut Io, seat: Seat, report: Report) {
@@ -18,7 +19,11 @@ impl Hub {
         let entitled = match report.grant {
             None => writes.clone().all(|object| self.shelf.is_kept_for_writing(object, seat, &self.roster)),
             Some(grant) => match self.turns.granted(grant, seat) {
-                Some(turn) => writes.clone().all(|object| turn.mode_of(object) == Some(Mode::Write)),
+                Some(turn) => {
+                    let held = Duration::from_micros(report.held_us);
+                    self.roster.note_lag(seat, (io.now - turn.granted).saturating_sub(held));
+                    writes.clone().all(|object| turn.mode_of(object) == Some(Mode::Write))
+                }
                 None => {
                     // Even if nobody has written since: the member has been told that it is void.
                     io.reached("hub: a void turn's report comes late");

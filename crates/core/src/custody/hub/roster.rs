@@ -9,6 +9,7 @@ use crate::directory::Ticket;
 use crate::io::Io;
 use crate::table::{Map, Set};
 use crate::{Incarnation, NodeId, ObjectId, Time};
+use std::time::Duration;
 
 /// A member that was fenced for silence gets twice as long the next time, or a slow link would never get a
 /// turn. That is forgotten after this many turn deadlines without a fencing.
@@ -41,6 +42,8 @@ struct Member {
     probed: Option<Time>,
     doublings: u32,
     last_silence: Time,
+    /// The last two round trips from a grant to its report, less the time for which the member held the turn.
+    lags: [Duration; 2],
 }
 
 #[derive(Default)]
@@ -142,6 +145,17 @@ impl Roster {
 
     pub fn end_turn(&mut self, seat: Seat) {
         self.at_mut(seat).debts.turns -= 1;
+    }
+
+    pub fn note_lag(&mut self, seat: Seat, lag: Duration) {
+        let lags = &mut self.at_mut(seat).lags;
+        *lags = [lag, lags[0]];
+    }
+
+    /// One slow round trip is chance.
+    pub fn lag_us(&self, seat: Seat) -> u32 {
+        let [last, before] = self.at(seat).lags;
+        last.min(before).as_micros().try_into().unwrap_or(u32::MAX)
     }
 
     pub fn recall(&mut self, io: &mut Io, seat: Seat, object: ObjectId) {

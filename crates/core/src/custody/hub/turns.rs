@@ -55,6 +55,7 @@ pub(super) struct Turn {
     deadline: Option<Time>,
     hot: bool,
     admitted: Time,
+    pub granted: Time,
     last_arrival: Time,
 }
 
@@ -110,6 +111,7 @@ impl Turns {
             deadline: None,
             hot: false,
             admitted: Time(0),
+            granted: Time(0),
             last_arrival: Time(0),
         };
         self.turns.insert(number, turn);
@@ -195,7 +197,7 @@ impl Turns {
 
     pub fn grant(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
         let turn = self.turns.get_mut(&number).expect("a turn that is granted is open");
-        turn.stage = Stage::Granted;
+        (turn.stage, turn.granted) = (Stage::Granted, io.now);
         roster.lend_turn(io.now, turn.seat);
         let (id, member) = (GrantId { turn: number, attempt: turn.attempt }, roster.id(turn.seat));
         let at_hand =

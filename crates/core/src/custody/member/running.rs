@@ -138,11 +138,12 @@ impl Member {
         if txn.record.is_none() {
             let record = self.session.record(Some(id), Vec::new(), true);
             txn.record = Some(record.number);
-            let grant = txn.hold.turn_mut().map(|turn| turn.id);
+            let turn = txn.hold.turn_mut();
+            let (grant, held_us) = turn.map_or((None, 0), |turn| (Some(turn.id), io.now.0 - turn.since.0));
             self.session.send(
                 io,
                 true,
-                ToHub::Report(Box::new(Report { grant, passed: 0, record: Some(record) })),
+                ToHub::Report(Box::new(Report { grant, passed: 0, held_us, record: Some(record) })),
             );
         }
     }
@@ -172,7 +173,7 @@ impl Member {
             Hold::Kept(objects) => {
                 io.counters.local_commits += 1;
                 self.kept.write(&record.writes);
-                let report = Report { grant: None, passed: 0, record: Some(record) };
+                let report = Report { grant: None, passed: 0, held_us: 0, record: Some(record) };
                 self.session.send(io, false, ToHub::Report(Box::new(report)));
                 self.kept.release(io, &self.session, &objects);
             }
@@ -203,7 +204,12 @@ impl Member {
                 Some((member, to, object, written.or(value_in(&turn.objects, object))?.clone()))
             })
             .collect();
-        let report = Report { grant: Some(turn.id), passed: relays.len() as u32, record };
+        let report = Report {
+            grant: Some(turn.id),
+            passed: relays.len() as u32,
+            held_us: io.now.0 - turn.since.0,
+            record,
+        };
         // While the object stays with this member, the hub can do nothing with the news.
         let stays = !relays.is_empty() && relays.iter().all(|&(member, ..)| member == io.me);
         for (member, to, object, value) in relays {
@@ -230,8 +236,13 @@ impl Member {
         txn.trace.travel += travel;
         txn.trace.line += line;
         txn.trace.directory += waited - travel - line;
-        txn.hold =
-            Hold::Turn(Turn { id: grant.id, objects: grant.objects, passes: Vec::new(), hot: grant.hot });
+        txn.hold = Hold::Turn(Turn {
+            id: grant.id,
+            objects: grant.objects,
+            passes: Vec::new(),
+            hot: grant.hot,
+            since: io.now,
+        });
         self.grants.insert(grant.id.turn, id);
         self.proceed(io, id);
         for (object, value) in self.stray_relays.remove(&grant.id).unwrap_or_default() {

@@ -64,6 +64,7 @@ pub(super) struct Turn {
     /// Objects to hand on at its end, to whom, and for which grant.
     pub passes: Vec<(ObjectId, NodeId, GrantId)>,
     pub hot: bool,
+    pub since: Time,
 }
 
 pub(super) struct Run {

@@ -1,0 +1,91 @@
+//! Keeping one slow object from setting everyone's pace.
+//!
+//! Hot objects make one common tour, because any two that share requests would otherwise drag each other
+//! back and forth. But a tour goes no faster than its slowest object. So one that holds it up nearly all the
+//! time is sent into exile, on a tour of its own.
+
+use super::lines::Lines;
+use super::spot::Spot;
+use super::tour::{Parked, Tour};
+use crate::{ObjectId, Time};
+use std::time::Duration;
+
+/// For how many turnarounds one object may hold the tour up.
+const PATIENCE: u32 = 4;
+/// Time spent waiting for any other object counts this many times in its favour.
+const VOTES_AGAINST: u32 = 4;
+/// By what factor its backlog must exceed every other. Under Zipf's law the first two differ by 2 at most.
+const STANDS_OUT: f32 = 4.0;
+/// How many parked requests are looked at, to find the runner-up.
+const SAMPLE: usize = 256;
+
+/// Some object is always the slowest. Exile costs every request that it shares, so it must stand far out.
+pub(super) fn is_deserved(object: ObjectId, tour: &Tour, lines: &Lines) -> bool {
+    let Some(spot) = lines.find_spot(object) else { return false };
+    let others = tour.parked().filter(|parked| !parked.wants(object)).take(SAMPLE);
+    let spots = others.flat_map(Parked::hot_objects).filter_map(|other| lines.find_spot(other));
+    let Some(runner_up) = spots.map(Spot::backlog).reduce(f32::max) else { return false };
+    spot.window.is_slow() || spot.backlog() > runner_up.max(1.0) * STANDS_OUT
+}
+
+/// Finds the object that the common tour waits for most of the time, by a running majority vote.
+#[derive(Default)]
+pub(super) struct Blame {
+    suspect: Option<ObjectId>,
+    lead: Duration,
+    /// Since when the tour has been waiting, and whether for the suspect.
+    waiting: Option<(Time, bool)>,
+}
+
+impl Blame {
+    /// The tour's `next` request must wait for `object`. Returns the culprit, once there is one.
+    pub fn wait(
+        &mut self,
+        now: Time,
+        next: &Parked,
+        object: ObjectId,
+        turnaround: Duration,
+    ) -> Option<ObjectId> {
+        self.go_on(now, turnaround);
+        if self.lead.is_zero() {
+            self.suspect = Some(object);
+        }
+        // Objects that are always wanted together take turns at being the last to have room.
+        self.waiting = Some((now, self.suspect.is_some_and(|suspect| next.wants(suspect))));
+        (self.lead >= turnaround * PATIENCE).then(|| std::mem::take(self).suspect)?
+    }
+
+    pub fn go_on(&mut self, now: Time, turnaround: Duration) {
+        if let Some((since, for_suspect)) = self.waiting.take() {
+            // The tour is looked at every turnaround. A longer gap means that this node was stalled.
+            let waited = (now - since).min(turnaround);
+            self.lead = if for_suspect {
+                self.lead + waited
+            } else {
+                self.lead.saturating_sub(waited * VOTES_AGAINST)
+            };
+        }
+    }
+}
+
+/// An object's record. Each sentence is twice the last, so one that stays slow seldom gets to prove it again.
+#[derive(Default)]
+pub(super) struct Exile {
+    until: Option<Time>,
+    sentences: u32,
+}
+
+impl Exile {
+    pub fn begin(&mut self, now: Time, turnaround: Duration) {
+        self.until = Some(now + turnaround * (32 << self.sentences.min(6)));
+        self.sentences += 1;
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.until.is_some()
+    }
+
+    pub fn end_if_served(&mut self, now: Time) {
+        self.until.take_if(|until| *until <= now);
+    }
+}

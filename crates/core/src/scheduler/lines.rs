@@ -1,0 +1,126 @@
+//! This vertex's picture of each object's line: who has been admitted, and is not yet known to be done.
+
+use super::route::Stop;
+use super::spot::Spot;
+use crate::client::Mode;
+use crate::directory::Claim;
+use crate::table::Map;
+use crate::{ObjectId, Time};
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+/// A line of this many turns is congested.
+const LONG_LINE: u32 = 3;
+
+/// Invariant: an entry lasts exactly as long as a request is in its line, or is parked and has it marked hot.
+#[derive(Default)]
+pub(super) struct Lines(Map<ObjectId, Line>);
+
+#[derive(Default)]
+struct Line {
+    writers: u32,
+    readers: u32,
+    /// Of those, how many are at members that lag.
+    lagging: u32,
+    /// When it began, or last got shorter.
+    moved: Time,
+    /// From when it is first congested.
+    spot: Option<Box<Spot>>,
+}
+
+impl Lines {
+    /// Marks the claims that meet congestion, and returns whether there are any.
+    pub fn mark_hot(&mut self, now: Time, claims: &mut [Claim], stop: Stop, turnaround: Duration) -> bool {
+        let mut any = false;
+        for claim in claims {
+            let line = self.0.get_mut(&claim.object).filter(|line| line.is_congested(claim.mode));
+            claim.hot = line.is_some();
+            if let Some(line) = line {
+                line.spot.get_or_insert_with(|| Box::new(Spot::new(now, stop, turnaround)));
+                any = true;
+            }
+        }
+        any
+    }
+
+    /// Of an object that is marked hot in a request that has not ended.
+    pub fn spot(&mut self, object: ObjectId) -> &mut Spot {
+        self.0.get_mut(&object).and_then(|line| line.spot.as_mut()).expect("a hot object has a spot")
+    }
+
+    pub fn find_spot(&self, object: ObjectId) -> Option<&Spot> {
+        self.0.get(&object)?.spot.as_deref()
+    }
+
+    pub fn count_parked(&mut self, claims: &[Claim], change: i32) {
+        for claim in claims.iter().filter(|claim| claim.hot) {
+            let spot = self.spot(claim.object);
+            spot.parked = spot.parked.strict_add_signed(change);
+            if claim.mode == Mode::Write {
+                spot.parked_writers = spot.parked_writers.strict_add_signed(change);
+            }
+        }
+    }
+
+    /// Whether the claim would wait in a line that has stood still for `long`, or is about to.
+    pub fn is_stuck(&self, now: Time, claim: &Claim, long: Duration) -> bool {
+        self.0
+            .get(&claim.object)
+            .is_some_and(|line| line.turns(claim.mode) > 0 && (line.lagging > 0 || now - line.moved > long))
+    }
+
+    /// Returns whether anyone is ahead.
+    pub fn join(&mut self, now: Time, claim: &Claim, lagging: bool) -> bool {
+        let line = self.0.entry(claim.object).or_default();
+        if line.writers + line.readers == 0 {
+            line.moved = now;
+        }
+        let waits = line.turns(claim.mode) > 0;
+        *line.count(claim.mode) += 1;
+        line.lagging += u32::from(lagging);
+        waits
+    }
+
+    pub fn leave(&mut self, now: Time, claim: &Claim, lagging: bool) {
+        let Entry::Occupied(mut entry) = self.0.entry(claim.object) else {
+            unreachable!("a line lasts as long as anyone is in it");
+        };
+        let line = entry.get_mut();
+        *line.count(claim.mode) -= 1;
+        line.lagging -= u32::from(lagging);
+        line.moved = now;
+        if line.writers + line.readers + line.parked() == 0 {
+            entry.remove();
+        }
+    }
+
+    pub fn knows(&self, object: ObjectId) -> bool {
+        self.0.contains_key(&object)
+    }
+}
+
+impl Line {
+    /// How many turns a newcomer would wait for. Readers run side by side, so together they count as one.
+    fn turns(&self, mode: Mode) -> u32 {
+        self.writers + u32::from(mode == Mode::Write && self.readers > 0)
+    }
+
+    fn parked(&self) -> u32 {
+        self.spot.as_ref().map_or(0, |spot| spot.parked)
+    }
+
+    fn is_congested(&self, mode: Mode) -> bool {
+        match mode {
+            Mode::Write => self.spot.is_some() || self.turns(mode) >= LONG_LINE,
+            // Parked readers would hold an object hot for good, however seldom it is written.
+            Mode::Read => self.writers + self.spot.as_ref().map_or(0, |s| s.parked_writers) >= LONG_LINE,
+        }
+    }
+
+    fn count(&mut self, mode: Mode) -> &mut u32 {
+        match mode {
+            Mode::Write => &mut self.writers,
+            Mode::Read => &mut self.readers,
+        }
+    }
+}

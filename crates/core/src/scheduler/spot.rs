@@ -1,0 +1,142 @@
+//! One congested object: how far ahead of it to admit, which tour it takes, and whether it is overloaded.
+
+use super::exile::Exile;
+use super::route::{Route, Stop};
+use crate::client::Mode;
+use crate::directory::Claim;
+use crate::{ObjectId, Time};
+use std::time::Duration;
+
+/// How long a request should take in a full line, in turnarounds.
+const LEAD: f32 = 1.5;
+/// An exile's line is shorter than the others, so that a request which they share does not hold them up.
+const EXILES_LEAD: f32 = 1.2;
+const SLOW_EXILES_LEAD: f32 = 0.9;
+/// How much of the way to a smaller size a window goes, for each window's worth of late legs.
+const SINK: f32 = 0.5;
+/// In hops. A healthy object covers about 60 in one lead.
+const SLOW: f32 = 24.0;
+/// A backlog is refused more once it has this many requests, and would take two periods to serve.
+const BACKLOG: u32 = 512;
+const PERIOD: Duration = Duration::from_secs(1);
+
+pub(super) struct Spot {
+    pub parked: u32,
+    pub parked_writers: u32,
+    /// Where its line ends, and what for.
+    pub last: Stop,
+    last_mode: Mode,
+    pub window: Window,
+    pub exile: Exile,
+    service: Service,
+}
+
+/// One request's share of a hot object's line, in hops.
+#[derive(Clone, Copy)]
+pub(super) struct Leg {
+    pub object: ObjectId,
+    length: f32,
+    /// The whole line as it joined, itself included.
+    line: f32,
+}
+
+impl Spot {
+    pub fn new(now: Time, at: Stop, turnaround: Duration) -> Spot {
+        Spot {
+            parked: 0,
+            parked_writers: 0,
+            last: at,
+            last_mode: Mode::Write,
+            window: Window { size: Route::hops_in(turnaround) * LEAD, line: 0.0, legs: 0 },
+            service: Service { period_began: now, served: 0, served_before: [None; 2] },
+            exile: Exile::default(),
+        }
+    }
+
+    pub fn extend(&mut self, claim: &Claim, to: Stop, route: &Route) -> Leg {
+        let Claim { object, mode, .. } = *claim;
+        let side_by_side = mode == Mode::Read && self.last_mode == Mode::Read;
+        let length = if side_by_side { Route::STAY } else { route.distance(self.last, to) };
+        (self.last, self.last_mode) = (to, mode);
+        self.window.line += length;
+        self.window.legs += 1;
+        Leg { object, length, line: self.window.line }
+    }
+
+    pub fn served(&mut self, leg: Leg, took: Duration, turnaround: Duration) {
+        let lead = match (self.exile.is_on(), self.window.is_slow()) {
+            (false, _) => LEAD,
+            (true, false) => EXILES_LEAD,
+            (true, true) => SLOW_EXILES_LEAD,
+        };
+        self.window.learn(leg, took, turnaround.mul_f32(lead));
+        self.service.served += 1;
+    }
+
+    /// What is parked, in windows: roughly, the turnarounds that it would take to serve.
+    pub fn backlog(&self) -> f32 {
+        self.parked as f32 / self.window.size
+    }
+
+    pub fn is_overloaded(&mut self, now: Time) -> bool {
+        self.service.is_overloaded(now, self.parked)
+    }
+}
+
+/// How long a line may be. Too short, and the object waits for news to reach this vertex and for the next
+/// request's cold objects to arrive. Too long, and those cold objects wait in line, and late arrivals miss a
+/// lap that they could have made.
+///
+/// It bounds the distance that the object has yet to go, not the number of requests. So a longer backlog,
+/// whose stops lie closer together, is served faster under the same window: nothing need adapt to catch up.
+pub(super) struct Window {
+    size: f32,
+    line: f32,
+    legs: u32,
+}
+
+impl Window {
+    pub fn has_room(&self) -> bool {
+        self.legs == 0 || self.line < self.size
+    }
+
+    /// Whether it covers few hops in a turnaround: its bodies are long, or its value is large.
+    pub fn is_slow(&self) -> bool {
+        self.size < SLOW
+    }
+
+    pub fn shorten(&mut self, leg: Leg) {
+        self.legs -= 1;
+        self.line = if self.legs == 0 { 0.0 } else { self.line - leg.length };
+    }
+
+    /// A leg shows how fast the object can go, at least. The window rises to that at once, and sinks slowly:
+    /// most delays are some other object's doing, or a stall, and a shorter window would not have helped.
+    fn learn(&mut self, leg: Leg, took: Duration, aim: Duration) {
+        let fitting = leg.line * aim.div_duration_f32(took.max(aim / 2));
+        if fitting > self.size {
+            self.size = fitting;
+        } else if took > aim {
+            self.size -= (self.size - fitting) * SINK * leg.length / leg.line.max(self.size);
+        }
+    }
+}
+
+struct Service {
+    period_began: Time,
+    /// How many requests ran in this period, and in each of the two before, if the spot is that old.
+    served: u32,
+    served_before: [Option<u32>; 2],
+}
+
+impl Service {
+    /// A burst may be large for a moment, and the cluster may stall for one; neither is overload.
+    fn is_overloaded(&mut self, now: Time, parked: u32) -> bool {
+        if now - self.period_began >= PERIOD {
+            self.served_before = [Some(self.served), self.served_before[0]];
+            (self.period_began, self.served) = (now, 0);
+        }
+        let best = self.served_before[0].max(self.served_before[1]);
+        parked > BACKLOG && best.is_some_and(|best| parked / 2 > best.max(self.served))
+    }
+}

@@ -1,0 +1,53 @@
+//! Stand-ins for the private parts of `harbor-core` that the scheduler's source names.
+
+pub mod directory {
+    use harbor_core::client::Mode;
+    use harbor_core::{NodeId, ObjectId};
+
+    pub type CellId = u16;
+
+    #[derive(Clone, Copy, PartialEq, Eq)]
+    pub enum Level {
+        Root,
+    }
+
+    #[derive(Clone, Copy, PartialEq, Eq, Hash)]
+    pub struct Ticket {
+        pub cell: CellId,
+        pub number: u64,
+    }
+
+    pub struct Request {
+        pub ticket: Ticket,
+        pub member: NodeId,
+        pub claims: Vec<Claim>,
+        pub priority: u8,
+        pub age_us: u64,
+        pub lag_us: u32,
+    }
+
+    #[derive(Clone, Copy)]
+    pub struct Claim {
+        pub object: ObjectId,
+        pub mode: Mode,
+        pub hot: bool,
+    }
+}
+
+pub mod io {
+    pub struct Io {
+        pub now: harbor_core::Time,
+        pub settings: harbor_core::Settings,
+        pub counters: harbor_core::inspect::Counters,
+    }
+
+    impl Io {
+        pub fn reached(&mut self, path: &'static str) {
+            *self.counters.rare.entry(path).or_default() += 1;
+        }
+    }
+}
+
+pub mod table {
+    pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
+}
