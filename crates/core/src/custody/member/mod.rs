@@ -60,7 +60,7 @@ impl Member {
         if self.session.is_cut_off() {
             return Err(Failure::Unavailable);
         }
-        if !self.intake.has_room(io, self.txns.len()) {
+        if !self.intake.has_room(self.txns.len(), io.settings.limits.open_txns) {
             return Err(Failure::Overloaded);
         }
         self.last_txn += 1;
@@ -164,7 +164,9 @@ impl Member {
         // Time for which this node was paused counts against nobody.
         let elapsed = (io.now - last).min(interval * 2);
         self.stray_relays.clear();
-        self.intake.review(io);
+        if self.intake.review(io.now) {
+            io.reached("member: overload narrows the intake");
+        }
         self.stop_overrun_bodies(io, elapsed);
         if self.session.has_stalled(io, elapsed) {
             for id in self.open_txns() {
@@ -236,7 +238,7 @@ impl Member {
             let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
             txn.record = None;
             if matches!(txn.hold, Hold::Reported) {
-                self.intake.note_commit(io.now, txn.submitted, txn.hot);
+                self.intake.note_commit(io.now - txn.submitted, txn.hot);
                 self.finish(io, id, Ok(()));
             } else {
                 txn.resume_confirmed(io);
