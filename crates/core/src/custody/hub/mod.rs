@@ -128,7 +128,7 @@ impl Hub {
 
     /// Another hub has closed `round`. Whatever it sends from now on may bear a later stamp.
     pub fn witness(&mut self, io: &mut Io, from: NodeId, round: Round) {
-        self.rounds.witness(io, from, round, &mut self.roster);
+        self.rounds.witness(io, from, round, &self.roster);
     }
 
     pub fn link_broken(&mut self, io: &mut Io, peer: NodeId) {
@@ -154,7 +154,7 @@ impl Hub {
         }
         let supplies = self.turns.supply_late(io, &self.shelf, &self.roster);
         let eviction = self.eviction.tick(io, &mut self.shelf, &self.roster, self.parent);
-        let rounds = self.rounds.tick(io, ledger, &mut self.roster);
+        let rounds = self.rounds.tick(io, ledger, &self.roster);
         self.next_patrol.min(self.gate.scheduler.next_look()).min(supplies).min(eviction).min(rounds)
     }
 

@@ -104,7 +104,8 @@ impl Hub {
             let version = self.shelf.write(object, value.clone());
             self.rounds.append(object, version, value);
         }
-        self.roster.outcome(seat).accept(record.number);
-        self.rounds.note_record(seat);
+        let outcome = self.roster.outcome(seat);
+        outcome.accept(record.number);
+        self.rounds.note_record(seat, outcome.clone());
     }
 }

@@ -31,8 +31,9 @@ pub(super) struct Rounds {
     bytes: usize,
     /// A round this large closes ahead of the pace. If it cannot, no more turns are granted until it has.
     full_bytes: usize,
-    /// Members with a record in the open round.
-    seats: Vec<Seat>,
+    /// Members with a record in the open round, and their outcomes as of the last. These are copies, because a
+    /// seat may pass to another incarnation before the round closes.
+    seats: Vec<(Seat, Outcome)>,
     /// Something other than a record waits for the open round.
     wanted: bool,
     next_close: Time,
@@ -72,9 +73,10 @@ impl Rounds {
         self.writes[self.homes[self.view.shard_of(object)]].push(Write { object, version, value });
     }
 
-    pub fn note_record(&mut self, seat: Seat) {
-        if !self.seats.contains(&seat) {
-            self.seats.push(seat);
+    pub fn note_record(&mut self, seat: Seat, outcome: Outcome) {
+        match self.seats.iter_mut().find(|(noted, _)| *noted == seat) {
+            Some((_, noted)) => *noted = outcome,
+            None => self.seats.push((seat, outcome)),
         }
     }
 
@@ -84,7 +86,7 @@ impl Rounds {
         self.open
     }
 
-    pub fn witness(&mut self, io: &mut Io, from: NodeId, round: Round, roster: &mut Roster) {
+    pub fn witness(&mut self, io: &mut Io, from: NodeId, round: Round, roster: &Roster) {
         if round > self.open {
             return io.nonsense("a hub skipped a round");
         }
@@ -101,7 +103,7 @@ impl Rounds {
     }
 
     /// Closes the open round if it is time, and returns when it will be.
-    pub fn tick(&mut self, io: &mut Io, ledger: &Ledger, roster: &mut Roster) -> Time {
+    pub fn tick(&mut self, io: &mut Io, ledger: &Ledger, roster: &Roster) -> Time {
         let waited_for = self.wanted || !self.seats.is_empty() || ledger.wants_round();
         let in_flight = self.open.0.saturating_sub(ledger.watermark().0 + 1);
         if !waited_for || in_flight >= io.settings.limits.rounds_in_flight {
@@ -114,9 +116,8 @@ impl Rounds {
         Time::NEVER
     }
 
-    fn close(&mut self, io: &mut Io, roster: &mut Roster) {
-        for seat in std::mem::take(&mut self.seats) {
-            let outcome = roster.outcome(seat).clone();
+    fn close(&mut self, io: &mut Io, roster: &Roster) {
+        for (seat, outcome) in std::mem::take(&mut self.seats) {
             self.append(ObjectId::outcomes_of(roster.id(seat)), 0, outcome.to_value());
             self.undurable.push_back((self.open, seat, outcome));
         }
