@@ -78,8 +78,8 @@ Each record has its own checksum, so damage costs that record alone, and what a 
 old. The index is only in memory.
 
 All members fill their segments in step. At first each zeroed its next when the current one was half full, which on one
-disk is 1.2 GB at the same instant. A run at 2,000 transactions a second showed stalls of 0.6 to 0.9 s that fitted this,
-though on so busy a machine we could not prove it. The moment is now random.
+disk is 1.2 GB at the same instant. The moment is now random. In the 14 s of `minority.toml` before its fault, the slowest
+transaction went from 871 ms to 143 ms. That is one run of each, and the machine was less busy for the second.
 
 ## A bare majority
 With 301 of 600 up, k is 1 and everyone stores everything. Rounds then shrink in proportion (`round_allowance`), which

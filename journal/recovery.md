@@ -52,21 +52,22 @@ mark, so beyond the promise this is a best effort. A forced start skips the roun
 whole, but later transactions may have read from it.
 
 ## Measurements
-600 nodes. The real runs were on a 32-core Xeon virtual machine with one virtio disk, at a load average of 150 to 230
+600 nodes. The real runs were on a 32-core Xeon virtual machine with one virtio disk, at a load average of 45 to 235
 from other work, so they are upper bounds. The simulator charges for network and disk, and not for processor time. Every
 run verified.
 
 | Fault | Target | Simulator | Real processes |
 |---|---|---|---|
-| Hub killed (`role-fails.toml`), slowest other transaction | 1 s | 0.19 s | 1.16 s |
-| Root paused (the same) | 1 s | 0.49 s | 1.48 s |
-| Site cut off (`site-cut-off.toml`) | 2 s | 0.50 s | 2.2 s, and some refused |
-| 299 wiped (`minority.toml`) | 5 s | 0.29 s | 2.35 s |
+| Hub killed (`role-fails.toml`), slowest other transaction | 1 s | 0.19 s | 1.16 s, 1.23 s |
+| Root paused (the same) | 1 s | 0.49 s | 1.48 s, 2.48 s |
+| Site cut off (`site-cut-off.toml`) | 2 s | 0.50 s | 2.2 s and some refused; swamped |
+| 299 wiped (`minority.toml`) | 5 s | 0.29 s | 2.35 s, 1.80 s |
 | All killed (`blackout.toml`), from the restart to commits | 10 s | | 8.2 s |
 
-The simulator ran the first three at 2% of the files' rate. Real processes ran them at 20%, and the blackout at 34%. The
-runs with a hub, the root and a site missed their targets, on a machine where the slowest transaction of a second with
-no fault in it often took as long. They need repeating on a quiet one.
+The simulator ran the first three at 2% of the files' rate. Real processes ran them at 20% and then at 34%, and the
+blackout at 34%. The runs with a hub, the root and a site missed their targets. Seconds with no fault in them had
+transactions of 0.2 s to several seconds too, and the second run with a site refused work long before its fault, so we
+cannot say how much is recovery's. They need repeating on a quiet machine.
 
 ### The cold start was bound by reading
 At first a starting node read and checksummed its whole log. On one disk, 600 of them read 6.8 GB at 1.3 GB/s, and the
