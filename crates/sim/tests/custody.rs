@@ -242,3 +242,27 @@ fn idle_objects_go_home_when_a_hub_is_full_and_come_back_unchanged() {
     story.run_until("the hub has let it go", |story| story.node(hub).unwrap().status().objects_held == 0);
     story.expect("stack", 7);
 }
+
+#[test]
+fn a_late_revocation_does_not_void_a_record_made_on_kept_objects() {
+    let mut story = Story::with(port());
+    let (hub, [alice]) = cell(&story, 0);
+    let_keep(&mut story, alice, "stack");
+    story.commit(alice, txn().add("tariff", 1));
+    story.expect("tariff", 1);
+    story.commit(alice, txn().read("tariff"));
+    story.commit(alice, txn().read("tariff"));
+    // Another body has borrowed the tariff, so this one asks for a turn. It overruns that, finds that it needs
+    // the stack too, and commits on what Alice keeps while the revocation is still on its way.
+    story.submit(alice, txn().read("tariff").work(ms(10)));
+    let slow = story.submit(alice, txn().read("tariff").work(ms(260)).discover().add("stack", 100));
+    story.hold_from(hub, alice, "Revoked");
+    story.run_until("the revocation is on its way", |story| story.is_holding(hub, alice));
+    let local_commits = story.counters().local_commits;
+    story.run_until("it has committed on kept objects", |story| {
+        story.counters().local_commits > local_commits
+    });
+    story.release(hub, alice);
+    story.expect_commit(slow);
+    story.expect("stack", 102);
+}

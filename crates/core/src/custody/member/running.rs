@@ -74,7 +74,7 @@ impl Member {
         if !txn.pins
             && let Some(objects) = self.kept.borrow(id, &txn.wants)
         {
-            txn.hold = Hold::Kept(objects);
+            txn.use_kept(objects);
             return self.proceed(io, id);
         }
         // The hub would only have to recall them.

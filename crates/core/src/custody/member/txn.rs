@@ -161,6 +161,13 @@ impl Txn {
         }
     }
 
+    /// No earlier request stands from here on. A late word about one must not void a record made on kept
+    /// objects, which the hub accepts whatever became of that turn.
+    pub fn use_kept(&mut self, objects: Objects) {
+        self.asks += 1;
+        self.hold = Hold::Kept(objects);
+    }
+
     /// Whether that request still stands.
     pub fn has_asked(&self, ask: Ask) -> bool {
         ask.number == self.asks && matches!(self.hold, Hold::Asked | Hold::Turn(_) | Hold::Reported)
