@@ -34,6 +34,18 @@ def distinct(plot, rows, column):
     return list(dict.fromkeys(map(str, listed) if isinstance(listed, list) else (row.get(column) for row in rows)))
 
 
+def best(rows, plot, panel):
+    """Of each bar's rows, those whose value in the column that `best` names gives the best median."""
+    (goal, column), = panel["best"].items()
+    kept = []
+    for label in distinct(plot, rows, plot["x"]):
+        own = [row for row in rows if row[plot["x"]] == label]
+        choices, medians, _ = summarize(own, column, panel["y"])
+        choice = choices[medians.index({"highest": max, "lowest": min}[goal](medians))]
+        kept += [row for row in own if row[column] == choice]
+    return kept
+
+
 def summarize(rows, x, y):
     """For each x: the median of its samples, and how far the least and the greatest lie from it."""
     samples = {}
@@ -103,7 +115,7 @@ def draw(name, plot):
     for axes, panel in zip(grid[0], panels):
         own = [row for row in rows if matches(row, panel.get("where", {}))]
         if bars:
-            draw_bars(axes, plot, panel, own, series, labels)
+            draw_bars(axes, plot, panel, best(own, plot, panel) if "best" in panel else own, series, labels)
         else:
             draw_lines(axes, plot, panel, own, series)
         axes.set_title(panel["title"])
