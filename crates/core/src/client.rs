@@ -22,6 +22,8 @@ pub const MAX_RETRIES: u8 = 8;
 pub const MAX_OBJECT_BYTES: usize = 1 << 20;
 /// The most objects that one transaction may use.
 pub const MAX_OBJECTS: usize = 10_000;
+/// The most that one transaction's objects may hold together, as it finds them.
+pub const MAX_READ_BYTES: usize = 64 << 20;
 /// The most that one transaction may write.
 pub const MAX_WRITE_BYTES: usize = 16 << 20;
 
@@ -91,7 +93,9 @@ pub enum Failure {
     Unknown,
     #[error("the transaction's body ran past the time limit")]
     TimeLimit,
-    #[error("the transaction is over a size limit (1 MiB an object; 16 MiB or 10,000 objects in all)")]
+    #[error(
+        "the transaction is over a size limit (1 MiB an object; 10,000 objects, 64 MiB read, 16 MiB written)"
+    )]
     TooLarge,
     #[error("the cluster is at its memory limit; delete something, or raise the limit")]
     OutOfMemory,

@@ -32,7 +32,7 @@
 //! - Bodies run on the node's own threads. One that blocks or runs long holds up the node for two milliseconds
 //!   at most. Past the time limit (five seconds by default) its transaction fails with [`Failure::TimeLimit`];
 //!   its thread comes back only when it returns, and the node has 512.
-//! - Sizes are limited by [`MAX_OBJECT_BYTES`], [`MAX_OBJECTS`] and [`MAX_WRITE_BYTES`].
+//! - Sizes are limited by [`MAX_OBJECT_BYTES`], [`MAX_OBJECTS`], [`MAX_READ_BYTES`] and [`MAX_WRITE_BYTES`].
 //!
 //! # Inside
 //! The protocol is in `harbor_core`, and touches nothing. Here, `driver` runs it, over `net` and `disk`;
@@ -60,7 +60,7 @@ pub use disk::DISK_VERSION;
 pub use error::{Error, Result};
 pub use handle::Harbor;
 pub use harbor_core::client::{
-    Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,
+    Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,
 };
 pub use harbor_core::inspect::{Counters, Sighting, Status, Waiter};
 pub use harbor_core::settings::Scheduler;

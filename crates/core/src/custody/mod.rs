@@ -11,7 +11,7 @@ pub(crate) mod hub;
 pub(crate) mod member;
 mod outcome;
 
-use crate::client::{Mode, Objects, TxnId, Want};
+use crate::client::{Failure, Mode, Objects, TxnId, Want};
 use crate::directory::{CellId, Destination};
 use crate::{Incarnation, NodeId, ObjectId, Value};
 use outcome::Outcome;
@@ -36,6 +36,10 @@ pub(crate) enum ToHub {
         object: ObjectId,
         to: Destination,
         parcel: Parcel,
+    },
+    /// From another hub: so much more of what it was sent by `Move` has arrived.
+    Landed {
+        bytes: usize,
     },
 }
 
@@ -66,8 +70,8 @@ pub(crate) enum ToMember {
     },
     /// The turn ran past its deadline. Any record made under it is void.
     Revoked(Ask),
-    /// The request was not admitted, because an object that it wants is overloaded.
-    Refused(Ask),
+    /// The request gets no turn: an object that it wants is overloaded, or all together are too large.
+    Refused(Ask, Failure),
     Keep(ObjectId, Mode, Value),
     Recall(ObjectId),
     /// These records are durable.

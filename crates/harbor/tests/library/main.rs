@@ -3,6 +3,7 @@
 mod bodies;
 mod cluster;
 mod config;
+mod freight;
 mod transactions;
 
 use harbor::{Config, Harbor, NodeConfig, NodeId, Object, Result, Tx};

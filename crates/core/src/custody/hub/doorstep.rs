@@ -3,9 +3,9 @@
 //! Invariant: an object that is on its way back is not sent out again until the original and every copy
 //! have been given up, and the shard has applied the last write to it.
 
+use super::freight::Mesh;
 use super::gathering::Gathering;
 use super::rounds::Rounds;
-use super::shelf::send_parcel;
 use crate::custody::Parcel;
 use crate::directory::{Destination, Ticket};
 use crate::io::Io;
@@ -63,7 +63,7 @@ impl Doorstep {
         self.stirred.push(object);
     }
 
-    pub fn serve(&mut self, io: &mut Io, ledger: &Ledger, rounds: &mut Rounds) {
+    pub fn serve(&mut self, io: &mut Io, ledger: &Ledger, rounds: &mut Rounds, mesh: &mut Mesh) {
         while let Some((_, object)) = self.applying.pop_front_if(|(round, _)| *round <= ledger.watermark()) {
             io.reached("hub: an evicted object is home");
             self.stirred.push(object);
@@ -76,7 +76,7 @@ impl Doorstep {
                 return io.nonsense("an object was fetched from a node that is not its home");
             }
             let parcel = Parcel { value: ledger.read(object), ..Parcel::default() };
-            send_parcel(io, &self.view, object, parcel, Destination::Turn(to), false);
+            mesh.send(io, object, parcel, Destination::Turn(to), false);
         }
     }
 

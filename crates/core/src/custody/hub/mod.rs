@@ -8,9 +8,11 @@
 //! | [`rounds`] | the open round's writes, and the acknowledgements that wait for the watermark |
 //! | [`doorstep`] | as a home: objects that leave the shard, or come back to it |
 //! | [`eviction`] | which idle objects to send home |
+//! | [`freight`] | how many bytes of objects are on their way over each link |
 
 mod doorstep;
 mod eviction;
+mod freight;
 mod gathering;
 mod reports;
 mod roster;
@@ -30,6 +32,7 @@ use crate::views::View;
 use crate::{NodeId, ObjectId, Round, Time};
 use doorstep::Doorstep;
 use eviction::Eviction;
+use freight::Mesh;
 use roster::{Roster, Seat};
 use rounds::Rounds;
 use shelf::Shelf;
@@ -57,7 +60,7 @@ impl Hub {
             cell,
             parent: Tree(view).parent_of_hub(cell),
             gate: Gate::new(io, view, Level::Hub),
-            shelf: Shelf::new(view.clone(), cell),
+            shelf: Shelf::new(Mesh::new(view.clone()), cell),
             turns: Turns::default(),
             roster: Roster::new(&view.cells[usize::from(cell)].members),
             rounds: Rounds::new(view.clone(), cell, first_round),
@@ -69,6 +72,7 @@ impl Hub {
 
     pub fn receive(&mut self, io: &mut Io, from: NodeId, message: ToHub) {
         if let ToHub::Move { object, to, parcel } = message {
+            self.shelf.mesh.note_arrival(io, from, &parcel);
             return match to {
                 Destination::Turn(ticket) => {
                     self.turns.note_arrival(io.now, ticket.number);
@@ -76,6 +80,9 @@ impl Hub {
                 }
                 Destination::Home(number) => self.doorstep.arrive(object, number, parcel),
             };
+        }
+        if let ToHub::Landed { bytes } = message {
+            return self.shelf.mesh.take_receipt(io, from, bytes);
         }
         let Some(seat) = self.roster.hear(io.now, from) else { return };
         if let ToHub::Attach { incarnation, attempt } = message {
@@ -94,7 +101,7 @@ impl Hub {
                     self.parent.send_up(io, Up::Unpin(pin));
                 }
             }
-            ToHub::Pong | ToHub::Attach { .. } | ToHub::Move { .. } => {}
+            ToHub::Pong | ToHub::Attach { .. } | ToHub::Move { .. } | ToHub::Landed { .. } => {}
         }
     }
 
@@ -139,7 +146,7 @@ impl Hub {
 
     /// Carries on as far as it can, and returns when it next needs a call.
     pub fn tick(&mut self, io: &mut Io, ledger: &Ledger) -> Time {
-        self.doorstep.serve(io, ledger, &mut self.rounds);
+        self.doorstep.serve(io, ledger, &mut self.rounds, &mut self.shelf.mesh);
         self.rounds.acknowledge(io, ledger.watermark(), &mut self.roster);
         self.roster.tell_memory(io, ledger.memory_full());
         self.turns.resume_confirmed(io, ledger.watermark());

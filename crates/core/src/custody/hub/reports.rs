@@ -53,8 +53,8 @@ impl Hub {
     pub(super) fn advance_turn(&mut self, io: &mut Io, number: u64) {
         match self.turns.next_step(io, number) {
             Next::Wait => {}
-            Next::Grant if self.rounds.is_full() => self.turns.postpone(number),
-            Next::Grant => self.turns.grant(io, number, &self.shelf, &mut self.roster),
+            Next::Grant | Next::Finish if self.rounds.is_full() => self.turns.postpone(number),
+            Next::Grant => self.turns.offer(io, number, &self.shelf, &mut self.roster),
             Next::Confirm(seat, record) => {
                 self.accept(io, seat, record);
                 self.turns.await_round(number, self.rounds.open());

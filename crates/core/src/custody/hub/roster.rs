@@ -17,7 +17,7 @@ const FORGIVE_AFTER: u32 = 100;
 const MAX_DOUBLINGS: u32 = 5;
 
 /// A member's place in the roster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Seat(u16);
 
 pub(super) struct Roster {

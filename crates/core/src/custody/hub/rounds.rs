@@ -29,7 +29,7 @@ pub(super) struct Rounds {
     /// The open round's, by the cell of their home.
     writes: Vec<Vec<Write>>,
     bytes: usize,
-    /// A round this large closes ahead of the pace. If it cannot, no more turns are granted until it has.
+    /// A round this large closes ahead of the pace. If it cannot, no more turns begin or end until it has.
     full_bytes: usize,
     /// Members with a record in the open round, and their outcomes as of the last. These are copies, because a
     /// seat may pass to another incarnation before the round closes.

@@ -7,20 +7,19 @@
 //! Invariant: a writer is cleared only when this hub has the original and no copy exists. An object that a
 //! member keeps is recalled before anything in its line may conflict with that.
 
+use super::freight::Mesh;
 use super::gathering::Gathering;
 use super::roster::{Roster, Seat};
 use crate::client::{Mode, Want};
-use crate::custody::{Parcel, ToHub};
+use crate::custody::Parcel;
 use crate::directory::{CellId, Claim, Destination, Ticket};
 use crate::inspect::Sighting;
 use crate::io::Io;
 use crate::planted::Bug;
 use crate::table::{Map, Table};
-use crate::views::View;
 use crate::{ObjectId, Value};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry as MapEntry;
-use std::sync::Arc;
 
 /// Larger objects rest at the hub, so that a member stays small.
 const MAX_KEPT_BYTES: usize = 16 << 10;
@@ -28,7 +27,8 @@ const MAX_KEPT_BYTES: usize = 16 << 10;
 const SLOT_BYTES: usize = 100;
 
 pub(super) struct Shelf {
-    view: Arc<View>,
+    /// By which objects leave.
+    pub mesh: Mesh,
     cell: CellId,
     slots: Table<Slot>,
     /// Only those that are not empty.
@@ -83,9 +83,9 @@ impl Slot {
 }
 
 impl Shelf {
-    pub fn new(view: Arc<View>, cell: CellId) -> Shelf {
+    pub fn new(mesh: Mesh, cell: CellId) -> Shelf {
         Shelf {
-            view,
+            mesh,
             cell,
             slots: Table::default(),
             lines: Map::default(),
@@ -220,7 +220,7 @@ impl Shelf {
             (Entry::Lend { to, hot }, Some(parcel)) => {
                 parcel.lent = parcel.lent.iter().copied().chain([to.cell]).collect();
                 let copy = Parcel { copy_of: Some(to.cell), lent: Box::default(), ..parcel.clone() };
-                send_parcel(io, &self.view, object, copy, Destination::Turn(to), hot);
+                self.mesh.send(io, object, copy, Destination::Turn(to), hot);
             }
             (Entry::Give { to, hot }, parcel) => {
                 let parcel = parcel.take();
@@ -254,7 +254,7 @@ impl Shelf {
         if parcel.copy_of.is_some() || matches!(to, Destination::Home(_)) {
             parcel.value = Value::ABSENT;
         }
-        send_parcel(io, &self.view, object, parcel, to, hot);
+        self.mesh.send(io, object, parcel, to, hot);
     }
 
     pub fn leave_line(&mut self, object: ObjectId, turn: u64) {
@@ -370,22 +370,4 @@ impl Shelf {
 
 fn is_sole(parcel: &Parcel) -> bool {
     parcel.copy_of.is_none() && parcel.lent.is_empty()
-}
-
-/// Objects go straight from hub to hub, whatever way their orders came.
-pub(super) fn send_parcel(
-    io: &mut Io,
-    view: &View,
-    object: ObjectId,
-    parcel: Parcel,
-    to: Destination,
-    hot: bool,
-) {
-    let hub = match to {
-        Destination::Turn(ticket) => view.cells.get(usize::from(ticket.cell)).map(|cell| cell.hub),
-        Destination::Home(_) => Some(view.home_of(object)),
-    };
-    let Some(hub) = hub else { return io.nonsense("an object is bound for a cell that does not exist") };
-    io.counters.object_hops += u64::from(hub != io.me);
-    io.send_if(hot, hub, ToHub::Move { object, to, parcel });
 }

@@ -7,9 +7,10 @@
 //! Invariant: a grant that may have been fed by a turn that is dropped is void, and so are those that it may
 //! have fed. Each is granted afresh under a new id, so no body ever mixes values from before and after.
 
+use super::freight::Window;
 use super::roster::{Roster, Seat};
 use super::shelf::{Cleared, Shelf};
-use crate::client::Mode;
+use crate::client::{Failure, MAX_READ_BYTES, Mode};
 use crate::custody::{Allowance, Grant, GrantId, Record, Report, Request, ToMember};
 use crate::directory::{Claim, Level};
 use crate::inspect::{HotObject, Waiter};
@@ -22,6 +23,8 @@ use std::time::Duration;
 
 /// How long a relay has to show its effect, before the hub assumes that it was lost.
 const RELAY_GRACE: Duration = Duration::from_millis(5);
+/// A turn this light never waits for room, or one slow body with large objects would hold up all of its member's.
+const LIGHT_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub(super) struct Turns {
@@ -29,8 +32,10 @@ pub(super) struct Turns {
     last_number: u64,
     /// Turns that may be able to take their next step.
     stirred: VecDeque<u64>,
-    /// Ready, but the open round has no room for their writes.
+    /// Ready to begin or to end, but the open round has no room for their writes.
     postponed: Vec<u64>,
+    /// By member: the objects that are out with it, and the turns that wait for some to come back.
+    windows: Map<Seat, Window<u64>>,
     deadlines: BTreeSet<(Time, u64)>,
     /// Relays to make up for, if their turn is still open by then.
     relays: VecDeque<(Time, GrantId, ObjectId)>,
@@ -52,6 +57,8 @@ pub(super) struct Turn {
     /// The `Pass` orders given under the current grant, in order.
     passes: SmallVec<[(ObjectId, GrantId); 1]>,
     attempt: u32,
+    /// The size of its objects, as of the current grant.
+    bytes: usize,
     deadline: Option<Time>,
     hot: bool,
     admitted: Time,
@@ -108,6 +115,7 @@ impl Turns {
             followers: SmallVec::new(),
             passes: SmallVec::new(),
             attempt: 0,
+            bytes: 0,
             deadline: None,
             hot: false,
             admitted: Time(0),
@@ -138,7 +146,7 @@ impl Turns {
         if self.turns.get(&number).is_some_and(|turn| turn.uncleared.is_none())
             && let Some(Turn { stage: Stage::Waiting, seat, request, .. }) = self.turns.remove(&number)
         {
-            io.send(roster.id(seat), ToMember::Refused(request.ask));
+            io.send(roster.id(seat), ToMember::Refused(request.ask, Failure::Overloaded));
         }
     }
 
@@ -195,7 +203,34 @@ impl Turns {
         }
     }
 
-    pub fn grant(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
+    /// Grants a turn that is ready, if its objects fit on the link to its member.
+    pub fn offer(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
+        let turn = self.turns.get_mut(&number).expect("a turn that is ready is open");
+        turn.bytes = turn.request.wants.iter().map(|want| shelf.value(want.object).len()).sum();
+        let window = self.windows.entry(turn.seat).or_default();
+        if turn.bytes > MAX_READ_BYTES {
+            io.send(roster.id(turn.seat), ToMember::Refused(turn.request.ask, Failure::TooLarge));
+            self.drop_turn(io, number, roster);
+        } else if window.has_room() || turn.bytes <= LIGHT_BYTES {
+            window.fill(turn.bytes);
+            self.grant(io, number, shelf, roster);
+        } else {
+            io.reached("hub: a turn waits for room on its member's link");
+            window.waiting.push_back(number);
+        }
+    }
+
+    /// A grant is over, one way or another.
+    fn take_back(&mut self, seat: Seat, bytes: usize, roster: &mut Roster) {
+        roster.end_turn(seat);
+        let window = self.windows.entry(seat).or_default();
+        window.release(bytes);
+        if window.has_room() {
+            self.stirred.extend(window.waiting.drain(..));
+        }
+    }
+
+    fn grant(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
         let turn = self.turns.get_mut(&number).expect("a turn that is granted is open");
         (turn.stage, turn.granted) = (Stage::Granted, io.now);
         roster.lend_turn(io.now, turn.seat);
@@ -271,7 +306,7 @@ impl Turns {
         let mut turn = self.turns.remove(&number).expect("a turn that ends is open");
         match std::mem::replace(&mut turn.stage, Stage::Dropped) {
             Stage::Reported(report) => {
-                roster.end_turn(turn.seat);
+                self.take_back(turn.seat, turn.bytes, roster);
                 (turn, Some(report))
             }
             _ => (turn, None),
@@ -350,10 +385,11 @@ impl Turns {
             self.stop_deadline(next);
             let turn = self.get(next);
             if turn.is_out() {
-                roster.end_turn(turn.seat);
                 (turn.stage, turn.attempt) = (Stage::Waiting, turn.attempt + 1);
                 turn.passes.clear();
                 void.extend(&turn.followers);
+                let (seat, bytes) = (turn.seat, turn.bytes);
+                self.take_back(seat, bytes, roster);
                 if next != number {
                     io.reached("hub: a relayed turn falls with the one before");
                 }

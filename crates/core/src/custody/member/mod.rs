@@ -119,7 +119,7 @@ impl Member {
                 }
             }
             ToMember::Revoked(ask) if self.is_current(ask) => self.revoked(io, ask.txn),
-            ToMember::Refused(ask) if self.is_current(ask) => self.fail(io, ask.txn, Failure::Overloaded),
+            ToMember::Refused(ask, failure) if self.is_current(ask) => self.fail(io, ask.txn, failure),
             ToMember::Keep(object, mode, value) => self.kept.insert(io, &self.session, object, mode, value),
             ToMember::Recall(object) => self.kept.give_back(io, &self.session, object),
             ToMember::Committed(outcome) => {
@@ -129,7 +129,7 @@ impl Member {
             ToMember::MemoryFull(full) => self.memory_full = full,
             ToMember::Ping => self.session.send(io, true, ToHub::Pong),
             ToMember::Revoked(_)
-            | ToMember::Refused(_)
+            | ToMember::Refused(..)
             | ToMember::Supply { .. }
             | ToMember::Attached { .. } => {}
         }
