@@ -32,6 +32,13 @@ pub enum Lane {
 }
 
 impl Packet {
+    /// Whether a line is waiting for it. Send it before the rest: whoever is woken may take this node's core.
+    pub fn goes_first(&self) -> bool {
+        let is_relay =
+            |message: &Message| matches!(message, Message::Member(custody::ToMember::Supply { .. }));
+        matches!(&self.body, Body::Data { messages, .. } if messages.last().is_some_and(is_relay))
+    }
+
     pub fn lane(&self) -> Lane {
         match self.body {
             Body::Control(_) => Lane::Control,

@@ -164,7 +164,12 @@ impl Net {
             Err(error) => self.break_link(now, id, Some(&error.to_string())),
             Ok(()) if link.outbox.overflows() => self.break_link(now, id, Some("its queue overflowed")),
             Ok(()) if due > now => self.reminders.push(Reverse((due, Reminder::Send(id)))),
-            Ok(()) => self.flush_later(id),
+            Ok(()) => {
+                self.flush_later(id);
+                if packet.goes_first() {
+                    self.unflushed.sort_by_key(|&other| other != id);
+                }
+            }
         }
     }
 
