@@ -7,6 +7,7 @@
 //!
 //! | part | owns |
 //! |---|---|
+//! | [`frequency`] | which objects are asked for often, and so are worth following |
 //! | [`lines`] | how many wait for each object, and so which are hot |
 //! | [`spot`] | one hot object: its window, which tour it takes, and whether it is overloaded |
 //! | [`tour`] | parked requests, in the order in which they will go |
@@ -18,6 +19,7 @@
 //! Nothing here affects safety: any order of admission is a correct one.
 
 mod exile;
+mod frequency;
 mod laggards;
 mod lines;
 pub(crate) mod rivals;
@@ -33,6 +35,7 @@ use crate::io::Io;
 use crate::table::Map;
 use crate::{ObjectId, Time, settings};
 use exile::Blame;
+use frequency::Frequency;
 use laggards::Laggards;
 use lines::Lines;
 use route::{Route, Stop};
@@ -49,10 +52,13 @@ const URGENT_PRIORITY: u8 = 4;
 const STUCK: u32 = 4;
 /// After this many, a request joins a stuck line like any other. That bounds its wait.
 const MAX_ASIDES: u8 = 3;
+/// Any request is followed to its end while fewer than this are. Beyond that, only those for frequent objects.
+const FOLLOW_ALL_BELOW: usize = 256;
 /// A member lags if its link's round trip exceeds a turnaround by this much.
 const LAG: Duration = Duration::from_millis(5);
 
 pub(crate) struct Scheduler {
+    frequency: Frequency,
     lines: Lines,
     /// Admitted here, and not yet done.
     flights: Map<Ticket, Flight>,
@@ -101,6 +107,7 @@ impl Scheduler {
         let timing = &io.settings.timing;
         let across = if level == Level::Root { timing.widest_rtt * 3 / 2 } else { Duration::ZERO };
         Scheduler {
+            frequency: Frequency::new(timing),
             lines: Lines::default(),
             flights: Map::default(),
             tours: VecDeque::new(),
@@ -121,6 +128,10 @@ impl Scheduler {
         let lag = Some(Duration::from_micros(request.lag_us.into())).filter(|&lag| lag > turnaround + LAG);
         for parked in self.laggards.note(request.member, lag) {
             self.join_tour(io.now, parked);
+        }
+        if !self.frequency.count(io.now, &request.claims) && self.flights.len() >= FOLLOW_ALL_BELOW {
+            request.claims.iter_mut().for_each(|claim| claim.hot = false);
+            return Offer::Uncounted(request);
         }
         let hot = self.lines.mark_hot(io.now, &mut request.claims, stop, turnaround);
         if !hot || request.priority >= URGENT_PRIORITY {
