@@ -10,6 +10,7 @@ use harbor_core::client::{Mode, Want, Wants};
 use harbor_core::{ObjectId, Time, Value};
 use harbor_workload::{Access, Generator, Record, Seen, Tag, Transaction};
 use std::ops::Range;
+use std::time::Duration;
 
 pub(crate) enum Job {
     /// Gives objects their first values.
@@ -39,6 +40,10 @@ pub(crate) struct Quirks {
     pub declares_shadows: bool,
     /// Depending on what it reads, it may return an error, and so write nothing.
     pub may_fail: bool,
+    /// It declares only what it will not write, and asks to read the rest, as a plain `get` and `set` do.
+    pub hides_writes: bool,
+    /// It does all its work first, and so may end the moment it has strayed.
+    pub works_first: bool,
     /// It reveals what it has read after this many objects, as a Redis client in a `WATCH` turn does.
     pub confirms_after: Option<usize>,
 }
@@ -55,7 +60,8 @@ impl Body for Job {
             Job::Work(work) => work,
         };
         let mut wants = Wants::new();
-        for access in work.transaction.declared() {
+        for access in work.transaction.declared().filter(|access| !(access.write && work.quirks.hides_writes))
+        {
             let Quirks { shadowed, reads_shadows, declares_shadows, .. } = work.quirks;
             wants.push(Want { object: id_of(access.object), mode: mode_of(access) });
             if access.object < shadowed && declares_shadows && (access.write || reads_shadows) {
@@ -81,9 +87,12 @@ impl Body for Job {
 impl Work {
     fn run(&mut self, tx: &mut Tx) -> Result<(), Missing> {
         let mut run = self.generator.run(&self.transaction);
-        while let Some(access) = run.next_access() {
+        let spread_work = if self.quirks.works_first { Duration::ZERO } else { self.transaction.work };
+        tx.work(self.transaction.work - spread_work);
+        while let Some(mut access) = run.next_access() {
+            access.write &= !self.quirks.hides_writes;
             run.read(&tx.get(id_of(access.object), mode_of(access))?);
-            tx.work(self.transaction.work / self.transaction.objects as u32);
+            tx.work(spread_work / self.transaction.objects as u32);
             if self.quirks.reads_shadows && access.object < self.quirks.shadowed {
                 let seen = *run.seen().last().expect("it has just read");
                 check_shadow(seen, &tx.get(shadow_of(access.object), mode_of(access))?);

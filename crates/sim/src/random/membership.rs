@@ -106,7 +106,11 @@ impl Membership {
         self.seen_in = view.id;
         let before =
             std::mem::replace(&mut self.members, view.members.iter().map(|member| member.id).collect());
-        self.change.take_if(|change| change.members == self.members);
+        // The members may be others than planned: a node that was paused can still deliver an old command.
+        self.change.take_if(|change| match &change.command {
+            Command::Add(newcomers) => newcomers.iter().all(|member| self.members.contains(&member.id)),
+            _ => self.members.is_subset(&change.members),
+        });
         if before != self.members {
             world.update_configs(&view.members);
         }

@@ -3,7 +3,7 @@
 use super::dice::Dice;
 use crate::clients::{Clients, Job, Quirks};
 use crate::world::Agenda;
-use crate::{Setup, World};
+use crate::{Setup, World, ms};
 use fastrand::Rng;
 use harbor_core::{NodeId, Time};
 use harbor_workload::{AccessKind, Affinity, Arrival, Network, Pick, Stream, Workload};
@@ -14,6 +14,7 @@ pub(super) struct Traffic {
     pub workload: Workload,
     pub shadowed: u32,
     confirms: bool,
+    hides_writes: bool,
     /// The streams before this one have quick bodies. The others would clog every line if they were common.
     slow_from: u16,
     due: Agenda<(NodeId, u16)>,
@@ -24,8 +25,11 @@ impl Traffic {
     pub fn draw(setup: &Setup, mut rng: Rng) -> Traffic {
         let objects = rng.scale(8..=300) as u32;
         let mut streams: Vec<_> = (0..rng.usize(1..=4)).map(|_| quick_stream(&mut rng, objects)).collect();
-        let slow_from = streams.len() as u16;
         let timing = &setup.settings.timing;
+        if timing.turn_deadline < ms(30) && rng.one_in(3) {
+            streams = vec![tardy_stream(&mut rng, objects, timing.turn_deadline)];
+        }
+        let slow_from = streams.len() as u16;
         if rng.one_in(3) {
             let slow = rng.span(timing.turn_deadline / 4..=timing.body_limit / 2);
             for work in [slow, slow, 2 * timing.body_limit] {
@@ -53,6 +57,7 @@ impl Traffic {
         let shadowed = if rng.bool() { rng.scale(1..=objects.into()) as u32 } else { 0 };
         Traffic {
             confirms: rng.one_in(4),
+            hides_writes: rng.one_in(3),
             rng,
             workload,
             shadowed,
@@ -89,6 +94,8 @@ impl Traffic {
                 reads_shadows: self.rng.one_in(3),
                 declares_shadows: !self.rng.one_in(4),
                 may_fail: self.rng.one_in(10),
+                hides_writes: self.hides_writes && self.rng.bool(),
+                works_first: self.rng.bool(),
                 confirms_after: (self.confirms && self.rng.one_in(5)).then(|| self.rng.usize(1..=3)),
             };
             if world.is_up(node) {
@@ -100,6 +107,21 @@ impl Traffic {
                 );
             }
         }
+    }
+}
+
+/// Bodies that end, or stray, just as their turn is revoked, mostly on objects that their member keeps.
+fn tardy_stream(rng: &mut Rng, objects: u32, deadline: Duration) -> Stream {
+    let own =
+        Pick { share: 1.0, range: [0, objects], zipf: 1.5, affinity: Affinity::Node, ..Pick::default() };
+    Stream {
+        name: "tardy".into(),
+        writes: [0, 1],
+        reads: [1, 1],
+        access: rng.pick(&[AccessKind::Declared, AccessKind::Discovered]),
+        work_us: deadline.as_micros() as f64 * (0.95 + 0.3 * rng.f64()) * f64::from(rng.u8(1..=2)),
+        picks: vec![own],
+        ..Stream::default()
     }
 }
 
