@@ -59,7 +59,7 @@ shorten a full-size run, but a campaign gains nothing from it: seeds are paralle
 
 We had hoped for tens of milliseconds a seed. The profile is flat: no function has over a tenth, and the
 largest is the walk behind "at most one writable version at every step". Most of the full-size run's memory
-is its 600 disks, of 11 MB each.
+is its 600 disks, of 11 MB each. They grow to 28 MB in a longer run, which then takes 22 GB.
 
 ## Can the checks fail?
 
@@ -91,20 +91,43 @@ beside the part's own.
 | 3 | Shrink, stop the removed nodes, lose power 16 ms later: the rest wait for the removed for ever (2 of 3,000) | The view went live before the new majority had on disk that the old voters were gone | It goes live only then |
 | 4 | `TRYAGAIN` on a node that reached a majority, under a partial partition (1 of 6,000) | Not traced. It went away when role holders began to probe their links, which a story had just shown to be needed | |
 | 5 | `UNKNOWN` after the faults had stopped | A hub's clock had jumped back 0.9 s, and every timer stood still for that long | A node's time never goes back |
-| 6 | `UNKNOWN` with no fault at all, while a node joined or left (3 of 18,000, once values could be large) | A change of membership writes the whole state again, which outlasted `give_up_after` | Fragments that move in a recovery count as progress |
+| 6 | `UNKNOWN` with no fault at all, while a node joined or left (3 of 18,000, once values could be large) | A change of membership writes the whole state again, which outlasted `give_up_after` | A member stays patient while its hub says that recovery is at work and it hears a leader. Our first fix counted only disk work, and missed the copying of tables (1 of 30,000) |
 | 7 | Stuck for good: shrink to one node, which crashes between the cut and the change of voters (2 of 50,000) | A removed node became leader. It would not unseat itself, and its only heir had no seat | A removed leader first seats the members, and leaves the unseating to its heir |
 | 8 | No leader for over 8 s under a one-way partition, so `UNKNOWN` on the majority's side (1 of 50,000) | Candidates that could speak but not hear kept putting off everybody else's campaign | Others may put a campaign off only so far. The story elects in 2.3 to 4.6 s, at 15 to 120 nodes |
+| 9 | A restarted node was still not whole after two minutes (1 of 30,000) | It audited its 770 small segments at a pace meant for a dozen large ones | The more is left, the faster the audit goes |
 
 And one limit, which we did not lift: a node that reaches a majority, but for longer than `give_up_after`
 not the leader or its hub, is cut off like any other. Harbor does not route around a dead link. The random
 runs therefore excuse both sides of a long partial partition.
+
+## Campaigns
+
+Each ran on the code of its hour, with the fixes before it. None saw a wrong answer; only bug 2 could give one.
+
+| Seeds | Transactions | Failures |
+|---|---|---|
+| 10,000..60,000 | 20.5 million | 3: bugs 7 and 8 |
+| 60,000..90,000 | 12.4 million | 1: bug 6 again |
+| 90,000..120,000 | 12.4 million | 3: bug 9, and two of the harness's own |
+
+To repeat one: `harbor sim --seeds 10000..60000`. It lists the rare paths that were reached.
+
+## A bug that it missed
+
+A reader of the code found a transaction that could be applied twice, which over 100,000 seeds had not. A body
+overruns its turn, strays, and commits on kept objects while the revocation is still on its way. That takes a
+body that reads before it finds what to write, and ends within one link's delay of its deadline; we drew
+neither. Both are drawn now, but 2,000 such seeds on the unfixed code still did not find it, since the objects
+must be kept in just the right modes too. Its story in `tests/custody.rs` is what guards it. Random runs test
+what their author thought of drawing, and do not replace reading.
 
 ## Our wrong guesses
 
 - Of the 78 failures in the first 1,500 seeds, about 70 were the harness's. Traffic began before the load had
   ended, and nodes were told to step down and then never stopped.
 - We took "a minority before and after" for the budget of a growing cluster. Newcomers may join in several
-  steps, and a minority of the final membership can be half of one on the way.
+  steps, and a minority of the final membership can be half of one on the way. A newcomer that is not yet
+  whole counts as a lost disk, too: nobody can tell the two apart.
 - A fixed deadline for settling called slow runs stuck: one hot object at 225 ms a round trip is slow, and
   right. Now a run is stuck only if its open transactions get no fewer.
 - Our first thought on bug 6 was to give those runs more patience, since their limits were tiny. But three

@@ -182,7 +182,7 @@ impl Keeper {
             return due;
         }
         if self.store.audit(io) {
-            self.audit_at = Some(io.now + audit_pause(io));
+            self.audit_at = Some(io.now + audit_pause(io, &self.store));
         }
         Time::NEVER
     }
@@ -233,7 +233,7 @@ impl Keeper {
         let covered = coverage == Coverage::Complete && self.store.born().is_some();
         self.whole = covered && self.store.is_audited();
         if covered && self.audit_at.is_none() {
-            self.audit_at = Some(io.now + audit_pause(io));
+            self.audit_at = Some(io.now + audit_pause(io, &self.store));
         }
         let needs = if let Coverage::Lacks(round) = coverage { Some(round.next()) } else { None };
         if let Some(link) = self.link.as_mut().filter(|link| link.welcomed && link.needs != needs) {
@@ -268,6 +268,8 @@ impl Keeper {
 }
 
 /// The pace of rounds reflects how many nodes share the disk. Random, because they may all have restarted.
-fn audit_pause(io: &mut Io) -> Duration {
-    io.settings.timing.round_pace * io.rng.u32(..100)
+/// The more is left, the faster it goes, since until it ends the node counts as one of the f that may fail.
+fn audit_pause(io: &mut Io, store: &Store) -> Duration {
+    let longest = Duration::from_secs(10) / store.unaudited_segments().max(1) as u32;
+    (io.settings.timing.round_pace * io.rng.u32(..100)).min(longest)
 }

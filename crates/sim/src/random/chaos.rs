@@ -24,7 +24,7 @@ pub(super) struct Chaos {
     active: Vec<Active>,
     /// Down for good.
     gone: Nodes,
-    /// Their disks were lost, damaged or put back, and they have not been whole since.
+    /// Their disks were lost, damaged, put back or never written, and they have not been whole since.
     emptied: Nodes,
 
     /// Ever a fault's target, or a newcomer.
@@ -150,7 +150,10 @@ impl Chaos {
             Kind::Grow | Kind::Shrink if !self.membership.can_change() => return,
             Kind::Grow => {
                 let failing = &self.impaired(world) | &self.emptied;
-                self.touched.extend(self.membership.grow(world, &mut self.rng, &failing));
+                let newcomers = self.membership.grow(world, &mut self.rng, &failing);
+                self.touched.extend(&newcomers);
+                // Until it is whole, nobody can tell a newcomer's empty disk from a wiped one.
+                self.emptied.extend(newcomers);
             }
             Kind::Shrink => {
                 let failing = if self.keeps_majority() { self.impaired(world) } else { self.emptied.clone() };

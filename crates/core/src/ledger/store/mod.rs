@@ -74,6 +74,10 @@ impl Store {
         self.intake.is_none()
     }
 
+    pub fn unaudited_segments(&self) -> usize {
+        self.unaudited.len()
+    }
+
     pub fn is_audited(&self) -> bool {
         self.unaudited.is_empty()
     }
