@@ -1,0 +1,59 @@
+//! Holds a history against the promises.
+
+mod effects;
+mod order;
+mod service;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use crate::history::History;
+use effects::Effects;
+pub(crate) use service::{longest_wait, most_conflicts};
+
+#[derive(Debug)]
+pub struct Violation {
+    pub promise: Promise,
+    pub evidence: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    AcknowledgedWritesSurvive,
+    StrictlySerializable,
+    /// All reads of a key are prefixes of one list, which holds only what was sent to that key.
+    OneVersion,
+    RefusedIsNotApplied,
+    AppliedAtMostOnce,
+    TokenGivesFirstResult,
+    MoneyIsConserved,
+    CutOffNodesRefuse,
+    MajorityHasNoDoubt,
+    AnswersInTime,
+    OnlyDocumentedAnswers,
+    CommitsOnceFaultsStop,
+    RetriesAreBounded,
+    NoNodePanics,
+    /// The audit's own: without a last read of everything, a loss could go unseen.
+    CensusIsComplete,
+}
+
+impl Promise {
+    pub(crate) fn broken(self, evidence: String) -> Violation {
+        Violation { promise: self, evidence }
+    }
+}
+
+/// Every broken promise that `history` shows. A running node must answer within `answer_within`.
+pub fn check(history: &History, answer_within: Duration) -> Vec<Violation> {
+    let mut found = Vec::new();
+    let effects = Effects::gather(history, &mut found);
+    // A cycle among lists that are already known to be wrong would only repeat that.
+    if found.is_empty() {
+        found.extend(order::find_cycle(&effects));
+    }
+    effects.check_census(history, &mut found);
+    service::check(history, answer_within, &mut found);
+    found
+}

@@ -1,0 +1,59 @@
+//! The promises that can be judged an answer at a time: who may answer what, and how soon.
+
+use std::time::Duration;
+
+use super::{Promise, Violation};
+use crate::history::{Answer, History, Request, State};
+
+/// From `docs/redis.md`.
+const MOST_CONFLICTS: u32 = 8;
+/// From `docs/runbook.md`: the one refusal that needs no fault.
+const OVERLOADED: &str = "more work than it can do";
+
+pub fn check(history: &History, answer_within: Duration, found: &mut Vec<Violation>) {
+    for request in &history.requests {
+        found.extend(broken_by(request, history).map(|promise| promise.broken(format!("{request:?}"))));
+    }
+    if let Some(request) = longest_wait(history).filter(|r| r.answered - r.sent > answer_within) {
+        found.push(Promise::AnswersInTime.broken(format!("{request:?}")));
+    }
+    if let Some(conflicts) = most_conflicts(history).filter(|&most| most > MOST_CONFLICTS) {
+        found.push(Promise::RetriesAreBounded.broken(format!("a WATCH loop failed {conflicts} times")));
+    }
+}
+
+fn broken_by(request: &Request, history: &History) -> Option<Promise> {
+    let periods = history.periods.iter().filter(|period| period.covers(request.sent, request.answered));
+    let mut states = periods.map(|period| &period.state);
+    let cuts_off = |state: &State| matches!(state, State::CutOff(nodes) if nodes.contains(&request.node));
+    let spares = |state: &State| matches!(state, State::Spared(nodes) if nodes.contains(&request.node));
+    match &request.answer {
+        Answer::Strange(_) => Some(Promise::OnlyDocumentedAnswers),
+        Answer::Balances(balances) if balances.iter().sum::<i64>() != 0 => Some(Promise::MoneyIsConserved),
+        Answer::Lists(_) | Answer::Balances(_) => states.any(cuts_off).then_some(Promise::CutOffNodesRefuse),
+        Answer::Conflict | Answer::Overran => None,
+        Answer::Unknown(_) if states.clone().any(spares) => Some(Promise::MajorityHasNoDoubt),
+        Answer::TryAgain(why) if why.contains(OVERLOADED) => None,
+        Answer::TryAgain(_) | Answer::Unknown(_) | Answer::Broken => {
+            states.any(|state| *state == State::Calm).then_some(Promise::CommitsOnceFaultsStop)
+        }
+    }
+}
+
+/// The slowest request to a node that was not paused meanwhile.
+pub fn longest_wait(history: &History) -> Option<&Request> {
+    let paused = |request: &Request| {
+        history.periods.iter().any(|period| {
+            period.overlaps(request.sent, request.answered)
+                && matches!(&period.state, State::Paused(nodes) if nodes.contains(&request.node))
+        })
+    };
+    history.requests.iter().filter(|request| !paused(request)).max_by_key(|r| r.answered - r.sent)
+}
+
+/// The most failures of any `WATCH` loop that the bound applies to.
+pub fn most_conflicts(history: &History) -> Option<u32> {
+    let calm = || history.periods.iter().filter(|period| period.state == State::Calm);
+    let bound = history.watch_loops.iter().filter(|l| l.prompt && calm().any(|p| p.covers(l.began, l.ended)));
+    bound.map(|watch_loop| watch_loop.conflicts).max()
+}

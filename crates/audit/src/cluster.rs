@@ -1,0 +1,124 @@
+//! A local cluster, worked through the `harbor` command as an operator would.
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::{fmt, fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use crate::history::NodeId;
+use crate::load::Server;
+
+pub struct Cluster {
+    program: PathBuf,
+    pub dir: PathBuf,
+    /// Takes the cluster down when its input closes, so that no node outlives us, however we end.
+    undertaker: Child,
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    summary: String,
+    problems: Vec<Problem>,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+struct Problem {
+    what: String,
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}", self.summary)?;
+        self.problems.iter().try_for_each(|problem| write!(f, " {}", problem.what))
+    }
+}
+
+#[derive(Debug, Clone, Deserialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub pid: Option<u32>,
+    pub state: String,
+    pub roles: Vec<String>,
+    pub resp: String,
+    pub data_dir: PathBuf,
+}
+
+impl Node {
+    pub fn server(&self) -> Server {
+        Server { id: self.id, address: self.resp.clone() }
+    }
+}
+
+impl Cluster {
+    pub fn up(program: &Path, dir: &Path, nodes: usize, sites: usize) -> Result<Self> {
+        let undertaker = Command::new("sh")
+            .args(["-c", r#"read -r _; exec "$0" cluster down --dir "$1" >/dev/null 2>&1"#])
+            .args([program, dir])
+            .stdin(Stdio::piped())
+            .process_group(0)
+            .spawn()?;
+        let cluster = Cluster { program: program.into(), dir: dir.into(), undertaker };
+        cluster.run(&format!("cluster up --nodes {nodes} --sites {sites}"))?;
+        Ok(cluster)
+    }
+
+    pub fn run(&self, arguments: &str) -> Result<Vec<u8>> {
+        let mut command = Command::new(&self.program);
+        command.args(arguments.split(' ')).env("HARBOR_DIR", &self.dir);
+        let output = command.output().with_context(|| format!("cannot run {}", self.program.display()))?;
+        ensure!(output.status.success(), "harbor {arguments}: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(output.stdout)
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        Ok(serde_json::from_slice(&self.run("status --json")?)?)
+    }
+
+    pub fn start(&self, node: NodeId) -> Result<()> {
+        self.run(&format!("cluster start --node {node}")).map(drop)
+    }
+
+    /// Strikes all of `nodes` at once. If they are isolated, each run of consecutive ids forms an island.
+    pub fn strike(&self, action: &str, nodes: &[NodeId]) -> Result<()> {
+        let mut nodes = nodes.to_vec();
+        nodes.sort_unstable();
+        thread::scope(|scope| {
+            let strike = |run: &[NodeId]| {
+                let arguments = format!("cluster fault {action} nodes:{}-{}", run[0], run[run.len() - 1] + 1);
+                scope.spawn(move || self.run(&arguments).map(drop))
+            };
+            let strikes: Vec<_> = nodes.chunk_by(|a, b| a + 1 == *b).map(strike).collect();
+            strikes
+                .into_iter()
+                .try_for_each(|strike| strike.join().expect("running a command does not panic"))
+        })
+    }
+
+    pub fn heal(&self) -> Result<()> {
+        self.run("cluster fault heal").map(drop)
+    }
+
+    /// Lines of the nodes' logs that tell of a panic.
+    pub fn panics(&self) -> Result<Vec<String>> {
+        let mut panics = Vec::new();
+        for log in fs::read_dir(self.dir.join("logs"))? {
+            let path = log?.path();
+            let bytes = fs::read(&path)?;
+            let text = String::from_utf8_lossy(&bytes);
+            let lines = text.lines().filter(|line| line.contains("panicked"));
+            panics.extend(lines.map(|line| format!("{}: {line}", path.display())));
+        }
+        Ok(panics)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // Waiting closes its input first. If that fails there is nothing more to try.
+        let _ = self.undertaker.wait();
+    }
+}

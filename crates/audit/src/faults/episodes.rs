@@ -1,0 +1,206 @@
+//! The kinds of trouble. Each begins with all nodes up, and leaves the mending to [`Saboteur::recover`].
+
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+use super::{Harm, Saboteur, disk};
+use crate::history::{NodeId, State};
+
+/// Longer than a node holds transactions without a majority (`give_up_after_ms`), so that it must answer.
+const LONG_OUTAGE: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Episode {
+    /// Up to the largest minority is killed, wiped, rewound, corrupted, paused, isolated or slowed.
+    Minority,
+    /// The largest minority loses its disks, and straight after its recovery so does another.
+    Relay,
+    /// A minority is cut off for long enough to have to say so.
+    Partition,
+    /// Quick blows to any nodes, each during the recovery from the last.
+    Flurry,
+    /// Everything is killed, and a minority's disks are harmed.
+    Blackout,
+    /// Members are added, removed or replaced, perhaps while one restarts.
+    Membership,
+    /// Beyond the budget: half the nodes or more are down. The rest must refuse.
+    MajorityDown,
+    /// Beyond the budget: most disks are empty for a while. Whatever is answered must still be right.
+    MajorityWiped,
+}
+
+impl Saboteur<'_> {
+    pub fn play(&mut self, episode: Episode) -> Result<()> {
+        self.copy_some_disks()?;
+        self.wait_up_to(1000);
+        self.say(format!("--- {episode:?}"));
+        let (began, members) = (self.load.now(), self.line_up());
+        self.struck.clear();
+        match episode {
+            Episode::Minority => self.minority(),
+            Episode::Relay => self.relay(),
+            Episode::Partition => self.partition(),
+            Episode::Flurry => self.flurry(),
+            Episode::Blackout => self.blackout(),
+            Episode::Membership => self.membership(),
+            Episode::MajorityDown => self.majority_down(),
+            Episode::MajorityWiped => self.majority_wiped(),
+        }
+        .and_then(|()| self.recover())
+        .with_context(|| format!("in a {episode:?} episode"))?;
+        let spared = Vec::from_iter(members.iter().copied().filter(|node| !self.struck.contains(node)));
+        if 2 * spared.len() > members.len() {
+            self.load.note(began, State::Spared(spared));
+        }
+        Ok(())
+    }
+
+    fn minority(&mut self) -> Result<()> {
+        use Harm::*;
+        let nodes = self.line_up();
+        let most = self.largest_minority();
+        let count = if self.rng.bool() { most } else { self.rng.usize(1..=most) };
+        let (victims, spared) = nodes.split_at(count);
+        let split = if self.rng.bool() { 0 } else { self.rng.usize(0..count) };
+        for group in [&victims[..split], &victims[split..]] {
+            let harm = self.pick(&[Kill, Wipe, Rewind, Corrupt, Pause, Isolate, Slow]);
+            self.harm(harm, group)?;
+        }
+        self.expect_commits(spared)?;
+        self.wait_up_to(2000);
+        Ok(())
+    }
+
+    /// Were a node called `up` before it had caught up, the second loss would take data with it.
+    fn relay(&mut self) -> Result<()> {
+        let nodes = self.line_up();
+        for victims in nodes.chunks(self.largest_minority()).take(3) {
+            self.start_the_dead()?;
+            self.await_all_up()?;
+            let harm = self.pick(&Harm::TO_DISKS);
+            self.harm(harm, victims)?;
+            self.expect_commits(&Vec::from_iter(
+                nodes.iter().copied().filter(|node| !victims.contains(node)),
+            ))?;
+        }
+        Ok(())
+    }
+
+    fn partition(&mut self) -> Result<()> {
+        let nodes = self.line_up();
+        let (victims, spared) = nodes.split_at(self.largest_minority());
+        self.harm(Harm::Isolate, victims)?;
+        self.open.push((self.load.now(), State::CutOff(victims.to_vec())));
+        self.expect_commits(spared)?;
+        sleep(LONG_OUTAGE);
+        Ok(())
+    }
+
+    fn flurry(&mut self) -> Result<()> {
+        let mut fragile = self.line_up();
+        fragile.truncate(self.largest_minority());
+        for _ in 0..self.rng.u32(3..8) {
+            let (harm, mut victims) = match self.rng.u32(0..3) {
+                0 => (self.pick(&Harm::TO_DISKS), fragile.clone()),
+                _ => (self.pick(&[Harm::Kill, Harm::Pause]), self.line_up()),
+            };
+            victims.truncate(self.rng.usize(1..=self.largest_minority()));
+            if harm == Harm::Pause {
+                victims.retain(|node| !self.damaged.contains(node));
+            }
+            self.harm(harm, &victims)?;
+            self.wait_up_to(700);
+            self.heal()?;
+            self.start_the_dead()?;
+            self.wait_up_to(300);
+        }
+        Ok(())
+    }
+
+    fn blackout(&mut self) -> Result<()> {
+        let nodes = self.line_up();
+        for _ in 0..self.rng.u32(1..=3) {
+            self.start_the_dead()?;
+            self.wait_up_to(400);
+            self.harm(Harm::Kill, &nodes)?;
+            let harm = self.pick(&[Harm::Kill, Harm::Wipe, Harm::Rewind, Harm::Corrupt]);
+            if harm != Harm::Kill {
+                self.harm(harm, &nodes[..self.largest_minority()])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn membership(&mut self) -> Result<()> {
+        let nodes = self.line_up();
+        let count = self.rng.usize(1..=self.largest_minority());
+        let leavers: Vec<_> = nodes[..count].iter().map(NodeId::to_string).collect();
+        let command = match self.rng.u32(0..3) {
+            0 => format!("cluster replace --node {}", nodes[0]),
+            1 if nodes.len() - count >= 3 => format!("cluster remove --node {}", leavers.join(",")),
+            _ => format!("cluster add --nodes {}", count.min(4)),
+        };
+        if !command.contains("add") {
+            self.struck.extend(&nodes[..count]);
+        }
+        self.say(command.clone());
+        let cluster = self.cluster;
+        thread::scope(|scope| {
+            let change = scope.spawn(|| cluster.run(&command));
+            if self.rng.bool() {
+                self.wait_up_to(300);
+                self.harm(Harm::Kill, &nodes[count..=count])?;
+                self.wait_up_to(300);
+                self.start_the_dead()?;
+            }
+            change.join().expect("running a command does not panic").map(drop)
+        })
+    }
+
+    fn majority_down(&mut self) -> Result<()> {
+        let nodes = self.line_up();
+        let (spared, victims) = nodes.split_at(nodes.len() / 2);
+        let harm = self.pick(&[Harm::Kill, Harm::Pause]);
+        self.harm(harm, victims)?;
+        self.open.push((self.load.now(), State::CutOff(spared.to_vec())));
+        sleep(LONG_OUTAGE);
+        Ok(())
+    }
+
+    /// The disks are only set aside, and are put back afterwards, when nothing may be missing.
+    fn majority_wiped(&mut self) -> Result<()> {
+        let nodes = self.line_up();
+        let victims = &nodes[..self.rng.usize(self.largest_minority() + 1..nodes.len())];
+        let killed = if self.rng.bool() { &nodes } else { victims };
+        self.harm(Harm::Kill, killed)?;
+        for &node in victims {
+            disk::copy(&self.member(node).data_dir, &self.shelf("lost", node))?;
+        }
+        self.harm(Harm::Wipe, victims)?;
+        self.start_the_dead()?;
+        sleep(LONG_OUTAGE);
+        let status = self.cluster.status()?;
+        self.say(status.to_string());
+        // With an even number of nodes, half of the disks may hold everything. To put old ones back into a
+        // cluster that has moved on would be a second fault beyond the budget, and one that nobody can detect.
+        if status.nodes.iter().any(|node| victims.contains(&node.id) && node.state == "up") {
+            return Ok(());
+        }
+        self.harm(Harm::Kill, victims)?;
+        for &node in victims {
+            disk::copy(&self.shelf("lost", node), &self.member(node).data_dir)?;
+        }
+        Ok(())
+    }
+
+    /// The majority must carry on while the fault lasts.
+    fn expect_commits(&mut self, spared: &[NodeId]) -> Result<()> {
+        let began = self.load.now();
+        let node = self.pick(spared);
+        self.load.commit_on(&self.member(node).server())?;
+        self.say(format!("the majority commits after {:.2?}", self.load.now() - began));
+        Ok(())
+    }
+}

@@ -1,0 +1,137 @@
+//! What clients sent and got back, and what was being done to the cluster meanwhile.
+//!
+//! Every write appends its transaction's id to a list. So one read reveals the order of all writes to that
+//! key, and no search is needed to check a history (the idea of Kingsbury and Alvaro's Elle).
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// All times are since the start of the run, on one monotonic clock.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    pub requests: Vec<Request>,
+    pub watch_loops: Vec<WatchLoop>,
+    pub periods: Vec<Period>,
+}
+
+pub type NodeId = u32;
+pub type TxnId = u32;
+pub type Key = u64;
+
+/// Accounts start at zero, and transfers keep their sum there.
+pub const ACCOUNTS: usize = 32;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Request {
+    pub txn: Txn,
+    pub node: NodeId,
+    pub sent: Duration,
+    pub answered: Duration,
+    pub answer: Answer,
+}
+
+/// Reads some lists, then appends its id to some, then perhaps moves money.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Txn {
+    /// Shared only by requests that carry the same idempotency token.
+    pub id: TxnId,
+    pub way: Way,
+    pub token: bool,
+    pub reads: Vec<Key>,
+    pub appends: Vec<Key>,
+    pub transfer: Option<Transfer>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Way {
+    /// One `MGET`, or one `APPEND`.
+    #[default]
+    Command,
+    Multi,
+    Script,
+    /// A script that declares no keys.
+    Discovering,
+    /// A script that declares its first key only, and outstays its turn before it goes on to the others.
+    Slow,
+    /// A script that does its work and then raises an error, which says what it read.
+    Failing,
+    /// The `EXEC` of a `WATCH` loop. Its reads were made earlier, under the watch.
+    Watch,
+    /// One `MGET` of all accounts.
+    Balances,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Transfer {
+    pub from: usize,
+    pub to: usize,
+    pub amount: i64,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Acknowledged, with a list for each read.
+    Lists(Vec<Vec<TxnId>>),
+    Balances(Vec<i64>),
+    /// `EXEC` found a watched key changed.
+    Conflict,
+    /// A script passed its time limit, as any may on a node that is paused or starved.
+    Overran,
+    TryAgain(String),
+    Unknown(String),
+    /// The connection broke, or stayed silent until the client gave up.
+    Broken,
+    /// Nothing that the documents allow.
+    Strange(String),
+}
+
+impl Answer {
+    pub fn is_acknowledgement(&self) -> bool {
+        matches!(self, Answer::Lists(_) | Answer::Balances(_))
+    }
+
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Answer::Conflict | Answer::Overran | Answer::TryAgain(_))
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct WatchLoop {
+    pub began: Duration,
+    pub ended: Duration,
+    pub conflicts: u32,
+    /// No attempt on this connection took long enough to overrun a turn, so the published bound applies.
+    pub prompt: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Period {
+    pub from: Duration,
+    pub to: Duration,
+    pub state: State,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum State {
+    /// For the whole period at least, these nodes could not reach a majority.
+    CutOff(Vec<NodeId>),
+    /// For the whole period at most, these nodes were stopped.
+    Paused(Vec<NodeId>),
+    /// These nodes were left alone, and were a majority.
+    Spared(Vec<NodeId>),
+    /// Every node was up, and no fault in force.
+    Calm,
+    /// All clients had finished, and everything was read one last time.
+    Census,
+}
+
+impl Period {
+    pub fn covers(&self, from: Duration, to: Duration) -> bool {
+        self.from <= from && to <= self.to
+    }
+
+    pub fn overlaps(&self, from: Duration, to: Duration) -> bool {
+        self.from <= to && from <= self.to
+    }
+}

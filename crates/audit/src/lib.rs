@@ -1,0 +1,18 @@
+//! An audit of Harbor's promises that knows only what a customer knows: the documents, the Redis protocol
+//! and the command line. It shares no code with Harbor.
+//!
+//! Clients (`load`) record all that they send and get in a [`History`], while `faults` harms a cluster of
+//! real processes. Then [`check`] holds the record against each promise. `journal/audit.md` lists them.
+
+mod check;
+mod cluster;
+mod faults;
+mod history;
+mod load;
+mod run;
+
+pub use check::{Promise, Violation, check};
+pub use faults::Episode;
+pub use history::History;
+pub use load::{Login, Server};
+pub use run::{Plan, Verdict, audit, observe};

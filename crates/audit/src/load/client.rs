@@ -1,0 +1,131 @@
+//! One client: it sends a transaction at a time, and records each request with its answer.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use super::resp::{Connection, Reply};
+use super::wording::interpret;
+use super::{Load, Server};
+use crate::history::{Answer, Request, Txn, WatchLoop, Way};
+
+/// From `docs/redis.md`. An attempt that takes less from end to end cannot have overrun its turn.
+const TURN_DEADLINE: Duration = Duration::from_millis(200);
+const BACK_OFF: Duration = Duration::from_millis(30);
+
+pub struct Client<'a> {
+    load: &'a Load,
+    server: Server,
+    connection: Option<Connection>,
+    rng: Rng,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(load: &'a Load, server: Server, rng: Rng) -> Self {
+        Client { load, server, connection: None, rng }
+    }
+
+    pub fn work(mut self) {
+        while !self.load.is_stopping() {
+            let txn = self.load.mix.any(self.server.id, &mut self.rng);
+            let acknowledged = match txn.way {
+                Way::Watch => self.watch_loop(&txn),
+                _ if txn.token => self.exactly_once(&txn),
+                _ => self.send(&txn).is_some(),
+            };
+            if !acknowledged {
+                sleep(BACK_OFF);
+            }
+            // Mostly stay, even with a node in trouble: that is where wrong answers would come from.
+            if self.rng.u32(0..if acknowledged { 500 } else { 8 }) == 0 {
+                self.move_on();
+            }
+        }
+    }
+
+    /// The answer, if it is an acknowledgement.
+    pub fn send(&mut self, txn: &Txn) -> Option<Answer> {
+        let request = self.exchange(txn)?;
+        let answer = request.answer.clone();
+        self.load.record(request);
+        answer.is_acknowledgement().then_some(answer)
+    }
+
+    fn move_on(&mut self) {
+        self.server = self.load.any_server(&mut self.rng);
+        self.connection = None;
+    }
+
+    /// Sends to one node after another until acknowledged, and sometimes once more.
+    fn exactly_once(&mut self, txn: &Txn) -> bool {
+        while self.send(txn).is_none() {
+            if self.load.is_stopping() {
+                return false;
+            }
+            sleep(BACK_OFF);
+            self.move_on();
+        }
+        if self.rng.u32(0..8) == 0 {
+            Client::new(self.load, self.load.any_server(&mut self.rng), self.rng.fork()).send(txn);
+        }
+        true
+    }
+
+    fn watch_loop(&mut self, txn: &Txn) -> bool {
+        let began = self.load.now();
+        let (mut conflicts, mut prompt) = (0, true);
+        let committed = loop {
+            let attempted = self.load.now();
+            let answer = self.watch_once(txn);
+            prompt &= self.load.now() - attempted < TURN_DEADLINE;
+            match answer {
+                Some(Answer::Conflict) if !self.load.is_stopping() => conflicts += 1,
+                answer => break answer.is_some_and(|answer| answer.is_acknowledgement()),
+            }
+        };
+        self.load.history().watch_loops.push(WatchLoop { began, ended: self.load.now(), conflicts, prompt });
+        // A new connection has neither a watch left over nor a penalty for slowness.
+        if !committed || !prompt {
+            self.connection = None;
+        }
+        committed
+    }
+
+    /// The read under the watch counts as a transaction of its own, and again as part of the `EXEC`.
+    fn watch_once(&mut self, txn: &Txn) -> Option<Answer> {
+        let watch = self.load.wording.watch(txn);
+        self.connect()?.call(&[watch]).ok().filter(|reply| matches!(reply, Reply::Text(_)))?;
+        let seen = self.send(&Txn { reads: txn.reads.clone(), ..self.load.mix.blank(Way::Command) })?;
+        let mut exec = self.exchange(&Txn { id: self.load.mix.blank(Way::Watch).id, ..txn.clone() })?;
+        if exec.answer.is_acknowledgement() {
+            exec.answer = seen;
+        }
+        let answer = exec.answer.clone();
+        self.load.record(exec);
+        Some(answer)
+    }
+
+    /// `None` if nothing was sent, for lack of a connection.
+    fn exchange(&mut self, txn: &Txn) -> Option<Request> {
+        let load = self.load;
+        let commands = load.wording.commands(txn);
+        let connection = self.connect()?;
+        let sent = load.now();
+        let reply = connection.call(&commands);
+        let answered = load.now();
+        let answer = reply.map_or(Answer::Broken, |reply| interpret(txn, &reply));
+        if answer == Answer::Broken {
+            self.connection = None;
+        }
+        Some(Request { txn: txn.clone(), node: self.server.id, sent, answered, answer })
+    }
+
+    fn connect(&mut self) -> Option<&mut Connection> {
+        if self.connection.is_none() {
+            self.connection =
+                Connection::open(&self.server.address, &self.load.login, self.load.patience).ok();
+        }
+        self.connection.as_mut()
+    }
+}

@@ -1,0 +1,107 @@
+//! Draws transactions.
+//!
+//! Keys are drawn from slots: a few hot, some warm, many cold, and some that one node has to itself. A slot
+//! moves on to a fresh key as its list grows, which keeps reads short and leaves old keys for the cluster to
+//! look after.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use fastrand::Rng;
+
+use crate::history::{ACCOUNTS, Key, NodeId, Transfer, Txn, Way};
+
+const HOT: Range<u64> = 0..3;
+const WARM: Range<u64> = 3..40;
+const LOCAL: Range<u64> = 100..500;
+const LOCAL_TO_EACH: u64 = 4;
+const COLD: Range<u64> = 500..SLOTS;
+const SLOTS: u64 = 10_000;
+const APPENDS_TO_A_KEY: u64 = 48;
+
+pub struct Mix {
+    next_id: AtomicU32,
+    appends_by_slot: Vec<AtomicU64>,
+}
+
+impl Mix {
+    pub fn new() -> Self {
+        Mix { next_id: AtomicU32::new(1), appends_by_slot: (0..SLOTS).map(|_| AtomicU64::new(0)).collect() }
+    }
+
+    /// A transaction that does nothing yet, with an id of its own.
+    pub fn blank(&self, way: Way) -> Txn {
+        Txn { id: self.next_id.fetch_add(1, Relaxed), way, ..Txn::default() }
+    }
+
+    pub fn any(&self, node: NodeId, rng: &mut Rng) -> Txn {
+        let (way, reads, appends) = match rng.u32(0..100) {
+            0..18 => (Way::Command, 1..=4, 0..=0),
+            18..30 => (Way::Command, 0..=0, 1..=1),
+            30..55 => (Way::Multi, 1..=3, 0..=3),
+            55..68 => (Way::Script, 0..=3, 1..=3),
+            68..83 => (Way::Discovering, 1..=3, 0..=3),
+            83..87 => (Way::Failing, 1..=2, 1..=2),
+            87..98 => (Way::Watch, 1..=3, 1..=2),
+            _ => return self.blank(Way::Balances),
+        };
+        let mut txn = self.blank(way);
+        let local = rng.u32(0..5) == 0;
+        let slot = |rng: &mut Rng| if local { local_slot(node, rng) } else { shared_slot(rng) };
+        let read_slots: Vec<_> = (0..rng.usize(reads)).map(|_| slot(rng)).collect();
+        txn.reads = read_slots.iter().map(|&slot| self.key_to_read(slot, rng)).collect();
+        for _ in 0..rng.usize(appends) {
+            let slot = rng.choice(&read_slots).copied().filter(|_| rng.bool()).unwrap_or_else(|| slot(rng));
+            txn.appends.push(self.key_to_append(slot));
+        }
+        txn.appends.sort_unstable();
+        txn.appends.dedup();
+        if !txn.appends.is_empty() && !local {
+            txn.token = !matches!(way, Way::Watch | Way::Failing) && rng.u32(0..4) == 0;
+            txn.transfer = (way != Way::Command && rng.u32(0..5) == 0).then(|| transfer(rng));
+        }
+        txn
+    }
+
+    /// A read of a key that every node probably has a copy of, and that others keep writing.
+    pub fn probe(&self, rng: &mut Rng) -> Txn {
+        Txn { reads: vec![self.key_to_read(rng.u64(HOT.start..WARM.end), rng)], ..self.blank(Way::Command) }
+    }
+
+    /// It starts on a key that others want, so that its turn is taken away, and ends on its node's own.
+    pub fn slow(&self, node: NodeId, rng: &mut Rng) -> Txn {
+        let reads = vec![self.key_to_read(rng.u64(WARM), rng)];
+        Txn { reads, appends: vec![self.key_to_append(local_slot(node, rng))], ..self.blank(Way::Slow) }
+    }
+
+    pub fn write(&self, rng: &mut Rng) -> Txn {
+        Txn { appends: vec![self.key_to_append(shared_slot(rng))], ..self.blank(Way::Command) }
+    }
+
+    fn key_to_read(&self, slot: u64, rng: &mut Rng) -> Key {
+        let newest = self.appends_by_slot[slot as usize].load(Relaxed) / APPENDS_TO_A_KEY;
+        let generation = match rng.u32(0..20) {
+            0 => rng.u64(0..=newest),
+            1 => newest.saturating_sub(1),
+            _ => newest,
+        };
+        generation * SLOTS + slot
+    }
+
+    fn key_to_append(&self, slot: u64) -> Key {
+        self.appends_by_slot[slot as usize].fetch_add(1, Relaxed) / APPENDS_TO_A_KEY * SLOTS + slot
+    }
+}
+
+fn shared_slot(rng: &mut Rng) -> u64 {
+    let class = [HOT, WARM, WARM, COLD][rng.usize(0..4)].clone();
+    rng.u64(class)
+}
+
+fn local_slot(node: NodeId, rng: &mut Rng) -> u64 {
+    LOCAL.start + (u64::from(node) * LOCAL_TO_EACH + rng.u64(0..LOCAL_TO_EACH)) % (LOCAL.end - LOCAL.start)
+}
+
+fn transfer(rng: &mut Rng) -> Transfer {
+    Transfer { from: rng.usize(0..ACCOUNTS), to: rng.usize(0..ACCOUNTS), amount: rng.i64(1..=2) }
+}

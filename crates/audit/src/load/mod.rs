@@ -1,0 +1,159 @@
+//! The clients, and the record that they keep.
+
+mod client;
+mod mix;
+mod resp;
+mod wording;
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+
+use crate::history::{History, Key, NodeId, Period, Request, State, Txn, Way};
+use client::Client;
+use mix::Mix;
+pub use resp::Login;
+use wording::Wording;
+
+const PROBE_EVERY: Duration = Duration::from_millis(40);
+const PROBES_TO_A_SLOW_ONE: u32 = 25;
+const CENSUS_BATCH: usize = 500;
+
+pub struct Load {
+    began: Instant,
+    servers: Mutex<Vec<Server>>,
+    login: Login,
+    /// How long to wait for an answer, or for the cluster to recover.
+    pub patience: Duration,
+    mix: Mix,
+    wording: Wording,
+    history: Mutex<History>,
+    stopping: AtomicBool,
+}
+
+#[derive(Debug, Clone)]
+pub struct Server {
+    pub id: NodeId,
+    pub address: String,
+}
+
+/// Stops the clients even if their director panics.
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+impl Load {
+    pub fn new(servers: Vec<Server>, login: Login, patience: Duration) -> Self {
+        Load {
+            began: Instant::now(),
+            servers: Mutex::new(servers),
+            login,
+            patience,
+            mix: Mix::new(),
+            wording: Wording { prefix: format!("audit:{:08x}", fastrand::u32(..)) },
+            history: Mutex::default(),
+            stopping: AtomicBool::new(false),
+        }
+    }
+
+    /// Runs clients for as long as `direct` takes, and waits for their last answers.
+    pub fn during<T>(&self, clients: usize, mut rng: Rng, direct: impl FnOnce() -> T) -> T {
+        thread::scope(|scope| {
+            let _stop = StopOnDrop(&self.stopping);
+            for server in self.servers().into_iter().cycle().take(clients) {
+                let client = Client::new(self, server, rng.fork());
+                scope.spawn(|| client.work());
+            }
+            scope.spawn(|| self.probe(rng));
+            direct()
+        })
+    }
+
+    /// A node that is cut off or paused holds its clients up at once, before it has anything stale to tell
+    /// them. So new ones keep arriving, with one read each, or now and then a slow script.
+    fn probe(&self, mut rng: Rng) {
+        thread::scope(|scope| {
+            while !self.is_stopping() {
+                let server = self.any_server(&mut rng);
+                let slow = rng.u32(..PROBES_TO_A_SLOW_ONE) == 0;
+                let txn = if slow { self.mix.slow(server.id, &mut rng) } else { self.mix.probe(&mut rng) };
+                let mut client = Client::new(self, server, rng.fork());
+                scope.spawn(move || client.send(&txn));
+                sleep(PROBE_EVERY);
+            }
+        });
+    }
+
+    /// Waits until `server` commits a write.
+    pub fn commit_on(&self, server: &Server) -> Result<()> {
+        let mut rng = Rng::new();
+        self.insist(server, || self.mix.write(&mut rng))
+    }
+
+    /// Reads everything that was ever named, through all nodes.
+    pub fn take_census(&self) -> Result<()> {
+        let from = self.now();
+        let named = |request: &Request| [&request.txn.reads[..], &request.txn.appends].concat();
+        let keys: BTreeSet<Key> = self.history().requests.iter().flat_map(named).collect();
+        let servers = self.servers();
+        for (keys, server) in Vec::from_iter(keys).chunks(CENSUS_BATCH).zip(servers.iter().cycle()) {
+            self.insist(server, || Txn { reads: keys.to_vec(), ..self.mix.blank(Way::Command) })?;
+        }
+        self.insist(&servers[0], || self.mix.blank(Way::Balances))?;
+        self.note(from, State::Census);
+        Ok(())
+    }
+
+    fn insist(&self, server: &Server, mut txn: impl FnMut() -> Txn) -> Result<()> {
+        let deadline = self.now() + self.patience;
+        let mut client = Client::new(self, server.clone(), Rng::new());
+        while client.send(&txn()).is_none() {
+            ensure!(self.now() < deadline, "node {} committed nothing for {:?}", server.id, self.patience);
+            sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+
+    pub fn now(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// Records that `state` has held from `from` until now.
+    pub fn note(&self, from: Duration, state: State) {
+        let period = Period { from, to: self.now(), state };
+        self.history().periods.push(period);
+    }
+
+    pub fn servers(&self) -> Vec<Server> {
+        self.servers.lock().expect("no client panics").clone()
+    }
+
+    pub fn set_servers(&self, servers: Vec<Server>) {
+        *self.servers.lock().expect("no client panics") = servers;
+    }
+
+    pub fn history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().expect("no client panics")
+    }
+
+    fn any_server(&self, rng: &mut Rng) -> Server {
+        rng.choice(self.servers()).expect("a cluster has a node")
+    }
+
+    fn record(&self, request: Request) {
+        self.history().requests.push(request);
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.stopping.load(Relaxed)
+    }
+}

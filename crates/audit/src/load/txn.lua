@@ -1,0 +1,27 @@
+-- One transaction of the audit. Its keys are all in ARGV[1], whether or not they are declared too.
+local txn = cjson.decode(ARGV[1])
+local function micros()
+  local time = redis.call('TIME')
+  return time[1] * 1e6 + time[2]
+end
+local lists = {}
+for i, key in ipairs(txn.reads) do
+  lists[i] = redis.call('GET', key) or ''
+  if txn.slow and i == 1 then
+    local done = micros() + (150 + tonumber(txn.element:sub(1, -2)) % 110) * 1e3
+    while micros() < done do end
+  end
+end
+for _, key in ipairs(txn.appends) do
+  redis.call('APPEND', key, txn.element)
+end
+-- An empty account is deleted, so a deleted key that comes back shows in the sum.
+for _, change in ipairs(txn.changes) do
+  if redis.call('INCRBY', change[1], change[2]) == 0 then
+    redis.call('DEL', change[1])
+  end
+end
+if txn.fail then
+  error('<<' .. table.concat(lists, '|') .. '>>')
+end
+return lists

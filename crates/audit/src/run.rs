@@ -1,0 +1,130 @@
+//! One audit from start to verdict.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use fastrand::Rng;
+
+use crate::check::{Promise, Violation, check, longest_wait, most_conflicts};
+use crate::cluster::{Cluster, Node};
+use crate::faults::{Episode, Saboteur};
+use crate::history::{Answer, History, State};
+use crate::load::{Load, Login, Server};
+
+/// Only a cluster that is stuck takes this long, even on a crowded machine.
+const PATIENCE: Duration = Duration::from_secs(120);
+const CALM: Duration = Duration::from_secs(3);
+
+pub struct Plan {
+    /// The `harbor` program.
+    pub program: PathBuf,
+    /// Must not exist. It is removed afterwards, unless it holds evidence.
+    pub dir: PathBuf,
+    /// At least three, so that there is a minority.
+    pub nodes: usize,
+    pub clients: usize,
+    /// Decides the faults. Which nodes hold roles, and all timing, differ from run to run.
+    pub seed: u64,
+    pub episodes: Vec<Episode>,
+    pub answer_within: Duration,
+}
+
+pub struct Verdict {
+    pub history: History,
+    pub violations: Vec<Violation>,
+}
+
+/// Starts a local cluster, and plays the plan's episodes against it under load.
+pub fn audit(plan: &Plan) -> Result<Verdict> {
+    fs::create_dir(&plan.dir).with_context(|| format!("cannot make {}", plan.dir.display()))?;
+    let mut rng = Rng::with_seed(plan.seed);
+    let cluster = Cluster::up(&plan.program, &plan.dir, plan.nodes, if rng.bool() { 3 } else { 1 })?;
+    let load =
+        Load::new(cluster.status()?.nodes.iter().map(Node::server).collect(), Login::default(), PATIENCE);
+    let mut saboteur = Saboteur::new(&cluster, &load, rng.fork());
+    let played = load.during(plan.clients, rng, || {
+        saboteur.recover()?;
+        plan.episodes.iter().try_for_each(|&episode| saboteur.play(episode))?;
+        // Time for each client to find out that its connection is to a node's earlier life.
+        sleep(CALM / 3);
+        let calm_from = load.now();
+        sleep(CALM);
+        Ok(calm_from)
+    });
+    let finished = played.and_then(|calm_from| {
+        load.note(calm_from, State::Calm);
+        load.take_census()
+    });
+    let mut verdict = Verdict::of(&load, finished, plan.answer_within);
+    verdict.violations.extend(cluster.panics()?.into_iter().map(|line| Promise::NoNodePanics.broken(line)));
+    drop(cluster);
+    if verdict.violations.is_empty() {
+        fs::remove_dir_all(&plan.dir)?;
+    } else {
+        verdict.save_history(&plan.dir.join("history.json"))?;
+    }
+    Ok(verdict)
+}
+
+/// Loads a running cluster until `wait` returns, while somebody else harms it. By then all must be mended.
+pub fn observe(servers: Vec<Server>, login: Login, clients: usize, wait: impl FnOnce()) -> Result<Verdict> {
+    // A machine that loses power closes no connection, so a silent node has broken no promise here.
+    let load = Load::new(servers, login, Duration::from_secs(20));
+    load.commit_on(&load.servers()[0]).context("check the addresses, the certificate and the password")?;
+    load.during(clients, Rng::new(), wait);
+    Ok(Verdict::of(&load, load.take_census(), Duration::MAX))
+}
+
+impl Verdict {
+    fn of(load: &Load, finished: Result<()>, answer_within: Duration) -> Self {
+        let history = std::mem::take(&mut *load.history());
+        let mut violations = check(&history, answer_within);
+        violations
+            .extend(finished.err().map(|why| Promise::CommitsOnceFaultsStop.broken(format!("{why:#}"))));
+        Verdict { history, violations }
+    }
+
+    pub fn acknowledged(&self) -> usize {
+        self.count(Answer::is_acknowledgement)
+    }
+
+    pub fn save_history(&self, path: &Path) -> Result<()> {
+        let mut file = BufWriter::new(File::create(path)?);
+        serde_json::to_writer(&mut file, &self.history)?;
+        Ok(file.flush()?)
+    }
+
+    fn count(&self, is: impl Fn(&Answer) -> bool) -> usize {
+        self.history.requests.iter().filter(|request| is(&request.answer)).count()
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            f,
+            "{} acknowledged, {} TRYAGAIN, {} UNKNOWN, {} broken; longest wait {:.1?}",
+            self.acknowledged(),
+            self.count(|answer| matches!(answer, Answer::TryAgain(_))),
+            self.count(|answer| matches!(answer, Answer::Unknown(_))),
+            self.count(|answer| *answer == Answer::Broken),
+            longest_wait(&self.history).map_or(Duration::ZERO, |request| request.answered - request.sent),
+        )?;
+        if let Some(conflicts) = most_conflicts(&self.history) {
+            write!(f, "; a calm WATCH loop failed at most {conflicts} times")?;
+        }
+        let mut by_promise = BTreeMap::<_, Vec<_>>::new();
+        for violation in &self.violations {
+            by_promise.entry(violation.promise).or_default().push(&violation.evidence);
+        }
+        by_promise.iter().try_for_each(|(promise, evidence)| {
+            write!(f, "\nBROKEN: {promise:?}, {} times. The first: {:.4000}", evidence.len(), evidence[0])
+        })
+    }
+}

@@ -1,0 +1,34 @@
+//! A short run of the independent audit: real processes under load and random faults, through the Redis
+//! protocol. `scripts/audit.sh` runs the long one.
+
+use std::time::Duration;
+
+use harbor_audit::Episode::{self, *};
+use harbor_audit::{Plan, audit};
+
+#[test]
+fn three_nodes_keep_every_promise() {
+    run(3, &[Minority, Relay, Blackout, MajorityWiped, Flurry, Membership, Minority]);
+}
+
+#[test]
+fn seven_nodes_keep_every_promise() {
+    run(7, &[Minority, Flurry, Partition, Membership, Blackout, Relay, Minority]);
+}
+
+fn run(nodes: usize, episodes: &[Episode]) {
+    let dir = tempfile::tempdir().unwrap();
+    let plan = Plan {
+        program: env!("CARGO_BIN_EXE_harbor").into(),
+        dir: dir.path().join("cluster"),
+        nodes,
+        clients: 8,
+        seed: nodes as u64,
+        episodes: episodes.to_vec(),
+        // This catches a node that never answers. The long audit, on a machine of its own, is strict.
+        answer_within: Duration::from_secs(60),
+    };
+    let verdict = audit(&plan).unwrap();
+    assert!(verdict.violations.is_empty(), "{verdict}\nLogs and history: {}", dir.keep().display());
+    assert!(verdict.acknowledged() >= 100, "too little load to prove anything: {verdict}");
+}
