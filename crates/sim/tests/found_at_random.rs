@@ -20,7 +20,9 @@ fn a_clock_that_jumps_back_stops_no_timer() {
 #[test]
 fn a_long_change_of_membership_leaves_nobody_in_doubt() {
     let give_up_after = ms(500);
-    let mut story = Story::with(Setup::new(3).with(|settings| {
+    let mut setup = Setup::new(3);
+    setup.disk.sync = ms(20);
+    let mut story = Story::with(setup.with(|settings| {
         settings.timing.give_up_after = give_up_after;
         settings.limits.segment_bytes = 8192;
     }));
