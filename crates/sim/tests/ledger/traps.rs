@@ -1,4 +1,4 @@
-//! Each of these broke a draft of the design.
+//! Each of these broke a draft of the design. Numbers are those of the traps in `docs/traps.md`.
 
 use crate::*;
 use harbor_core::Lane;
@@ -11,7 +11,7 @@ fn anyone_serves(story: &Story) -> bool {
 }
 
 #[test]
-fn blocks_beyond_a_cut_stay_dead() {
+fn trap_1_blocks_beyond_a_cut_stay_dead() {
     let mut story = Story::new(5);
     let (home, others) = hub_and_others(&story);
     story.commit(home, txn().set("berth", 1));
@@ -32,7 +32,7 @@ fn blocks_beyond_a_cut_stay_dead() {
 }
 
 #[test]
-fn a_rewound_node_acknowledges_nothing_of_a_view_that_it_had_sealed() {
+fn trap_2_a_rewound_node_acknowledges_nothing_of_a_view_that_it_had_sealed() {
     let mut story = Story::new(3);
     let (hub, others) = hub_and_others(&story);
     story.commit(hub, txn().set("berth", 1));
@@ -54,7 +54,7 @@ fn a_rewound_node_acknowledges_nothing_of_a_view_that_it_had_sealed() {
 }
 
 #[test]
-fn after_a_power_cut_a_majority_of_reports_is_not_enough() {
+fn trap_3_after_a_power_cut_a_majority_of_reports_is_not_enough() {
     let mut story = Story::new(3);
     let (hub, others) = hub_and_others(&story);
     let (holder, ignorant) = (others[0], others[1]);
@@ -72,7 +72,7 @@ fn after_a_power_cut_a_majority_of_reports_is_not_enough() {
 }
 
 #[test]
-fn growing_makes_old_writes_durable_among_the_new_members() {
+fn trap_4_growing_makes_old_writes_durable_among_the_new_members() {
     let mut story = Story::new(3);
     let (hub, others) = hub_and_others(&story);
     story.hold_from(hub, others[1], STORE);
@@ -91,7 +91,7 @@ fn growing_makes_old_writes_durable_among_the_new_members() {
 }
 
 #[test]
-fn a_round_that_reached_one_shard_only_is_cut_from_both() {
+fn trap_5_a_round_that_reached_one_shard_only_is_cut_from_both() {
     let mut story = Story::with(three_cells());
     let hubs: Vec<_> = story.view().cells.iter().map(|cell| cell.hub).collect();
     let (reached, missed) = (story.name_at(hubs[1], "berth"), story.name_at(hubs[2], "crane"));
@@ -110,7 +110,7 @@ fn a_round_that_reached_one_shard_only_is_cut_from_both() {
 }
 
 #[test]
-fn a_round_that_cannot_reach_k_plus_f_is_coded_again() {
+fn trap_10_a_round_that_cannot_reach_k_plus_f_is_coded_again() {
     let mut story = Story::with(three_cells());
     let (hub, k) = (story.view().cells[0].hub, story.view().k);
     fill(&mut story, hub, 100);
@@ -129,7 +129,7 @@ fn a_round_that_cannot_reach_k_plus_f_is_coded_again() {
 }
 
 #[test]
-fn a_checkpoint_never_overtakes_a_write_on_its_way() {
+fn trap_15_a_checkpoint_never_overtakes_a_write_on_its_way() {
     let mut story = Story::with(small_log(Setup::new(3)));
     let (hub, _) = hub_and_others(&story);
     fill(&mut story, hub, 300);
@@ -152,7 +152,7 @@ fn a_checkpoint_never_overtakes_a_write_on_its_way() {
 }
 
 #[test]
-fn a_home_that_returns_does_not_serve_from_its_old_table() {
+fn trap_16_a_home_that_returns_does_not_serve_from_its_old_table() {
     let mut story = Story::new(3);
     let (home, others) = hub_and_others(&story);
     story.commit(home, txn().set("berth", 1));
@@ -169,7 +169,7 @@ fn a_home_that_returns_does_not_serve_from_its_old_table() {
 }
 
 #[test]
-fn a_deputy_fetches_the_acknowledged_blocks_that_it_missed() {
+fn trap_18_a_deputy_fetches_the_acknowledged_blocks_that_it_missed() {
     let mut story = Story::with(three_cells());
     let view = story.view();
     let (home, deputy) = (view.shards[0].home, view.shards[0].deputy.expect("the shard has a deputy"));
@@ -189,7 +189,7 @@ fn a_deputy_fetches_the_acknowledged_blocks_that_it_missed() {
 }
 
 #[test]
-fn a_wiped_node_is_not_whole_while_it_lacks_a_round_that_it_acknowledged() {
+fn trap_19_a_wiped_node_is_not_whole_while_it_lacks_a_round_that_it_acknowledged() {
     let mut story = Story::new(7);
     let (hub, _) = hub_and_others(&story);
     let wiped = story.plain_members()[0];
@@ -221,7 +221,7 @@ fn a_wiped_node_is_not_whole_while_it_lacks_a_round_that_it_acknowledged() {
 }
 
 #[test]
-fn two_of_three_restarting_in_turn_do_not_leave_the_cluster_stuck() {
+fn trap_20_two_of_three_restarting_in_turn_do_not_leave_the_cluster_stuck() {
     let mut story = Story::new(3);
     let (hub, others) = hub_and_others(&story);
     let first = others[1];
