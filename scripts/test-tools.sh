@@ -1,9 +1,33 @@
 #!/usr/bin/env bash
 # Installs the outside programs that some tests use: Redis, PostgreSQL, promtool and Chromium, from Debian's
 # packages, and redis-py and Jedis, under target/test-tools. Without them those tests say that they skip.
-set -euo pipefail
-cd "$(dirname "$0")/.."
+#
+# It asks for no password, starts no service, installs what it can, and fails if anything is still missing.
+set -uo pipefail
+cd "$(dirname "$0")/.." || exit
 tools=$PWD/target/test-tools
+
+as_root() {
+    if ((EUID == 0)); then "$@"; else sudo --non-interactive "$@"; fi
+}
+
+# Debian starts a server as it installs it, and again at every boot. The tests start their own.
+install_packages() {
+    local policy=/usr/sbin/policy-rc.d package
+    command -v apt-get >/dev/null && as_root true 2>/dev/null || return
+    if [ ! -e $policy ]; then
+        # shellcheck disable=SC2064
+        trap "as_root rm -f $policy" EXIT
+        printf '#!/bin/sh\nexit 101\n' | as_root install -m 755 /dev/stdin $policy || return
+    fi
+    as_root apt-get update -qq
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@" || return
+    for package; do
+        case $package in
+        redis-server | prometheus | postgresql) as_root systemctl disable --quiet "$package" 2>/dev/null || true ;;
+        esac
+    done
+}
 
 missing=()
 command -v redis-server >/dev/null || missing+=(redis-server)
@@ -14,12 +38,16 @@ command -v chromium >/dev/null || missing+=(chromium fonts-dejavu-core)
 command -v pg_lsclusters >/dev/null || missing+=(postgresql)
 command -v mvn >/dev/null || missing+=(maven)
 python3 -m pip --version >/dev/null 2>&1 || missing+=(python3-pip)
-if ((${#missing[@]})); then
-    as_root=$( ((EUID == 0)) || echo sudo)
-    $as_root apt-get update -qq
-    $as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "${missing[@]}"
-fi
 
-[ -d "$tools/python/redis" ] || python3 -m pip install --quiet --target "$tools/python" 'redis>=5,<9'
+failed=()
+((${#missing[@]} == 0)) || install_packages "${missing[@]}" || failed+=("${missing[@]}")
+[ -d "$tools/python/redis" ] || python3 -m pip install --quiet --target "$tools/python" 'redis>=5,<9' ||
+    failed+=(redis-py)
 compgen -G "$tools/java/jedis-*.jar" >/dev/null ||
-    mvn --quiet --batch-mode --file examples/java/pom.xml dependency:copy-dependencies -DoutputDirectory="$tools/java"
+    mvn --quiet --batch-mode --file examples/java/pom.xml dependency:copy-dependencies -DoutputDirectory="$tools/java" ||
+    failed+=(Jedis)
+
+if ((${#failed[@]})); then
+    echo "Could not install: ${failed[*]}. Debian's packages need root." >&2
+    exit 1
+fi
