@@ -52,16 +52,17 @@ fn check(tx: &mut Tx, number: usize) -> Result<()> {
 
 #[test]
 fn large_objects_that_are_all_wanted_at_once_break_no_link() {
-    let (cluster, members) = cluster();
+    let (_cluster, members) = cluster();
     let view = members[0].view().unwrap();
-    let hub = &cluster.nodes[usize::from(view.cells[0].hub.0)];
+    let broken: Vec<_> = members.iter().map(|member| member.usage().links_broken).collect();
     let all: Vec<usize> = (0..OBJECTS).collect();
     let mut left = all.clone();
     while !left.is_empty() {
-        let unwritten = burst(hub, &left, write).into_iter().filter_map(|(number, result)| match result {
-            Err(Error::Failed(Failure::Overloaded)) => Some(number),
-            result => result.map(|()| None).unwrap(),
-        });
+        let unwritten =
+            burst(&members[1], &left, write).into_iter().filter_map(|(number, result)| match result {
+                Err(Error::Failed(Failure::Overloaded)) => Some(number),
+                result => result.map(|()| None).unwrap(),
+            });
         left = unwritten.collect();
     }
     for member in &members {
@@ -70,4 +71,5 @@ fn large_objects_that_are_all_wanted_at_once_break_no_link() {
     let whole = members[0].transaction().reads(all.iter().copied().map(key)).run(|_| Ok(()));
     assert!(matches!(whole, Err(Error::Failed(Failure::TooLarge))), "{whole:?}");
     assert_eq!(members[0].view().unwrap().id, view.id);
+    assert_eq!(members.iter().map(|member| member.usage().links_broken).collect::<Vec<_>>(), broken);
 }

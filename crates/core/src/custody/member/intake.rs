@@ -36,7 +36,11 @@ impl Intake {
     pub fn has_room(&mut self, open: usize, limit: usize) -> bool {
         let room = open < self.window.unwrap_or(usize::MAX).min(limit);
         self.refused |= !room;
-        room && self.bytes < MAX_BYTES
+        room && self.has_room_for_writes()
+    }
+
+    pub fn has_room_for_writes(&self) -> bool {
+        self.bytes < MAX_BYTES
     }
 
     /// A new session. The wait for it says nothing of load.

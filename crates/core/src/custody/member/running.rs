@@ -163,6 +163,10 @@ impl Member {
         if self.memory_full && bytes > replaced.sum() {
             return self.fail(io, id, Failure::OutOfMemory);
         }
+        // A burst is accepted before anyone knows what it will write, and must not overflow the link.
+        if bytes > txn.recorded_bytes && !self.intake.has_room_for_writes() {
+            return self.fail(io, id, Failure::Overloaded);
+        }
         let record = self.session.record(Some(id), writes.clone(), false);
         txn.record = Some(record.number);
         self.intake.note_bytes_settled(std::mem::replace(&mut txn.recorded_bytes, bytes));
