@@ -71,6 +71,18 @@ fn random_operations_match_a_model_with_and_without_asynchronous_io() {
 }
 
 #[test]
+fn a_segment_that_cannot_bypass_the_cache_is_written_through_it() {
+    let dir = tempfile::tempdir().unwrap();
+    // Like some file systems, this device refuses `O_DIRECT`.
+    std::os::unix::fs::symlink("/dev/null", dir.path().join("segment-0")).unwrap();
+    let (directory, mut handle) = (Directory::lock(dir.path()).unwrap(), None);
+    let write = |sync| Op::Write { offset: 0, data: vec![1; ALIGN], sync };
+    file::perform(&directory, File::Segment(0), &mut handle, write(false)).unwrap();
+    let synced = Handle { unsynced: false, ..handle.unwrap() };
+    assert!(!synced.direct && !is_overwrite(&synced, &write(true)));
+}
+
+#[test]
 fn a_failed_write_is_reported_with_its_file() {
     let dir = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink("/dev/full", dir.path().join("views-0")).unwrap();

@@ -142,6 +142,24 @@ fn a_death_is_reported_and_a_restart_is_reached() {
 }
 
 #[test]
+fn a_link_whose_queue_overflows_breaks_and_is_dialled_afresh() {
+    let config = cluster();
+    let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    a.send(1);
+    run_until(&mut a, &mut b, |a, b| b.heard == [Some(1)] && a.net.traffic.bytes_received > 0);
+    let (lost, mut encoded) = (packet(2), Vec::new());
+    frame::encode(&mut encoded, &(None::<u64>, &lost), 99).unwrap();
+    for _ in 0..link::MAX_QUEUE / encoded.len() {
+        a.net.send(Time(0), NodeId(1), &lost, || None);
+    }
+    assert_eq!(a.net.traffic.links_broken, 0);
+    a.net.send(Time(0), NodeId(1), &lost, || None);
+    run_until(&mut a, &mut b, |a, b| a.heard == [None] && b.heard == [Some(1), None]);
+    a.send(3);
+    run_until(&mut a, &mut b, |_, b| b.heard == [Some(1), None, Some(3)]);
+}
+
+#[test]
 fn dialling_a_dead_peer_is_throttled() {
     let mut a = End::new(&cluster(), 0);
     let start = Instant::now();
