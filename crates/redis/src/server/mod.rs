@@ -51,7 +51,7 @@ pub fn serve(harbor: &Harbor) -> harbor::Result<Server> {
     let address = harbor.config().node(id)?.resp.as_deref();
     let address = address.ok_or_else(|| Error::Config(format!("node {id} has no `resp` address")))?;
     let cannot = |cause| Error::Io { action: format!("cannot listen for Redis clients at {address}"), cause };
-    serve_on(harbor, TcpListener::bind(address).map_err(cannot)?)
+    serve_on(harbor, harbor::listen(address).map_err(cannot)?)
 }
 
 /// The same on any listener. Beyond loopback, the configuration must have users, or say `insecure`.
