@@ -77,6 +77,11 @@ Segments are 2 MiB, zeroed ahead and recycled, since overwriting is the cheap ki
 Each record has its own checksum, so damage costs that record alone, and what a recycled segment still holds is merely
 old. The index is only in memory.
 
+**Wrong guess:** that this is all that a recycled segment holds. It also holds the *middles* of old records, which in a small
+cluster are users' values. A value that repeated an intact record of "format 99" made a real node refuse to start at its
+next restart. The checksum is now salted from the cluster's secret. Zeroing a segment before reuse would have doubled the
+writes, and would not cover a torn record.
+
 All members fill their segments in step. At first each zeroed its next when the current one was half full, which on one
 disk is 1.2 GB at the same instant. The moment is now random. In the 14 s of `minority.toml` before its fault, the slowest
 transaction went from 871 ms to 143 ms. That is one run of each, and the machine was less busy for the second.

@@ -12,6 +12,8 @@ pub struct Settings {
     pub members: Vec<Member>,
     /// False for a node that joins later, and so must never take part in founding an empty cluster.
     pub founder: bool,
+    /// For the ledger's checksums. It must stay the same for as long as the disk does, and be unknown to clients.
+    pub disk_salt: u32,
     pub scheduler: Scheduler,
     /// Members to a hub. By default, about the square root of their number.
     pub cell_size: Option<usize>,
@@ -37,6 +39,7 @@ impl Settings {
             id,
             members,
             founder: true,
+            disk_salt: 0,
             scheduler: Scheduler::Sweep,
             cell_size: None,
             max_k: None,

@@ -152,7 +152,7 @@ impl Keeper {
             io.send_now(link.hub, ToHub::Stored(rounds));
         }
         let history = self.cut.as_ref().map(|cut| &cut.history);
-        if let Some(damaged) = history.and_then(|history| self.supplier.disk_done(history, op, data)) {
+        if let Some(damaged) = history.and_then(|history| self.supplier.disk_done(io, history, op, data)) {
             io.reached("ledger: a fragment rotted on disk");
             self.store.retain(io, |tag, round| (tag, round) != damaged);
             (self.whole, self.horizon) = (false, Some(Horizon { view: link.tag.view, round: ENDLESS }));

@@ -182,6 +182,8 @@ impl Config {
         members.sort_by_key(|member| member.id);
         let mut settings = Settings::new(id, members);
         settings.founder = !me.joiner;
+        settings.disk_salt =
+            u32::from_le_bytes(*self.secret.derive("disk salt").first_chunk().expect("4 of 32"));
         let neighbours = self.nodes.iter().filter(|node| node.host() == me.host()).count();
         self.settings.apply(&mut settings, self.nodes.len(), neighbours, self.network.as_ref());
         Ok(settings)

@@ -188,3 +188,20 @@ fn expired_receipts_leave_nothing_behind() {
     eventually(|| all(harbor.backup()).is_empty());
     assert_eq!(harbor.transaction().token("0").run(|_| Ok(2)).unwrap(), 2);
 }
+
+/// A reused file still holds old values, some of which begin where a record of the ledger could.
+#[test]
+fn a_value_cannot_pass_for_a_record_on_disk() {
+    let tail = [99u32, 16].map(u32::to_le_bytes).concat();
+    let record_of_another_version =
+        [&b"HbLg"[..], &crc32fast::hash(&tail).to_le_bytes(), &tail, b" "].concat();
+    let forgeries = record_of_another_version.repeat(30_000);
+    let mut cluster = one_node();
+    for forgeries in std::iter::repeat_n(forgeries, 60) {
+        cluster.nodes[0].atomically(move |tx| tx.set_raw("upload", &forgeries)).unwrap();
+    }
+    for restarts in 1..=3 {
+        cluster.restart_all();
+        assert_eq!(cluster.nodes[0].atomically(|tx| add(tx, "restarts", 1)).unwrap(), restarts);
+    }
+}

@@ -49,10 +49,10 @@ impl Supplier {
     }
 
     /// Returns the bundle that should have been read, if it turned out damaged.
-    pub fn disk_done(&mut self, history: &History, op: OpId, pages: &[u8]) -> Option<(Tag, Round)> {
+    pub fn disk_done(&mut self, io: &Io, history: &History, op: OpId, pages: &[u8]) -> Option<(Tag, Round)> {
         self.reading.take_if(|reading| *reading == op)?;
         let job = self.queue.front_mut()?;
-        let (first, found) = (job.next, Store::bundles_in(pages));
+        let (first, found) = (job.next, Store::bundles_in(io, pages));
         let epoch = history.epoch_of(first)?;
         while job.next <= job.fetch.rounds.last
             && history.epoch_of(job.next) == Some(epoch)

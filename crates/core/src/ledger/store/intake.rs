@@ -54,7 +54,7 @@ impl Intake {
         if self.reading.as_ref().is_none_or(|(reading, _)| *reading != op) {
             return Ok(());
         }
-        let records = record::read_all(pages)?;
+        let records = record::read_all(io.settings.disk_salt, pages)?;
         match self.reading.take().expect("it was reading").1 {
             // Allocated, and never used.
             Step::Opening(..) if pages.iter().all(|&byte| byte == 0) => {}

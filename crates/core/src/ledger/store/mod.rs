@@ -185,13 +185,13 @@ impl Store {
         }
         // The serial number before this one is kept for a segment's opening record.
         self.label.serial += 2;
-        let mut data = record::write(self.label, None, &self.queue);
+        let mut data = record::write(io.settings.disk_salt, self.label, None, &self.queue);
         let len = data.len();
         if !self.segments.has_room(io, len as u64) {
             let opening = Label { serial: self.label.serial - 1, ..self.label };
             let (segment, serial) = (self.segments.open(io, opening.serial), opening.serial);
             let previous = self.listing.replace(Listing { segment, serial, records: Vec::new() });
-            data = [record::write(opening, previous, &[]), data].concat();
+            data = [record::write(io.settings.disk_salt, opening, previous, &[]), data].concat();
         }
         let (segment, offset) = self.segments.append(data.len() as u64);
         let keys = self.queue.drain(..).map(|(key, _)| key).collect();
@@ -251,8 +251,9 @@ impl Store {
     }
 
     /// The intact bundles in what a [`Store::read`] returned.
-    pub fn bundles_in(pages: &[u8]) -> BTreeMap<Key, &[u8]> {
-        record::read_all(pages).into_iter().flatten().flat_map(|record| record.bundles).collect()
+    pub fn bundles_in<'a>(io: &Io, pages: &'a [u8]) -> BTreeMap<Key, &'a [u8]> {
+        let records = record::read_all(io.settings.disk_salt, pages);
+        records.into_iter().flatten().flat_map(|record| record.bundles).collect()
     }
 
     /// Only a base that is on the disk may trim: a node must be able to explain what it no longer holds.
@@ -294,7 +295,8 @@ impl Store {
     }
 
     fn finish_audit(&mut self, io: &mut Io, segment: u32, pages: &[u8]) {
-        let (listed, found) = (self.unaudited.remove(&segment).unwrap_or_default(), Store::bundles_in(pages));
+        let (listed, found) =
+            (self.unaudited.remove(&segment).unwrap_or_default(), Store::bundles_in(io, pages));
         let here = |key: &Key| self.index.get(key).is_some_and(|place| place.segment == segment);
         let lost: BTreeSet<Key> =
             listed.into_iter().filter(|key| here(key) && !found.contains_key(key)).collect();

@@ -8,6 +8,9 @@
 //! The first four fields are the same in every version. A record stands alone, so damage to one costs no
 //! other, and those left over in a recycled segment are merely old. A segment's first record has no
 //! bundles, and lists those of the segment before.
+//!
+//! What is left over may be the middle of a record, and so a user's value. The checksum is salted with a
+//! secret, or a value could be made to pass for a record.
 
 use crate::Round;
 use crate::disk::ALIGN;
@@ -74,7 +77,12 @@ impl Record<'_> {
     }
 }
 
-pub(super) fn write(label: Label, previous: Option<Listing>, bundles: &[(Key, Vec<u8>)]) -> Vec<u8> {
+pub(super) fn write(
+    salt: u32,
+    label: Label,
+    previous: Option<Listing>,
+    bundles: &[(Key, Vec<u8>)],
+) -> Vec<u8> {
     let head =
         Head { label, previous, bundles: bundles.iter().map(|(key, bundle)| (*key, bundle.len())).collect() };
     let room = 128 + bundles.iter().map(|(_, bundle)| 40 + bundle.len()).sum::<usize>();
@@ -86,17 +94,17 @@ pub(super) fn write(label: Label, previous: Option<Listing>, bundles: &[(Key, Ve
     set_field(&mut bytes, 0, MAGIC);
     set_field(&mut bytes, 2, VERSION);
     set_field(&mut bytes, 3, len);
-    let checksum = crc32fast::hash(&bytes[8..]);
+    let checksum = checksum(salt, &bytes);
     set_field(&mut bytes, 1, checksum);
     bytes.resize(bytes.len().next_multiple_of(ALIGN), 0);
     bytes
 }
 
 /// Every intact record in these pages.
-pub(super) fn read_all(pages: &[u8]) -> Result<Vec<Record<'_>>, OtherVersion> {
+pub(super) fn read_all(salt: u32, pages: &[u8]) -> Result<Vec<Record<'_>>, OtherVersion> {
     let (mut records, mut offset) = (Vec::new(), 0);
     while offset < pages.len() {
-        let record = match intact(&pages[offset..]) {
+        let record = match intact(salt, &pages[offset..]) {
             Some((VERSION, bytes)) => parse(offset, bytes),
             Some((version, _)) => return Err(OtherVersion(version)),
             None => None,
@@ -107,10 +115,10 @@ pub(super) fn read_all(pages: &[u8]) -> Result<Vec<Record<'_>>, OtherVersion> {
     Ok(records)
 }
 
-fn intact(pages: &[u8]) -> Option<(u32, &[u8])> {
+fn intact(salt: u32, pages: &[u8]) -> Option<(u32, &[u8])> {
     let field = |index: usize| pages.get(4 * index..)?.first_chunk().map(|&bytes| u32::from_le_bytes(bytes));
     let bytes = pages.get(..field(3)? as usize).filter(|bytes| bytes.len() >= PREFIX)?;
-    (field(0)? == MAGIC && field(1)? == crc32fast::hash(&bytes[8..])).then_some((field(2)?, bytes))
+    (field(0)? == MAGIC && field(1)? == checksum(salt, bytes)).then_some((field(2)?, bytes))
 }
 
 fn parse(offset: usize, bytes: &[u8]) -> Option<Record<'_>> {
@@ -126,6 +134,12 @@ fn parse(offset: usize, bytes: &[u8]) -> Option<Record<'_>> {
     })
 }
 
+fn checksum(salt: u32, record: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(salt);
+    hasher.update(&record[8..]);
+    hasher.finalize()
+}
+
 fn set_field(bytes: &mut [u8], index: usize, value: u32) {
     bytes[4 * index..][..4].copy_from_slice(&value.to_le_bytes());
 }
@@ -134,12 +148,14 @@ fn set_field(bytes: &mut [u8], index: usize, value: u32) {
 mod tests {
     use super::*;
 
+    const SALT: u32 = 5;
+
     fn record(round: u64, len: usize) -> Vec<u8> {
-        write(Label::default(), None, &[((Tag::default(), Round(round)), vec![7; len])])
+        write(SALT, Label::default(), None, &[((Tag::default(), Round(round)), vec![7; len])])
     }
 
     fn rounds(pages: &[u8]) -> Vec<u64> {
-        read_all(pages).unwrap().iter().map(|record| record.bundles[0].0.1.0).collect()
+        read_all(SALT, pages).unwrap().iter().map(|record| record.bundles[0].0.1.0).collect()
     }
 
     #[test]
@@ -159,8 +175,8 @@ mod tests {
         let mut pages = record(1, 10);
         set_field(&mut pages, 2, VERSION + 1);
         assert!(rounds(&pages).is_empty());
-        let checksum = crc32fast::hash(&pages[8..pages[12] as usize]);
+        let checksum = checksum(SALT, &pages[..pages[12] as usize]);
         set_field(&mut pages, 1, checksum);
-        assert!(read_all(&pages).is_err());
+        assert!(read_all(SALT, &pages).is_err());
     }
 }
