@@ -47,3 +47,22 @@ another. The same value is what the hub sends as the acknowledgement, and on att
 There are no heartbeats between a hub and its members. A member is watched only while it owes a turn, a recalled object or the pin
 token. After 50 ms of silence it is pinged, and after 150 more it is fenced. If it answers but a turn is late, only that turn is revoked.
 Asking before accusing means that a hub which was itself stalled fences nobody.
+
+**Wrong guess:** that a revocation concerns the transaction's latest record. A body can overrun its turn, hand it back on
+discovering an object, and commit on objects that its member keeps. The late revocation then voided a record that the hub
+had accepted, and the transaction was applied twice. Using kept objects now ends every earlier request. We found it by reading;
+50,000 random seeds had not.
+
+## Large objects
+Every queue on a link was bounded, but by breaking the link. On three real nodes, 300 reads of 1 MB at once ended the view, and
+bursts of 600 such writes left 40 of 1,800 committed after a minute and 18 views: each new view ran the same burst again.
+
+| Option | Why not, or why |
+|---|---|
+| Larger queues | 8,192 open transactions can ask for far more than any queue holds |
+| Refuse at `submit` | Nobody knows yet how large the objects are |
+| **Wait at the hub, refuse at the member** | A value that waits is shared and costs nothing. But a write that waits would hold its turn |
+
+So a hub keeps at most about 16 MiB of objects on their way to each hub and each member, and ends turns only while its round has
+room. A member refuses further writes while 64 MiB are not yet durable. One grant must fit in one packet, hence the limit of
+64 MiB on what a transaction reads.
