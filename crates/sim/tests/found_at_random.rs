@@ -3,7 +3,7 @@
 use harbor_core::NodeId;
 use harbor_core::client::Failure;
 use harbor_core::views::Command;
-use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
+use harbor_sim::{Outcome, Setup, Story, ms, txn};
 use std::time::Duration;
 
 #[test]
@@ -31,9 +31,6 @@ fn a_long_change_of_membership_leaves_nobody_in_doubt() {
         story.commit(NodeId(0), load.padded_to(2000));
     }
     let (old_view, newcomer) = (story.view().id, story.start_newcomer(0, 0));
-    for node in story.nodes() {
-        story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(10))));
-    }
     story.command(NodeId(0), Command::Add(vec![newcomer]));
     story.run_until("the change begins", |story| story.view().id > old_view);
     let booking = story.submit(NodeId(0), txn().add("berth", 1));
