@@ -114,7 +114,7 @@ pub struct Period {
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum State {
-    /// For the whole period at least, these nodes could not reach a majority.
+    /// For the whole period at least, these nodes could not reach a majority that has its data.
     CutOff(Vec<NodeId>),
     /// For the whole period at most, these nodes were stopped.
     Paused(Vec<NodeId>),

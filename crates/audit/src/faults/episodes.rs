@@ -27,7 +27,7 @@ pub enum Episode {
     Membership,
     /// Beyond the budget: half the nodes or more are down. The rest must refuse.
     MajorityDown,
-    /// Beyond the budget: most disks are empty for a while. Whatever is answered must still be right.
+    /// Beyond the budget: more than a minority of the disks are empty for a while. All must refuse.
     MajorityWiped,
 }
 
@@ -180,14 +180,10 @@ impl Saboteur<'_> {
         }
         self.harm(Harm::Wipe, victims)?;
         self.start_the_dead()?;
+        let emptied = self.load.now();
         sleep(LONG_OUTAGE);
-        let status = self.cluster.status()?;
-        self.say(status.to_string());
-        // With an even number of nodes, half of the disks may hold everything. To put old ones back into a
-        // cluster that has moved on would be a second fault beyond the budget, and one that nobody can detect.
-        if status.nodes.iter().any(|node| victims.contains(&node.id) && node.state == "up") {
-            return Ok(());
-        }
+        self.say(self.cluster.status()?.to_string());
+        self.load.note(emptied, State::CutOff(nodes.clone()));
         self.harm(Harm::Kill, victims)?;
         for &node in victims {
             disk::copy(&self.shelf("lost", node), &self.member(node).data_dir)?;

@@ -190,6 +190,15 @@ fn trap_18_a_deputy_fetches_the_acknowledged_blocks_that_it_missed() {
 
 #[test]
 fn trap_19_a_wiped_node_is_not_whole_while_it_lacks_a_round_that_it_acknowledged() {
+    wipe_a_node_that_acknowledged(false);
+}
+
+#[test]
+fn trap_19_a_wiped_node_is_not_whole_though_it_is_readmitted_with_the_round_in_flight() {
+    wipe_a_node_that_acknowledged(true);
+}
+
+fn wipe_a_node_that_acknowledged(readmitted_in_flight: bool) {
     let mut story = Story::new(7);
     let (hub, _) = hub_and_others(&story);
     let wiped = story.plain_members()[0];
@@ -200,12 +209,20 @@ fn trap_19_a_wiped_node_is_not_whole_while_it_lacks_a_round_that_it_acknowledged
     story.run_for(ms(10));
 
     story.wipe(wiped);
+    // It is welcomed, and then sent none of the rounds that would trim the one that it lost.
+    let readmit = |story: &mut Story| {
+        story.hold_from(hub, wiped, STORE);
+        story.start(wiped);
+        story.run_until("it is readmitted", |story| story.is_whole(wiped) || story.is_holding(hub, wiped));
+    };
+    if readmitted_in_flight {
+        readmit(&mut story);
+    }
     others[..need - 2].iter().for_each(|&node| story.release(hub, node));
     story.expect_commit(booking);
-    // It is welcomed, and then sent none of the rounds that would trim the one that it lost.
-    story.hold_from(hub, wiped, STORE);
-    story.start(wiped);
-    story.run_until("it is readmitted", |story| story.is_whole(wiped) || story.is_holding(hub, wiped));
+    if !readmitted_in_flight {
+        readmit(&mut story);
+    }
     story.run_for(ms(50));
     assert!(!story.is_whole(wiped));
 
