@@ -97,8 +97,9 @@ beside the part's own.
 | 9 | A restarted node was still not whole after two minutes (1 of 30,000) | It audited its 770 small segments at a pace meant for a dozen large ones | The more is left, the faster the audit goes |
 
 And one limit, which we did not lift: a node that reaches a majority, but for longer than `give_up_after`
-not the leader or its hub, is cut off like any other. Harbor does not route around a dead link. The random
-runs therefore excuse both sides of a long partial partition.
+not the leader or its hub, is cut off like any other. Harbor does not route around a dead link. At first the random
+runs excused both sides of a long partial partition. That was wider than the promise, as the audit pointed out. They now
+excuse only the nodes that lack their hub or the leader.
 
 ## Campaigns
 

@@ -5,6 +5,7 @@
 use super::dice::Dice;
 use super::membership::{Membership, Nodes};
 use super::plan::Severity;
+use super::stranded::Stranded;
 use crate::{Body, CutId, DiskTrouble, Files, Setup, World, ms};
 use fastrand::Rng;
 use harbor_core::settings::Timing;
@@ -26,9 +27,9 @@ pub(super) struct Chaos {
     gone: Nodes,
     /// Their disks were lost, damaged, put back or never written, and they have not been whole since.
     emptied: Nodes,
-
-    /// Ever a fault's target, or a newcomer.
+    /// Ever a fault's target, stranded by one, or a newcomer.
     touched: Nodes,
+    stranded: Stranded,
     old_disks: BTreeMap<NodeId, Files>,
     pub struck: BTreeMap<Kind, u64>,
 }
@@ -109,8 +110,8 @@ impl Chaos {
             active: Vec::new(),
             gone: Nodes::new(),
             emptied: Nodes::new(),
-
             touched: Nodes::new(),
+            stranded: Stranded::default(),
             old_disks: BTreeMap::new(),
             struck: BTreeMap::new(),
         }
@@ -249,8 +250,7 @@ impl Chaos {
             Kind::Partial => {
                 let count = self.rng.scale(1..=others.len() as u64) as usize;
                 let far_side = self.rng.some(&others, count);
-                // Harbor does not route around a cut link: a node that long reaches no leader or hub is cut off.
-                self.touched.extend(far_side.iter().filter(|_| lasts > self.timing.give_up_after / 2));
+                self.stranded.note_cut(world.now(), nodes, &far_side, lasts);
                 world.partition(nodes, &far_side)
             }
             _ => world.partition(nodes, &others),
@@ -328,6 +328,7 @@ impl Chaos {
 
     /// Undoes the faults whose time is up, and does an operator's chores. Call it often.
     pub fn tend(&mut self, world: &mut World<impl Body>) {
+        self.touched.extend(self.stranded.look(world, self.timing.give_up_after / 2));
         let now = world.now();
         for fault in self.active.extract_if(.., |fault| fault.until <= now).collect::<Vec<_>>() {
             self.undo(world, fault);

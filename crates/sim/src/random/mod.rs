@@ -16,6 +16,7 @@ mod judge;
 mod membership;
 mod plan;
 mod snapshots;
+mod stranded;
 mod traffic;
 mod trial;
 
