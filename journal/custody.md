@@ -19,6 +19,11 @@ We built the second. The two rules turned out to be simpler than the versions:
 - **A grant falls with the grants that may have fed it,** and is made again under a new id. So no body sees one object from
   before a refused write and another from after it.
 
+## What a member keeps
+At first: an object on which it had two turns in a row. In `holder-fails.toml` one node works on 24,000 objects and the rest of the
+cluster takes a tenth of them away, so it kept 0.9² of them: we measured 19,400. Now it also keeps the rest of a turn's objects if it had
+the last turn on most of them. The main job, where nobody reuses anything, keeps nothing under either rule.
+
 ## The relay is a hint
 The first design sent a *trip* round the cell: one message with all stops, all objects, and the records so far. In a storm a cell
 has 125 turns, so that message would be about 90 KB at every hop of the one path that must be quick.

@@ -82,13 +82,14 @@ impl Hub {
     }
 
     fn leave_lines(&mut self, io: &mut Io, number: u64, turn: &Turn, committed: bool) {
+        let habit = self.shelf.is_habit(&turn.request.wants, turn.seat);
         for want in &turn.request.wants {
             self.shelf.leave_line(want.object, number);
             if self.shelf.value(want.object).is_empty() {
                 self.eviction.note_absent(io.now, want.object);
             } else if committed
                 && io.settings.keep
-                && let Some(value) = self.shelf.offer_to_keep(*want, turn.seat, &self.roster)
+                && let Some(value) = self.shelf.offer_to_keep(*want, turn.seat, habit, &self.roster)
             {
                 io.send(self.roster.id(turn.seat), ToMember::Keep(want.object, want.mode, value));
             }

@@ -290,8 +290,15 @@ impl Shelf {
         parcel.version
     }
 
-    /// A member has committed a turn on the object. It may keep it if it also had the last, and nobody waits.
-    pub fn offer_to_keep(&mut self, want: Want, seat: Seat, roster: &Roster) -> Option<Value> {
+    /// Whether the member had the last turn on most of these. Then it is likely to want the rest again too.
+    pub fn is_habit(&self, wants: &[Want], seat: Seat) -> bool {
+        let again =
+            |want: &&Want| self.slots.get(want.object).is_some_and(|slot| slot.last_user == Some(seat));
+        wants.iter().filter(again).count() * 2 > wants.len()
+    }
+
+    /// A member has committed a turn on the object. If nobody waits, it may keep what it is likely to reuse.
+    pub fn offer_to_keep(&mut self, want: Want, seat: Seat, habit: bool, roster: &Roster) -> Option<Value> {
         let slot = self.slots.get_mut(want.object)?;
         if slot.keeper(roster).is_some() {
             return None;
@@ -299,7 +306,8 @@ impl Shelf {
         slot.kept = None;
         let again = slot.last_user.replace(seat) == Some(seat);
         let value = &slot.parcel.as_ref()?.value;
-        let keeps = again && value.len() <= MAX_KEPT_BYTES && !self.lines.contains_key(&want.object);
+        let keeps =
+            (again || habit) && value.len() <= MAX_KEPT_BYTES && !self.lines.contains_key(&want.object);
         keeps.then(|| {
             slot.kept = Some((want.mode, roster.session(seat)));
             value.clone()
