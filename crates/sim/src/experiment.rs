@@ -12,8 +12,9 @@ use harbor_workload::{Action, Arrivals, Micros, Observer, Report, SECOND, Step, 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Objects in one transaction of the load or the census.
-const BATCH: u32 = 250;
+/// One transaction of the load or the census has this much at most.
+const BATCH_OBJECTS: usize = 250;
+const BATCH_BYTES: usize = 4 << 20;
 /// How long the cluster may take to start serving, and to answer the last transactions.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -88,7 +89,7 @@ impl Experiment<'_> {
         self.wait_until(|world| nodes.iter().all(|&node| world.is_serving(node)));
         let total = self.workload.objects.into();
         let progress = |done: u32| (self.progress)(Progress { stage: "loading", done: done.into(), total });
-        self.clients.load(&mut self.world, &nodes, BATCH, progress);
+        self.clients.load(&mut self.world, &nodes, batch(self.workload), progress);
         self.clients.epoch = self.world.now() + ms(100) + Duration::from_secs_f64(self.workload.warmup_s);
     }
 
@@ -241,7 +242,7 @@ impl Experiment<'_> {
         let total = self.workload.objects.into();
         let progress = |done: u32| (self.progress)(Progress { stage: "census", done: done.into(), total });
         // The checker reports a census that is not complete.
-        self.clients.census(&mut self.world, &nodes, (BATCH, 0), progress);
+        self.clients.census(&mut self.world, &nodes, (batch(self.workload), 0), progress);
     }
 
     fn wait_until(&mut self, condition: impl Fn(&World<Job>) -> bool) {
@@ -298,4 +299,8 @@ impl Totals {
 
 fn id(node: usize) -> NodeId {
     NodeId(node as u16)
+}
+
+fn batch(workload: &Workload) -> u32 {
+    (BATCH_BYTES / workload.value_bytes[1].max(1)).clamp(1, BATCH_OBJECTS) as u32
 }
