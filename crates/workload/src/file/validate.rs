@@ -2,7 +2,7 @@
 
 use super::{Network, Pick, Stream, Workload};
 use crate::{Action, Fault, Target};
-use harbor_core::client::{MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_WRITE_BYTES};
+use harbor_core::client::{MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_READ_BYTES, MAX_WRITE_BYTES};
 
 /// The history keeps node and stream numbers in 16 bits.
 const MAX_NODES: usize = u16::MAX as usize;
@@ -114,6 +114,12 @@ impl Workload {
         table.require((1..=limit).contains(&most), "writes", &count)?;
         let fits = stream.writes[1] * (self.value_bytes[1] + 64) <= MAX_WRITE_BYTES;
         table.require(fits, "writes", &format!("times `value_bytes` must be under {MAX_WRITE_BYTES}"))?;
+        let fits = most * (self.value_bytes[1] + 64) <= MAX_READ_BYTES;
+        table.require(
+            fits,
+            "reads",
+            &format!("and `writes`, times `value_bytes`, must be under {MAX_READ_BYTES}"),
+        )?;
         for (index, object) in stream.always.iter().enumerate() {
             let fresh = *object < self.objects && !stream.always[..index].contains(object);
             table.require(fresh, "always", "must list distinct objects, each below `objects`")?;
