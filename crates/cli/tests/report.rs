@@ -1,5 +1,6 @@
 //! The HTML report, from a simulated run to what a real browser shows.
 
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Output};
 
@@ -33,8 +34,12 @@ fn shown(dir: &Path, page: &str) -> Option<String> {
     browser.arg(format!("--user-data-dir={}", dir.join("browser").display()));
     let Ok(output) = browser.args(["--enable-logging=stderr", "--dump-dom"]).arg(dir.join(page)).output()
     else {
-        assert!(std::env::var_os("CI").is_none(), "Chromium is not installed");
-        eprintln!("SKIPPED: Chromium is not installed; scripts/test-tools.sh installs it");
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "Chromium is not installed");
+        // Past the test runner's capture, so that it shows though the test passes.
+        let _ = writeln!(
+            std::io::stderr(),
+            "SKIPPED: Chromium is not installed; scripts/test-tools.sh installs it"
+        );
         return None;
     };
     let (dom, log) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));

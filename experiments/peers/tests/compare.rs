@@ -1,5 +1,6 @@
 //! The whole comparison, in small, on real servers.
 
+use std::io::Write;
 use std::process::Command;
 
 const WORKLOAD: &str = r#"
@@ -15,8 +16,9 @@ const WORKLOAD: &str = r#"
 
 fn compare(store: &str, program: Option<&str>, contenders: &[&str]) {
     if program.is_some_and(|program| Command::new(program).arg("--version").output().is_err()) {
-        assert!(std::env::var_os("CI").is_none(), "{store} is not installed");
-        return eprintln!("SKIPPED: {store} is not installed");
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "{store} is not installed");
+        // Past the test runner's capture, so that it shows though the test passes.
+        return drop(writeln!(std::io::stderr(), "SKIPPED: {store} is not installed"));
     }
     let workload = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&workload, WORKLOAD).unwrap();
