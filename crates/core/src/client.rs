@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::time::Duration;
 
-/// Once failures stop, no transaction is retried more often than this. `docs/promises.md` has the argument.
+/// Once failures stop, no transaction is retried more often than this. `journal/discovery.md` has the argument.
 pub const MAX_RETRIES: u8 = 8;
 /// The most that one object may hold.
 pub const MAX_OBJECT_BYTES: usize = 1 << 20;

@@ -19,7 +19,6 @@ mod convener;
 mod deal;
 mod errands;
 mod follower;
-
 mod leader;
 mod message;
 #[cfg(test)]
