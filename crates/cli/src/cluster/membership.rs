@@ -58,15 +58,7 @@ impl Cluster {
         {
             bail!("this cluster has no node {id}");
         }
-        let staying =
-            Vec::from_iter(status.nodes.iter().filter(|node| node.member && !nodes.contains(&node.id)));
-        let up = staying.iter().filter(|node| node.state == State::Up).count();
-        ensure!(
-            2 * up > staying.len(),
-            "that would leave {}, of which {up} up: too few to serve. \
-             Bring nodes back, or remove those that are down first",
-            count(staying.len(), "member")
-        );
+        self.await_majority_without(nodes)?;
         self.insist(&Command::Remove(nodes.to_vec()), |status| {
             nodes.iter().all(|&id| !is_member(status, id))
         })?;
@@ -75,6 +67,29 @@ impl Cluster {
             config.nodes.retain(|node| !nodes.contains(&node.id));
             Ok(())
         })
+    }
+
+    /// Refuses unless most of those who stay are up. In a view change few are, so it waits if most answer.
+    fn await_majority_without(&self, leaving: &[NodeId]) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            let survey = self.block_on(Survey::take(&self.client));
+            let status = survey.status(self.config());
+            let staying =
+                Vec::from_iter(status.nodes.iter().filter(|node| node.member && !leaving.contains(&node.id)));
+            let up = staying.iter().filter(|node| node.state == State::Up).count();
+            if 2 * up > staying.len() {
+                return Ok(());
+            }
+            let answering = staying.iter().filter(|node| survey.reports.contains_key(&node.id)).count();
+            ensure!(
+                2 * answering > staying.len() && start.elapsed() < START_PATIENCE,
+                "that would leave {}, of which {up} up: too few to serve. \
+                 Bring nodes back, or remove those that are down first",
+                count(staying.len(), "member")
+            );
+            std::thread::sleep(Duration::from_millis(100));
+        }
     }
 
     /// Starts a cluster that is waiting for missing members. Without `confirmed`, only says what that risks.
