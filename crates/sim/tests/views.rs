@@ -205,3 +205,21 @@ fn a_rolling_restart_refuses_nothing_on_other_nodes() {
     }
     story.expect("berth", expected);
 }
+
+#[test]
+fn a_slow_minority_with_the_leader_in_it_gives_up_the_lead_and_gets_no_roles() {
+    let mut story = Story::with(Setup::new(9).spread(3, 1));
+    story.run_for(ms(10_000));
+    let (leader, hub) = (story.leader().unwrap(), story.view().cells[1].hub);
+    let mut slow = vec![leader];
+    slow.extend(story.nodes().into_iter().filter(|&id| id != leader && id != hub).take(3));
+    slow.iter().for_each(|&id| story.slow(id, ms(225)));
+    story.run_until("a quick node leads", |story| story.leader().is_some_and(|id| !slow.contains(&id)));
+    story.run_for(ms(3000));
+    let before = story.view().id;
+    story.restart(hub);
+    story.run_until("the next view is dealt", |story| story.view().id > before);
+    assert!(slow.iter().all(|id| !story.view().holders.contains_key(id)), "{}", story.describe());
+    let quick = story.nodes().into_iter().find(|id| !slow.contains(id) && *id != hub).unwrap();
+    story.commit(quick, txn().add("berth", 1));
+}

@@ -123,15 +123,15 @@ impl Admission {
         }
         (self.knows_of_a_cluster, self.refusal) = (true, None);
         follower.hear_leader(cx, beat.leader.id, beat.rank);
-        self.answer(cx, beat.leader.id);
+        self.answer(cx, beat.leader.id, Some(beat.sent_us));
     }
 
-    pub fn answer(&self, cx: &mut Context, leader: NodeId) {
+    pub fn answer(&self, cx: &mut Context, leader: NodeId, beat_sent_us: Option<u64>) {
         let Admission { admitted, retiring, .. } = *self;
         let answer = match &self.place {
             Place::Outside { seat, .. } => Message::Knock(*seat),
             Place::Seated(group) => {
-                Message::Ack(Ack { seat: group.seat(), term: group.term(), admitted, retiring })
+                Message::Ack(Ack { seat: group.seat(), term: group.term(), admitted, retiring, beat_sent_us })
             }
         };
         cx.send(leader, answer);

@@ -71,6 +71,8 @@ pub(super) struct Pace {
     pub patience: Duration,
     /// The same, once there is other evidence against it. Also the gap between two ranks' campaigns.
     pub grace: Duration,
+    /// A node whose round trips are longer by this much than they might be is on a slow link.
+    pub lag: Duration,
     /// Between heartbeats to the few whose failure, or whose help, cannot wait.
     pub fast_beat: Duration,
     /// Between heartbeats to everybody else. It grows with the cluster, to bound the cost of idling.
@@ -87,6 +89,7 @@ impl Pace {
         Pace {
             patience: unit + timing.widest_rtt,
             grace: unit / 4 + timing.widest_rtt,
+            lag: unit / 4 + 2 * timing.widest_rtt,
             fast_beat: unit / 8,
             slow_beat: unit / 8 * (members as u32 / 60).clamp(2, 16),
             calm: unit * 10,

@@ -197,7 +197,7 @@ impl Control {
         self.admission.retiring = true;
         match (&mut self.leader, self.follower.leader) {
             (Some((_, leader)), _) => leader.note_news(),
-            (None, Some(leader)) if self.admission.admitted => self.admission.answer(cx, leader),
+            (None, Some(leader)) if self.admission.admitted => self.admission.answer(cx, leader, None),
             _ => {}
         }
     }
@@ -228,7 +228,7 @@ impl Control {
         if self.admission.tick(cx, store) {
             self.changed = true;
             if let Some(leader) = self.follower.leader {
-                self.admission.answer(cx, leader);
+                self.admission.answer(cx, leader, None);
             }
         }
         self.follow_raft(cx);

@@ -57,6 +57,8 @@ pub(crate) struct Beat {
     pub at: Position,
     pub commit: u64,
     pub rank: Rank,
+    /// On the leader's clock. It comes back in the answer.
+    pub sent_us: u64,
 }
 
 /// A follower's place in the line of succession.
@@ -74,6 +76,8 @@ pub(crate) struct Ack {
     pub admitted: bool,
     /// It is about to stop.
     pub retiring: bool,
+    /// Of the heartbeat that this answers, if it answers one.
+    pub beat_sent_us: Option<u64>,
 }
 
 /// Between nodes without a leader and the one that convenes a cold start.

@@ -212,7 +212,13 @@ impl Dealing {
         };
         let up = answering(Standing::Admitted);
         let leader = state.address(cx.io.me)?;
-        let allowed = up.iter().filter(|(member, _)| self.retreat.allows(member, leader)).copied().collect();
+        let allowed: Vec<_> =
+            up.iter().filter(|(member, _)| self.retreat.allows(member, leader)).copied().collect();
+        // Everybody waits for a role holder, so a minority on slow links gets no roles.
+        let near = watch.best_round_trip(cx.io.me) + cx.pace.lag;
+        let mut quick = allowed.clone();
+        quick.retain(|(member, _)| watch.peers[&member.id].round_trip <= near);
+        let allowed = if 2 * quick.len() > allowed.len() { quick } else { allowed };
         let eligible =
             [allowed, up.clone(), answering(Standing::Retiring)].into_iter().find(|l| !l.is_empty())?;
         let settings = &cx.io.settings;

@@ -30,13 +30,14 @@ pub(super) struct Leader {
     news: bool,
     next_decision: Time,
     next_handover: Time,
+    elected: Time,
 }
 
 impl Leader {
     /// The `ousted` leader has been silent for a while already, which counts against it.
     pub fn new(cx: &mut Context, group: &Group, ousted: Option<NodeId>) -> Leader {
         cx.io.reached("views: elected");
-        let mut leader = Leader::default();
+        let mut leader = Leader { elected: cx.now, ..Leader::default() };
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
             leader.link_broken(cx, group, ousted);
@@ -72,6 +73,7 @@ impl Leader {
         match message {
             Message::Ack(ack) if ack.term == group.term() && ack.seat.node() == from => {
                 self.news |= peer.hear(cx.now, (sender, ack.seat), Standing::of(&ack));
+                ack.beat_sent_us.into_iter().for_each(|sent| peer.note_round_trip(cx.now - Time(sent)));
                 self.hear_ack(cx, group, ack);
             }
             Message::Knock(seat) if seat.node() == from && seat.0 != 0 => {
@@ -136,7 +138,10 @@ impl Leader {
             return cx.now;
         }
         let state = group.state();
-        if retiring || state.leaving.contains(&cx.io.me) || !state.is_member(cx.io.me) {
+        // Where every link is slow, each leader will think so. A term's least length keeps that harmless.
+        let lags =
+            cx.now - self.elected > 2 * cx.pace.calm && self.watch.best_round_trip(cx.io.me) > cx.pace.lag;
+        if retiring || lags || state.leaving.contains(&cx.io.me) || !state.is_member(cx.io.me) {
             self.hand_over(cx, group);
         }
         if let Some(entry) = self.next_entry(cx, group) {
@@ -160,8 +165,10 @@ impl Leader {
             node != cx.io.me && peer.is_up() && caught_up && stays
         };
         let peers = self.watch.peers.iter().filter(fit);
+        let near = self.watch.best_round_trip(cx.io.me) + cx.pace.lag;
         let heir =
-            peers.min_by_key(|(_, peer)| (!peer.rank.officer, peer.rank.number)).map(|(&node, _)| node);
+            peers.min_by_key(|(_, peer)| (peer.round_trip > near, !peer.rank.officer, peer.rank.number));
+        let heir = heir.map(|(&node, _)| node);
         if let Some(heir) = heir.filter(|_| cx.now >= self.next_handover && group.is_idle()) {
             cx.io.reached("views: handed over the leadership");
             self.next_handover = cx.now + cx.pace.patience;

@@ -32,6 +32,8 @@ pub(super) struct Peer {
     hinted: bool,
     /// About its slowest answer of the last few hundred.
     slowest: Duration,
+    /// About its quickest of the last dozen: what its links cost, and not what a moment's work does.
+    pub round_trip: Duration,
     pub down_since: Option<Time>,
     pub rank: Rank,
 }
@@ -64,6 +66,10 @@ impl Peer {
         self.hinted || self.silent_for(now) >= patience / 2
     }
 
+    pub fn note_round_trip(&mut self, took: Duration) {
+        self.round_trip = took.min(self.round_trip + took / 12);
+    }
+
     /// Whether `seat` may still be alive.
     pub fn may_hold(&self, seat: Seat) -> bool {
         self.identity.map_or(seat != Seat::vacant(seat.node()), |(_, own)| own == seat)
@@ -79,6 +85,7 @@ impl Peer {
             standing,
             answered: Some(now),
             rank: self.rank,
+            round_trip: self.round_trip,
             ..Peer::default()
         };
         news
@@ -182,6 +189,13 @@ impl Watch {
         }
     }
 
+    /// The round trip to the nearest other node that is up. If even that is long, the leader's links are slow.
+    pub fn best_round_trip(&self, me: NodeId) -> Duration {
+        let others =
+            self.peers.iter().filter(|&(&node, peer)| node != me && peer.is_up() && peer.answered.is_some());
+        others.map(|(_, peer)| peer.round_trip).min().unwrap_or_default()
+    }
+
     pub fn next_beat(&self) -> Time {
         self.next_fast_beat
     }
@@ -232,6 +246,7 @@ fn send_beat(cx: &mut Context, group: &Group, node: NodeId, peer: &mut Peer) {
         at: group.at(),
         commit: to.map_or(0, |seat| group.commit_for(seat)),
         rank: peer.rank,
+        sent_us: cx.now.0,
     };
     cx.send(node, Message::Beat(beat));
 }
