@@ -1,7 +1,7 @@
 //! Whether to accept another transaction.
 //!
 //! A queue adds waiting and no capacity. But a burst, a hot object or a stall makes a queue that soon drains,
-//! and must be accepted. Overload differs in that even the *quickest* commits are slow, and keep getting slower.
+//! and must be accepted. Overload differs in that a long queue *keeps growing* while transactions commit.
 //! Then the member holds no more transactions than it commits in a moment, and refuses the rest.
 
 use crate::Time;
@@ -10,12 +10,12 @@ use std::time::Duration;
 /// Writes that are recorded and not yet durable, at most.
 const MAX_BYTES: usize = 64 << 20;
 const PERIOD: Duration = Duration::from_millis(500);
-/// Overload begins when nothing in a whole period commits faster than this,
-const OVERLOADED: Duration = Duration::from_secs(1);
-/// and so many periods in a row have each been slower than a slow one before. A stall makes only one such step.
-const RISES: u32 = 4;
-/// From then on, the wait to aim for.
+/// Overload is a long queue that has grown in so many periods in a row. A stall or a burst makes only one step,
+/// and a new view, whose hubs begin with nothing, a few more.
+const RISES: u32 = 6;
+/// The wait to aim for, beyond what the network costs. A queue that takes longer is long.
 const TARGET: Duration = Duration::from_millis(400);
+const ROUND_TRIPS: u32 = 5;
 const LEAST_WINDOW: usize = 32;
 
 #[derive(Default)]
@@ -25,10 +25,9 @@ pub(super) struct Intake {
     bytes: usize,
     period_began: Time,
     commits: usize,
-    quickest: Option<Duration>,
     refused: bool,
-    /// The last period's quickest commit.
-    quickest_before: Duration,
+    /// How many were open when the period began, if that was a long queue.
+    backlog: Option<usize>,
     rises: u32,
 }
 
@@ -48,12 +47,8 @@ impl Intake {
         *self = Intake { window: self.window, bytes: self.bytes, period_began: now, ..Intake::default() };
     }
 
-    /// A wait for a hot object says nothing of this node's load, and the scheduler bounds that line itself.
-    pub fn note_commit(&mut self, waited: Duration, hot: bool) {
+    pub fn note_commit(&mut self) {
         self.commits += 1;
-        if !hot {
-            self.quickest = Some(self.quickest.map_or(waited, |quickest| quickest.min(waited)));
-        }
     }
 
     pub fn note_bytes_recorded(&mut self, bytes: usize) {
@@ -65,24 +60,21 @@ impl Intake {
     }
 
     /// Returns whether overload has just begun.
-    pub fn review(&mut self, now: Time) -> bool {
+    pub fn review(&mut self, now: Time, open: usize, widest_rtt: Duration) -> bool {
         let elapsed = now - self.period_began;
         if elapsed < PERIOD || self.commits == 0 {
             return false;
         }
-        let quickest = self.quickest.unwrap_or_default();
-        let before = std::mem::replace(&mut self.quickest_before, quickest);
-        self.rises = if before >= TARGET && quickest > before { self.rises + 1 } else { 0 };
-        let sustainable = (self.commits as f64 * TARGET.div_duration_f64(elapsed)) as usize;
-        let was_open = self.window.is_none();
-        self.window = match self.window {
-            None if quickest < OVERLOADED || self.rises < RISES => None,
-            Some(_) if quickest < TARGET && !self.refused => None,
-            Some(window) if quickest < TARGET / 2 => Some(window + window / 2),
-            _ => Some(sustainable.max(LEAST_WINDOW)),
-        };
-        (self.period_began, self.commits, self.quickest, self.refused) = (now, 0, None, false);
-        was_open && self.window.is_some()
+        // While waits are shorter than the target, this exceeds the window that gave them. So the window opens.
+        let target = TARGET + widest_rtt * ROUND_TRIPS;
+        let sustainable = LEAST_WINDOW.max((self.commits as f64 * target.div_duration_f64(elapsed)) as usize);
+        let grew = self.backlog.is_some_and(|before| open > before + self.commits / 8);
+        self.rises = if grew { self.rises + 1 } else { 0 };
+        let begins = self.window.is_none() && self.rises >= RISES;
+        self.window = (begins || (self.window.is_some() && self.refused)).then_some(sustainable);
+        self.backlog = (open > sustainable).then_some(open);
+        (self.period_began, self.commits, self.refused) = (now, 0, false);
+        begins
     }
 }
 
@@ -99,7 +91,7 @@ mod tests {
         for step in 0..steps {
             let (now, (arriving, capacity)) = (Time(step * 10_000), load(step));
             for submitted in open.drain(..capacity.min(open.len())) {
-                intake.note_commit(now - submitted, false);
+                intake.note_commit();
                 if step + 100 >= steps {
                     longest = longest.max(now - submitted);
                 }
@@ -111,7 +103,7 @@ mod tests {
                     refusals.push(step);
                 }
             }
-            intake.review(now);
+            intake.review(now, open.len(), Duration::ZERO);
         }
         (refusals, longest)
     }
@@ -126,12 +118,12 @@ mod tests {
     #[test]
     fn overload_is_refused_so_that_waits_stay_short() {
         let (refusals, longest) = run(2000, |_| (20, 10));
-        assert!(refusals[0] < 400 && longest < TARGET * 3 / 2, "from step {}, {longest:?}", refusals[0]);
+        assert!(refusals[0] < 500 && longest < TARGET * 3 / 2, "from step {}, {longest:?}", refusals[0]);
     }
 
     #[test]
     fn refusals_end_with_the_overload() {
         let (refusals, longest) = run(2500, |step| (if step < 2000 { 20 } else { 8 }, 10));
-        assert!(refusals.last() < Some(&2050) && longest < TARGET / 10);
+        assert!(refusals.last() < Some(&2050) && longest < TARGET / 5);
     }
 }

@@ -164,7 +164,7 @@ impl Member {
         // Time for which this node was paused counts against nobody.
         let elapsed = (io.now - last).min(interval * 2);
         self.stray_relays.clear();
-        if self.intake.review(io.now) {
+        if self.intake.review(io.now, self.txns.len(), io.settings.timing.widest_rtt) {
             io.reached("member: overload narrows the intake");
         }
         self.stop_overrun_bodies(io, elapsed);
@@ -238,7 +238,7 @@ impl Member {
             let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
             txn.record = None;
             if matches!(txn.hold, Hold::Reported) {
-                self.intake.note_commit(io.now - txn.submitted, txn.hot);
+                self.intake.note_commit();
                 self.finish(io, id, Ok(()));
             } else {
                 txn.resume_confirmed(io);

@@ -236,7 +236,6 @@ impl Member {
         let waited = txn.lap(io.now);
         let travel = Duration::from_micros(grant.travel_us).min(waited);
         let line = Duration::from_micros(grant.line_us).min(waited - travel);
-        txn.hot = grant.hot;
         txn.trace.travel += travel;
         txn.trace.line += line;
         txn.trace.directory += waited - travel - line;

@@ -36,8 +36,6 @@ pub(super) struct Txn {
     /// Whether it has ever wanted more than it had asked for.
     pub strayed: bool,
     pub pins: bool,
-    /// Whether its last turn was on a hot object.
-    pub hot: bool,
     /// Under a rival scheduler, it runs outside its turns.
     pub optimistic: bool,
     pub submitted: Time,
@@ -108,7 +106,6 @@ impl Txn {
             retry_counted: false,
             strayed: false,
             pins: false,
-            hot: false,
             optimistic: rivals::is_optimistic(io.settings.scheduler) && !only_reads,
             submitted: io.now,
             trace: Trace::default(),
