@@ -19,11 +19,12 @@ paces of 600 nodes on one machine (3.55 ms a link), on the same machine, very bu
 | Slack | A plain member's processor time a transaction | Mean wait |
 |---|---|---|
 | None | 136, 127, 128 µs | 0.1 to 0.2 ms |
-| **Half the link's pace** | 119, 115, 114 µs | 0.9 to 1.1 ms |
+| Half the link's pace | 119, 115, 114 µs | 0.9 to 1.1 ms |
 | The whole pace | 115, 111, 124 µs | 1.3 to 1.5 ms |
 
-Half is the default, and `--slack-us` changes it. We had expected more than this tenth. The effect on the whole
-latency was lost in the noise.
+We had expected more than this tenth, and the effect on the whole latency was lost in the noise. Later, two
+clusters run side by side showed another tenth at **1.3 paces**, where the hub's next packet nearly always comes
+first. That is the default, and `--slack-us` changes it.
 
 ## Offered load comes from the seed
 

@@ -45,7 +45,7 @@ pub struct Args {
     /// Leave the nodes' data and logs in place
     #[arg(long)]
     keep_data: bool,
-    /// How long a due transaction may wait for its node's next wake-up [default: half the link pace]
+    /// How long a due transaction may wait for its node's next wake-up [default: 1.3 link paces]
     #[arg(long, value_name = "MICROSECONDS")]
     slack_us: Option<u64>,
     #[command(flatten)]
