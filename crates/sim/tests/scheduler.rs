@@ -3,9 +3,10 @@
 mod cast;
 
 use cast::{cell, port};
-use harbor_core::client::MAX_RETRIES;
+use harbor_core::client::{Failure, MAX_RETRIES};
 use harbor_core::{NodeId, Time};
-use harbor_sim::{Story, Ticket, ms, named, txn};
+use harbor_sim::{Outcome, Story, Ticket, ms, named, txn};
+use std::time::Duration;
 
 /// Every node asks for the berth this many times, each with a stack of its own.
 fn storm(story: &mut Story, berth: &str, each: usize) -> Vec<(NodeId, Ticket)> {
@@ -20,12 +21,14 @@ fn is_pinned(story: &Story, name: &str) -> bool {
     story.node(story.view().root).unwrap().sighting(named(name)).pinned
 }
 
-/// Writes to the tide without pause, so that a slow reader of it keeps losing, until `until` holds.
-fn churn(story: &mut Story, writer: NodeId, until: impl Fn(&Story) -> bool) -> Vec<Ticket> {
+/// Keeps a crowd writing to the tide until `until` holds. No guard is posted against a crowd, so a slow reader
+/// of it keeps losing.
+fn churn(story: &mut Story, until: impl Fn(&Story) -> bool) -> Vec<Ticket> {
+    let writers = [1, 3, 4, 5].map(|index| cell::<3>(story, index).1).concat();
     let (mut writes, start) = (Vec::new(), story.now());
     while !story.happens_within(ms(2), &until) {
         assert!(story.now() - start < ms(20_000), "waited in vain");
-        writes.push(story.submit(writer, txn().add("tide", 1)));
+        writes.extend(writers.iter().map(|&writer| story.submit(writer, txn().add("tide", 1))));
     }
     writes
 }
@@ -110,9 +113,9 @@ fn trap_8_a_parked_request_whose_object_has_left_climbs() {
 #[test]
 fn a_body_that_keeps_losing_takes_the_pin_token_and_commits_within_the_bound() {
     let mut story = Story::with(port());
-    let ((_, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 5));
+    let (_, [alice]) = cell(&story, 0);
     let chase = story.submit(alice, chaser());
-    let writes = churn(&mut story, bob, |story| story.outcome(chase).is_some());
+    let writes = churn(&mut story, |story| story.outcome(chase).is_some());
     assert!(story.expect_commit(chase).trace.retries <= MAX_RETRIES);
     assert_eq!(story.reached("member: a body resorts to the pin token"), 1);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
@@ -122,12 +125,12 @@ fn a_body_that_keeps_losing_takes_the_pin_token_and_commits_within_the_bound() {
 #[test]
 fn trap_11_the_pins_and_the_token_of_a_fenced_holder_are_released() {
     let mut story = Story::with(port());
-    let ((_, [alice]), (_, [carol]), (_, [bob])) = (cell(&story, 0), cell(&story, 2), cell(&story, 5));
+    let ((_, [alice]), (_, [carol])) = (cell(&story, 0), cell(&story, 2));
     story.submit(alice, chaser());
-    let mut writes = churn(&mut story, bob, |story| is_pinned(story, "tide"));
+    let mut writes = churn(&mut story, |story| is_pinned(story, "tide"));
     story.pause(alice);
     let second = story.submit(carol, chaser());
-    writes.extend(churn(&mut story, bob, |story| story.outcome(second).is_some()));
+    writes.extend(churn(&mut story, |story| story.outcome(second).is_some()));
     story.expect_commit(second);
     assert_eq!(story.reached("hub: a fenced member's pins are released"), 1);
     assert_eq!(story.reached("member: a body resorts to the pin token"), 2);
@@ -165,4 +168,82 @@ fn a_read_of_hundreds_of_busy_objects_finishes_and_is_consistent() {
     }
     let read = &story.expect_commit(census.unwrap()).body;
     assert_eq!((0..300).map(|each| read.saw(&name(each))).sum::<i64>(), 0);
+}
+
+/// For `span`, the nodes take turns to ask for the berth, twice a millisecond. `also` is called as often.
+fn stream(story: &mut Story, span: u64, mut also: impl FnMut(&mut Story, usize)) -> Vec<(NodeId, Ticket)> {
+    let (nodes, mut tickets) = (story.nodes(), Vec::new());
+    for number in 0..span as usize * 2 {
+        let node = nodes[number * 37 % nodes.len()];
+        tickets.push((node, story.submit(node, txn().add("berth", 1))));
+        also(story, number);
+        story.run_for(ms(1) / 2);
+    }
+    tickets
+}
+
+/// The longest that nine in ten of them waited for their objects.
+fn usual_wait(story: &mut Story, tickets: impl Iterator<Item = Ticket>) -> Duration {
+    let traces = tickets.map(|ticket| story.expect_commit(ticket).trace);
+    let mut waits: Vec<_> = traces.map(|trace| trace.directory + trace.travel + trace.line).collect();
+    waits.sort();
+    waits[waits.len() * 9 / 10]
+}
+
+#[test]
+fn an_overloaded_object_delays_and_at_last_refuses_only_its_own() {
+    let mut story = Story::with(port());
+    let (nodes, mut lifts) = (story.nodes(), Vec::new());
+    let tickets = stream(&mut story, 1500, |story, number| {
+        lifts.push(story.submit(nodes[number * 23 % 60], txn().add("crane", 1).work(ms(2))));
+    });
+    let wait = usual_wait(&mut story, tickets.into_iter().map(|(_, ticket)| ticket));
+    assert!(wait < ms(50), "the berth's transactions wait {wait:?}");
+    let refusal = Outcome::Failed(Failure::Overloaded);
+    let refused = lifts.iter().filter(|&&ticket| story.wait_for(ticket).outcome == refusal).count();
+    assert!(refused > 0);
+    story.expect("crane", (lifts.len() - refused) as i64);
+}
+
+#[test]
+fn a_member_on_a_slow_link_is_not_visited_on_every_lap() {
+    let mut story = Story::with(port());
+    let (_, [laggard]) = cell(&story, 3);
+    story.slow(laggard, ms(40));
+    let tickets = stream(&mut story, 4000, |_, _| {});
+    // Its hub needs two turns to notice.
+    let others = tickets[1000..].iter().filter(|(node, _)| *node != laggard);
+    let wait = usual_wait(&mut story, others.map(|&(_, ticket)| ticket));
+    assert!(wait < ms(50), "the others wait {wait:?}");
+    tickets.iter().for_each(|&(_, ticket)| _ = story.expect_commit(ticket));
+    story.expect("berth", 8000);
+}
+
+#[test]
+fn a_stall_of_a_second_is_worked_off_with_no_refusal() {
+    let mut story = Story::with(port().with(|settings| settings.timing.suspect_after = ms(5000)));
+    let (hub, []) = cell(&story, 3);
+    let tickets = stream(&mut story, 3000, |story, number| match number {
+        1000 => story.pause(hub),
+        3000 => story.resume(hub),
+        _ => {}
+    });
+    let wait = usual_wait(&mut story, tickets[4000..].iter().map(|&(_, ticket)| ticket));
+    assert!(wait < ms(50), "half a second later they still wait {wait:?}");
+    tickets.iter().for_each(|&(_, ticket)| _ = story.expect_commit(ticket));
+}
+
+#[test]
+fn a_body_that_has_lost_twice_is_guarded_and_needs_no_token() {
+    let mut story = Story::with(port());
+    let ((_, [alice]), (_, [bob, carol]), (_, [dave])) = (cell(&story, 0), cell(&story, 3), cell(&story, 5));
+    let chase = story.submit(alice, chaser());
+    let mut writes = Vec::new();
+    while !story.happens_within(ms(10), |story| story.outcome(chase).is_some()) {
+        writes.push(story.submit([bob, dave, carol, dave][writes.len() % 4], txn().add("tide", 1)));
+    }
+    assert!((2..=4).contains(&story.expect_commit(chase).trace.retries));
+    assert!(story.reached("scheduler: a writer waits for a guard") > 0);
+    writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
+    story.expect("tide", 1_000_000 + writes.len() as i64);
 }

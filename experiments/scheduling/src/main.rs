@@ -43,7 +43,9 @@ struct Options {
 
 fn main() {
     let options = Options::parse();
-    println!("load,p50_ms,p99_ms,p999_ms,last_p99_ms,refused,hot_percent,special_p99_ms,special_refused");
+    println!(
+        "load,p50_ms,p99_ms,p999_ms,last_p99_ms,refused,hot_percent,special_p99_ms,special_refused,counted_percent"
+    );
     for &load in &options.loads {
         let mut rng = fastrand::Rng::with_seed(options.seed);
         let txns = load.draw(&mut rng, options.span, WARM);
@@ -54,7 +56,8 @@ fn main() {
         let last = waits(false, options.span - 500.0, options.span);
         print!("{load:?},{:.1},{:.1},{:.1},{:.1},", all.at(0.5), all.at(0.99), all.at(0.999), last.at(0.99));
         let hot = 100.0 * model.hot as f64 / txns.len() as f64;
-        println!("{},{hot:.1},{:.1},{}", all.refused, special.at(0.99), special.refused);
+        let counted = 100.0 - 100.0 * model.uncounted as f64 / txns.len() as f64;
+        println!("{},{hot:.1},{:.1},{},{counted:.1}", all.refused, special.at(0.99), special.refused);
         if options.timeline {
             let starts = (0..options.span as u32).step_by(200).map(f64::from);
             println!("# {:.0?}", starts.map(|at| waits(false, at, at + 200.0).at(0.99)).collect::<Vec<_>>());

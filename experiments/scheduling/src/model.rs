@@ -54,6 +54,7 @@ pub struct Model<'a> {
     /// From due until run. `None` if it was refused.
     pub waits: Vec<Option<f64>>,
     pub hot: usize,
+    pub uncounted: usize,
 }
 
 impl<'a> Model<'a> {
@@ -77,6 +78,7 @@ impl<'a> Model<'a> {
             offered: Vec::new(),
             waits,
             hot: 0,
+            uncounted: 0,
         };
         model.play();
         model
@@ -151,13 +153,25 @@ impl<'a> Model<'a> {
     fn offer(&mut self, id: usize) {
         self.offered.push(id);
         let txn = &self.txns[id];
-        let claim =
-            |&(object, mode): &(u32, Mode)| Claim { object: ObjectId(object.into()), mode, hot: false };
+        let claim = |&(object, mode): &(u32, Mode)| Claim { object: id_of(object), mode, hot: false };
         let (member, claims) = (NodeId(txn.node as u16), txn.objects.iter().map(claim).collect());
         let lag_us = self.network.lag_us(txn.node);
-        let request = Request { ticket: self.ticket(id), member, claims, priority: 0, age_us: 0, lag_us };
-        if let Offer::Admit(request) = self.scheduler.offer(&mut self.io, Box::new(request)) {
-            self.admit(&request);
+        let request = Request {
+            ticket: self.ticket(id),
+            member,
+            claims,
+            priority: 0,
+            age_us: 0,
+            lag_us,
+            guarded: None,
+        };
+        match self.scheduler.offer(&mut self.io, Box::new(request)) {
+            Offer::Admit(request) => self.admit(&request),
+            Offer::Uncounted(request) => {
+                self.uncounted += 1;
+                self.admit(&request);
+            }
+            Offer::Parked | Offer::Refuse(_) => {}
         }
     }
 
@@ -176,7 +190,7 @@ impl<'a> Model<'a> {
         let granted = self.at_cell(cell, at_hub) + self.network.leaf(&mut self.rng, node, hot);
         let ran = self.at_cell(cell, granted.max(relayed) + body);
         for claim in &request.claims {
-            let object = &mut self.objects[claim.object.0 as usize];
+            let object = &mut self.objects[index_of(claim.object)];
             match claim.mode {
                 Mode::Write => {
                     *object = Object { node: node as u16, written: ran as f32, ..Object::default() }
@@ -196,7 +210,7 @@ impl<'a> Model<'a> {
     /// When an object gets to a member's hub, or by relay to the member itself.
     fn bring(&mut self, claim: &Claim, to: usize) -> Way {
         let (now, network, rng) = (self.now(), &self.network, &mut self.rng);
-        let Object { node, written, read, copies } = self.objects[claim.object.0 as usize];
+        let Object { node, written, read, copies } = self.objects[index_of(claim.object)];
         let (node, written, from) = (usize::from(node), f64::from(written), usize::from(node) / CELL);
         let has_readers = claim.mode == Mode::Write && read > 0.0;
         if node == to && !has_readers {
@@ -239,4 +253,13 @@ impl Stall {
 
 fn fresh_scheduler(io: &Io) -> Scheduler {
     Scheduler::new(io, Level::Root, (0..NODES / CELL).map(|cell| cell / CELLS_IN_SITE).collect())
+}
+
+/// Real ids are hashes. These keep the index in their top bits.
+fn id_of(index: u32) -> ObjectId {
+    ObjectId(u64::from(index) << 32 | u64::from(index).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32)
+}
+
+fn index_of(object: ObjectId) -> usize {
+    (object.0 >> 32) as usize
 }

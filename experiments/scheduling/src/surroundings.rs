@@ -1,8 +1,8 @@
 //! Stand-ins for the private parts of `harbor-core` that the scheduler's source names.
 
 pub mod directory {
-    use harbor_core::client::Mode;
-    use harbor_core::{NodeId, ObjectId};
+    use harbor_core::client::{Mode, TxnId};
+    use harbor_core::{NodeId, ObjectId, Time};
 
     pub type CellId = u16;
 
@@ -11,7 +11,7 @@ pub mod directory {
         Root,
     }
 
-    #[derive(Clone, Copy, PartialEq, Eq, Hash)]
+    #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
     pub struct Ticket {
         pub cell: CellId,
         pub number: u64,
@@ -24,6 +24,13 @@ pub mod directory {
         pub priority: u8,
         pub age_us: u64,
         pub lag_us: u32,
+        pub guarded: Option<TxnId>,
+    }
+
+    impl Request {
+        pub fn born(&self, now: Time) -> i64 {
+            now.0 as i64 - self.age_us as i64
+        }
     }
 
     #[derive(Clone, Copy)]
@@ -50,4 +57,5 @@ pub mod io {
 
 pub mod table {
     pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
+    pub type Set<K> = rustc_hash::FxHashSet<K>;
 }

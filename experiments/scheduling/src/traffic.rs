@@ -73,7 +73,7 @@ impl Load {
                 objects.push(want);
             }
         }
-        Txn { due, node: rng.usize(..NODES), objects, body: 0.002, special: false }
+        Txn { due, node: rng.usize(..NODES), objects, body: 0.01, special: false }
     }
 
     fn pick(self, rng: &mut Rng, due: f64) -> usize {

@@ -96,6 +96,8 @@ pub(crate) struct Request {
     allowance: Allowance,
     /// Whether it runs under the pin token.
     pins: bool,
+    /// Whether it asks the root to hold younger writers back.
+    guarded: bool,
     age_us: u64,
 }
 

@@ -43,7 +43,8 @@ impl Gate {
         request: Box<Request>,
         covers: impl Fn(&Claim) -> bool,
     ) -> Option<Decision> {
-        if request.pin.is_some() || !request.claims.iter().all(covers) {
+        let seeks_root = self.level != Level::Root && self.scheduler.needs_root(&request);
+        if seeks_root || request.pin.is_some() || !request.claims.iter().all(covers) {
             return Some(Decision::Climb(request));
         }
         let request = self.unless_pinned(io, request)?;
@@ -57,6 +58,11 @@ impl Gate {
 
     /// The next held request whose time has come. Carry out each decision before asking for another.
     pub fn release(&mut self, io: &mut Io, covers: impl Fn(&Claim) -> bool) -> Option<Decision> {
+        while let Some(request) = self.scheduler.next_unguarded(io.now) {
+            if let Some(decision) = self.arrive(io, request, &covers) {
+                return Some(decision);
+            }
+        }
         loop {
             let (request, counted_by) = match self.unblocked.pop_front() {
                 Some(request) => (request, None),

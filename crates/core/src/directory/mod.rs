@@ -17,8 +17,8 @@ pub(crate) use gate::{Decision, Gate};
 pub(crate) use tree::{Level, Link, Tree};
 pub(crate) use vertex::Vertex;
 
-use crate::client::Mode;
-use crate::{NodeId, ObjectId};
+use crate::client::{Mode, TxnId};
+use crate::{NodeId, ObjectId, Time};
 use serde::{Deserialize, Serialize};
 
 /// An index into `View::cells`.
@@ -45,6 +45,15 @@ pub(crate) struct Request {
     pub lag_us: u32,
     /// Set if its transaction holds the pin token, or wants it: the ticket of the first such request.
     pub pin: Option<Ticket>,
+    /// Set if its body discovers objects and has lost a run. The root then guards what it has read.
+    pub guarded: Option<TxnId>,
+}
+
+impl Request {
+    /// When its transaction was submitted, roughly, by this node's clock.
+    pub fn born(&self, now: Time) -> i64 {
+        (now.0 as i64).saturating_sub_unsigned(self.age_us)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

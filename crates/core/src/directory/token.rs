@@ -20,8 +20,7 @@ impl Token {
         if *self.holder.get_or_insert(pin) == pin {
             return Some(request);
         }
-        let born = (now.0 as i64).saturating_sub_unsigned(request.age_us);
-        self.queue.insert((born, request.ticket), request);
+        self.queue.insert((request.born(now), request.ticket), request);
         None
     }
 

@@ -7,6 +7,7 @@
 use super::lines::Lines;
 use super::spot::Spot;
 use super::tour::{Parked, Tour};
+use crate::table::Set;
 use crate::{ObjectId, Time};
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ const PATIENCE: u32 = 4;
 const VOTES_AGAINST: u32 = 4;
 /// By what factor its backlog must exceed every other. Under Zipf's law the first two differ by 2 at most.
 const STANDS_OUT: f32 = 4.0;
-/// How many parked requests are looked at, to find the runner-up.
+/// How many parked requests are looked at, to judge an object.
 const SAMPLE: usize = 256;
 
 /// Some object is always the slowest. Exile costs every request that it shares, so it must stand far out.
@@ -25,7 +26,15 @@ pub(super) fn is_deserved(object: ObjectId, tour: &Tour, lines: &Lines) -> bool 
     let others = tour.parked().filter(|parked| !parked.wants(object)).take(SAMPLE);
     let spots = others.flat_map(Parked::hot_objects).filter_map(|other| lines.find_spot(other));
     let Some(runner_up) = spots.map(Spot::backlog).reduce(f32::max) else { return false };
-    spot.window.is_slow() || spot.backlog() > runner_up.max(1.0) * STANDS_OUT
+    let stands_out = spot.window.is_slow() || spot.backlog() > runner_up.max(1.0) * STANDS_OUT;
+    stands_out && !is_entangled(object, tour)
+}
+
+/// Whether its requests want many other hot objects too. Those lose less by waiting than by being dragged.
+fn is_entangled(object: ObjectId, tour: &Tour) -> bool {
+    let own: Vec<_> = tour.parked().filter(|parked| parked.wants(object)).take(SAMPLE).collect();
+    let company: Set<_> = own.iter().flat_map(|parked| parked.hot_objects()).collect();
+    company.len() > 8 + own.len() / 2
 }
 
 /// Finds the object that the common tour waits for most of the time, by a running majority vote.

@@ -2,8 +2,9 @@
 
 use super::route::Stop;
 use super::spot::Spot;
+use super::turnaround::Turnaround;
 use crate::client::Mode;
-use crate::directory::Claim;
+use crate::directory::{Claim, Request};
 use crate::table::Map;
 use crate::{ObjectId, Time};
 use std::collections::hash_map::Entry;
@@ -11,6 +12,8 @@ use std::time::Duration;
 
 /// A line of this many turns is congested.
 const LONG_LINE: u32 = 3;
+/// This many parked on one object are a crowd.
+const CROWD: u32 = 8;
 
 /// Invariant: an entry lasts exactly as long as a request is in its line, or is parked and has it marked hot.
 #[derive(Default)]
@@ -30,13 +33,15 @@ struct Line {
 
 impl Lines {
     /// Marks the claims that meet congestion, and returns whether there are any.
-    pub fn mark_hot(&mut self, now: Time, claims: &mut [Claim], stop: Stop, turnaround: Duration) -> bool {
-        let mut any = false;
-        for claim in claims {
-            let line = self.0.get_mut(&claim.object).filter(|line| line.is_congested(claim.mode));
+    pub fn mark_hot(&mut self, now: Time, request: &mut Request, turnaround: &Turnaround) -> bool {
+        // A line holds those who are done until the news is here. Late news must not make everything look hot.
+        let long = (LONG_LINE as f32 * turnaround.lateness()) as u32;
+        let (stop, mut any) = (Stop::of(request), false);
+        for claim in &mut request.claims {
+            let line = self.0.get_mut(&claim.object).filter(|line| line.is_congested(claim.mode, long));
             claim.hot = line.is_some();
             if let Some(line) = line {
-                line.spot.get_or_insert_with(|| Box::new(Spot::new(now, stop, turnaround)));
+                line.spot.get_or_insert_with(|| Box::new(Spot::new(now, stop, turnaround.get())));
                 any = true;
             }
         }
@@ -60,6 +65,10 @@ impl Lines {
                 spot.parked_writers = spot.parked_writers.strict_add_signed(change);
             }
         }
+    }
+
+    pub fn is_crowded(&self, claims: &[Claim]) -> bool {
+        claims.iter().filter_map(|claim| self.find_spot(claim.object)).any(|spot| spot.parked >= CROWD)
     }
 
     /// Whether the claim would wait in a line that has stood still for `long`, or is about to.
@@ -94,6 +103,13 @@ impl Lines {
         }
     }
 
+    /// Counting one request makes those behind it count too. With late news, that would spread to all.
+    pub fn is_busy(&self, object: ObjectId, turnaround: &Turnaround) -> bool {
+        self.0.get(&object).is_some_and(|line| {
+            line.spot.is_some() || line.writers + line.readers >= turnaround.lateness() as u32
+        })
+    }
+
     pub fn knows(&self, object: ObjectId) -> bool {
         self.0.contains_key(&object)
     }
@@ -109,11 +125,11 @@ impl Line {
         self.spot.as_ref().map_or(0, |spot| spot.parked)
     }
 
-    fn is_congested(&self, mode: Mode) -> bool {
+    fn is_congested(&self, mode: Mode, long: u32) -> bool {
         match mode {
-            Mode::Write => self.spot.is_some() || self.turns(mode) >= LONG_LINE,
+            Mode::Write => self.spot.is_some() || self.turns(mode) >= long,
             // Parked readers would hold an object hot for good, however seldom it is written.
-            Mode::Read => self.writers + self.spot.as_ref().map_or(0, |s| s.parked_writers) >= LONG_LINE,
+            Mode::Read => self.writers + self.spot.as_ref().map_or(0, |s| s.parked_writers) >= long,
         }
     }
 

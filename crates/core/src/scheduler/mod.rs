@@ -7,21 +7,23 @@
 //!
 //! | part | owns |
 //! |---|---|
-//! | [`frequency`] | which objects are asked for often, and so are worth following |
+//! | [`repeats`] | which objects keep coming up, and so which requests are worth counting |
 //! | [`lines`] | how many wait for each object, and so which are hot |
 //! | [`spot`] | one hot object: its window, which tour it takes, and whether it is overloaded |
 //! | [`tour`] | parked requests, in the order in which they will go |
 //! | [`exile`] | the evidence that one object holds the common tour up |
 //! | [`laggards`] | members on slow links, and their hot requests between visits |
+//! | [`guards`] | objects that are kept from younger writers, for a body that has lost before |
 //! | [`route`] | the distances between members |
 //! | [`turnaround`] | how long an undisturbed request takes |
 //!
 //! Nothing here affects safety: any order of admission is a correct one.
 
 mod exile;
-mod frequency;
+mod guards;
 mod laggards;
 mod lines;
+mod repeats;
 pub(crate) mod rivals;
 mod route;
 mod spot;
@@ -35,9 +37,10 @@ use crate::io::Io;
 use crate::table::Map;
 use crate::{ObjectId, Time, settings};
 use exile::Blame;
-use frequency::Frequency;
+use guards::Guards;
 use laggards::Laggards;
 use lines::Lines;
+use repeats::Repeats;
 use route::{Route, Stop};
 use smallvec::SmallVec;
 use spot::Leg;
@@ -48,17 +51,17 @@ use turnaround::Turnaround;
 
 /// A body that has lost this many runs to conflicts no longer parks: each lap would cost it another.
 const URGENT_PRIORITY: u8 = 4;
+/// Up to this many in flight, every request is counted. That costs little, and measures the turnaround.
+const ALWAYS_COUNTED: usize = 128;
 /// A line that has stood still for this many turnarounds is stuck.
 const STUCK: u32 = 4;
 /// After this many, a request joins a stuck line like any other. That bounds its wait.
 const MAX_ASIDES: u8 = 3;
-/// Any request is followed to its end while fewer than this are. Beyond that, only those for frequent objects.
-const FOLLOW_ALL_BELOW: usize = 256;
 /// A member lags if its link's round trip exceeds a turnaround by this much.
 const LAG: Duration = Duration::from_millis(5);
 
 pub(crate) struct Scheduler {
-    frequency: Frequency,
+    repeats: Repeats,
     lines: Lines,
     /// Admitted here, and not yet done.
     flights: Map<Ticket, Flight>,
@@ -67,6 +70,7 @@ pub(crate) struct Scheduler {
     /// Hot requests that wait for a stuck line to move, or they would take their hot objects into it.
     set_aside: Map<ObjectId, Vec<Parked>>,
     laggards: Laggards,
+    guards: Guards,
     blame: Blame,
     /// No tour can go on before this, unless a window opens.
     next_look: Time,
@@ -81,6 +85,7 @@ struct Flight {
     admitted: Time,
     undisturbed: bool,
     lagging: bool,
+    guarded: bool,
 }
 
 pub(crate) enum Offer {
@@ -107,12 +112,13 @@ impl Scheduler {
         let timing = &io.settings.timing;
         let across = if level == Level::Root { timing.widest_rtt * 3 / 2 } else { Duration::ZERO };
         Scheduler {
-            frequency: Frequency::new(timing),
+            repeats: Repeats::default(),
             lines: Lines::default(),
             flights: Map::default(),
             tours: VecDeque::new(),
             set_aside: Map::default(),
             laggards: Laggards::default(),
+            guards: Guards::default(),
             blame: Blame::default(),
             next_look: Time::NEVER,
             route: Route::new(sites, timing.widest_rtt),
@@ -120,20 +126,27 @@ impl Scheduler {
         }
     }
 
-    pub fn offer(&mut self, io: &mut Io, mut request: Box<Request>) -> Offer {
+    pub fn offer(&mut self, io: &mut Io, request: Box<Request>) -> Offer {
         if io.settings.scheduler != settings::Scheduler::Sweep {
             return Offer::Uncounted(request);
         }
-        let (stop, turnaround) = (Stop::of(&request), self.turnaround.get());
-        let lag = Some(Duration::from_micros(request.lag_us.into())).filter(|&lag| lag > turnaround + LAG);
+        let lag = self.lag_of(&request);
         for parked in self.laggards.note(request.member, lag) {
             self.join_tour(io.now, parked);
         }
-        if !self.frequency.count(io.now, &request.claims) && self.flights.len() >= FOLLOW_ALL_BELOW {
+        let Some(mut request) = self.guards.pass(io.now, request) else {
+            io.reached("scheduler: a writer waits for a guard");
+            return Offer::Parked;
+        };
+        if lag.is_none() && !self.is_worth_counting(&request) {
             request.claims.iter_mut().for_each(|claim| claim.hot = false);
             return Offer::Uncounted(request);
         }
-        let hot = self.lines.mark_hot(io.now, &mut request.claims, stop, turnaround);
+        let hot = self.lines.mark_hot(io.now, &mut request, &self.turnaround);
+        // A guard would stop a crowd for several round trips, where a tour serves it many times as fast.
+        if request.guarded.is_some() && lag.is_none() && !self.lines.is_crowded(&request.claims) {
+            return Offer::Admit(self.take_off_guarded(io.now, request));
+        }
         if !hot || request.priority >= URGENT_PRIORITY {
             self.take_off(io.now, &request);
             return Offer::Admit(request);
@@ -141,7 +154,7 @@ impl Scheduler {
         let parked = Parked { since: io.now, asides: 0, request };
         // Only a transaction that has not begun is refused: one that has was promised an end.
         if parked.request.priority == 0
-            && parked.hot_objects().any(|hot| self.lines.spot(hot).is_overloaded(io.now))
+            && parked.hot_objects().any(|hot| self.lines.spot(hot).is_overloaded())
         {
             io.reached("scheduler: an overloaded object refuses");
             return Offer::Refuse(parked.request.ticket);
@@ -193,6 +206,11 @@ impl Scheduler {
         None
     }
 
+    /// The next request that waited for a guard. Offer it again.
+    pub fn next_unguarded(&mut self, now: Time) -> Option<Box<Request>> {
+        self.guards.next_released(now)
+    }
+
     /// When [`Scheduler::sweep`] next needs a call, if nothing else happens.
     pub fn next_look(&self) -> Time {
         self.next_look
@@ -201,11 +219,13 @@ impl Scheduler {
     pub fn done(&mut self, now: Time, ticket: Ticket) {
         let Some(flight) = self.flights.remove(&ticket) else { return };
         let took = now - flight.admitted;
-        if flight.undisturbed {
+        if flight.guarded {
+            self.guards.lift(ticket, &flight.claims);
+        } else if flight.undisturbed {
             self.turnaround.sample(now, took);
         }
         for &leg in &flight.legs {
-            self.lines.spot(leg.object).served(leg, took, self.turnaround.get());
+            self.lines.spot(leg.object).served(now, leg, took, self.turnaround.get());
         }
         self.land(now, &flight);
     }
@@ -219,6 +239,23 @@ impl Scheduler {
 
     pub fn is_wanted(&self, object: ObjectId) -> bool {
         self.lines.knows(object)
+    }
+
+    /// Only the root knows what is hot everywhere, so only it can guard objects, or keep a laggard from them.
+    pub fn needs_root(&self, request: &Request) -> bool {
+        request.guarded.is_some() || self.lag_of(request).is_some()
+    }
+
+    fn is_worth_counting(&mut self, request: &Request) -> bool {
+        let repeats = request.claims.iter().fold(false, |any, claim| any | self.repeats.note(claim.object));
+        repeats
+            || request.guarded.is_some()
+            || self.flights.len() < ALWAYS_COUNTED
+            || request.claims.iter().any(|claim| self.lines.is_busy(claim.object, &self.turnaround))
+    }
+
+    fn lag_of(&self, request: &Request) -> Option<Duration> {
+        Some(Duration::from_micros(request.lag_us.into())).filter(|&lag| lag > self.turnaround.get() + LAG)
     }
 
     fn join_tour(&mut self, now: Time, parked: Parked) {
@@ -291,7 +328,15 @@ impl Scheduler {
         request
     }
 
-    fn take_off(&mut self, now: Time, request: &Request) {
+    /// Others will wait for it, so all its objects travel at once.
+    fn take_off_guarded(&mut self, now: Time, mut request: Box<Request>) -> Box<Request> {
+        self.take_off(now, &request).guarded = true;
+        self.guards.post(now, &request);
+        request.claims.iter_mut().for_each(|claim| claim.hot = true);
+        request
+    }
+
+    fn take_off(&mut self, now: Time, request: &Request) -> &mut Flight {
         let lagging = self.laggards.contains(request.member);
         let (mut legs, mut undisturbed) = (Vec::new(), !lagging);
         for claim in &request.claims {
@@ -301,7 +346,8 @@ impl Scheduler {
             }
         }
         let claims = SmallVec::from_slice(&request.claims);
-        self.flights.insert(request.ticket, Flight { claims, legs, admitted: now, undisturbed, lagging });
+        let flight = Flight { claims, legs, admitted: now, undisturbed, lagging, guarded: false };
+        self.flights.entry(request.ticket).insert_entry(flight).into_mut()
     }
 
     fn land(&mut self, now: Time, flight: &Flight) {

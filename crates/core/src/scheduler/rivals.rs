@@ -30,7 +30,7 @@ pub(crate) fn after_conflict(
     let attempt = (timing.widest_rtt + timing.link_pace) * 3 + Duration::from_millis(1);
     match scheduler {
         Scheduler::Backoff => {
-            AfterConflict::Wait((attempt / 4 * (1 << conflicts.min(10))).mul_f64(rng.f64()))
+            AfterConflict::Wait((attempt / 4 * (1 << conflicts.min(13))).mul_f64(rng.f64()))
         }
         // After Sharma, Estrade and Busch. A transaction has low priority, and loses conflicts, until a frame
         // drawn at random from its window; then high priority, and wins them. Each miss doubles the guess at
@@ -43,5 +43,5 @@ pub(crate) fn after_conflict(
 }
 
 /// The paper's constants would give frames of 44 seconds here. These were tuned on the main job.
-const WINDOW_FRAMES: u32 = 4;
-const WINDOW_DRAWS: u32 = 2;
+const WINDOW_FRAMES: u32 = 1;
+const WINDOW_DRAWS: u32 = 1;

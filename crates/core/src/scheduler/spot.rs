@@ -16,9 +16,10 @@ const SLOW_EXILES_LEAD: f32 = 0.9;
 const SINK: f32 = 0.5;
 /// In hops. A healthy object covers about 60 in one lead.
 const SLOW: f32 = 24.0;
-/// A backlog is refused more once it has this many requests, and would take two periods to serve.
+/// A backlog is refused more once it has this many requests, and would take this long to serve.
 const BACKLOG: u32 = 512;
-const PERIOD: Duration = Duration::from_secs(1);
+const OVERLOAD: Duration = Duration::from_secs(4);
+const PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Spot {
     pub parked: u32,
@@ -48,7 +49,7 @@ impl Spot {
             last: at,
             last_mode: Mode::Write,
             window: Window { size: Route::hops_in(turnaround) * LEAD, line: 0.0, legs: 0 },
-            service: Service { period_began: now, served: 0, served_before: [None; 2] },
+            service: Service { last: now, busy: Duration::ZERO, served: 0, rates: [None; 2] },
             exile: Exile::default(),
         }
     }
@@ -63,14 +64,14 @@ impl Spot {
         Leg { object, length, line: self.window.line }
     }
 
-    pub fn served(&mut self, leg: Leg, took: Duration, turnaround: Duration) {
+    pub fn served(&mut self, now: Time, leg: Leg, took: Duration, turnaround: Duration) {
         let lead = match (self.exile.is_on(), self.window.is_slow()) {
             (false, _) => LEAD,
             (true, false) => EXILES_LEAD,
             (true, true) => SLOW_EXILES_LEAD,
         };
         self.window.learn(leg, took, turnaround.mul_f32(lead));
-        self.service.served += 1;
+        self.service.note(now);
     }
 
     /// What is parked, in windows: roughly, the turnarounds that it would take to serve.
@@ -78,8 +79,9 @@ impl Spot {
         self.parked as f32 / self.window.size
     }
 
-    pub fn is_overloaded(&mut self, now: Time) -> bool {
-        self.service.is_overloaded(now, self.parked)
+    pub fn is_overloaded(&self) -> bool {
+        let outlasts = |rate: f32| self.parked as f32 > rate * OVERLOAD.as_secs_f32();
+        self.parked > BACKLOG && self.service.best_rate().is_some_and(outlasts)
     }
 }
 
@@ -112,31 +114,39 @@ impl Window {
 
     /// A leg shows how fast the object can go, at least. The window rises to that at once, and sinks slowly:
     /// most delays are some other object's doing, or a stall, and a shorter window would not have helped.
+    /// Nor would it where the line was far from full.
     fn learn(&mut self, leg: Leg, took: Duration, aim: Duration) {
         let fitting = leg.line * aim.div_duration_f32(took.max(aim / 2));
         if fitting > self.size {
             self.size = fitting;
-        } else if took > aim {
+        } else if took > aim && leg.line * 2.0 > self.size {
             self.size -= (self.size - fitting) * SINK * leg.length / leg.line.max(self.size);
         }
     }
 }
 
+/// How fast an object serves requests. Time in which it stands still hardly counts, since a stall is no overload.
 struct Service {
-    period_began: Time,
-    /// How many requests ran in this period, and in each of the two before, if the spot is that old.
+    last: Time,
+    /// The present period, and how many requests have run in it.
+    busy: Duration,
     served: u32,
-    served_before: [Option<u32>; 2],
+    /// Requests a second, in each of the two periods before.
+    rates: [Option<f32>; 2],
 }
 
 impl Service {
-    /// A burst may be large for a moment, and the cluster may stall for one; neither is overload.
-    fn is_overloaded(&mut self, now: Time, parked: u32) -> bool {
-        if now - self.period_began >= PERIOD {
-            self.served_before = [Some(self.served), self.served_before[0]];
-            (self.period_began, self.served) = (now, 0);
+    fn note(&mut self, now: Time) {
+        self.busy += (now - std::mem::replace(&mut self.last, now)).min(PERIOD / 10);
+        self.served += 1;
+        if self.busy >= PERIOD {
+            self.rates = [Some(self.served as f32 / self.busy.as_secs_f32()), self.rates[0]];
+            (self.busy, self.served) = (Duration::ZERO, 0);
         }
-        let best = self.served_before[0].max(self.served_before[1]);
-        parked > BACKLOG && best.is_some_and(|best| parked / 2 > best.max(self.served))
+    }
+
+    /// Not known until it has served for a while: a burst may be large for a moment.
+    fn best_rate(&self) -> Option<f32> {
+        Some(self.rates[0]?.max(self.rates[1]?))
     }
 }

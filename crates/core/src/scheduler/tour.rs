@@ -5,6 +5,7 @@
 
 use super::route::Stop;
 use crate::directory::Request;
+use crate::table::Map;
 use crate::{ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -61,6 +62,7 @@ impl Tour {
         if self.visiting.is_empty() {
             self.cursor = *self.next_stop()?.0;
             self.visiting = self.stops.remove(&self.cursor)?;
+            self.visiting.make_contiguous().chunks_mut(u128::BITS as usize).for_each(arrange_in_layers);
         }
         self.len -= 1;
         self.visiting.pop_front()
@@ -77,4 +79,23 @@ impl Tour {
     pub fn parked(&self) -> impl Iterator<Item = &Parked> {
         self.visiting.iter().chain(self.stops.values().flatten())
     }
+}
+
+/// Orders one member's requests so that many can run at once: each goes into the first layer in which its hot
+/// objects are free. In arrival order, they would link up into a chain twice as long as the hottest line.
+/// The first request stays first.
+fn arrange_in_layers(requests: &mut [Parked]) {
+    if requests.len() < 3 {
+        return;
+    }
+    let mut layers_used: Map<ObjectId, u128> = Map::default();
+    requests.sort_by_cached_key(|parked| {
+        let taken = parked
+            .hot_objects()
+            .filter_map(|object| layers_used.get(&object))
+            .fold(0u128, |all, used| all | used);
+        let layer = taken.trailing_ones();
+        parked.hot_objects().for_each(|object| *layers_used.entry(object).or_default() |= 1 << layer);
+        layer
+    });
 }

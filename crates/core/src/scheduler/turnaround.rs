@@ -8,8 +8,14 @@ use crate::Time;
 use std::time::Duration;
 
 const STEP: f32 = 1.08;
+/// For wake-ups, of which the settings say nothing.
+const SLACK: Duration = Duration::from_millis(10);
 
 pub(super) struct Turnaround {
+    /// What the settings lead one to expect.
+    guess: Duration,
+    /// A running mean that does follow a stall, or a backlog at this node.
+    lately: Duration,
     estimate: Duration,
     last_step: Time,
     samples: u32,
@@ -18,20 +24,27 @@ pub(super) struct Turnaround {
 
 impl Turnaround {
     pub fn new(guess: Duration) -> Turnaround {
-        Turnaround { estimate: guess, last_step: Time(0), samples: 0, longer: 0 }
+        Turnaround { guess, lately: guess, estimate: guess, last_step: Time(0), samples: 0, longer: 0 }
     }
 
     pub fn get(&self) -> Duration {
         self.estimate
     }
 
+    /// By what factor turnarounds have lately been longer than the network can explain. At least 1.
+    pub fn lateness(&self) -> f32 {
+        self.lately.div_duration_f32(self.guess * 2 + SLACK).max(1.0)
+    }
+
     pub fn sample(&mut self, now: Time, took: Duration) {
+        self.lately = (self.lately * 63 + took) / 64;
         self.samples += 1;
         self.longer += u32::from(took > self.estimate);
         if now - self.last_step >= self.estimate {
             let too_short = self.longer > self.samples / 4;
             let estimate = self.estimate.mul_f32(if too_short { STEP } else { 1.0 / STEP });
-            *self = Turnaround { last_step: now, ..Turnaround::new(estimate.max(Duration::from_micros(50))) };
+            self.estimate = estimate.max(Duration::from_micros(50));
+            (self.last_step, self.samples, self.longer) = (now, 0, 0);
         }
     }
 }

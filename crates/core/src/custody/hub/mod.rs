@@ -170,14 +170,16 @@ impl Hub {
             return self.fence(io, seat);
         }
         let ticket = Ticket { cell: self.cell, number: self.turns.next_number() };
-        let claims =
-            request.wants.iter().map(|want| Claim { object: want.object, mode: want.mode, hot: false });
+        // Everyone who wants what the token's holder has touched is waiting for it.
+        let hot = request.pins;
+        let claims = request.wants.iter().map(|want| Claim { object: want.object, mode: want.mode, hot });
         let climbing = Box::new(directory::Request {
             ticket,
             member: self.roster.id(seat),
             claims: claims.collect(),
             priority: request.retries,
             age_us: request.age_us,
+            guarded: request.guarded.then_some(request.ask.txn),
             lag_us: self.roster.lag_us(seat),
             pin: request.pins.then(|| self.roster.pin(io.now, seat, request.ask.txn, ticket)),
         });

@@ -204,6 +204,7 @@ impl Member {
             retries: 1,
             allowance: Allowance::Full,
             pins: false,
+            guarded: false,
             age_us: 0,
         };
         self.session.send(io, true, ToHub::Request(Box::new(request)));

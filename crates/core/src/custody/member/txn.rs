@@ -12,6 +12,8 @@ use crate::{Effect, NodeId, ObjectId, Time, Value};
 use std::cmp::Reverse;
 use std::time::Duration;
 
+/// After this many conflicts, the root guards what a straying body has read. Sooner, and guards get in the way.
+const GUARDED_FROM: u32 = 2;
 /// From this retry on, no turn is revoked.
 const UNHURRIED_FROM: u8 = 5;
 /// This retry runs under the pin token, where it cannot fail. One more is slack.
@@ -154,6 +156,7 @@ impl Txn {
             retries: self.trace.retries,
             allowance,
             pins: self.pins,
+            guarded: self.strayed && self.conflicts >= GUARDED_FROM && !self.optimistic,
             age_us: now.0.saturating_sub(self.submitted.0),
         }
     }
