@@ -106,7 +106,10 @@ impl<'a> Model<'a> {
                 Event::Look => {}
                 Event::NewView => self.change_view(),
                 Event::Offer(id) => self.offer(id),
-                Event::Done(id) => self.scheduler.done(self.io.now, self.ticket(id)),
+                Event::Done(id) => {
+                    let body = Duration::from_secs_f64(self.txns[id].body / 1e3);
+                    self.scheduler.done(self.io.now, self.ticket(id), body);
+                }
             }
             while let Some(request) = self.scheduler.sweep(&mut self.io) {
                 self.admit(&request);

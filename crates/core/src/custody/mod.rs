@@ -129,13 +129,15 @@ pub(crate) struct Grant {
     line_us: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     grant: Option<GrantId>,
     /// How many `Pass` orders the member carried out. The hub makes up for the rest.
     passed: u32,
     /// Since the grant came. The rest of the time that the hub saw pass was spent on the link.
     held_us: u64,
+    /// Since the last of its objects came.
+    body_us: u32,
     /// `None` if the turn is just handed back.
     record: Option<Record>,
 }

@@ -76,7 +76,11 @@ pub(crate) enum Destination {
 pub(crate) enum Up {
     Request(Box<Request>),
     /// A turn is over. It climbs as far as the vertex that admitted it, whose scheduler is counting.
-    Done(Ticket, Level),
+    Done {
+        ticket: Ticket,
+        counted_by: Level,
+        body_us: u32,
+    },
     /// The hub would like to be rid of this idle object. The root may ignore it.
     Evict(ObjectId),
     /// Climbs to the root and comes back down, so that it follows every request that pinned.

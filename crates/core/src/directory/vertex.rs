@@ -10,6 +10,7 @@ use crate::io::Io;
 use crate::views::View;
 use crate::{ObjectId, Time};
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) struct Vertex {
     view: Arc<View>,
@@ -95,11 +96,13 @@ impl Vertex {
                     self.carry_out(io, decision);
                 }
             }
-            (Up::Done(ticket, level), _) if level == self.level => self.gate.scheduler.done(io.now, ticket),
+            (Up::Done { ticket, counted_by, body_us }, _) if counted_by == self.level => {
+                self.gate.scheduler.done(io.now, ticket, Duration::from_micros(body_us.into()));
+            }
             (message, Some(parent)) => parent.send_up(io, message),
             (Up::Evict(object), None) => self.send_home(io, object),
             (Up::Unpin(pin), None) => self.take_back_token(io, pin),
-            (Up::Done(..), None) => {}
+            (Up::Done { .. }, None) => {}
         }
     }
 

@@ -16,17 +16,17 @@ const PATIENCE: u32 = 4;
 /// Time spent waiting for any other object counts this many times in its favour.
 const VOTES_AGAINST: u32 = 4;
 /// By what factor its backlog must exceed every other. Under Zipf's law the first two differ by 2 at most.
-const STANDS_OUT: f32 = 4.0;
+const STANDS_OUT: u32 = 4;
 /// How many parked requests are looked at, to judge an object.
 const SAMPLE: usize = 256;
 
 /// Some object is always the slowest. Exile costs every request that it shares, so it must stand far out.
-pub(super) fn is_deserved(object: ObjectId, tour: &Tour, lines: &Lines) -> bool {
+pub(super) fn is_deserved(object: ObjectId, tour: &Tour, lines: &Lines, turnaround: Duration) -> bool {
     let Some(spot) = lines.find_spot(object) else { return false };
     let others = tour.parked().filter(|parked| !parked.wants(object)).take(SAMPLE);
     let spots = others.flat_map(Parked::hot_objects).filter_map(|other| lines.find_spot(other));
-    let Some(runner_up) = spots.map(Spot::backlog).reduce(f32::max) else { return false };
-    let stands_out = spot.window.is_slow() || spot.backlog() > runner_up.max(1.0) * STANDS_OUT;
+    let Some(runner_up) = spots.map(Spot::backlog).max() else { return false };
+    let stands_out = spot.body() > turnaround / 2 || spot.backlog() > runner_up.max(turnaround) * STANDS_OUT;
     stands_out && !is_entangled(object, tour)
 }
 

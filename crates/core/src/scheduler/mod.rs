@@ -216,7 +216,8 @@ impl Scheduler {
         self.next_look
     }
 
-    pub fn done(&mut self, now: Time, ticket: Ticket) {
+    /// `body` is how long the member took, once it had all the objects.
+    pub fn done(&mut self, now: Time, ticket: Ticket, body: Duration) {
         let Some(flight) = self.flights.remove(&ticket) else { return };
         let took = now - flight.admitted;
         if flight.guarded {
@@ -225,7 +226,7 @@ impl Scheduler {
             self.turnaround.sample(now, took);
         }
         for &leg in &flight.legs {
-            self.lines.spot(leg.object).served(now, leg, took, self.turnaround.get());
+            self.lines.spot(leg.object).served(now, leg, took, body, self.turnaround.get());
         }
         self.land(now, &flight);
     }
@@ -297,7 +298,7 @@ impl Scheduler {
         let verdict = self.obstacle(io.now, next, None);
         if let Verdict::Wait(object) = verdict
             && let Some(culprit) = self.blame.wait(io.now, next, object, turnaround)
-            && exile::is_deserved(culprit, tour, &self.lines)
+            && exile::is_deserved(culprit, tour, &self.lines, turnaround)
         {
             io.reached("scheduler: an object that holds the tour up is exiled");
             self.lines.spot(culprit).exile.begin(io.now, turnaround);

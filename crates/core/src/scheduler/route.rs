@@ -5,7 +5,7 @@ use crate::directory::{CellId, Request};
 use std::time::Duration;
 
 /// A guess at one message inside a cell. Windows are learnt, so only its ratio to a wide hop matters.
-const HOP: Duration = Duration::from_micros(200);
+pub(super) const HOP: Duration = Duration::from_micros(200);
 
 /// Where a request runs. Stops sort in tree order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,7 +1,7 @@
 //! One congested object: how far ahead of it to admit, which tour it takes, and whether it is overloaded.
 
 use super::exile::Exile;
-use super::route::{Route, Stop};
+use super::route::{HOP, Route, Stop};
 use crate::client::Mode;
 use crate::directory::Claim;
 use crate::{ObjectId, Time};
@@ -14,8 +14,6 @@ const EXILES_LEAD: f32 = 1.2;
 const SLOW_EXILES_LEAD: f32 = 0.9;
 /// How much of the way to a smaller size a window goes, for each window's worth of late legs.
 const SINK: f32 = 0.5;
-/// In hops. A healthy object covers about 60 in one lead.
-const SLOW: f32 = 24.0;
 /// A backlog is refused more once it has this many requests, and would take this long to serve.
 const BACKLOG: u32 = 512;
 const OVERLOAD: Duration = Duration::from_secs(4);
@@ -49,7 +47,7 @@ impl Spot {
             last: at,
             last_mode: Mode::Write,
             window: Window { size: Route::hops_in(turnaround) * LEAD, line: 0.0, legs: 0 },
-            service: Service { last: now, busy: Duration::ZERO, served: 0, rates: [None; 2] },
+            service: Service { last: now, ..Service::default() },
             exile: Exile::default(),
         }
     }
@@ -64,19 +62,24 @@ impl Spot {
         Leg { object, length, line: self.window.line }
     }
 
-    pub fn served(&mut self, now: Time, leg: Leg, took: Duration, turnaround: Duration) {
-        let lead = match (self.exile.is_on(), self.window.is_slow()) {
+    pub fn served(&mut self, now: Time, leg: Leg, took: Duration, body: Duration, turnaround: Duration) {
+        let lead = match (self.exile.is_on(), self.body() > HOP) {
             (false, _) => LEAD,
             (true, false) => EXILES_LEAD,
             (true, true) => SLOW_EXILES_LEAD,
         };
         self.window.learn(leg, took, turnaround.mul_f32(lead));
-        self.service.note(now);
+        self.service.note(now, body);
     }
 
-    /// What is parked, in windows: roughly, the turnarounds that it would take to serve.
-    pub fn backlog(&self) -> f32 {
-        self.parked as f32 / self.window.size
+    /// How long its bodies usually take. Unlike any time seen from here, that is nobody else's fault.
+    pub fn body(&self) -> Duration {
+        self.service.body
+    }
+
+    /// Roughly how long it would take to serve what is parked.
+    pub fn backlog(&self) -> Duration {
+        (self.body() + HOP) * self.parked
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -102,11 +105,6 @@ impl Window {
         self.legs == 0 || self.line < self.size
     }
 
-    /// Whether it covers few hops in a turnaround: its bodies are long, or its value is large.
-    pub fn is_slow(&self) -> bool {
-        self.size < SLOW
-    }
-
     pub fn shorten(&mut self, leg: Leg) {
         self.legs -= 1;
         self.line = if self.legs == 0 { 0.0 } else { self.line - leg.length };
@@ -126,7 +124,10 @@ impl Window {
 }
 
 /// How fast an object serves requests. Time in which it stands still hardly counts, since a stall is no overload.
+#[derive(Default)]
 struct Service {
+    body: Duration,
+    last_body: Duration,
     last: Time,
     /// The present period, and how many requests have run in it.
     busy: Duration,
@@ -136,7 +137,9 @@ struct Service {
 }
 
 impl Service {
-    fn note(&mut self, now: Time) {
+    fn note(&mut self, now: Time, body: Duration) {
+        // One long body may only have been preempted.
+        self.body = (self.body * 7 + body.min(std::mem::replace(&mut self.last_body, body))) / 8;
         self.busy += (now - std::mem::replace(&mut self.last, now)).min(PERIOD / 10);
         self.served += 1;
         if self.busy >= PERIOD {

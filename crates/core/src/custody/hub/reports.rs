@@ -65,7 +65,7 @@ impl Hub {
 
     fn finish(&mut self, io: &mut Io, number: u64) {
         let (turn, report) = self.turns.close(number, &mut self.roster);
-        let passed = report.as_ref().map_or(0, |report| report.passed);
+        let (passed, body_us) = report.as_ref().map_or((0, 0), |report| (report.passed, report.body_us));
         let record = report.and_then(|report| report.record);
         let committed = record.is_some();
         if let Some(record) = record {
@@ -75,8 +75,10 @@ impl Hub {
         self.leave_lines(io, number, &turn, committed);
         let ticket = Ticket { cell: self.cell, number };
         match turn.counted_by {
-            Some(Level::Hub) => self.gate.scheduler.done(io.now, ticket),
-            Some(level) => self.parent.send_up(io, Up::Done(ticket, level)),
+            Some(Level::Hub) => {
+                self.gate.scheduler.done(io.now, ticket, Duration::from_micros(body_us.into()))
+            }
+            Some(counted_by) => self.parent.send_up(io, Up::Done { ticket, counted_by, body_us }),
             None => {}
         }
     }

@@ -269,7 +269,7 @@ impl Member {
         self.session.send(
             io,
             false,
-            ToHub::Report(Box::new(Report { grant: Some(grant), passed: 0, held_us: 0, record: None })),
+            ToHub::Report(Box::new(Report { grant: Some(grant), ..Report::default() })),
         );
     }
 

@@ -143,7 +143,7 @@ impl Member {
             self.session.send(
                 io,
                 true,
-                ToHub::Report(Box::new(Report { grant, passed: 0, held_us, record: Some(record) })),
+                ToHub::Report(Box::new(Report { grant, held_us, record: Some(record), ..Report::default() })),
             );
         }
     }
@@ -177,7 +177,7 @@ impl Member {
             Hold::Kept(objects) => {
                 io.counters.local_commits += 1;
                 self.kept.write(&record.writes);
-                let report = Report { grant: None, passed: 0, held_us: 0, record: Some(record) };
+                let report = Report { record: Some(record), ..Report::default() };
                 self.session.send(io, false, ToHub::Report(Box::new(report)));
                 self.kept.release(io, &self.session, &objects);
             }
@@ -212,6 +212,7 @@ impl Member {
             grant: Some(turn.id),
             passed: relays.len() as u32,
             held_us: io.now.0 - turn.since.0,
+            body_us: (io.now.0 - turn.supplied.0).try_into().unwrap_or(u32::MAX),
             record,
         };
         // While the object stays with this member, the hub can do nothing with the news.
@@ -245,6 +246,7 @@ impl Member {
             passes: Vec::new(),
             hot: grant.hot,
             since: io.now,
+            supplied: io.now,
         });
         self.grants.insert(grant.id.turn, id);
         self.proceed(io, id);
@@ -262,9 +264,10 @@ impl Member {
         };
         let txn = self.txn(id);
         let wanted = txn.has(Want { object, mode: Mode::Read });
-        let objects = &mut txn.hold.turn_mut().expect("it has this turn").objects;
+        let Turn { objects, supplied, .. } = txn.hold.turn_mut().expect("it has this turn");
         if let (true, Err(place)) = (wanted, objects.binary_search_by_key(&object, |(id, _)| *id)) {
             objects.insert(place, (object, value));
+            *supplied = io.now;
             let waited = txn.lap(io.now);
             txn.trace.line += waited;
             self.proceed(io, id);

@@ -144,11 +144,7 @@ impl Session {
         if eighths(self.stalled) > eighths(before) {
             if self.stage == Stage::Serving {
                 let record = Some(self.record(None, Vec::new(), false));
-                self.send(
-                    io,
-                    true,
-                    ToHub::Report(Box::new(Report { grant: None, passed: 0, held_us: 0, record })),
-                );
+                self.send(io, true, ToHub::Report(Box::new(Report { record, ..Report::default() })));
             } else if self.stage == Stage::Settling {
                 // If the link has lost something, the hub sees the gap.
                 self.send(io, true, ToHub::Pong);

@@ -64,7 +64,9 @@ pub(super) struct Turn {
     /// Objects to hand on at its end, to whom, and for which grant.
     pub passes: Vec<(ObjectId, NodeId, GrantId)>,
     pub hot: bool,
+    /// When its grant came, and when its latest object did.
     pub since: Time,
+    pub supplied: Time,
 }
 
 pub(super) struct Run {
