@@ -12,12 +12,17 @@ use std::time::Duration;
 
 /// A line of this many turns is congested.
 const LONG_LINE: u32 = 3;
+const VERY_LONG_LINE: u32 = 30;
+/// An object whose requests come closer together than this cannot keep up in arrival order.
+const BUSY_GAP: Duration = Duration::from_millis(12);
 /// This many parked on one object are a crowd.
 const CROWD: u32 = 8;
 
 /// Invariant: an entry lasts exactly as long as a request is in its line, or is parked and has it marked hot.
-#[derive(Default)]
-pub(super) struct Lines(Map<ObjectId, Line>);
+pub(super) struct Lines {
+    lines: Map<ObjectId, Line>,
+    busy_gap: Duration,
+}
 
 #[derive(Default)]
 struct Line {
@@ -32,29 +37,48 @@ struct Line {
 }
 
 impl Lines {
-    /// Marks the claims that meet congestion, and returns whether there are any.
+    /// `widest_rtt` is what the dearest move costs.
+    pub fn new(widest_rtt: Duration) -> Lines {
+        Lines { lines: Map::default(), busy_gap: BUSY_GAP.max(widest_rtt * 8 / 3) }
+    }
+
+    /// Marks the claims whose objects need a tour, and returns whether there are any.
+    ///
+    /// A tour passes through one hub at a time, so it can carry only a fraction of a cluster's work. And the
+    /// longer its lap, the more objects have a line. So a line is not enough: the object must be asked for more
+    /// often than it could move in arrival order, or else its line must be very long.
     pub fn mark_hot(&mut self, now: Time, request: &mut Request, turnaround: &Turnaround) -> bool {
         // A line holds those who are done until the news is here. Late news must not make everything look hot.
-        let long = (LONG_LINE as f32 * turnaround.lateness()) as u32;
-        let (stop, mut any) = (Stop::of(request), false);
+        let very_long = (VERY_LONG_LINE as f32 * turnaround.lateness()) as u32;
+        let (stop, busy_gap) = (Stop::of(request), self.busy_gap);
+        // A line formed within one turnaround. Unless that is short, a few more requests must show that it was no chance.
+        let first_gap = (busy_gap * 6 / 5).min(turnaround.get());
         for claim in &mut request.claims {
-            let line = self.0.get_mut(&claim.object).filter(|line| line.is_congested(claim.mode, long));
-            claim.hot = line.is_some();
-            if let Some(line) = line {
-                line.spot.get_or_insert_with(|| Box::new(Spot::new(now, stop, turnaround.get())));
-                any = true;
-            }
+            let line = self.lines.get_mut(&claim.object).filter(|line| line.is_congested(claim.mode));
+            claim.hot = line.is_some_and(|line| {
+                let turns = line.turns(claim.mode);
+                let fresh = || Box::new(Spot::new(now, stop, first_gap, turnaround.get()));
+                let spot = line.spot.get_or_insert_with(fresh);
+                spot.note_request(now) < busy_gap || spot.has_long_bodies() || turns >= very_long
+            });
         }
-        any
+        request.claims.iter().any(|claim| claim.hot)
+    }
+
+    /// Of an admitted request: whatever has someone else in its line travels without waiting for a packet.
+    pub fn hurry(&self, claims: &mut [Claim]) {
+        for claim in claims {
+            claim.hot |= self.lines.get(&claim.object).is_some_and(|line| line.writers > 1);
+        }
     }
 
     /// Of an object that is marked hot in a request that has not ended.
     pub fn spot(&mut self, object: ObjectId) -> &mut Spot {
-        self.0.get_mut(&object).and_then(|line| line.spot.as_mut()).expect("a hot object has a spot")
+        self.lines.get_mut(&object).and_then(|line| line.spot.as_mut()).expect("a hot object has a spot")
     }
 
     pub fn find_spot(&self, object: ObjectId) -> Option<&Spot> {
-        self.0.get(&object)?.spot.as_deref()
+        self.lines.get(&object)?.spot.as_deref()
     }
 
     pub fn count_parked(&mut self, claims: &[Claim], change: i32) {
@@ -73,14 +97,14 @@ impl Lines {
 
     /// Whether the claim would wait in a line that has stood still for `long`, or is about to.
     pub fn is_stuck(&self, now: Time, claim: &Claim, long: Duration) -> bool {
-        self.0
+        self.lines
             .get(&claim.object)
             .is_some_and(|line| line.turns(claim.mode) > 0 && (line.lagging > 0 || now - line.moved > long))
     }
 
     /// Returns whether anyone is ahead.
     pub fn join(&mut self, now: Time, claim: &Claim, lagging: bool) -> bool {
-        let line = self.0.entry(claim.object).or_default();
+        let line = self.lines.entry(claim.object).or_default();
         if line.writers + line.readers == 0 {
             line.moved = now;
         }
@@ -91,7 +115,7 @@ impl Lines {
     }
 
     pub fn leave(&mut self, now: Time, claim: &Claim, lagging: bool) {
-        let Entry::Occupied(mut entry) = self.0.entry(claim.object) else {
+        let Entry::Occupied(mut entry) = self.lines.entry(claim.object) else {
             unreachable!("a line lasts as long as anyone is in it");
         };
         let line = entry.get_mut();
@@ -105,13 +129,13 @@ impl Lines {
 
     /// Counting one request makes those behind it count too. With late news, that would spread to all.
     pub fn is_busy(&self, object: ObjectId, turnaround: &Turnaround) -> bool {
-        self.0.get(&object).is_some_and(|line| {
+        self.lines.get(&object).is_some_and(|line| {
             line.spot.is_some() || line.writers + line.readers >= turnaround.lateness() as u32
         })
     }
 
     pub fn knows(&self, object: ObjectId) -> bool {
-        self.0.contains_key(&object)
+        self.lines.contains_key(&object)
     }
 }
 
@@ -125,11 +149,11 @@ impl Line {
         self.spot.as_ref().map_or(0, |spot| spot.parked)
     }
 
-    fn is_congested(&self, mode: Mode, long: u32) -> bool {
+    fn is_congested(&self, mode: Mode) -> bool {
         match mode {
-            Mode::Write => self.spot.is_some() || self.turns(mode) >= long,
+            Mode::Write => self.spot.is_some() || self.turns(mode) >= LONG_LINE,
             // Parked readers would hold an object hot for good, however seldom it is written.
-            Mode::Read => self.writers + self.spot.as_ref().map_or(0, |s| s.parked_writers) >= long,
+            Mode::Read => self.writers + self.spot.as_ref().map_or(0, |s| s.parked_writers) >= LONG_LINE,
         }
     }
 

@@ -14,14 +14,19 @@ const EXILES_LEAD: f32 = 1.2;
 const SLOW_EXILES_LEAD: f32 = 0.9;
 /// How much of the way to a smaller size a window goes, for each window's worth of late legs.
 const SINK: f32 = 0.5;
+/// In hops. On the common tour, a hub needs to hear of its turns while the object is still a cell away.
+const LEAST_WINDOW: f32 = 48.0;
 /// A backlog is refused more once it has this many requests, and would take this long to serve.
 const BACKLOG: u32 = 512;
-const OVERLOAD: Duration = Duration::from_secs(4);
+const OVERLOAD: Duration = Duration::from_secs(2);
 const PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Spot {
     pub parked: u32,
     pub parked_writers: u32,
+    /// When its latest request came, and the usual time between two.
+    asked: Time,
+    gap: Duration,
     /// Where its line ends, and what for.
     pub last: Stop,
     last_mode: Mode,
@@ -40,16 +45,24 @@ pub(super) struct Leg {
 }
 
 impl Spot {
-    pub fn new(now: Time, at: Stop, turnaround: Duration) -> Spot {
+    pub fn new(now: Time, at: Stop, gap: Duration, turnaround: Duration) -> Spot {
         Spot {
             parked: 0,
             parked_writers: 0,
+            asked: now,
+            gap,
             last: at,
             last_mode: Mode::Write,
             window: Window { size: Route::hops_in(turnaround) * LEAD, line: 0.0, legs: 0 },
             service: Service { last: now, ..Service::default() },
             exile: Exile::default(),
         }
+    }
+
+    /// Returns the usual time between two requests.
+    pub fn note_request(&mut self, now: Time) -> Duration {
+        self.gap = (self.gap * 15 + (now - std::mem::replace(&mut self.asked, now))) / 16;
+        self.gap
     }
 
     pub fn extend(&mut self, claim: &Claim, to: Stop, route: &Route) -> Leg {
@@ -63,12 +76,15 @@ impl Spot {
     }
 
     pub fn served(&mut self, now: Time, leg: Leg, took: Duration, body: Duration, turnaround: Duration) {
-        let lead = match (self.exile.is_on(), self.body() > HOP) {
+        let lead = match (self.exile.is_on(), self.has_long_bodies()) {
             (false, _) => LEAD,
             (true, false) => EXILES_LEAD,
             (true, true) => SLOW_EXILES_LEAD,
         };
         self.window.learn(leg, took, turnaround.mul_f32(lead));
+        if !self.exile.is_on() && body <= HOP {
+            self.window.size = self.window.size.max(LEAST_WINDOW);
+        }
         self.service.note(now, body);
     }
 
@@ -77,13 +93,19 @@ impl Spot {
         self.service.body
     }
 
+    pub fn has_long_bodies(&self) -> bool {
+        self.body() > HOP
+    }
+
     /// Roughly how long it would take to serve what is parked.
     pub fn backlog(&self) -> Duration {
         (self.body() + HOP) * self.parked
     }
 
     pub fn is_overloaded(&self) -> bool {
-        let outlasts = |rate: f32| self.parked as f32 > rate * OVERLOAD.as_secs_f32();
+        // With short bodies the cost is in the visits, so a longer lap serves more a second and may yet keep up.
+        let limit = if self.has_long_bodies() { OVERLOAD } else { OVERLOAD * 5 };
+        let outlasts = |rate: f32| self.parked as f32 > rate * limit.as_secs_f32();
         self.parked > BACKLOG && self.service.best_rate().is_some_and(outlasts)
     }
 }
@@ -150,6 +172,6 @@ impl Service {
 
     /// Not known until it has served for a while: a burst may be large for a moment.
     fn best_rate(&self) -> Option<f32> {
-        Some(self.rates[0]?.max(self.rates[1]?))
+        self.rates.into_iter().flatten().reduce(f32::max)
     }
 }

@@ -1,5 +1,5 @@
 //! How long a request that meets nobody takes, from its admission until this vertex hears of its end.
-//! It is the upper quartile, since a hot object waits for the slowest of the cold ones.
+//! It is the 95th percentile, since a hot object waits for the slowest of the cold ones.
 //!
 //! Every window is measured against this, so a stall must not move it. It therefore takes one small step
 //! for each span of its own length, however many requests end in that span and however late they are.
@@ -41,7 +41,7 @@ impl Turnaround {
         self.samples += 1;
         self.longer += u32::from(took > self.estimate);
         if now - self.last_step >= self.estimate {
-            let too_short = self.longer > self.samples / 4;
+            let too_short = self.longer > self.samples / 20;
             let estimate = self.estimate.mul_f32(if too_short { STEP } else { 1.0 / STEP });
             self.estimate = estimate.max(Duration::from_micros(50));
             (self.last_step, self.samples, self.longer) = (now, 0, 0);

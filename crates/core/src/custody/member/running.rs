@@ -5,6 +5,7 @@
 //!
 //! The bound on retries: a turn is revoked twice at most, and a relay is risked only on a first try. Every
 //! other retry is a conflict of a body that strayed, and retry [`PINNED_FROM`] runs under the pin token.
+//! `journal/discovery.md` has the whole argument.
 
 use super::Member;
 use super::session::Stage;
