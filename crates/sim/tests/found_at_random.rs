@@ -109,3 +109,14 @@ fn a_long_copy_of_a_table_leaves_nobody_in_doubt_unless_cut_off() {
         }
     }
 }
+
+#[test]
+fn exactly_half_of_a_cluster_commits_nothing() {
+    let mut story = Story::new(4);
+    let (hub, member) = story.hub_and_member();
+    story.commit(member, txn().add("berth", 1));
+    story.isolate(&[hub, member]);
+    let booking = story.submit(member, txn().add("berth", 1));
+    story.run_until("it gives up", |story| story.outcome(booking).is_some());
+    assert!(matches!(story.outcome(booking), Some(Outcome::Failed(_))));
+}

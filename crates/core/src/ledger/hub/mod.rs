@@ -51,7 +51,9 @@ struct Slot {
 
 impl Hub {
     pub fn new(io: &Io, view: &View, cell: usize) -> Hub {
-        let need = view.k + view.f() - usize::from(io.planted(Bug::AcknowledgeOneShort));
+        // With k = 1, k + f is just half of an even cluster. That would be safe, but we promise a majority.
+        let need = (view.k + view.f()).max(view.members.len() / 2 + 1)
+            - usize::from(io.planted(Bug::AcknowledgeOneShort));
         Hub {
             feeds: view.cells[cell].members.iter().map(|&member| Feed::new(member)).collect(),
             slots: VecDeque::new(),

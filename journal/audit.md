@@ -1,0 +1,104 @@
+# An audit from outside
+
+## The problem
+The simulator and `harbor bench` were written by those who wrote the protocol, and share its code and its assumptions. So the
+audit (`crates/audit`) was written from the promises alone, without reading the protocol. It links nothing of Harbor, and knows only
+the Redis protocol and the command line.
+
+```sh
+scripts/audit.sh                        # clusters of 3, 4, 5, 9, 24 and 60 nodes; a minute or two each
+scripts/audit.sh --nodes 12 --seed 9    # the same faults again, though never the same timing
+harbor-audit remote --cacert ca.pem quay-a:6379 quay-b:6379 quay-c:6379    # your cluster, and your faults
+```
+`cargo test` has a short run (`crates/cli/tests/audit.rs`). It took 35 s on two cores shared with six busy loops.
+
+## What is promised, and how it is checked
+| Promise | Check |
+|---|---|
+| An acknowledged write survives any minority, and a power cut | Every acknowledged append is in every later read. A census reads all keys at the end |
+| Strict serializability, for reads and errors too | No cycle among write-write, write-read, read-write and real-time edges |
+| No object is lost or duplicated | All reads of a key are prefixes of one list. Balances always sum to zero, and end as the applied transfers say. Empty accounts are deleted, so one that comes back would show |
+| `TRYAGAIN`, a failed `EXEC` and a failed script change nothing | Their ids are never read |
+| `UNKNOWN` is applied at most once, and wholly or not at all | No id repeats; half a transaction makes a cycle |
+| A token gives the first result | It is sent to other nodes until answered, and sometimes again. All replies must be equal |
+| Cut-off nodes commit nothing, and serve no stale read | No acknowledgement from a minority while it is isolated, or the rest are down |
+| A node that stays with the majority is never in doubt | No `UNKNOWN` from a node that was spared |
+| With too many disks gone, Harbor refuses | No acknowledgement from anyone; then the disks come back, and nothing may be missing |
+| A cut-off node answers in about 8 s | We ask more: *every* running node answers in 12 s (60 s in the short run) |
+| Progress | The majority commits during a minority's fault, and every node after it. In the last calm, only overload may refuse |
+| A `WATCH` loop fails at most 8 times | Counted in the last calm, for loops that meet the published conditions |
+
+Not checked here: retries of a body other than a `WATCH` loop, which a Redis client cannot see; one-way and partial partitions, which the
+command line cannot make; expiry, scans and clocks.
+
+## The method
+Each write appends its transaction's id to a list, as in Elle, so the order of writes is read off and not searched for. With plain
+registers, checking strict serializability is NP-complete. Clients use single commands, `MULTI`, scripts with declared and undeclared
+keys, scripts that fail or outstay their turn, and `WATCH` loops; on hot, warm, cold and node-local keys. A node that is cut off holds its
+clients up *before* it has anything stale to tell them, so a new client arrives every 40 ms with one read.
+
+Faults come in episodes (`faults/episodes.rs`): kill, wipe, rewind, corrupt, pause, isolate or slow up to the largest minority, half the
+time role holders first; one minority's disks straight after another's; blows during recovery; killing everything; changes of
+membership; and two kinds beyond the budget.
+
+## Can it fail?
+The checker has a test for each anomaly. For the whole audit, we built `harbor` with each of the simulator's planted bugs, and gave it one
+run of 5 nodes; if that found nothing, one of 9 nodes.
+
+| Planted | Found |
+|---|---|
+| Acknowledge before durable | Lost writes, forked keys, answers from cut-off nodes |
+| Rerun without settling | Applied twice; applied though `EXEC` failed |
+| Acknowledge one short | The cluster could not recover from a blackout |
+| Trust a restarted node | The majority stopped committing; we ended the run before its verdict |
+| Accept a revoked record | At 9 nodes: applied twice |
+| Write despite copies | At 9 nodes: a cycle |
+| Skip the sync | By power loss only: see below |
+| Skip the seal; accept a fenced record | **Not found** |
+
+Narrow races are the simulator's to find. The audit also missed a real one, a late revocation that applied a transaction twice, which a
+reading of the code found.
+
+## The runs
+29 runs, on clusters that began with 3 to 60 nodes: 2.27 million acknowledged transactions, and **no wrong answer**. 24 passed; the other five
+are findings 1 to 3. Six ran on a busy 32-core Xeon virtual machine, and the rest each on a 2-core virtual machine, the 60 nodes too.
+A cut-off node failed its requests after 8.0 to 8.4 s. No calm `WATCH` loop failed more than 5 times.
+
+**Power loss.** Five virtual machines and a sixth for 20 clients, set up by [the guide](../docs/deploy.md) (TLS and passwords, but no
+systemd). A power loss drops what was not synced, as an unsynced file of ours confirmed. The machines lost power one after
+another, mostly all five within two seconds; in two rounds, the first went half a minute early.
+
+| Run | Faults | Acknowledged | Verdict |
+|---|---|---|---|
+| 1 | Leader and hub lose power; all five do, three times, each time with two disks then wiped; a partition of 2 against 3 | 302,517 | No wrong answer, but **no census**: we ended the run before mending the partition, so the last power cut went unchecked |
+| 2 | A partition, in which all five lose power and two of the majority's three disks are wiped; all five twice more, once with two wiped; leader and hub | 301,740 | All kept |
+| 3 | *The sync planted away*; all five | 134,929 | **Not caught** |
+| 4 | The same, with `O_DIRECT` refused | 34,659 | Caught: 4,564 appends lost |
+| 5 | The real program, with `O_DIRECT` refused; all five twice, with two wiped each time | 73,832 | All kept |
+
+Run 3 is why one runs a control. These machines' power loss empties the page cache, but has no disk cache to empty, and the log bypasses
+the page cache. So runs 1 and 2 say nothing about the log's syncs. Refusing `O_DIRECT` (by a preloaded library) puts the log on its
+fallback path, where they count. **That the direct path's `RWF_DSYNC` empties a real disk's cache remains untested.**
+
+## Findings
+1. **A slow leader stalls a healthy majority. Open.** With some 200 ms added to the leader's links, it takes *the others* for the slow ones, keeps
+   its office, and deals roles to itself and other slow nodes. Recovery then takes 5 s, and an "improvement" soon after takes as long again.
+   The majority committed nothing for 18 s, once at 9 nodes and once at 3. Nothing was refused or wrong, and no published time covers it, but it
+   fails the audit's 12 s, which we have left as it is. To see it: `cluster up --nodes 9 --sites 3`, then `cluster fault --delay-ms 225 slow nodes:0-4`; on node 8,
+   commits took 5.7 s, 8.2 s, and then 1.8 s each. A leader that finds a majority slow should hand over. Until it does, stop its node.
+2. **`cluster remove` and `replace` refused a healthy cluster. Fixed.** They counted the nodes that were up just once, and during a view
+   change few are ("8 members, of which 2 up"). That left a replacement half done. They now wait, if a majority answers.
+3. **Exactly half of a cluster kept committing. Fixed.** With 8 of 16 nodes killed and k = 1, the other 8 were k + f, and served on. That is
+   safe, since a new view needs 9, but it is not what we promise. A round now needs a majority as well.
+4. **The documents. Mended.** The runbook said to empty a damaged disk only while the cluster serves, but after a power cut it will not serve
+   until you have. If *all* disks are empty, Harbor founds a new cluster, and does not refuse. A newcomer counts against the minority.
+   `ONCE` has a reply of its own in a block, on which our own client tripped.
+
+## A second reading of changed fault tests
+| Change | As strict? |
+|---|---|
+| Traps 7 and 11 got scripts that reach their traps; a paused member's window is counted in rounds, not bytes | Yes. Each fails when we remove the rule that it guards |
+| Traps 4 and 18 sharpened; k expected to be 200; a slower disk in the long change of membership; when a random change counts as done | Yes, by reading |
+| Trap 19 was reordered | It gained one order of events and lost the other. Both now run |
+| Random runs count newcomers against the minority | It draws fewer faults. The promises now say the same |
+| Random runs excuse doubt on the far side of a long partial partition | **No.** It excuses that whole side for the rest of the run, even nodes that reach their hub and the leader. Safety is checked as before |
