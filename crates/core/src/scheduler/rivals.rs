@@ -42,6 +42,6 @@ pub(crate) fn after_conflict(
     }
 }
 
-/// The paper's constants would give frames of 44 seconds here. These were tuned on the main job.
+/// The paper's constants would give frames of 44 seconds here. Of those tried on the main job, the least were best.
 const WINDOW_FRAMES: u32 = 1;
 const WINDOW_DRAWS: u32 = 1;
