@@ -56,7 +56,8 @@ in line behind other checks, and one commit spoils them all. For `window` we tri
 | shift-change | 30 | **31** | 70 | 31 | 74 |
 | shift-peak | 1,932 | **4,380** | 4,931 | 7,335 | 8,115 |
 
-Less is always better. With none it is no longer their algorithm, so we ship one loss and one frame. Random delays thin out
+Less is always better. With none it is no longer their algorithm, so we ship one loss and one frame, although a draw from one frame
+is no delay at all. Random delays thin out
 a conflict that will pass, but here the cost is the object's travel, and a delay does not shorten that.
 
 **The relay.** Without it the storm takes 271 ms, not 175, and `zipf-80`'s p99 is 447 ms, not 258. On `shift-peak` it gains
@@ -83,7 +84,7 @@ The model's figures leave out the ledger. What each step taught:
 - **Blame needs evidence that is nobody else's fault.** A small window meant "slow object" until we ran on a crowded machine,
   where every window is small. Now members report how long their bodies took.
 - **A tour passes through one hub at a time.** No model showed this. On real processes, with 60% of all requests parked, the
-  tour drained 35,000 a second on a machine that was otherwise idle. And a long lap gives ever more objects a line, so parking feeds
+  tour drained about 45,000 a second even after the load had stopped. And a long lap gives ever more objects a line, so parking feeds
   itself. Now only objects asked for over 80 times a second tour; the others, if they have a line, bypass the links' pacing. At
   full rate that took the parked share from 60% to 14%, and p50 from 3.4 s to 0.3 s, in runs of 5 s.
 - **Order matters inside one member.** In arrival order its requests chain up through different hot objects. Sorting them into

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 /// A line of this many turns is congested.
 const LONG_LINE: u32 = 3;
+/// Such a line needs a tour, however seldom its object is asked for.
 const VERY_LONG_LINE: u32 = 30;
 /// An object whose requests come closer together than this cannot keep up in arrival order.
 const BUSY_GAP: Duration = Duration::from_millis(12);
@@ -51,7 +52,7 @@ impl Lines {
         // A line holds those who are done until the news is here. Late news must not make everything look hot.
         let very_long = (VERY_LONG_LINE as f32 * turnaround.lateness()) as u32;
         let (stop, busy_gap) = (Stop::of(request), self.busy_gap);
-        // A line formed within one turnaround. Unless that is short, a few more requests must show that it was no chance.
+        // A line formed within one turnaround. Where that is long, a few more requests must confirm it.
         let first_gap = (busy_gap * 6 / 5).min(turnaround.get());
         for claim in &mut request.claims {
             let line = self.lines.get_mut(&claim.object).filter(|line| line.is_congested(claim.mode));

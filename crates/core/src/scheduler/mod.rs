@@ -1,9 +1,9 @@
 //! The scheduler: who gets each object next. Every vertex runs one, for what it admits.
 //!
-//! A request that meets only short lines is admitted at once. One that meets a congested object is parked,
-//! claiming nothing, so that cold objects never queue behind a hot one. A tour then admits parked requests in
-//! tree order, a little ahead of the object. So a hot object visits each member once a lap, and serves all
-//! who wait there.
+//! Most requests are admitted at once. One that wants a *hot* object, which arrival order cannot serve, is
+//! parked, claiming nothing, so that cold objects never queue behind it. A tour then admits parked requests in
+//! tree order, a little ahead of the objects. So a hot object visits each member once a lap, and serves all
+//! who wait there. `journal/scheduler.md` has the measurements behind each rule.
 //!
 //! | part | owns |
 //! |---|---|

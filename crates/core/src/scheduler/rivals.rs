@@ -42,6 +42,7 @@ pub(crate) fn after_conflict(
     }
 }
 
-/// The paper's constants would give frames of 44 seconds here. Of those tried on the main job, the least were best.
+/// The paper's constants would give frames of 44 seconds here. Of those tried on the main job the least were
+/// best, though a draw from one frame is no delay at all.
 const WINDOW_FRAMES: u32 = 1;
 const WINDOW_DRAWS: u32 = 1;
