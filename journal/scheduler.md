@@ -129,8 +129,9 @@ stood still does not count: our first rule refused requests after a one-second s
 ## What is missed
 
 - **`shift-peak` at full rate on one machine.** The flat job alone nearly fills it, and a visit then waits about 4 ms for a core.
-  A lap of 600 visits takes seconds, and all toured work is done by one process at a time. Several tours for objects of
-  different heat, or running hot bodies at the hub, are what we would try next.
+  A lap of 600 visits takes seconds, and all toured work is done by one process at a time. On 24 machines it fails too, with 15%
+  refused: a hub there manages about 15,000 transactions a second, and the tour brings it 22,000. In the model, with slow hops, two tours
+  dealt by hash made p99 1.7 times worse, and four 2.8 times; but it does not reproduce the hub's limit, so that is not settled.
 - **Zipf 0.99.** Nothing is refused in a simulated run of 4 s, but p50 is 1.5 s and p99 3.9 s, which the report calls a growing
   backlog. Nine transactions in ten are on the tour. Zipf 0.8 (49 / 259 ms) and 80 ms between sites (456 / 880 ms) hold steady.
 - **A storm five times sooner than under `fifo`.** It is about twice.
