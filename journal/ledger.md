@@ -6,8 +6,9 @@ Figures are from a 32-core Xeon virtual machine with one virtio disk, which was 
 ## The problem
 An acknowledged write must survive the loss of any 299 of 600 disks. Three copies lose an eighth of all objects when
 that happens. 300 copies of the main job's 110 MB/s would be 33 GB/s. So each block is Reed-Solomon coded into one
-fragment for every member, any k of which rebuild it, and is durable once k + f members have synced theirs. At k = 150
-that is four times the bytes, and 151 members may lag or die without anyone waiting for them.
+fragment for every member, any k of which rebuild it, and is durable once k + f members have synced theirs. At k = 200
+that is three times the bytes, and 101 members may lag or die without anyone waiting for them
+([the choice of k](many-machines.md#the-choice-of-k)). The figures below were taken at k = 150, our first choice.
 
 What remains is to make 600 syncs a round affordable, to keep the log short, and to know which disks can be believed.
 
@@ -20,8 +21,8 @@ Because a bundle holds every shard, a round has a single count of acknowledgemen
 and not for another. Hubs tell each other their counts, and each works out the watermark for itself.
 
 Telling costs 576 packets at 24 hubs, so a hub cannot do it at each acknowledgement. It tells at once when its cell
-reaches its proportional share of k + f, and again when the cell is complete; anything else waits a quarter of the round
-pace. If all cells are alike, the first message decides the round. If one is slow, the others' second messages do.
+is complete. At its proportional share of k + f it waits a twelfth of the round pace for the rest, and below that a third.
+At first it told at both points, which doubled the packets.
 
 A member that does not keep up is sent 16 rounds and then nothing. It simply misses what became durable without it.
 

@@ -1,0 +1,36 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, what we chose, and what we got wrong.
+Figures name their machine. Their data, and the commands that repeat them, are in [`results/`](../results/README.md).
+
+| The protocol | |
+|---|---|
+| [The directory](directory.md) | One tree and all objects at once, against Arrow, Ivy and a home per object |
+| [Hubs](hubs.md) | Why objects do not go node to node, and how large a cell should be |
+| [Custody](custody.md) | What a record names, what a member keeps, and how a relay can fail |
+| [The scheduler](scheduler.md) | Three designs of the sweep, and its four rivals |
+| [Discovery](discovery.md) | Bodies that name nothing ahead, and the bound on retries |
+| [Stamps](stamps.md) | Rounds in place of clocks |
+| [The ledger](ledger.md) | Erasure coding over every node, with checkpoints as ordinary writes |
+| [Recovery](recovery.md) | The cut, and why it loses nothing |
+| [Views](views.md), [Raft](raft.md), [noticing failures](failure-detection.md) | Agreeing among 1,000 voters when no disk can be trusted |
+
+| Speed | |
+|---|---|
+| [One machine](one-machine.md), [the baseline](baseline.md) | The main job on 32 cores |
+| [Many machines](many-machines.md) | The main job on 24, stage by stage |
+| [Peers](peers.md) | Against PostgreSQL and Redis |
+| [Running bodies](running-bodies.md), [syncing](syncing.md), [tempers](tempers.md) | What a wake-up, a sync and an allocation cost |
+| [TLS](tls.md), [injected delay](injected-delay.md) | The links between nodes |
+
+| Using it | |
+|---|---|
+| [The Redis protocol](redis.md), [WATCH](watch.md) | An unmodified client's retry loop, with a bound |
+| [Observing](observing.md), [backups](backups.md), [local clusters](local-clusters.md) | The operator's side |
+
+| How we know | |
+|---|---|
+| [The simulator](simulator.md) | Random runs, planted bugs, and the bugs that it found and missed |
+| [The checker](checker.md), [measuring](measuring.md) | Verifying every answer of a benchmark without disturbing it |
+| [The audit](audit.md) | The promises, checked from outside |
+| [Fuzzing](fuzzing.md) | Clients, peers and disks that lie |
