@@ -48,7 +48,8 @@ that those can do. Other work came and went on the same cores, so compare only w
 | plain members under `SCHED_BATCH` | 63 → 56 | 122 → 111 |
 | | 67 → 62 | 228 → 168 |
 
-So `harbor node` asks for −5 while it holds a role. That needs root or `LimitNICE`, and is silently done without otherwise.
+So `harbor node` asks for a lower `nice` while it holds a role: −12, which did better still at 600 nodes
+([one-machine.md](one-machine.md)). That needs root or `LimitNICE`, and is silently done without otherwise.
 Making members nicer would need no privilege, but could not be undone when one of them becomes a hub. `SCHED_BATCH` needs
 none either and helps a little; we left it out because it delays each member's wake-up, and we have not measured what that
 does to a hot object's tour. A shorter time slice for role holders did not help in the one pair that we ran.

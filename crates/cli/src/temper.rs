@@ -6,8 +6,8 @@ use rustix::process::{Pid, getpriority_process, setpriority_process};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Steps of `nice` by which a role holder goes ahead of plain members: three times their weight.
-const PRECEDENCE: i32 = 5;
+/// Steps of `nice` by which a role holder goes ahead of plain members: about fifteen times their weight.
+const PRECEDENCE: i32 = 12;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Temper {
