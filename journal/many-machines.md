@@ -1,12 +1,12 @@
 # The main job on 24 machines
 
 **Outcome.** 600 nodes hold 150,000 transactions a second of `shift-change.toml`, none refused, with a p50 of about 65 ms. The p99 was 114 ms in
-our best run and several hundred in others. We aimed at 50 ms, and **missed**; that holds only up to about 45,000 a second. `shift-peak.toml` holds
+a run of 20 s, and 825 ms in our one run of the full 60 s, which had a slow start and a view change that no fault of ours had asked for. We aimed at 50 ms, and **missed**; that holds only up to about 45,000 a second. `shift-peak.toml` holds
 100,000 a second at a p99 of 154 ms, and **is overloaded at the full rate**. Every run verified.
 
 The machines are virtual, with 4 AMD EPYC cores and 25 nodes each, in 3 sites 4 ms apart. Their network is a tunnel that runs on those same cores, and takes
 about one of them. We had two sets of 24. The first was on busier hosts, and was worse in every pair of runs (p50 97 against 69 ms), so **the figures here are from the
-better set**. Role holders ran at `nice -5`. Most runs were shorter than the files' 60 s, and each figure is one run: [the data](../results/many-machines.csv) says which.
+better set**. Role holders ran at `nice -5` (now -12). Most runs were shorter than the files' 60 s, and each figure is one run: [the data](../results/many-machines.csv) says which.
 
 ## Where the time goes
 `shift-change.toml` at full rate. The parts of the ledger's share were timed in a separate run with similar settings.
@@ -60,6 +60,20 @@ The highest rate that we saw with p99 ≤ 50 ms, and the highest that was held a
 
 So capacity grows by about 7,000 a second for each machine up to 24, and we did **not** reach 500,000 on 48. `thousand.toml` on 30 machines took 1.01 times the messages and hops of 600 nodes.
 Its usual second was as good (p99 104 against 103 ms); its whole run was not (528 ms, one stall).
+
+## The peaked job
+It has a p99 of 78 ms at 51,000 a second and 154 ms at 100,000. At 150,000 it refuses 15%, and ordinary transactions wait 300 ms for their objects. We believe that the tour brings one hub at a time more
+than it can do ([the scheduler](scheduler.md#what-is-missed)). We tried the obvious remedies, for 8 s each, and none was a cure:
+
+| Objects tour above | Tours | Refused | p50, ms | Mean wait for objects, ms |
+|---|--:|--:|--:|--:|
+| **80 requests a second** (15 s) | **1** | 15% | 547 | 300 |
+| 160 | 1 | 18% | 1,199 | 813 |
+| 160 | 2 | 18% | 855 | 517 |
+| 80 | 3 | 7% | 717 | 323 |
+L4ROW
+Touring less is worse: objects that are left out form long chains in arrival order. More tours refuse less, but cost 1.7 times or more in the model where one suffices, so they would have to
+split and merge with the load. That is the next thing to build.
 
 ## Storms and faults, at full rate
 | | Target | Measured |
