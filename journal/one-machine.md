@@ -5,9 +5,9 @@ latency: p99 is 160 ms.** The peaked job is missed by far.
 
 We had two kinds of 32-core virtual machine, each with one virtio disk. On the **Xeon**, a commit at full rate costs 150 µs.
 The **EPYC**, whose host at times took up to 8 cores away, saturated at 40,000 to 75,000 a second, at 370 µs a commit or more.
-So "a 32-core machine" can mean a factor of two. Every run below verified, on a fresh seed. Each is a single run, and all but
-the first are shorter than their files. `results/runs/` has the whole reports of the rows marked ¹, which are of the code of
-`fbc7406`; the others are of commits up to half an hour older, some before the last change to the scheduler.
+So "a 32-core machine" can mean a factor of two. Every run below verified, on a fresh seed. Each is a single run, and most
+are shorter than their files. `results/runs/` has the whole reports of the rows marked ¹, which are of the code of
+`fbc7406`; most others are of slightly older commits, some before the last change to the scheduler.
 
 ## Without faults
 
@@ -42,16 +42,17 @@ No run gave a wrong answer, and none refused a transaction of another node.
 
 | workload | machine, rate | longest wait on other nodes | target |
 |---|---|---|---|
-| holder-fails ¹ | Xeon, full | over 20,000 objects held, no view change. Kill 0.57 s, pause 0.66 s, the berth's holder 0.71 s; 1.5 s away from any fault | **missed** (0.5 s) |
+| holder-fails ¹ | Xeon, full | over 20,000 objects held, no view change. In the second of the kill 0.47 s, of the pause 0.66 s, of the berth's holder's 0.76 s; 1.5 s away from any fault | **missed** (0.5 s) |
 | holder-fails | EPYC, a third, much stolen | 1.8 s | **missed** |
 | role-fails ¹ | Xeon, full | hub 1.8 s, normal after 9 s; root 3.9 s, and p99 still near 1 s when the leader died 15 s later | **missed** (1 s, 3 s) |
+| role-fails | Xeon, a third | hub 0.58 s, root 1.13 s, leader 0.14 s; p99 normal within 3 s | **missed** for the root |
 | storm-faults ¹ | Xeon, full | storms of 1,385 ms with a kill and 977 with a pause, against 1,085 | met |
 | minority | EPYC, full | 1.6 s | met |
 | site-cut-off | EPYC, a third | 1.96 s; 2.35 s when the site came back | met, narrowly |
 | blackout | EPYC, a third | serving 2.8 s after the restart | met |
 
-At full rate the machine has about a tenth to spare, so a stall of one second takes ten to drain. In holder-fails the ledger
-also stalled three times with no fault near, and we have not found why. We did not run role-fails with 1,000 nodes or 40 ms.
+At full rate the machine has about a tenth to spare, so a stall of one second takes ten to drain. In holder-fails there were
+also four stalls with no fault near, probably in the ledger, and we have not found why. We did not run role-fails with 1,000 nodes or 40 ms.
 
 ## Overload
 `overload.toml` ¹ offers 400,000 a second for 20 s, 2.4 times the 168,000 that Harbor then sustains at best. It committed
@@ -63,7 +64,7 @@ Knowing when to refuse took three tries:
 2. *The quickest commits keep getting slower.* That fired three times in a run whose waits reached 49 s. While the scheduler
    parks most transactions, the few that want nothing hot are as quick as ever.
 3. **A member's queue is long, and has grown in six half seconds in a row, while it commits.** It then keeps open only what it
-   commits in 0.4 s. With three half seconds, the cold start of a run set it off. The price of six is a backlog of 5 s
+   commits in 0.4 s. With three half seconds, the start of a run on a busy machine set it off. The price of six is a backlog of 5 s
    before the first refusal, and that memory.
 
 ## How long to batch
