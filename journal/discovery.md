@@ -2,7 +2,7 @@
 
 **Decision.** A body that wants one more object hands its turn back and asks for the larger set. If what it has read changed
 meanwhile, it starts over inside the new turn. After two such losses the root **guards** what it has read against younger
-writers. At its seventh retry it takes the one **pin token**, under which it cannot lose.
+writers. At its sixth retry it takes the one **pin token**, under which it cannot lose.
 
 ## The problem
 
@@ -56,7 +56,7 @@ A retry is a run beyond the first, or a turn taken away. Once failures stop ther
    outlasts the body's time limit, so the body ends or fails first. The sixth and later retries never have this cause.
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
 
-So a body that never strays has 3 retries at most. One that strays and comes to its seventh gives up everything, and queues for
+So a body that never strays has 3 retries at most. One that strays and comes to its sixth gives up everything, and queues for
 the token. The holder's requests are admitted at the root and pin their objects on the way down. Every vertex holds back all else
 that wants a pinned object, so nobody is in line behind the holder: nothing that it has read can change, and nobody whom it waits
 for can be waiting for it. That run commits. The published bound of 8 leaves one to spare, and the simulator's random runs assert it.

@@ -65,9 +65,9 @@ impl Best {
         electorates.retain(|nodes| !nodes.is_empty());
         needed.extend(electorates.iter().flatten());
         // All the members of a small cluster may be a minority of what it grew into, and their disks put back to
-        // before it grew. Only the settings can tell.
+        // before it grew, or to when the others were only joining. Only the settings can tell.
         needed
-            .extend(configured.iter().map(|member| member.id).filter(|&node| !log.state.has_heard_of(node)));
+            .extend(configured.iter().map(|member| member.id).filter(|&node| !log.state.has_seen_off(node)));
         Best { log, electorates, needed }
     }
 }

@@ -16,8 +16,9 @@ use std::time::Duration;
 const GUARDED_FROM: u32 = 2;
 /// From this retry on, no turn is revoked.
 const UNHURRIED_FROM: u8 = 5;
-/// This retry runs under the pin token, where it cannot fail. One more is slack.
-pub(super) const PINNED_FROM: u8 = MAX_RETRIES - 1;
+/// This retry runs under the pin token, where it cannot fail. Two more are slack, for a view that ends
+/// long after its cause: a link to a restarted node is found broken only when it is next used.
+pub(super) const PINNED_FROM: u8 = MAX_RETRIES - 2;
 
 pub(super) struct Txn {
     pub id: TxnId,

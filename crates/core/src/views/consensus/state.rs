@@ -98,8 +98,8 @@ impl State {
         [self.members(), self.view_members(), &self.joining].iter().any(|list| find(list, node).is_some())
     }
 
-    pub fn has_heard_of(&self, node: NodeId) -> bool {
-        self.expects(node) || self.dismissed.contains(&node)
+    pub fn has_seen_off(&self, node: NodeId) -> bool {
+        self.dismissed.contains(&node) && !self.expects(node)
     }
 
     pub fn next_view(&self) -> ViewId {
