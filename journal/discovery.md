@@ -53,13 +53,13 @@ A retry is a run beyond the first, or a turn taken away. Once failures stop ther
 
 1. **A relay fell** with the turn before it. Only a first try takes relays, so this happens once at most.
 2. **The turn was revoked.** Each revocation earns a longer deadline. The third deadline, and every one from the fifth retry on,
-   outlasts the body's time limit, so the body ends or fails first. The sixth and later retries never have this cause.
+   outlasts the body's time limit, so the body ends or fails first. Later retries never have this cause.
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
 
 So a body that never strays has 3 retries at most. One that strays and comes to its sixth gives up everything, and queues for
 the token. The holder's requests are admitted at the root and pin their objects on the way down. Every vertex holds back all else
 that wants a pinned object, so nobody is in line behind the holder: nothing that it has read can change, and nobody whom it waits
-for can be waiting for it. That run commits. The published bound of 8 leaves one to spare, and the simulator's random runs assert it.
+for can be waiting for it. That run commits. The published bound of 8 leaves two to spare, and the simulator's random runs assert it.
 
 ## A bound on waiting
 

@@ -108,3 +108,22 @@ fn a_removal_that_would_leave_no_majority_waits() {
     cluster.start(2);
     cluster.run_until(ms(1000), has_members(2));
 }
+
+#[test]
+fn a_founder_put_back_to_when_the_others_were_joining_does_not_start_alone() {
+    let all = members(3, 1, 1);
+    let mut cluster = Cluster::new(1, &all, 1, |_| {});
+    cluster.run(ms(100));
+    cluster.command(0, Command::Add(all[1..].to_vec()));
+    cluster.run(ms(100));
+    let expecting = cluster.machines[0].disk.clone();
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run_until(ms(2000), has_members(3));
+    cluster.machines[0].settings.members = all;
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.restart(0, Some(expecting));
+    cluster.run(ms(10_000));
+    assert!(cluster.status(0).trouble.unwrap().contains("start nodes 1, 2"));
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run_until(ms(1000), has_members(3));
+}
