@@ -71,7 +71,8 @@ than it can do ([the scheduler](scheduler.md#what-is-missed)). We tried the obvi
 | 160 | 1 | 18% | 1,199 | 813 |
 | 160 | 2 | 18% | 855 | 517 |
 | 80 | 3 | 7% | 717 | 323 |
-L4ROW
+| 33 | 4 | 16% | 392 | 132 |
+
 Touring less is worse: objects that are left out form long chains in arrival order. More tours refuse less, but cost 1.7 times or more in the model where one suffices, so they would have to
 split and merge with the load. That is the next thing to build.
 

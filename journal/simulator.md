@@ -95,6 +95,8 @@ beside the part's own.
 | 7 | Stuck for good: shrink to one node, which crashes between the cut and the change of voters (2 of 50,000) | A removed node became leader. It would not unseat itself, and its only heir had no seat | A removed leader first seats the members, and leaves the unseating to its heir |
 | 8 | No leader for over 8 s under a one-way partition, so `UNKNOWN` on the majority's side (1 of 50,000) | Candidates that could speak but not hear kept putting off everybody else's campaign | Others may put a campaign off only so far. The story elects in 2.3 to 4.6 s, at 15 to 120 nodes |
 | 9 | A restarted node was still not whole after two minutes (1 of 30,000) | It audited its 770 small segments at a pace meant for a dozen large ones | The more is left, the faster the audit goes |
+| 10 | **A lost write.** One founder grows, and is rewound to when the others were still joining: it cold-starts alone (5 of 403,200 seeds; one lost a write, the rest stuck) | Bug 2's fix waited for configured nodes that the log did not know. This log knew them, but only as joiners | A cold start waits for those too |
+| 11 | A transaction took 9 retries (1 of 201,600) | The pin token was taken one retry too late for the bound | It is taken one sooner |
 
 And one limit, which we did not lift: a node that reaches a majority, but for longer than `give_up_after`
 not the leader or its hub, is cut off like any other. Harbor does not route around a dead link. At first the random
@@ -103,15 +105,28 @@ excuse only the nodes that lack their hub or the leader.
 
 ## Campaigns
 
-Each ran on the code of its hour, with the fixes before it. None saw a wrong answer; only bug 2 could give one.
+Each ran on the code of its hour, with the fixes before it. One saw a wrong answer, which was bug 10. Bug 2 could have given one.
 
 | Seeds | Transactions | Failures |
 |---|---|---|
 | 10,000..60,000 | 20.5 million | 3: bugs 7 and 8 |
 | 60,000..90,000 | 12.4 million | 1: bug 6 again |
 | 90,000..120,000 | 12.4 million | 3: bug 9, and two of the harness's own |
+| 108,000 more, in three runs | | None |
+| 3,000,000..3,201,600 | 82 million | 3: bugs 10 and 11, and one that is open |
+| 4,000,000..4,201,600 | about as many | 11: bug 10 four times, and seven that are open |
 
 To repeat one: `harbor sim --seeds 10000..60000`. It lists the rare paths that were reached.
+
+## Still open
+
+These seeds fail at commit 06aa209. None gives a wrong answer. In each, a client got an error that the published conditions do
+not excuse. We have not traced them to the end, and have not widened the excuses.
+
+| What the client got | Seeds |
+|---|---|
+| `TRYAGAIN` or `UNKNOWN` on the majority's side, mostly under repeated changes of leader or slow links, with a short `give_up_after` | 3038557, 4064372, 4070853, 4107815, 4122853 |
+| A body's time limit, which it had not earned | 4005510, 4153428, 4197979 |
 
 ## A bug that it missed
 
