@@ -25,6 +25,10 @@ fn is_pinned(story: &Story, name: &str) -> bool {
 /// of it keeps losing.
 fn churn(story: &mut Story, until: impl Fn(&Story) -> bool) -> Vec<Ticket> {
     let writers = [1, 3, 4, 5].map(|index| cell::<3>(story, index).1).concat();
+    churn_from(story, &writers, until)
+}
+
+fn churn_from(story: &mut Story, writers: &[NodeId], until: impl Fn(&Story) -> bool) -> Vec<Ticket> {
     let (mut writes, start) = (Vec::new(), story.now());
     while !story.happens_within(ms(2), &until) {
         assert!(story.now() - start < ms(20_000), "waited in vain");
@@ -244,6 +248,17 @@ fn a_body_that_has_lost_twice_is_guarded_and_needs_no_token() {
     }
     assert!((2..=4).contains(&story.expect_commit(chase).trace.retries));
     assert!(story.reached("scheduler: a writer waits for a guard") > 0);
+    writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
+    story.expect("tide", 1_000_000 + writes.len() as i64);
+}
+
+#[test]
+fn a_body_commits_within_the_bound_against_one_writer_that_never_pauses() {
+    let mut story = Story::with(port());
+    let ((_, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 5));
+    let chase = story.submit(alice, chaser());
+    let writes = churn_from(&mut story, &[bob], |story| story.outcome(chase).is_some());
+    assert!(story.expect_commit(chase).trace.retries <= MAX_RETRIES);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }
