@@ -81,11 +81,10 @@ the page cache. So runs 1 and 2 say nothing about the log's syncs. Refusing `O_D
 fallback path, where they count. **That the direct path's `RWF_DSYNC` empties a real disk's cache remains untested.**
 
 ## Findings
-1. **A slow leader stalls a healthy majority. Open.** With some 200 ms added to the leader's links, it takes *the others* for the slow ones, keeps
-   its office, and deals roles to itself and other slow nodes. Recovery then takes 5 s, and an "improvement" soon after takes as long again.
-   The majority committed nothing for 18 s, once at 9 nodes and once at 3. Nothing was refused or wrong, and no published time covers it, but it
-   fails the audit's 12 s, which we have left as it is. To see it: `cluster up --nodes 9 --sites 3`, then `cluster fault --delay-ms 225 slow nodes:0-4`; on node 8,
-   commits took 5.7 s, 8.2 s, and then 1.8 s each. A leader that finds a majority slow should hand over. Until it does, stop its node.
+1. **A slow leader stalls a healthy majority. Eased, but still open.** With some 200 ms added to the leader's links, it takes *the others*
+   for the slow ones, and deals roles to itself and other slow nodes. The majority committed nothing for 18 s, once at 9 nodes and once at 3.
+   Such a leader [now hands over](failure-detection.md#slow-is-not-down), but often too late: see [the repeat](#the-repeat). No answer was wrong.
+   It fails the audit's 12 s, which we have left as it is. If a node's links are slow, stop that node.
 2. **`cluster remove` and `replace` refused a healthy cluster. Fixed.** They counted the nodes that were up just once, and during a view
    change few are ("8 members, of which 2 up"). That left a replacement half done. They now wait, if a majority answers.
 3. **Exactly half of a cluster kept committing. Fixed.** With 8 of 16 nodes killed and k = 1, the other 8 were k + f, and served on. That is
@@ -93,6 +92,31 @@ fallback path, where they count. **That the direct path's `RWF_DSYNC` empties a 
 4. **The documents. Mended.** The runbook said to empty a damaged disk only while the cluster serves, but after a power cut it will not serve
    until you have. If *all* disks are empty, Harbor founds a new cluster, and does not refuse. A newcomer counts against the minority.
    `ONCE` has a reply of its own in a block, on which our own client tripped.
+
+## The repeat
+Another reader, who wrote neither Harbor nor the audit, repeated it as the last changes landed. Each run had a 4-core virtual machine to
+itself, and began with 3 to 60 nodes; each set of fresh seeds covers the script's six sizes. **No run had a wrong answer.** Every failure
+came while a minority's links were slow.
+
+| Code | Runs | Passed | Failed, with the longest wait |
+|---|---|---|---|
+| `4406322` | 23 fresh seeds | 22 | `--nodes 60 --seed 7123`: 12.3 s |
+| `fbc7406` | 23 fresh seeds | 21 | `--nodes 9 --seed 8217`: 15.2 s. `--nodes 24 --seed 8221`: 17.8 s |
+| `9765627` | 14 fresh seeds | 14 | |
+| Those three | `--nodes 12 --seed 9`, which first showed finding 1, 16 times | 16 | None, but waits of 8.6 to 9.5 s |
+| `9765627` | The three failed seeds, thrice each | **0** | 14.3 to 19.9 s. In two runs of seed 8221, a healthy node answered `UNKNOWN` |
+
+The logs of the three seeds tell one story. The slow leader deposes role holders that answer it late, and deals a view in which it holds a
+role itself. That recovery takes 5 to 8 s, and the hand-over takes effect only about when it ends. The former leader keeps its role until an
+improving view. `9765627` put that view off, to spare a second stall, and it did not help: healthy nodes meanwhile drop in and out of
+service, and one may give up. **That breaks a published promise**, that a node with the majority is never in doubt. We have not tried the
+likely cure: a leader that lags should hand over *before* it deals, and never deal to itself.
+
+A newly elected leader may not hand over at all. With one of three nodes slowed by 225 ms just after a start, a lone client of a healthy
+node waited up to 14.6 s; with a leader 10 s old, up to 4.1 s (two runs each).
+
+The audit does not check, beyond what is listed above: the Rust library; the 10 minutes of a token; backups, forced starts and rolling restarts;
+full or slow disks; the limits on sizes; and any cluster of the size that we advertise. It judges the bound on retries from 3 s of calm a run.
 
 ## A second reading of changed fault tests
 | Change | As strict? |
@@ -102,3 +126,6 @@ fallback path, where they count. **That the direct path's `RWF_DSYNC` empties a 
 | Trap 19 was reordered | It gained one order of events and lost the other. Both now run |
 | Random runs count newcomers against the minority | It draws fewer faults. The promises now say the same |
 | Random runs excuse doubt on the far side of a long partial partition | **No.** It excuses that whole side for the rest of the run, even nodes that reach their hub and the leader. Safety is checked as before |
+| That excuse, narrowed (`stranded.rs`) | Yes, by a later reading: only a node that lacks its hub or the leader. It is still a little wider than the promise: 4 s in all, not 8 s on end, and for the rest of the run |
+| Trap 19's restored order | Yes, by a later reading: the same steps and assertions as at first |
+| The pin token's two stories got a crowd of 12 writers, since a guard now beats one | Yes for the token: assertions and limits are unchanged. But the retry bound lost its lone writer that never pauses. That story is back, and passes |
