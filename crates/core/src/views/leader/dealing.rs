@@ -136,10 +136,7 @@ impl Dealing {
         } else if self.membership_is_due(cx, state, watch) {
             Some(Reason::Membership)
         } else {
-            // An improvement stalls everybody for about as long as the last recovery did, so it must earn that.
-            let recovery = self.live_since.map_or(Duration::ZERO, |live| live - self.entered);
-            let wait = (4 * recovery).clamp(cx.pace.calm, WARM_UP * cx.pace.calm);
-            self.improvable_since.filter(|&since| cx.now - since >= wait).map(|_| Reason::Improvement)
+            self.improvable_since.filter(|&since| cx.now - since >= cx.pace.calm).map(|_| Reason::Improvement)
         }
     }
 
