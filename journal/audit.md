@@ -105,10 +105,11 @@ came while a minority's links were slow.
 | `9765627` | 14 fresh seeds | 14 | |
 | Those three | `--nodes 12 --seed 9`, which first showed finding 1, 16 times | 16 | None, but waits of 8.6 to 9.5 s |
 | `9765627` | The three failed seeds, thrice each | **0** | 14.3 to 19.9 s. In two runs of seed 8221, a healthy node answered `UNKNOWN` |
+| `fbc7406`, as a control | Those seeds: 6, 6 and 12 times | 2 | 12.2 to 22.7 s. No healthy node answered `UNKNOWN` |
 
 The logs of the three seeds tell one story. The slow leader deposes role holders that answer it late, and deals a view in which it holds a
 role itself. That recovery takes 5 to 8 s, and the hand-over takes effect only about when it ends. The former leader keeps its role until an
-improving view. `9765627` put that view off, to spare a second stall, and it did not help: healthy nodes meanwhile drop in and out of
+improving view. `9765627` put that view off, to spare a second stall, and made it worse: healthy nodes meanwhile drop in and out of
 service, and one may give up. **That breaks a published promise**, that a node with the majority is never in doubt. We have not tried the
 likely cure: a leader that lags should hand over *before* it deals, and never deal to itself.
 
