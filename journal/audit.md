@@ -95,7 +95,7 @@ fallback path, where they count. **That the direct path's `RWF_DSYNC` empties a 
 
 ## The repeat
 Another reader, who wrote neither Harbor nor the audit, repeated it as the last changes landed. Each run had a 4-core virtual machine to
-itself, and began with 3 to 60 nodes; the first three rows each cover the script's six sizes. **No run had a wrong answer.** Every failure
+itself, and began with 3 to 60 nodes; each set of fresh seeds covers the script's six sizes. **No run had a wrong answer.** Every failure
 came while a minority's links were slow.
 
 | Code | Runs | Passed | Failed, with the longest wait |
@@ -106,8 +106,8 @@ came while a minority's links were slow.
 | Those three | `--nodes 12 --seed 9`, which first showed finding 1, 16 times | 16 | None, but waits of 8.6 to 9.5 s |
 | `9765627` | The three failed seeds, thrice each | **0** | 14.3 to 19.9 s. In two runs of seed 8221, a healthy node answered `UNKNOWN` |
 | `fbc7406`, as a control | Those seeds: 6, 6 and 12 times | 2 | 12.2 to 22.7 s. No healthy node answered `UNKNOWN` |
-| `06aa209` | 11 fresh seeds, 3 to 24 nodes | 11 | |
-| `d408485`, **the last code** | 11 fresh seeds, 3 to 24 nodes | 11 | |
+| `06aa209` | 12 fresh seeds | 12 | |
+| `d408485`, **the last code** | 12 fresh seeds | 12 | |
 
 The logs of the three seeds tell one story. The slow leader deposes role holders that answer it late, and deals a view in which it holds a
 role itself. That recovery takes 5 to 8 s, and the hand-over takes effect only about when it ends. The former leader keeps its role until an
