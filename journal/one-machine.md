@@ -19,7 +19,7 @@ are shorter than their files. `results/runs/` has the whole reports of the rows 
 | thousand ¹ | Xeon, full | p99 202 ms, none refused. An earlier run fell behind and refused 14% | met once in two |
 | wide | Xeon, full | p99 266 ms, none refused | met |
 | a storm ¹ | Xeon, full | 1,085 ms, no retry | **missed** (1 s) |
-| a storm, 500,000 objects | EPYC, a third | 460 ms. `fifo` 1,047 ms; `backoff` unfinished after 25 s; no figure for `naive` | 1 s met; 5 times `fifo` **missed** |
+| a storm, 500,000 objects | EPYC, a third | 460 ms. `fifo` 1,047 ms; `backoff` unfinished after 25 s; `naive` (on the Xeon, stopped before it was verified) still had 63,000 transactions open a minute after the run | 1 s met; 5 times `fifo` **missed** |
 | own-yard | EPYC, a third | 0.19 moves a commit | met |
 | chase | Xeon, full | 0.32 retries a commit, 7 at most | met |
 | small, readers | Xeon, full | p99 40 and 24 ms | met |

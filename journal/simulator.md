@@ -115,19 +115,21 @@ Each ran on the code of its hour, with the fixes before it. One saw a wrong answ
 | 108,000 more, in three runs | | None |
 | 3,000,000..3,201,600 | 82 million | 3: bugs 10 and 11, and one that is open |
 | 4,000,000..4,201,600 | about as many | 11: bug 10 four times, and seven that are open |
-| 5,000,000..5,201,600, after the fixes | about as many | 2 that are open, in the 193,200 seeds whose machines reported |
+| 5,000,000..5,201,600, after the fixes | about as many | 2 that are open |
+| 6,008,400..6,201,600, at d408485 | | 2 that are open |
 
 To repeat one: `harbor sim --seeds 10000..60000`. It lists the rare paths that were reached.
 
 ## Still open
 
-These seeds fail at commit 06aa209. None gives a wrong answer. In each, a client got an error that the published conditions do
-not excuse. We have not traced them to the end, and have not widened the excuses.
+These seeds fail at commit 06aa209, or, from 6,000,000 up, at d408485. None gives a wrong answer. In each, a client got an error that the published conditions do
+not excuse. We have not traced them to the end, and have not widened the excuses. The batch 6,000,000..6,008,400 had not ended after six minutes, when
+the others took under five; we stopped it, and do not know whether a seed in it is slow or hangs.
 
 | What the client got | Seeds |
 |---|---|
-| `TRYAGAIN` or `UNKNOWN` on the majority's side, mostly under repeated changes of leader or slow links, with a short `give_up_after` | 3038557, 4064372, 4070853, 4107815, 4122853, 5146685 |
-| A body's time limit, which it had not earned. In 4153428, the body takes 15.45 ms of a limit of 15.49 | 4005510, 4153428, 4197979, 5145055 |
+| `TRYAGAIN` or `UNKNOWN` on the majority's side, mostly under repeated changes of leader or slow links, with a short `give_up_after` | 3038557, 4064372, 4070853, 4107815, 4122853, 5146685, 6053622 |
+| A body's time limit, which it had not earned. In 4153428, the body takes 15.45 ms of a limit of 15.49 | 4005510, 4153428, 4197979, 5145055, 6161270 |
 
 ## A bug that it missed
 
