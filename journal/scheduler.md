@@ -60,6 +60,9 @@ Less is always better. With none it is no longer their algorithm, so we ship one
 is no delay at all. Random delays thin out
 a conflict that will pass, but here the cost is the object's travel, and a delay does not shorten that.
 
+**The storm, at full size** (simulated, seed 1). A temporary trace showed 3,013 bodies on the berth in 675 stays at a member: 4.5 commits
+a move, where we wanted 4. The other stream's p99 is 23.6 ms in the storm's second, and 23.5 ms after it.
+
 **The relay.** Without it the storm takes 271 ms, not 175, and `zipf-80`'s p99 is 447 ms, not 258. On `shift-peak` it gains
 nothing (46.5 against 46.4): there the berth seldom has two stops in one cell.
 
