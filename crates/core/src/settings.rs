@@ -27,6 +27,8 @@ pub struct Settings {
     pub evict_after: Option<Duration>,
     /// Writes that add data are refused while any home's shards hold more than this many bytes.
     pub memory_limit: Option<u64>,
+    /// Each node reads its whole log back once in this span, to find rot.
+    pub scrub_every: Duration,
     pub timing: Timing,
     pub limits: Limits,
     #[cfg(feature = "planted-bugs")]
@@ -47,6 +49,7 @@ impl Settings {
             relay: true,
             evict_after: None,
             memory_limit: None,
+            scrub_every: Duration::from_hours(24),
             timing: Timing::default(),
             limits: Limits::default(),
             #[cfg(feature = "planted-bugs")]

@@ -3,6 +3,7 @@
 //! A restarted node cannot tell whether its disk is old, so it assumes that an earlier incarnation
 //! acknowledged every round that it could have been sent: all up to its *horizon*. It is *whole* once it
 //! holds each of those that the log still needs. Until then it counts as one of the f that may fail.
+//! The same goes for a node that finds a fragment rotten.
 
 use super::history::{Coverage, ENDLESS, History, Horizon, Progress, Tag};
 use super::message::{Report, ToHub, ToMember};
@@ -146,7 +147,7 @@ impl Keeper {
 
     pub fn disk_done(&mut self, io: &mut Io, op: OpId, data: &[u8]) {
         let stored = self.store.disk_done(io, op, data);
-        let Some(link) = &mut self.link else { return };
+        let Some(link) = &self.link else { return };
         let rounds: SmallVec<_> = stored.iter().filter(|key| key.0 == link.tag).map(|key| key.1).collect();
         if !rounds.is_empty() {
             io.send_now(link.hub, ToHub::Stored(rounds));
@@ -154,11 +155,22 @@ impl Keeper {
         let history = self.cut.as_ref().map(|cut| &cut.history);
         if let Some(damaged) = history.and_then(|history| self.supplier.disk_done(io, history, op, data)) {
             io.reached("ledger: a fragment rotted on disk");
-            self.store.retain(io, |tag, round| (tag, round) != damaged);
-            (self.whole, self.horizon) = (false, Some(Horizon { view: link.tag.view, round: ENDLESS }));
-            (link.welcomed, link.repeat_at, self.audit_at) = (false, io.now, Some(io.now));
+            self.store.forget_damaged(io, &[damaged].into());
+            self.distrust_disk(io);
+        }
+        if self.store.scrub_done(io, op, data) {
+            io.reached("ledger: the scrub found damage");
+            self.distrust_disk(io);
         }
         self.check_whole(io);
+    }
+
+    /// It has lost something that it acknowledged, so it starts over as if restarted. It says hello again to
+    /// learn its horizon, and then tells its hub what it lacks.
+    fn distrust_disk(&mut self, io: &Io) {
+        let link = self.link.as_mut().expect("fragments are read back only in a view");
+        (self.whole, self.horizon) = (false, Some(Horizon { view: link.tag.view, round: ENDLESS }));
+        (link.welcomed, link.repeat_at, self.audit_at) = (false, io.now, Some(io.now));
     }
 
     pub fn tick(&mut self, io: &mut Io, replicas: &Replicas) -> Time {
@@ -172,7 +184,13 @@ impl Keeper {
         if let Some((link, cut)) = self.link.as_ref().zip(self.cut.as_ref()) {
             self.supplier.tick(io, link.hub, &cut.history, &self.store);
         }
-        self.audit(io).min(self.speak(io, replicas))
+        self.audit(io).min(self.scrub(io)).min(self.speak(io, replicas))
+    }
+
+    /// Recovery and mending have more urgent uses for the disk.
+    fn scrub(&mut self, io: &mut Io) -> Time {
+        let at_ease = self.whole && self.link.as_ref().is_some_and(|link| link.live);
+        if at_ease { self.store.scrub(io) } else { Time::NEVER }
     }
 
     /// In a live view the audit takes its time. Otherwise recovery may be waiting for it.

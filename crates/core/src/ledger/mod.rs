@@ -73,6 +73,9 @@ pub struct Status {
     pub watermark: Round,
     pub k: usize,
     pub disk_bytes: u64,
+    /// Since the start: how much the scrub has read back, and how many bundles were found damaged.
+    pub scrubbed_bytes: u64,
+    pub damaged_bundles: u64,
     /// What it holds as a home.
     pub objects: u64,
     pub object_bytes: u64,
@@ -247,6 +250,8 @@ impl Ledger {
             watermark: self.watermark().max(store.progress().durable),
             k: self.roles.as_ref().map_or(0, |roles| roles.view.k),
             disk_bytes: store.disk_bytes(),
+            scrubbed_bytes: store.scrubbed_bytes(),
+            damaged_bundles: store.damaged_bundles(),
             objects,
             object_bytes,
             trouble: self.roles.as_ref().and_then(Roles::trouble),

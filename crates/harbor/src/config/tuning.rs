@@ -16,6 +16,7 @@ pub struct Tuning {
     pub relay: Option<bool>,
     pub evict_after_s: Option<f64>,
     pub memory_limit_mb: Option<u64>,
+    pub scrub_every_s: Option<f64>,
     pub open_txns: Option<usize>,
     /// By default, from how many nodes share this machine.
     pub link_pace_ms: Option<f64>,
@@ -82,6 +83,7 @@ impl Tuning {
         settings.relay = self.relay.unwrap_or(settings.relay);
         settings.evict_after = self.evict_after_s.map(Duration::from_secs_f64);
         settings.memory_limit = self.memory_limit_mb.map(|mb| mb.saturating_mul(1 << 20));
+        settings.scrub_every = self.scrub_every_s.map_or(settings.scrub_every, Duration::from_secs_f64);
         settings.limits.open_txns = self.open_txns.unwrap_or(settings.limits.open_txns);
     }
 
@@ -100,6 +102,7 @@ impl Tuning {
         }
         [
             ("evict_after_s", self.evict_after_s, 0.0),
+            ("scrub_every_s", self.scrub_every_s, 1.0),
             ("link_pace_ms", self.link_pace_ms, 0.0),
             ("mesh_pace_ms", self.mesh_pace_ms, 0.0),
             ("round_pace_ms", self.round_pace_ms, 0.0),

@@ -3,6 +3,7 @@
 mod log;
 mod recovery;
 mod scans;
+mod scrub;
 mod traps;
 
 use harbor_core::disk::ALIGN;

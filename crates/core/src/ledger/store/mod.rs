@@ -1,9 +1,11 @@
 //! A member's fragments on disk: one synced write for whatever bundles are waiting, and an index in memory.
 //!
 //! Invariant: once it is audited, the index lists only bundles that this process synced or read back intact.
+//! What rots after that is found by the [`scrub`], or by whoever fetches it.
 
 mod intake;
 mod record;
+mod scrub;
 mod segments;
 
 use super::history::{History, Horizon, Progress, Span, Tag};
@@ -13,6 +15,7 @@ use crate::planted::Bug;
 use crate::{Effect, Round};
 use intake::Intake;
 use record::{Entry, Key, Label, Listing, OtherVersion};
+use scrub::Scrub;
 use segments::Segments;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,6 +41,9 @@ pub(super) struct Store {
     /// Segments that were indexed from a listing, with their bundles; and the one being read to check it.
     unaudited: BTreeMap<u32, Vec<Key>>,
     auditing: Option<(OpId, u32)>,
+    scrub: Scrub,
+    /// Bundles that were found damaged since the start.
+    damaged: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -117,6 +123,14 @@ impl Store {
 
     pub fn log_bytes(&self) -> u64 {
         self.log_bytes
+    }
+
+    pub fn scrubbed_bytes(&self) -> u64 {
+        self.scrub.bytes_read
+    }
+
+    pub fn damaged_bundles(&self) -> u64 {
+        self.damaged
     }
 
     /// The base that would free this many bytes.
@@ -223,6 +237,11 @@ impl Store {
         keys
     }
 
+    pub fn forget_damaged(&mut self, io: &mut Io, damaged: &BTreeSet<Key>) {
+        self.damaged += damaged.len() as u64;
+        self.retain(io, |tag, round| !damaged.contains(&(tag, round)));
+    }
+
     pub fn retain(&mut self, io: &mut Io, keep: impl Fn(Tag, Round) -> bool) {
         self.index.retain(|&(tag, round), place| {
             let kept = keep(tag, round);
@@ -295,15 +314,23 @@ impl Store {
     }
 
     fn finish_audit(&mut self, io: &mut Io, segment: u32, pages: &[u8]) {
-        let (listed, found) =
-            (self.unaudited.remove(&segment).unwrap_or_default(), Store::bundles_in(io, pages));
-        let here = |key: &Key| self.index.get(key).is_some_and(|place| place.segment == segment);
-        let lost: BTreeSet<Key> =
-            listed.into_iter().filter(|key| here(key) && !found.contains_key(key)).collect();
-        if !lost.is_empty() {
+        let listed = self.unaudited.remove(&segment).unwrap_or_default();
+        if self.forget_missing(io, segment, listed, pages) {
             io.reached("ledger: an audit found damage");
-            self.retain(io, |tag, round| !lost.contains(&(tag, round)));
         }
+    }
+
+    /// Forgets the `expected` bundles that are not intact in these pages, and returns whether there were any.
+    /// One that was trimmed during the read does not count: its place may have been reused.
+    fn forget_missing(&mut self, io: &mut Io, segment: u32, expected: Vec<Key>, pages: &[u8]) -> bool {
+        let found = Store::bundles_in(io, pages);
+        let here = |key: &Key| self.index.get(key).is_some_and(|place| place.segment == segment);
+        let lost =
+            BTreeSet::from_iter(expected.into_iter().filter(|key| here(key) && !found.contains_key(key)));
+        if !lost.is_empty() {
+            self.forget_damaged(io, &lost);
+        }
+        !lost.is_empty()
     }
 
     fn insert(&mut self, segment: u32, entry: &Entry) {
