@@ -57,6 +57,17 @@ groups:
         labels: { severity: ticket, runbook: transactions-are-refused }
         annotations: { summary: "{{ $labels.instance }} will soon refuse writes that add data." }
 
+      - alert: HarborDiskRots
+        expr: harbor_ledger_damaged_total > 0
+        labels: { severity: ticket, runbook: a-disk-is-full-or-failing }
+        annotations: { summary: "{{ $labels.instance }} found damage on its disk. It mends itself, but change the disk." }
+
+      - alert: HarborRestoreUnfinished
+        expr: max by (job) (harbor_restore_unfinished) == 1
+        for: 1m
+        labels: { severity: page, runbook: backup-and-restore }
+        annotations: { summary: "Every transaction is refused until a restore ends." }
+
       - alert: HarborDiskNearlyFull
         expr: harbor_disk_free_bytes < 2 * harbor_ledger_disk_bytes + 1e9
         for: 10m

@@ -56,7 +56,7 @@ impl Node {
 impl Cluster {
     pub fn up(program: &Path, dir: &Path, nodes: usize, sites: usize) -> Result<Self> {
         let undertaker = Command::new("sh")
-            .args(["-c", r#"read -r _; exec "$0" cluster down --dir "$1" >/dev/null 2>&1"#])
+            .args(["-c", r#"read -r _; exec "$0" cluster down --release-ports --dir "$1" >/dev/null 2>&1"#])
             .args([program, dir])
             .stdin(Stdio::piped())
             .process_group(0)

@@ -22,6 +22,9 @@ pub enum Error {
     /// Seen only inside a body, which should pass it on with `?`: this run's result will not be used.
     #[error("this run of the body was abandoned")]
     Abandoned,
+    /// See [`Restore`](crate::Restore).
+    #[error("the cluster holds only part of a backup; wait for the restore to end, or run it again")]
+    Restoring,
     #[error("{0}")]
     Config(String),
     /// The data directory is foreign, damaged, in use, or of another version.
@@ -49,7 +52,7 @@ impl Error {
 
     /// Whether the transaction changed nothing, and may well succeed if submitted again.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Error::Failed(Failure::Overloaded | Failure::Unavailable))
+        matches!(self, Error::Failed(Failure::Overloaded | Failure::Unavailable) | Error::Restoring)
     }
 
     /// For `map_err`.

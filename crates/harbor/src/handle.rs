@@ -117,6 +117,8 @@ impl Harbor {
     /// others. Each step has a time limit, so this returns even if the rest of the cluster is gone.
     pub fn shutdown(&self) -> Result<()> {
         let shared = self.shared();
+        // Those who wait at the gate have been accepted, but are not in the inbox yet.
+        self.await_condition(shared.timing.give_up_after, || shared.gate.holds_nobody());
         shared.inbox.drain();
         let limit = shared.timing.body_limit + shared.timing.give_up_after;
         self.await_condition(limit, || shared.visit(|driver, _| driver.has_answered_all()).unwrap_or(true));

@@ -1,7 +1,8 @@
-//! Walking over all keys: live scans, snapshots, backups, and restoring one.
+//! Walking over all keys: live scans, snapshots and backups.
 
 use crate::keys::{self, Key};
-use crate::{Error, Failure, Harbor, Mode, Result};
+use crate::restore::{self, Gate};
+use crate::{Error, Failure, Harbor, Result};
 use harbor_core::ledger::{self, Scan};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
@@ -57,20 +58,16 @@ impl Harbor {
         Snapshot { with_hidden: true, ..self.snapshot() }
     }
 
-    /// Writes entries of a backup, in one transaction, and so within its limits.
-    pub fn restore(&self, entries: Vec<Entry>) -> Result<()> {
-        let mut transaction = self.transaction();
-        entries.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
-        transaction
-            .run(move |tx| entries.iter().try_for_each(|entry| tx.write(entry.as_key(), Some(&entry.value))))
-    }
-
     fn page(&self, scan: Scan, count: usize, with_hidden: bool) -> Result<Page> {
+        Gate::wait(self.shared(), self.shared().timing.give_up_after)?;
         let ledger::Page { objects, cursor } = self.objects(scan, count)?;
         let mut entries = Vec::with_capacity(objects.len());
         for (_, bucket) in &objects {
             for entry in keys::entries(bucket) {
-                let (Key { name, hidden }, place) = entry?;
+                let (key @ Key { name, hidden }, place) = entry?;
+                if key == restore::MARK {
+                    return Err(Error::Restoring);
+                }
                 if with_hidden || !hidden {
                     entries.push(Entry { key: name.into(), value: bucket[place].into(), hidden });
                 }
@@ -100,7 +97,7 @@ impl Harbor {
 }
 
 impl Entry {
-    fn as_key(&self) -> Key<'_> {
+    pub(crate) fn as_key(&self) -> Key<'_> {
         Key { name: &self.key, hidden: self.hidden }
     }
 }

@@ -24,6 +24,11 @@ fn membership(page: &mut Page, harbor: &Harbor, status: &Status) {
     let Status { id, views, ledger, .. } = status;
     page.flag("serving", "Whether this node can run transactions now.", status.serving);
     page.flag("whole", "Whether this node has caught up, and counts toward the majority.", ledger.whole);
+    page.flag(
+        "restore_unfinished",
+        "Whether the cluster holds only part of a backup.",
+        harbor.restore_is_unfinished() == Some(true),
+    );
     let troubled = views.trouble.is_some() || ledger.trouble.is_some();
     page.flag("trouble", "Whether this node has something to tell `harbor status`.", troubled);
     page.gauge("view", "The number of the newest view that this node has entered.", views.view.0);
@@ -113,6 +118,16 @@ fn storage(page: &mut Page, harbor: &Harbor, status: &Status) {
         ledger.k,
     );
     page.gauge("ledger_disk_bytes", "The size of this node's fragments on disk.", ledger.disk_bytes);
+    page.counter(
+        "ledger_scrubbed_bytes_total",
+        "Bytes of the log read back to look for rot.",
+        ledger.scrubbed_bytes,
+    );
+    page.counter(
+        "ledger_damaged_total",
+        "Rounds whose fragments were found damaged on this disk.",
+        ledger.damaged_bundles,
+    );
     if let Some(disk) =
         harbor.config().node(status.id).ok().and_then(|node| rustix::fs::statvfs(&node.data_dir).ok())
     {

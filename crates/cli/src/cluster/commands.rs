@@ -1,7 +1,7 @@
 //! `harbor cluster ...`
 
 use super::newcomers::Newcomers;
-use super::{CONFIG_FILE, Cluster, preflight};
+use super::{CONFIG_FILE, Cluster, ports, preflight};
 use crate::operate::Dir;
 use crate::progress;
 use anyhow::{Context, Result, bail, ensure};
@@ -29,7 +29,13 @@ enum Command {
         node: u16,
     },
     /// Stop all nodes on this machine, and keep their data
-    Down(Dir),
+    Down {
+        #[command(flatten)]
+        dir: Dir,
+        /// Let other clusters have its ports, as before deleting its directory
+        #[arg(long)]
+        release_ports: bool,
+    },
     /// Do something bad to a test cluster, or heal it
     Fault(FaultArgs),
     /// Add members while the cluster serves
@@ -123,7 +129,7 @@ pub fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Up(args) => up(args),
         Command::Start { dir, node } => start(&dir.open()?, NodeId(node)),
-        Command::Down(dir) => down(&dir.open()?),
+        Command::Down { dir, release_ports } => down(&dir.open()?, release_ports),
         Command::Fault(args) => fault(args),
         Command::Add(args) => {
             let newcomers = args.nodes.map_or(Newcomers::Hosts(args.hosts), Newcomers::Local);
@@ -208,9 +214,13 @@ fn reopen(args: &Up) -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn down(cluster: &Cluster) -> Result<()> {
+fn down(cluster: &Cluster, release_ports: bool) -> Result<()> {
     ensure!(!cluster.local_nodes().is_empty(), "this cluster's nodes are on other machines; stop them there");
-    cluster.down()
+    cluster.down()?;
+    if release_ports {
+        ports::release(cluster.dir());
+    }
+    Ok(())
 }
 
 fn start(cluster: &Cluster, node: NodeId) -> Result<()> {

@@ -24,7 +24,7 @@ mod process;
 pub use commands::{Args, run};
 pub use faults::follow_faults;
 pub use layout::{Hosts, one_node_config};
-pub use ports::FIRST_HOST_PORT;
+pub use ports::{FIRST_HOST_PORT, release as release_ports};
 pub use preflight::{available_memory, raise_file_limit};
 pub use process::cpu_time;
 
@@ -35,7 +35,6 @@ use harbor_observe::survey::{ClusterStatus, NodeReport, Survey};
 use harbor_observe::{Client, words};
 use harbor_workload::Topology;
 use process::Process;
-use rustix::fs::{FlockOperation, flock};
 use rustix::process::Signal;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
@@ -144,7 +143,7 @@ impl Cluster {
     /// Keeps two commands from changing the directory at once, until the result is dropped.
     fn lock(&self) -> Result<File> {
         let dir = File::open(&self.dir)?;
-        flock(&dir, FlockOperation::LockExclusive)?;
+        dir.lock()?;
         Ok(dir)
     }
 }
@@ -300,5 +299,5 @@ impl Cluster {
 }
 
 fn is_ready(report: &NodeReport) -> bool {
-    report.status.serving && report.status.ledger.whole
+    report.status.serving && report.status.ledger.whole && report.restore_is_unfinished.is_some()
 }

@@ -4,12 +4,14 @@
 //! the port could go to an outgoing connection or to another cluster. So we take ports only from outside the
 //! kernel's ephemeral range, and clusters claim them, a block at a time, in a folder that they all share.
 //! A claim is a symbolic link to a cluster's directory, and lapses with that directory.
+//! The folder goes with its last claim.
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{FlockOperation, flock};
 use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 const BLOCK: u16 = 30;
@@ -22,14 +24,45 @@ pub const FIRST_HOST_PORT: u16 = 16_379;
 
 /// Claims `count` free ports for the cluster in `owner`, which must be an absolute path.
 pub fn claim(owner: &Path, count: usize) -> Result<Vec<u16>> {
-    let registry = PathBuf::from(format!("/tmp/harbor-ports-{}", rustix::process::getuid().as_raw()));
-    claim_in(&registry, blocks_outside(ephemeral_ports()), owner, count)
+    claim_in(&registry(), blocks_outside(ephemeral_ports()), owner, count)
+}
+
+/// Gives up the ports of a cluster that is gone for good, as far as it can: a claim left behind does no harm.
+pub fn release(owner: &Path) {
+    let _ = release_in(&registry(), owner);
+}
+
+/// Not under `TMPDIR`: clusters that were given different ones still share the machine's ports.
+fn registry() -> PathBuf {
+    PathBuf::from(format!("/tmp/harbor-ports-{}", rustix::process::getuid().as_raw()))
+}
+
+/// Creates the folder if need be, and holds it until the result is dropped.
+fn lock(registry: &Path) -> io::Result<File> {
+    let attempt = || {
+        fs::create_dir_all(registry)?;
+        let folder = File::open(registry)?;
+        folder.lock()?;
+        let is_same = folder.metadata()?.ino() == registry.metadata()?.ino();
+        if is_same { Ok(folder) } else { Err(ErrorKind::NotFound.into()) }
+    };
+    // Whoever holds it now may remove it, between any two of those steps.
+    (0..100).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)
+}
+
+fn release_in(registry: &Path, owner: &Path) -> io::Result<()> {
+    let _lock = lock(registry)?;
+    for entry in fs::read_dir(registry)? {
+        let link = entry?.path();
+        if !link.exists() || link.read_link()? == owner {
+            fs::remove_file(link)?;
+        }
+    }
+    fs::remove_dir(registry)
 }
 
 fn claim_in(registry: &Path, mut blocks: Vec<u16>, owner: &Path, count: usize) -> Result<Vec<u16>> {
-    fs::create_dir_all(registry).with_context(|| format!("cannot create {}", registry.display()))?;
-    let lock = File::open(registry)?;
-    flock(&lock, FlockOperation::LockExclusive)?;
+    let _lock = lock(registry).with_context(|| format!("cannot use {}", registry.display()))?;
 
     let link = |block: u16| registry.join(block.to_string());
     // Other users have registries of their own: a random order keeps us apart from them.
@@ -82,15 +115,41 @@ mod tests {
     use super::*;
 
     /// Blocks that no cluster on this machine will take while the test runs.
-    fn private_blocks(owner: &Path, count: usize) -> Vec<u16> {
-        claim(owner, count * usize::from(BLOCK)).unwrap().into_iter().step_by(BLOCK.into()).collect()
+    struct Reserved(Vec<u16>, tempfile::TempDir);
+
+    impl Reserved {
+        fn new(blocks: usize) -> Reserved {
+            let owner = tempfile::tempdir().unwrap();
+            let ports = claim(owner.path(), blocks * usize::from(BLOCK)).unwrap();
+            Reserved(ports.into_iter().step_by(BLOCK.into()).collect(), owner)
+        }
+    }
+
+    impl Drop for Reserved {
+        fn drop(&mut self) {
+            release(self.1.path());
+        }
+    }
+
+    #[test]
+    fn the_folder_goes_with_its_last_claim() {
+        let [scratch, first, deleted, last] = [(); 4].map(|()| tempfile::tempdir().unwrap());
+        let (registry, blocks) = (scratch.path().join("ports"), Reserved::new(3));
+        for owner in [&first, &deleted, &last] {
+            claim_in(&registry, blocks.0.clone(), owner.path(), 9).unwrap();
+        }
+        drop(deleted);
+        let _ = release_in(&registry, first.path());
+        assert_eq!(fs::read_dir(&registry).unwrap().count(), 1);
+        release_in(&registry, last.path()).unwrap();
+        assert!(!registry.exists());
     }
 
     #[test]
     fn a_stopped_cluster_keeps_its_ports_and_a_deleted_one_does_not() {
         let [registry, stopped, deleted, new] = [(); 4].map(|()| tempfile::tempdir().unwrap());
-        let blocks = private_blocks(registry.path(), 2);
-        let claim = |owner: &Path| claim_in(registry.path(), blocks.clone(), owner, 9).unwrap();
+        let blocks = Reserved::new(2);
+        let claim = |owner: &Path| claim_in(registry.path(), blocks.0.clone(), owner, 9).unwrap();
 
         let kept = claim(stopped.path());
         let lapsed = claim(deleted.path());
@@ -102,9 +161,9 @@ mod tests {
     #[test]
     fn a_port_in_use_is_never_given_out() {
         let [registry, owner] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let blocks = private_blocks(registry.path(), 1);
-        let _squatter = TcpListener::bind((Ipv4Addr::LOCALHOST, blocks[0] + 5)).unwrap();
-        let error = claim_in(registry.path(), blocks, owner.path(), 3).unwrap_err();
+        let blocks = Reserved::new(1);
+        let _squatter = TcpListener::bind((Ipv4Addr::LOCALHOST, blocks.0[0] + 5)).unwrap();
+        let error = claim_in(registry.path(), blocks.0.clone(), owner.path(), 3).unwrap_err();
         assert!(error.to_string().contains("only 0 are free"), "{error}");
     }
 

@@ -2,8 +2,8 @@
 
 use super::Dir;
 use crate::progress;
-use anyhow::{Context, Result, ensure};
-use harbor_observe::backup::{self, Contents};
+use anyhow::{Context, Result};
+use harbor_observe::backup::{self, Contents, Progress};
 use harbor_observe::words::count;
 use indicatif::HumanBytes;
 use std::path::PathBuf;
@@ -24,7 +24,7 @@ pub struct RestoreArgs {
     /// Only check that the file is complete and undamaged; this needs no cluster
     #[arg(long)]
     check: bool,
-    /// Write over whatever the cluster holds, as after a restore that was interrupted
+    /// Write over whatever the cluster holds. Keys that are not in the backup stay
     #[arg(long, conflicts_with = "check")]
     overwrite: bool,
 }
@@ -32,8 +32,15 @@ pub struct RestoreArgs {
 pub fn save(args: BackupArgs) -> Result<()> {
     let cluster = args.dir.open()?;
     let bar = progress::bytes("backing up", None);
-    let saved = cluster.block_on(backup::save(cluster.client(), &args.file, move |bytes| bar.inc(bytes)));
-    let contents = saved.context("no backup was taken, and nothing was replaced; try again")?;
+    let show = move |progress: Progress| match progress {
+        Progress::Received(bytes) => bar.inc(bytes),
+        Progress::StartingOver(why) => {
+            bar.suspend(|| eprintln!("Starting over: {why}."));
+            bar.reset();
+        }
+    };
+    let saved = cluster.block_on(backup::save(cluster.client(), &args.file, show));
+    let contents = saved.context("no backup was taken, and nothing was replaced")?;
     println!("Saved {} to {}.", describe(contents), args.file.display());
     Ok(())
 }
@@ -46,17 +53,9 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
         return Ok(());
     }
     let cluster = args.dir.open()?;
-    ensure!(
-        args.overwrite || cluster.block_on(backup::cluster_is_empty(cluster.client()))?,
-        "the cluster already holds keys, and a mixture would be no state that ever existed. \
-         Restore into a new cluster, or add --overwrite"
-    );
     let bar = progress::bytes("restoring", Some(contents.bytes));
-    let restored =
-        cluster.block_on(backup::restore(cluster.client(), &args.file, move |bytes| bar.inc(bytes)));
-    restored.context(
-        "only part of the backup was restored; keep clients away, and run this again with --overwrite",
-    )?;
+    let show = move |bytes| bar.inc(bytes);
+    cluster.block_on(backup::restore(cluster.client(), &args.file, contents, args.overwrite, show))?;
     println!("Restored {}.", describe(contents));
     Ok(())
 }

@@ -18,6 +18,7 @@ use crate::inspect::Diary;
 use crate::keys::Hasher;
 use crate::net::{self, Net};
 use crate::pool::Pool;
+use crate::restore::Gate;
 use crate::sys::{Epoll, Events};
 use crate::transaction::token::Reaper;
 use crate::{Error, Result, View};
@@ -47,6 +48,7 @@ pub(crate) struct Shared {
     pub stopped: Condvar,
     pub inbox: Arc<Inbox>,
     pub reaper: Mutex<Reaper>,
+    pub gate: Arc<Gate>,
     /// Alive for as long as anything may still touch the disk.
     pub directory: Weak<Directory>,
     epoll: Arc<Epoll>,
@@ -143,6 +145,7 @@ impl Shared {
             hasher: Hasher::new(&config.secret),
             driver: Mutex::new(driver),
             stopped: Condvar::new(),
+            gate: Arc::default(),
             reaper: Mutex::default(),
             directory: Arc::downgrade(&directory),
             watchdog: Watchdog::new().map_err(no_loop())?,

@@ -13,6 +13,7 @@ pub use tx::Tx;
 use crate::driver::Shared;
 use crate::driver::runs::{Outcome, Submission};
 use crate::keys::{Key, Names};
+use crate::restore::Gate;
 use crate::{Mode, Result, Trace};
 use harbor_core::client::{Want, Wants};
 use std::sync::Arc;
@@ -39,11 +40,17 @@ pub struct Transaction<'a> {
     shared: &'a Arc<Shared>,
     declared: Wants,
     names: Names,
+    /// Whether it must keep out of a half-restored cluster, as all must but those of the restore.
+    gated: bool,
 }
 
 impl<'a> Transaction<'a> {
     pub(crate) fn new(shared: &'a Arc<Shared>) -> Transaction<'a> {
-        Transaction { shared, declared: Wants::new(), names: Names::default() }
+        Transaction { shared, declared: Wants::new(), names: Names::default(), gated: true }
+    }
+
+    pub(crate) fn past_the_gate(self) -> Self {
+        Transaction { gated: false, ..self }
     }
 
     /// Declares keys that the body will only read. They can be served from copies.
@@ -97,13 +104,22 @@ impl<'a> Transaction<'a> {
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
         done: impl FnOnce(Result<T>, Trace) + Send + 'static,
     ) {
-        self.shared.inbox.submit(Submission {
+        let submission = Submission {
             declared: self.declared,
             names: self.names,
             body: Arc::new(move |tx| Ok(Box::new(body(tx)?))),
             done: Box::new(move |outcome: Outcome, trace| {
                 done(outcome.map(|value| *value.downcast().expect("it came from this body")), trace);
             }),
-        });
+        };
+        if self.shared.gate.is_open() || !self.gated {
+            return self.shared.inbox.submit(submission);
+        }
+        let inbox = self.shared.inbox.clone();
+        let waiter = move |verdict| match verdict {
+            Ok(()) => inbox.submit(submission),
+            Err(error) => (submission.done)(Err(error), Trace::default()),
+        };
+        Gate::ask(self.shared, Box::new(waiter));
     }
 }

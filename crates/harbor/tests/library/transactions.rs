@@ -174,7 +174,11 @@ fn a_receipt_is_hidden_and_moves_with_a_backup() {
     assert!(refused.is_err());
     assert_eq!(pay(&old.nodes[0]), 30);
     assert_eq!((all(old.nodes[0].snapshot()).len(), all(old.nodes[0].backup()).len()), (1, 2));
-    new.nodes[0].restore(all(old.nodes[0].backup())).unwrap();
+    let restore = new.nodes[0].restore(1);
+    restore.begin().unwrap();
+    restore.write(all(old.nodes[0].backup())).unwrap();
+    restore.finish().unwrap();
+    assert!(restore.write(all(old.nodes[0].backup())).is_err(), "a late repeat was let in");
     assert_eq!((pay(&new.nodes[0]), read(&new.nodes[0], "paid")), (30, Some(30)));
 }
 

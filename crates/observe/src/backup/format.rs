@@ -25,6 +25,11 @@ pub(super) enum Frame {
     Failed(String),
 }
 
+/// The cluster broke a backup off, for this reason. Another attempt may succeed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unfinished(pub(super) String);
+
 #[derive(Default)]
 pub(super) struct Encoder {
     /// `None` before the first frame.
@@ -65,12 +70,17 @@ impl<R: Read> Decoder<R> {
         ensure!(self.checksum == checksum, damaged());
         match postcard::from_bytes(&payload).with_context(damaged)? {
             Frame::Entries(entries) => Ok(Some(entries)),
-            Frame::Failed(reason) => bail!("the node could not finish it: {reason}"),
+            Frame::Failed(reason) => bail!(Unfinished(reason)),
             Frame::End => {
                 ensure!(self.source.read(&mut [0])? == 0, "it goes on past its end");
                 Ok(None)
             }
         }
+    }
+
+    /// Of all that has been read.
+    pub fn fingerprint(&self) -> u64 {
+        self.offset << 32 | u64::from(self.checksum)
     }
 
     fn take_number(&mut self) -> Result<u32> {

@@ -45,6 +45,8 @@ impl Endpoint {
         let status = with_node(&self.harbor, Harbor::status).await?;
         ensure!(status.serving, "not serving");
         ensure!(status.ledger.whole, "catching up");
+        let unfinished = with_node(&self.harbor, Harbor::restore_is_unfinished).await?;
+        ensure!(!unfinished.context("starting")?, "a restore has not ended");
         Ok(plain(StatusCode::OK, "ready"))
     }
 
@@ -87,11 +89,10 @@ impl Endpoint {
                 self.report(|harbor| harbor.command(command)).await
             }
             "/api/backup" => Ok(respond(BINARY, backup::stream(self.harbor.clone()).boxed())),
-            "/api/restore" => {
-                let entries = postcard::from_bytes(&body)?;
-                json(&with_node(&self.harbor, |harbor| harbor.restore(entries)).await??)
-            }
-            "/api/is-empty" => json(&with_node(&self.harbor, backup::is_empty).await??),
+            "/api/restore" => Ok(reply(
+                BINARY,
+                with_node(&self.harbor, move |harbor| backup::take_step(harbor, &body)).await??,
+            )),
             path => match path.strip_prefix("/api/test/").and_then(|name| self.hooks.get(name)).cloned() {
                 Some(hook) => {
                     ensure!(self.harbor.config().test_cluster, "only a test cluster obeys this");

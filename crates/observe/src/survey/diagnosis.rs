@@ -34,56 +34,98 @@ pub struct Problem {
     pub advice: Option<String>,
 }
 
+/// How many members there are, and how many are in which state.
+struct Tally {
+    members: usize,
+    up: usize,
+    /// Up, or catching up.
+    answering: usize,
+}
+
 impl Diagnosis {
     pub(super) fn new(survey: &Survey, config: &Config, nodes: &[NodeStatus]) -> Diagnosis {
-        let members = nodes.iter().filter(|node| node.member).count();
-        let up = nodes.iter().filter(|node| node.member && node.state == State::Up).count();
-        let needed = members - members.saturating_sub(1) / 2;
-        let answering = nodes.iter().filter(|node| node.member && node.state != State::Down).count();
+        let tally = Tally::of(nodes);
         // A node that has lost the majority takes a moment to notice.
-        let serving = answering >= needed && nodes.iter().any(|node| node.serving);
-        let can_lose = if serving { up.saturating_sub(needed) } else { 0 };
+        let serving = tally.answering >= tally.majority() && nodes.iter().any(|node| node.serving);
+        let can_lose = if serving { tally.up.saturating_sub(tally.majority()) } else { 0 };
+        let half_restored = survey.reports.values().any(|report| report.restore_is_unfinished == Some(true));
 
         let mut problems = missing_nodes(survey, nodes, serving);
+        problems.extend(half_restored.then(unfinished_restore));
         problems.extend(quoted_troubles(survey, nodes, serving));
+        problems.extend(rotting_disks(survey));
         problems.extend(strays(survey, config, nodes));
-        if serving {
-            problems.extend(fragile_site(nodes, can_lose));
-        }
+        problems.extend(fragile_site(nodes, can_lose));
 
-        let tally = if up == members {
-            format!(
-                "{} up",
-                if members == 1 { "its one node is".into() } else { format!("all {members} nodes are") }
-            )
-        } else {
-            format!("{up} of {members} nodes {} up", if up == 1 { "is" } else { "are" })
-        };
-        let margin = match can_lose {
-            0 => "The next failure will stop it.".to_owned(),
-            _ => format!(
-                "It can lose {} and carry on.",
-                count(can_lose, if up == members { "node" } else { "more node" })
-            ),
-        };
         let (health, summary) = match serving {
-            true if up == members => (Health::Healthy, format!("Healthy: {tally}. {margin}")),
-            true => (Health::Degraded, format!("Serving, but only {tally}. {margin}")),
+            true if half_restored => (Health::Unavailable, "Not serving: a restore has not ended.".into()),
+            true => tally.describe_service(can_lose),
             false if survey.reports.is_empty() => {
                 (Health::Unavailable, "Not serving: no node answers.".into())
             }
-            false if answering < needed => (
-                Health::Unavailable,
-                format!(
-                    "Not serving: it takes {needed} of the {members} nodes, and only {answering} can be counted on."
-                ),
-            ),
-            false => {
-                (Health::Unavailable, format!("Not serving yet: {answering} of {members} nodes answer."))
-            }
+            false => (Health::Unavailable, tally.describe_outage()),
         };
         Diagnosis { health, summary, can_lose, problems }
     }
+}
+
+impl Tally {
+    fn of(nodes: &[NodeStatus]) -> Tally {
+        let states = nodes.iter().filter(|node| node.member).map(|node| node.state);
+        Tally {
+            members: states.clone().count(),
+            up: states.clone().filter(|&state| state == State::Up).count(),
+            answering: states.filter(|&state| state != State::Down).count(),
+        }
+    }
+
+    fn majority(&self) -> usize {
+        self.members - self.members.saturating_sub(1) / 2
+    }
+
+    fn describe_service(&self, can_lose: usize) -> (Health, String) {
+        let Tally { members, up, .. } = *self;
+        let margin = |noun| match can_lose {
+            0 => "The next failure will stop it.".to_owned(),
+            _ => format!("It can lose {} and carry on.", count(can_lose, noun)),
+        };
+        if up == members {
+            let all =
+                if members == 1 { "its one node is".into() } else { format!("all {members} nodes are") };
+            return (Health::Healthy, format!("Healthy: {all} up. {}", margin("node")));
+        }
+        let are = if up == 1 { "is" } else { "are" };
+        (
+            Health::Degraded,
+            format!("Serving, but only {up} of {members} nodes {are} up. {}", margin("more node")),
+        )
+    }
+
+    fn describe_outage(&self) -> String {
+        let (Tally { members, answering, .. }, needed) = (self, self.majority());
+        if *answering >= needed {
+            return format!("Not serving yet: {answering} of {members} nodes answer.");
+        }
+        format!(
+            "Not serving: it takes {needed} of the {members} nodes, and only {answering} can be counted on."
+        )
+    }
+}
+
+fn unfinished_restore() -> Problem {
+    Problem {
+        what: "The cluster holds only part of a backup, so it refuses every transaction.".to_owned(),
+        advice: Some("Unless `harbor restore` is still running, run it again with the same file.".to_owned()),
+    }
+}
+
+fn rotting_disks(survey: &Survey) -> Option<Problem> {
+    let rotting = survey.reports.iter().filter(|(_, report)| report.status.ledger.damaged_bundles > 0);
+    let ids = Vec::from_iter(rotting.map(|(&id, _)| id));
+    (!ids.is_empty()).then(|| Problem {
+        what: format!("Found damage on disk: {}.", words::nodes(ids)),
+        advice: Some("The cluster mends it. But a disk that has rotted may again, so change it.".to_owned()),
+    })
 }
 
 fn missing_nodes(survey: &Survey, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {

@@ -12,6 +12,8 @@ const LATELY: Duration = Duration::from_secs(60);
 pub struct NodeReport {
     pub pid: u32,
     pub status: harbor::Status,
+    /// See [`Harbor::restore_is_unfinished`].
+    pub restore_is_unfinished: Option<bool>,
     /// Totals since the process started.
     pub committed: u64,
     pub failed: u64,
@@ -21,12 +23,14 @@ pub struct NodeReport {
 
 impl NodeReport {
     pub(crate) fn of(harbor: &Harbor) -> NodeReport {
+        let restore_is_unfinished = harbor.restore_is_unfinished();
         let counters = harbor.counters();
         let slow = harbor.slow_transactions();
         let recent = slow.iter().filter(|slow| slow.finished.elapsed().is_ok_and(|age| age < LATELY));
         NodeReport {
             pid: std::process::id(),
             status: harbor.status(),
+            restore_is_unfinished,
             committed: counters.committed,
             failed: counters.failed,
             latencies: harbor.latencies(),

@@ -2,7 +2,7 @@
 //!
 //! Only a cluster's own files are ever removed, and only from a folder that had none before a run marked it.
 
-use crate::cluster::{CONFIG_FILE, Cluster};
+use crate::cluster::{CONFIG_FILE, Cluster, release_ports};
 use anyhow::{Context, Result};
 use futures_util::future::select_all;
 use std::fs::{self, File};
@@ -118,6 +118,7 @@ impl Folder {
     /// As far as it can: there is nobody left to tell of a failure.
     fn remove(&self, spare_logs: bool) {
         if !self.keep {
+            release_ports(&self.dir);
             let _ = self.clear_except(if spare_logs { &[MARK, LOGS] } else { &[] });
             if !self.existed {
                 let _ = fs::remove_dir(&self.dir);
