@@ -1,7 +1,9 @@
 //! Backups taken under load, and restored elsewhere.
 
-use crate::support::{Bank, Cluster, connect};
+use crate::support::{Bank, Cluster, connect, eventually, expect, signal};
+use rustix::process::Signal;
 use std::os::unix::fs::PermissionsExt;
+use std::process::{Child, Stdio};
 
 /// Enough for a backup to take many pages, with transfers going on between them.
 const CONTAINERS: usize = 30_000;
@@ -68,4 +70,104 @@ fn a_damaged_backup_is_refused_before_anything_is_written() {
         target.refuses(&format!("restore {file}"), complaint);
     }
     assert_eq!(target.redis::<u64>(0, "DBSIZE").unwrap(), 0);
+}
+
+/// 40 MB: far more than sockets can buffer, or a restore has in flight.
+const SHIPS: usize = 400;
+
+fn cargo(ship: usize) -> String {
+    format!("{ship:05}").repeat(20_000)
+}
+
+fn load_ships(cluster: &Cluster) {
+    let mut connection = connect(&cluster.resp_address(0)).unwrap();
+    for ships in Vec::from_iter(0..SHIPS).chunks(20) {
+        let batch = Vec::from_iter(ships.iter().map(|&ship| (format!("ship:{ship}"), cargo(ship))));
+        redis::cmd("MSET").arg(batch).exec(&mut connection).unwrap();
+    }
+}
+
+#[track_caller]
+fn expect_ships(cluster: &Cluster, node: u16) {
+    let mut connection = connect(&cluster.resp_address(node)).unwrap();
+    for ships in Vec::from_iter(0..SHIPS).chunks(20) {
+        let keys = Vec::from_iter(ships.iter().map(|ship| format!("ship:{ship}")));
+        let found: Vec<String> = redis::cmd("MGET").arg(keys).query(&mut connection).unwrap();
+        assert!(found.into_iter().eq(ships.iter().map(|&ship| cargo(ship))), "among ships {ships:?}");
+    }
+}
+
+/// Runs a command in short bursts, and returns it, paused, as soon as it has got so far.
+fn run_until(cluster: &Cluster, line: &str, far_enough: impl Fn() -> bool) -> Child {
+    let mut child = cluster.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    eventually(|| {
+        assert!(child.try_wait().unwrap().is_none(), "`harbor {line}` has ended already");
+        signal(child.id().into(), Signal::CONT);
+        std::thread::sleep(std::time::Duration::from_millis(2));
+        signal(child.id().into(), Signal::STOP);
+        expect(far_enough(), || format!("`harbor {line}` gets nowhere"))
+    });
+    child
+}
+
+#[test]
+fn a_backup_outlives_a_change_of_view_and_the_death_of_its_node() {
+    let source = Cluster::up("--nodes 3");
+    load_ships(&source);
+    let (mut bank, file) = (Bank::open(&source, 0..3), source.scratch("backup"));
+    // The hub's death ends the view. The death of all takes in the node that streams, whichever it is.
+    for target in ["role:hub", "all"] {
+        let has_begun = || std::fs::metadata(format!("{file}.partial")).is_ok_and(|draft| draft.len() > 0);
+        let backup = run_until(&source, &format!("backup {file}"), has_begun);
+        source.run(&format!("cluster fault kill {target}"));
+        signal(backup.id().into(), Signal::CONT);
+        source.run("cluster up");
+        let output = backup.wait_with_output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && said.contains("Starting over"), "{said}");
+    }
+    bank.close_and_audit(&source, 0);
+
+    let target = Cluster::up("--nodes 1");
+    target.run(&format!("restore {file}"));
+    bank.census(&target, 0);
+    expect_ships(&target, 0);
+}
+
+#[test]
+fn a_half_restored_cluster_serves_nobody_until_the_restore_is_run_again() {
+    let (source, target) = (Cluster::up("--nodes 1"), Cluster::up("--nodes 3"));
+    let (file, other) = (source.scratch("backup"), source.scratch("other"));
+    source.run(&format!("backup {other}"));
+    load_ships(&source);
+    source.run(&format!("backup {file}"));
+
+    let objects = || target.json("status")["objects"].as_u64().unwrap();
+    let mut restore = run_until(&target, &format!("restore {file}"), || objects() > 5);
+    restore.kill().and_then(|()| restore.wait()).unwrap();
+    let expect_closed = || {
+        assert!(target.run("status").starts_with("Not serving: a restore has not ended."));
+        for node in 0..3 {
+            for command in ["GET ship:1", "SET ship:1 empty", "DBSIZE", "SCAN 0"] {
+                let refusal = target.redis::<()>(node, command).unwrap_err();
+                assert!(
+                    refusal.code() == Some("TRYAGAIN") && refusal.to_string().contains("part of a backup")
+                );
+            }
+            assert_eq!(target.http(node, "GET /ready", None).0, 503);
+        }
+    };
+    expect_closed();
+    target.run("cluster down");
+    target.run("cluster up");
+    target.run("cluster fault wipe nodes:2-3");
+    target.run("cluster up");
+    expect_closed();
+    target.refuses(&format!("backup {}", target.scratch("half")), "part of a backup");
+    target.refuses(&format!("restore {other}"), "part of another backup");
+
+    target.run(&format!("restore {file}"));
+    target.wait_until_healthy();
+    expect_ships(&target, 2);
+    assert_eq!(target.redis::<usize>(1, "DBSIZE").unwrap(), SHIPS);
 }

@@ -3,7 +3,9 @@
 
 mod backup;
 mod cluster;
+mod disks;
 mod membership;
+mod memory;
 mod observe;
 mod page;
 mod security;

@@ -10,19 +10,14 @@ fn promtool(arguments: &str, configure: impl FnOnce(&mut Command) -> &mut Comman
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
 }
 
-fn metric(cluster: &Cluster, series: &str) -> f64 {
-    let page = cluster.http(0, "GET /metrics", None).1;
-    page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')).expect(series).parse().unwrap()
-}
-
 #[test]
 fn metrics_count_what_happened_and_logs_are_json() {
     let cluster = Cluster::up("--nodes 3");
     let series = ["harbor_commits_total", "harbor_commit_duration_seconds_bucket{le=\"+Inf\"}"];
-    let before = series.map(|series| metric(&cluster, series));
+    let before = series.map(|series| cluster.metric(0, series));
     (0..25).for_each(|_| cluster.redis::<()>(0, "INCR moves").unwrap());
-    assert_eq!(series.map(|series| metric(&cluster, series)), before.map(|count| count + 25.0));
-    assert_eq!(metric(&cluster, "harbor_members"), 3.0);
+    assert_eq!(series.map(|series| cluster.metric(0, series)), before.map(|count| count + 25.0));
+    assert_eq!(cluster.metric(0, "harbor_members"), 3.0);
 
     let lines =
         Vec::from_iter(cluster.log(0).lines().map(|line| serde_json::from_str::<Value>(line).expect(line)));
@@ -34,13 +29,7 @@ fn promtool_accepts_the_metrics_and_the_alerts_that_use_them() {
     if !is_installed("promtool", "prometheus") {
         return;
     }
-    let cluster = Cluster::up("--nodes 1");
-    let mut config = cluster.config();
-    config.settings.memory_limit_mb = Some(100);
-    cluster.run("cluster down");
-    config.save(cluster.dir().join("cluster.toml")).unwrap();
-    cluster.run("cluster up");
-
+    let cluster = Cluster::up_with("--nodes 1", |settings| settings.memory_limit_mb = Some(100));
     let (page, file) = (cluster.http(0, "GET /metrics", None).1, cluster.scratch("metrics"));
     assert!(page.lines().all(|line| line.starts_with("# ") || line.starts_with("harbor_")));
     std::fs::write(&file, &page).unwrap();

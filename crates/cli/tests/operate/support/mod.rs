@@ -2,10 +2,13 @@
 
 mod bank;
 mod browser;
+mod volatile;
 
 pub use bank::{Bank, Storm};
 pub use browser::Browser;
+pub use volatile::{Flushes, VolatileDisks};
 
+use harbor::config::Tuning;
 use harbor::{Config, NodeId};
 use rustix::process::{Pid, Signal};
 use serde_json::Value;
@@ -27,6 +30,17 @@ impl Cluster {
     pub fn up(flags: &str) -> Cluster {
         let cluster = Cluster::not_yet();
         cluster.run(&format!("cluster up {flags}"));
+        cluster
+    }
+
+    /// The command line has no flags for settings, so this edits the file of a stopped cluster.
+    pub fn up_with(flags: &str, adjust: impl FnOnce(&mut Tuning)) -> Cluster {
+        let cluster = Cluster::up(flags);
+        let mut config = cluster.config();
+        adjust(&mut config.settings);
+        cluster.run("cluster down");
+        config.save(cluster.dir().join("cluster.toml")).unwrap();
+        cluster.run("cluster up");
         cluster
     }
 
@@ -110,6 +124,13 @@ impl Cluster {
         command.arg(Vec::from_iter(line.split(' '))).query(&mut connect(&self.resp_address(node))?)
     }
 
+    /// The present value of one series on a node's `/metrics`.
+    pub fn metric(&self, node: u16, series: &str) -> f64 {
+        let page = self.http(node, "GET /metrics", None).1;
+        let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+        value.expect(series).parse().unwrap()
+    }
+
     /// `request` is such as "GET /metrics". Returns the status code and the body.
     pub fn http(&self, node: u16, request: &str, authorization: Option<&str>) -> (u16, String) {
         fn exchange(mut stream: impl Read + Write, request: &str) -> String {
@@ -137,7 +158,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        let _ = self.command("cluster down").output();
+        let _ = self.command("cluster down --release-ports").output();
         if std::thread::panicking() {
             for log in std::fs::read_dir(self.dir().join("logs")).into_iter().flatten().flatten() {
                 let text = std::fs::read_to_string(log.path()).unwrap_or_default();
@@ -185,12 +206,15 @@ pub fn is_installed(program: &str, debian_package: &str) -> bool {
     let found = Command::new(program).arg("--version").output().is_ok();
     assert!(found || std::env::var("CI").as_deref() != Ok("true"), "CI must install {debian_package}");
     if !found {
-        // Straight to the terminal: the test harness hides what a passing test prints.
-        let test = std::thread::current().name().unwrap_or("a test").to_owned();
-        let _ =
-            writeln!(std::io::stderr(), "SKIPPED {test}: it needs `{program}` (Debian: {debian_package})");
+        say_skipped(&format!("`{program}` (Debian: {debian_package})"));
     }
     found
+}
+
+/// Straight to the terminal: the test harness hides what a passing test prints.
+fn say_skipped(needs: &str) {
+    let test = std::thread::current().name().unwrap_or("a test").to_owned();
+    let _ = writeln!(std::io::stderr(), "SKIPPED {test}: it needs {needs}");
 }
 
 pub fn in_repository(path: &str) -> PathBuf {

@@ -1,0 +1,93 @@
+//! Disks that lose power, rot, or were written by another release.
+
+use crate::support::{Bank, Cluster, Flushes, VolatileDisks, eventually, expect};
+use std::fs;
+use std::os::unix::fs::{FileExt, symlink};
+
+fn cluster_on(disks: &VolatileDisks, nodes: usize) -> Cluster {
+    let cluster = Cluster::not_yet();
+    fs::create_dir(cluster.dir()).unwrap();
+    for node in 0..nodes {
+        symlink(disks.mount_point(node), cluster.dir().join(format!("node-{node}"))).unwrap();
+    }
+    cluster.run(&format!("cluster up --nodes {nodes}"));
+    cluster
+}
+
+fn power_cycle(disks: &mut VolatileDisks, cluster: &Cluster) {
+    disks.cut_power();
+    cluster.run("cluster down");
+    disks.power_on().unwrap();
+    cluster.run("cluster up");
+}
+
+#[test]
+fn every_acknowledged_write_was_flushed() {
+    for nodes in [1, 3] {
+        let Some(mut disks) = VolatileDisks::new(nodes) else { return };
+        let cluster = cluster_on(&disks, nodes);
+        let mut bank = Bank::open(&cluster, 0..nodes as u16);
+        for _ in 0..3 {
+            bank.wait_for_progress();
+            power_cycle(&mut disks, &cluster);
+        }
+        bank.close_and_audit(&cluster, 0);
+    }
+}
+
+/// Shows that the test above can fail.
+#[test]
+fn a_disk_that_feigns_its_flushes_loses_acknowledged_writes() {
+    let Some(mut disks) = VolatileDisks::new(1) else { return };
+    let cluster = cluster_on(&disks, 1);
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    disks.set_flushes(Flushes::Feigned);
+    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
+    power_cycle(&mut disks, &cluster);
+    assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Aurora");
+}
+
+/// Flips a bit in every copy of `text` in a running node's log. A cluster of three stores values as they are.
+fn rot(cluster: &Cluster, node: u16, text: &str) {
+    for entry in fs::read_dir(cluster.dir().join(format!("node-{node}"))).unwrap() {
+        let path = entry.unwrap().path();
+        let (bytes, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+        for (at, _) in bytes.windows(text.len()).enumerate().filter(|(_, found)| *found == text.as_bytes()) {
+            file.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+        }
+        file.sync_all().unwrap();
+    }
+}
+
+#[test]
+fn rot_is_found_and_mended_before_it_reaches_the_last_copy() {
+    let cluster = Cluster::up_with("--nodes 3", |settings| settings.scrub_every_s = Some(1.0));
+    cluster.redis::<()>(0, "SET berth:1 Aurora-Borealis").unwrap();
+    for node in 0..3 {
+        // Until it is found: a slow node may not have written the value yet.
+        eventually(|| {
+            rot(&cluster, node, "Aurora-Borealis");
+            expect(cluster.metric(node, "harbor_ledger_damaged_total") > 0.0, || cluster.log(node))
+        });
+        cluster.wait_until_healthy();
+    }
+    assert!(cluster.run("status").contains("Found damage on disk: nodes 0 to 2."));
+    cluster.run("cluster down");
+    cluster.run("cluster up");
+    assert_eq!(cluster.redis::<String>(1, "GET berth:1").unwrap(), "Aurora-Borealis");
+}
+
+#[test]
+fn a_disk_of_another_version_is_refused_and_left_alone() {
+    let cluster = Cluster::up("--nodes 1");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster down");
+    let identity = cluster.dir().join("node-0/identity.toml");
+    let ours = fs::read_to_string(&identity).unwrap();
+    fs::write(&identity, ours.replace("disk_version = ", "disk_version = 9")).unwrap();
+    cluster.refuses("cluster start --node 0", "run the release that wrote it");
+
+    fs::write(&identity, ours).unwrap();
+    cluster.run("cluster up");
+    assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Aurora");
+}

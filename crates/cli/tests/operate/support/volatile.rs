@@ -1,0 +1,224 @@
+//! Disks with a write cache that forgets, at a power cut, all that was not flushed.
+//!
+//! Killing a node proves nothing about its syncs, and nor does cutting the power of most virtual machines, whose
+//! host keeps every write. So each disk here is ext4, on a loop device, on a file that we serve through FUSE. The
+//! loop device turns each flush request into an `fsync` of that file. Everything above it is the real thing.
+
+use fuser::{
+    BackgroundSession, Errno, FileAttr, FileHandle, FileType, Filesystem, INodeNo, LockOwner, OpenFlags,
+    ReplyAttr, ReplyData, ReplyEmpty, ReplyWrite, Request, WriteFlags,
+};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, UNIX_EPOCH};
+use tempfile::TempDir;
+
+const DISK_BYTES: u64 = 64 << 20;
+
+/// Some disks on one power supply. Only the thread that made them sees them, and the processes that it starts.
+pub struct VolatileDisks {
+    disks: Vec<Disk>,
+    power: Arc<AtomicBool>,
+    _scratch: TempDir,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Flushes {
+    Obeyed,
+    /// The disk says that it has flushed, and has not.
+    Feigned,
+}
+
+struct Disk {
+    image: PathBuf,
+    mount_point: PathBuf,
+    medium: Arc<Mutex<Medium>>,
+    /// While it is mounted.
+    session: Option<BackgroundSession>,
+}
+
+struct Medium {
+    durable: Vec<u8>,
+    /// What reads see: `durable`, with the writes at `unflushed` on top.
+    cached: Vec<u8>,
+    unflushed: Vec<std::ops::Range<usize>>,
+    flushes: Flushes,
+}
+
+/// A file system that is a single file.
+struct Device {
+    medium: Arc<Mutex<Medium>>,
+    power: Arc<AtomicBool>,
+}
+
+impl VolatileDisks {
+    /// `None` where this process may not mount things. It says so.
+    pub fn new(count: usize) -> Option<VolatileDisks> {
+        let needs = |error: &io::Error| super::say_skipped(&format!("root, FUSE and loop devices ({error})"));
+        VolatileDisks::create(count).inspect_err(needs).ok()
+    }
+
+    fn create(count: usize) -> io::Result<VolatileDisks> {
+        // SAFETY: the danger is in unsharing file descriptors. This is only about mounts, which so cannot outlive us.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
+        run(Command::new("mount").args(["--make-rprivate", "/"]))?;
+        let scratch = tempfile::tempdir()?;
+        let disks = (0..count).map(|number| Disk::format(&scratch.path().join(number.to_string())));
+        let mut disks = VolatileDisks {
+            disks: disks.collect::<io::Result<_>>()?,
+            power: Arc::default(),
+            _scratch: scratch,
+        };
+        disks.power_on().map(|()| disks)
+    }
+
+    pub fn mount_point(&self, disk: usize) -> &Path {
+        &self.disks[disk].mount_point
+    }
+
+    pub fn set_flushes(&self, flushes: Flushes) {
+        self.disks.iter().for_each(|disk| disk.medium.lock().unwrap().flushes = flushes);
+    }
+
+    /// From this instant, every write and flush fails.
+    pub fn cut_power(&self) {
+        self.power.store(false, SeqCst);
+    }
+
+    /// Mounts what had been flushed. Whoever used the disks must have gone.
+    pub fn power_on(&mut self) -> io::Result<()> {
+        self.disks.iter_mut().try_for_each(Disk::unmount)?;
+        self.power = Arc::new(AtomicBool::new(true));
+        self.disks.iter_mut().try_for_each(|disk| disk.mount(&self.power))
+    }
+}
+
+impl Disk {
+    fn format(mount_point: &Path) -> io::Result<Disk> {
+        let image = mount_point.with_extension("image");
+        fs::create_dir(mount_point)?;
+        File::create(&image)?.set_len(DISK_BYTES)?;
+        run(Command::new("mkfs.ext4").args(["-q", "-b", "4096"]).arg(&image))?;
+        let medium = Medium {
+            durable: fs::read(&image)?,
+            cached: Vec::new(),
+            unflushed: Vec::new(),
+            flushes: Flushes::Obeyed,
+        };
+        Ok(Disk {
+            image,
+            mount_point: mount_point.into(),
+            medium: Arc::new(Mutex::new(medium)),
+            session: None,
+        })
+    }
+
+    fn mount(&mut self, power: &Arc<AtomicBool>) -> io::Result<()> {
+        self.medium.lock().unwrap().forget_cache();
+        let device = Device { medium: self.medium.clone(), power: power.clone() };
+        let session = fuser::spawn_mount(device, &self.image, &fuser::Config::default())?;
+        run(Command::new("mount").args(["-o", "loop,nodiscard"]).args([&self.image, &self.mount_point]))?;
+        self.session = Some(session);
+        Ok(())
+    }
+
+    fn unmount(&mut self) -> io::Result<()> {
+        let Some(_session) = self.session.take() else { return Ok(()) };
+        // Lazily, for the loop device lets go of the file in its own time.
+        run(Command::new("umount").arg("--lazy").args([&self.mount_point, &self.image]))
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        let _ = self.unmount();
+    }
+}
+
+impl Medium {
+    fn write(&mut self, offset: usize, data: &[u8]) {
+        self.cached[offset..][..data.len()].copy_from_slice(data);
+        self.unflushed.push(offset..offset + data.len());
+    }
+
+    fn flush(&mut self) {
+        if self.flushes == Flushes::Obeyed {
+            for range in self.unflushed.drain(..) {
+                self.durable[range.clone()].copy_from_slice(&self.cached[range]);
+            }
+        }
+    }
+
+    fn forget_cache(&mut self) {
+        self.cached.clone_from(&self.durable);
+        self.unflushed.clear();
+    }
+}
+
+impl Device {
+    /// Returns whether there was power to do it.
+    fn change(&self, change: impl FnOnce(&mut Medium)) -> bool {
+        let mut medium = self.medium.lock().unwrap();
+        self.power.load(SeqCst).then(|| change(&mut medium)).is_some()
+    }
+}
+
+impl Filesystem for Device {
+    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        #[rustfmt::skip]
+        let attributes = FileAttr {
+            ino, size: DISK_BYTES, blocks: DISK_BYTES / 512, blksize: 4096, kind: FileType::RegularFile,
+            atime: UNIX_EPOCH, mtime: UNIX_EPOCH, ctime: UNIX_EPOCH, crtime: UNIX_EPOCH,
+            perm: 0o600, nlink: 1, uid: 0, gid: 0, rdev: 0, flags: 0,
+        };
+        reply.attr(&Duration::from_hours(1), &attributes);
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        let [start, end] = [offset, offset + u64::from(size)].map(|at| at.min(DISK_BYTES) as usize);
+        reply.data(&self.medium.lock().unwrap().cached[start..end]);
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        data: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        match self.change(|medium| medium.write(offset as usize, data)) {
+            true => reply.written(data.len() as u32),
+            false => reply.error(Errno::EIO),
+        }
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        if self.change(Medium::flush) { reply.ok() } else { reply.error(Errno::EIO) }
+    }
+}
+
+fn run(command: &mut Command) -> io::Result<()> {
+    let output = command.output()?;
+    let complaint = || io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned());
+    output.status.success().then_some(()).ok_or_else(complaint)
+}
