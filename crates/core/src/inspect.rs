@@ -70,5 +70,26 @@ pub struct Waiter {
 pub struct HotObject {
     pub object: ObjectId,
     pub waiting: usize,
+    /// Whether any of them would write it. Readers alone share it, and so are waiting for something else.
+    pub contended: bool,
     pub longest_wait: Duration,
+}
+
+impl HotObject {
+    /// One transaction's wait for it.
+    pub fn awaited(object: ObjectId, mode: Mode, waited: Duration) -> HotObject {
+        HotObject { object, waiting: 1, contended: mode == Mode::Write, longest_wait: waited }
+    }
+
+    /// Adds the waits of other transactions for the same object.
+    pub fn add(&mut self, others: &HotObject) {
+        self.waiting += others.waiting;
+        self.contended |= others.contended;
+        self.longest_wait = self.longest_wait.max(others.longest_wait);
+    }
+
+    /// The greater, the hotter.
+    pub fn heat(&self) -> impl Ord + use<> {
+        (self.contended, self.waiting, self.longest_wait)
+    }
 }

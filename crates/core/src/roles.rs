@@ -76,12 +76,10 @@ impl Roles {
         let parked = self.gates().flat_map(|gate| gate.scheduler.waits(now));
         let mut totals = Map::<ObjectId, HotObject>::default();
         for wait in parked.chain(self.hub.iter().flat_map(|hub| hub.waits(now))) {
-            let total = totals.entry(wait.object).or_insert(HotObject { waiting: 0, ..wait });
-            total.waiting += wait.waiting;
-            total.longest_wait = total.longest_wait.max(wait.longest_wait);
+            totals.entry(wait.object).and_modify(|total| total.add(&wait)).or_insert(wait);
         }
         let mut hottest: Vec<_> = totals.into_values().filter(|hot| !hot.object.is_internal()).collect();
-        hottest.sort_unstable_by_key(|hot| (Reverse((hot.waiting, hot.longest_wait)), hot.object));
+        hottest.sort_unstable_by_key(|hot| (Reverse(hot.heat()), hot.object));
         hottest.truncate(most);
         hottest
     }

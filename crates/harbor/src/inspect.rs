@@ -1,7 +1,7 @@
 //! What a node tells an observer. All of it is this node's own knowledge, and none of it waits for others.
 
 use crate::keys::{Key, Names};
-use crate::{Counters, Failure, Harbor, ObjectId, Sighting, Status, Trace, View};
+use crate::{Counters, Failure, Harbor, HotObject, ObjectId, Sighting, Status, Trace, View};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,16 +12,6 @@ const SLOW_LOG_KEYS: usize = 16;
 const SLOW_LOG_KEY_BYTES: usize = 128;
 /// When one transaction is slow, thousands are, and the log must not add to that.
 const SLOW_WARNING_GAP: Duration = Duration::from_secs(5);
-
-/// An object that transactions wait for at this node, in line or parked.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HotObject {
-    pub object: ObjectId,
-    /// See [`Harbor::key_of`].
-    pub key: Option<Vec<u8>>,
-    pub waiting: usize,
-    pub longest_wait: Duration,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SlowTransaction {
@@ -172,18 +162,11 @@ impl Harbor {
         self.shared().driver.lock().node.sighting(object)
     }
 
-    /// The objects with the most waiters at this node, most first.
-    pub fn hot_objects(&self, most: usize) -> Vec<HotObject> {
+    /// The objects with the most waiters at this node, hottest first, each with its [key](Harbor::key_of) if known.
+    pub fn hot_objects(&self, most: usize) -> Vec<(HotObject, Option<Vec<u8>>)> {
         let hot = self.shared().driver.lock().node.hot_objects(most);
         let keys = self.keys_of(&hot.iter().map(|hot| hot.object).collect::<Vec<_>>());
-        std::iter::zip(hot, keys)
-            .map(|(hot, key)| HotObject {
-                object: hot.object,
-                key,
-                waiting: hot.waiting,
-                longest_wait: hot.longest_wait,
-            })
-            .collect()
+        std::iter::zip(hot, keys).collect()
     }
 
     /// The latest transactions of this node that took longer than `slow_ms`, oldest first.

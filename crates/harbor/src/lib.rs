@@ -63,11 +63,11 @@ pub use handle::Harbor;
 pub use harbor_core::client::{
     Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,
 };
-pub use harbor_core::inspect::{Counters, Sighting, Status, Waiter};
+pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
 pub use harbor_core::settings::Scheduler;
 pub use harbor_core::views::{Command, Member, View};
 pub use harbor_core::{NodeId, ObjectId};
-pub use inspect::{HotObject, Latencies, SlowTransaction, Usage};
+pub use inspect::{Latencies, SlowTransaction, Usage};
 pub use net::{Fault, WIRE_VERSION, listen};
 pub use restore::Restore;
 pub use scan::{Entry, Page, Snapshot};

@@ -74,7 +74,8 @@ fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
     );
 
     let hottest = harbor.hot_objects(1).pop();
-    let (waiting, longest) = hottest.map_or((0, 0.0), |hot| (hot.waiting, hot.longest_wait.as_secs_f64()));
+    let (waiting, longest) =
+        hottest.map_or((0, 0.0), |(hot, _)| (hot.waiting, hot.longest_wait.as_secs_f64()));
     page.gauge("hottest_object_waiters", "Transactions that wait here for the most wanted object.", waiting);
     page.gauge("hottest_object_wait_seconds", "The longest that one of them has waited.", longest);
 }

@@ -383,11 +383,7 @@ impl Scheduler {
     pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
         self.parked().flat_map(move |parked| {
             let hot = parked.request.claims.iter().filter(|claim| claim.hot);
-            hot.map(move |claim| HotObject {
-                object: claim.object,
-                waiting: 1,
-                longest_wait: parked.age(now),
-            })
+            hot.map(move |claim| HotObject::awaited(claim.object, claim.mode, parked.age(now)))
         })
     }
 

@@ -123,7 +123,7 @@ fn a_hot_object_is_named_by_a_node_that_waits_for_it() {
         })
     };
     let pending: Vec<_> = cluster.nodes.iter().map(wait).collect();
-    let named = |node: &Harbor| node.hot_objects(3).iter().any(|hot| hot.key.as_deref() == Some(b"berth/4"));
+    let named = |node: &Harbor| node.hot_objects(3).iter().any(|(_, key)| key.as_deref() == Some(b"berth/4"));
     eventually(|| cluster.nodes.iter().any(named));
     assert!(cluster.nodes.iter().any(|node| !node.sighting("berth/4").line.is_empty()));
     drop(closed);

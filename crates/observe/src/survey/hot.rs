@@ -33,6 +33,7 @@ pub(super) struct HotList {
 
 struct Peak {
     hot: HotObject,
+    key: Option<Vec<u8>>,
     /// The role holder at which it had been awaited longest.
     at: NodeId,
     seen: Instant,
@@ -41,12 +42,11 @@ struct Peak {
 impl HotList {
     pub async fn ask(&mut self, client: &Client, view: &View) -> Vec<Hot> {
         self.merge(sum_over_holders(client, view).await, Instant::now());
-        let unnamed = self.peaks.iter_mut().filter(|peak| peak.hot.key.is_none());
-        join_all(unnamed.map(async |peak| peak.hot.key = find_key(client, peak.hot.object, peak.at).await))
-            .await;
+        let unnamed = self.peaks.iter_mut().filter(|peak| peak.key.is_none());
+        join_all(unnamed.map(async |peak| peak.key = find_key(client, peak.hot.object, peak.at).await)).await;
 
-        let show = |Peak { hot, .. }: &Peak| Hot {
-            key: hot.key.as_deref().map(words::key),
+        let show = |Peak { hot, key, .. }: &Peak| Hot {
+            key: key.as_deref().map(words::key),
             object: format!("{:016x}", hot.object.0),
             waiting: hot.waiting,
             longest_wait_ms: in_ms(hot.longest_wait),
@@ -56,35 +56,34 @@ impl HotList {
 
     fn merge(&mut self, mut latest: BTreeMap<ObjectId, Peak>, now: Instant) {
         for old in self.peaks.drain(..) {
-            let key = old.hot.key.clone();
+            let key = old.key.clone();
             let object = old.hot.object;
             let is_outdone = latest.get(&object).is_some_and(|new| new.hot.waiting >= old.hot.waiting);
             if now - old.seen < LINGER && !is_outdone {
                 latest.insert(object, old);
             }
-            latest.entry(object).and_modify(|peak| peak.hot.key = peak.hot.key.take().or(key));
+            latest.entry(object).and_modify(|peak| peak.key = peak.key.take().or(key));
         }
         self.peaks.extend(latest.into_values());
-        self.peaks.sort_by_key(|peak| std::cmp::Reverse((peak.hot.waiting, peak.hot.longest_wait)));
+        self.peaks.sort_by_key(|peak| std::cmp::Reverse(peak.hot.heat()));
         self.peaks.truncate(MOST_SHOWN);
     }
 }
 
 async fn sum_over_holders(client: &Client, view: &View) -> BTreeMap<ObjectId, Peak> {
-    let lists = client.get_each::<Vec<HotObject>>(view.holders.keys().copied(), "/api/hot", TIMEOUT).await;
+    let lists = client
+        .get_each::<Vec<(HotObject, Option<Vec<u8>>)>>(view.holders.keys().copied(), "/api/hot", TIMEOUT)
+        .await;
     let (mut sums, seen) = (BTreeMap::new(), Instant::now());
     for (at, list) in lists {
-        for hot in list.unwrap_or_default() {
-            let sum = sums.entry(hot.object).or_insert(Peak {
-                hot: HotObject { waiting: 0, ..hot.clone() },
-                at,
-                seen,
-            });
-            sum.hot.waiting += hot.waiting;
-            sum.hot.key = sum.hot.key.take().or(hot.key);
+        for (hot, key) in list.unwrap_or_default() {
+            let none = HotObject { waiting: 0, ..hot };
+            let sum = sums.entry(hot.object).or_insert(Peak { hot: none, key: None, at, seen });
             if hot.longest_wait > sum.hot.longest_wait {
-                (sum.hot.longest_wait, sum.at) = (hot.longest_wait, at);
+                sum.at = at;
             }
+            sum.hot.add(&hot);
+            sum.key = sum.key.take().or(key);
         }
     }
     sums
@@ -107,10 +106,13 @@ mod tests {
     fn a_peak_lingers_and_its_name_outlasts_it() {
         let (mut list, start, object) = (HotList::default(), Instant::now(), ObjectId(7));
         let mut look = |after: Duration, waiting: usize, key: Option<&str>| {
-            let hot = HotObject { object, key: key.map(Vec::from), waiting, longest_wait: Duration::ZERO };
-            let peak = (waiting > 0).then_some((object, Peak { hot, at: NodeId(0), seen: start + after }));
+            let hot = HotObject { object, waiting, contended: true, longest_wait: Duration::ZERO };
+            let peak = (waiting > 0).then_some((
+                object,
+                Peak { hot, key: key.map(Vec::from), at: NodeId(0), seen: start + after },
+            ));
             list.merge(BTreeMap::from_iter(peak), start + after);
-            list.peaks.first().map(|peak| (peak.hot.waiting, peak.hot.key.is_some()))
+            list.peaks.first().map(|peak| (peak.hot.waiting, peak.key.is_some()))
         };
         assert_eq!(look(Duration::ZERO, 900, Some("berth")), Some((900, true)));
         assert_eq!(look(LINGER / 2, 0, None), Some((900, true)));

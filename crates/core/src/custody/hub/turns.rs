@@ -420,11 +420,7 @@ impl Turns {
     pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
         self.turns.values().filter(|turn| turn.uncleared.is_some()).flat_map(move |turn| {
             let wants = turn.request.wants.iter();
-            wants.map(move |want| HotObject {
-                object: want.object,
-                waiting: 1,
-                longest_wait: now - turn.admitted,
-            })
+            wants.map(move |want| HotObject::awaited(want.object, want.mode, now - turn.admitted))
         })
     }
 }
