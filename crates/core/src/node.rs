@@ -194,8 +194,8 @@ impl Node {
             self.deliver(self.io.me, message);
         }
         // The hub may be cut off together with this node. Then no leader is heard.
-        if self.ledger.take_news_of_recovery() && self.views.status().leader.is_some() {
-            self.member.note_recovery();
+        if self.ledger.take_word_from_hub() && self.views.status().leader.is_some() {
+            self.member.note_contact();
         }
         let view = self.io.post.view();
         if let Some(cut) = self.ledger.take_cut() {

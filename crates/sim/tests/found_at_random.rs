@@ -120,3 +120,39 @@ fn exactly_half_of_a_cluster_commits_nothing() {
     story.run_until("it gives up", |story| story.outcome(booking).is_some());
     assert!(matches!(story.outcome(booking), Some(Outcome::Failed(_))));
 }
+
+#[test]
+fn a_run_of_views_that_never_open_leaves_nobody_in_doubt() {
+    let mut story = Story::with(Setup::new(60).spread(3, 2));
+    let (member, began) = (NodeId(59), story.now());
+    let booking = story.submit(member, txn().add("berth", 1));
+    while story.now() - began < ms(12_000) {
+        let view = story.view();
+        story.pause(view.root);
+        story.run_until("the root is replaced", |story| story.view().id > view.id);
+        story.resume(view.root);
+    }
+    assert_eq!(story.outcome(booking), None);
+    story.expect_commit(booking);
+}
+
+#[test]
+fn a_body_is_not_charged_for_the_time_that_its_node_takes_to_start_it() {
+    let mut setup = Setup::new(3);
+    setup.loop_time = ms(2);
+    let mut story = Story::with(setup.with(|settings| {
+        (settings.timing.turn_deadline, settings.timing.body_limit) = (ms(10), ms(49));
+    }));
+    let (_, member) = story.hub_and_member();
+    for number in 0..40 {
+        // Other inputs keep the node busy, so that the body starts only at the next turn of its loop.
+        story.submit(member, txn().read("tide"));
+        let body = txn().discover().work(Duration::from_micros(48_900)).set(&format!("berth {number}"), 1);
+        let booking = story.submit(member, body);
+        while story.outcome(booking).is_none() {
+            story.submit(member, txn().read("tide"));
+            story.run_for(Duration::from_micros(700 + 13 * number));
+        }
+        story.expect_commit(booking);
+    }
+}

@@ -223,3 +223,27 @@ fn a_slow_minority_with_the_leader_in_it_gives_up_the_lead_and_gets_no_roles() {
     let quick = story.nodes().into_iter().find(|id| !slow.contains(id) && *id != hub).unwrap();
     story.commit(quick, txn().add("berth", 1));
 }
+
+#[test]
+fn a_delayed_command_does_not_undo_a_later_one() {
+    let mut story = Story::new(5);
+    let (leader, laggard, node) = (story.leader().unwrap(), NodeId(3), NodeId(4));
+    let (remove, add) = (Command::Remove(vec![node]), Command::Add(vec![story.member(node).clone()]));
+    for (first, members_then, second, members_now) in [(&remove, 4, &add, 5), (&add, 5, &remove, 4)] {
+        if members_now == 4 {
+            story.command(leader, remove.clone());
+            await_members(&mut story, 4);
+            story.settle();
+        }
+        // The operator gets no answer from one node, and asks another.
+        story.hold(laggard, leader, Lane::Control);
+        story.command(laggard, first.clone());
+        story.command(leader, first.clone());
+        await_members(&mut story, members_then);
+        story.command(leader, second.clone());
+        await_members(&mut story, members_now);
+        story.release(laggard, leader);
+        story.run_for(ms(5000));
+        assert_eq!(story.view().members.len(), members_now, "after a late {first:?}");
+    }
+}

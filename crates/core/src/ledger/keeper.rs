@@ -44,7 +44,7 @@ struct Link {
     repeat_at: Time,
     /// What the hub was last told that this member needs.
     needs: Option<Round>,
-    heard_of_recovery: bool,
+    heard_from_hub: bool,
 }
 
 impl Keeper {
@@ -67,8 +67,8 @@ impl Keeper {
         &self.store
     }
 
-    pub fn take_news_of_recovery(&mut self) -> bool {
-        self.link.as_mut().is_some_and(|link| std::mem::take(&mut link.heard_of_recovery))
+    pub fn take_word_from_hub(&mut self) -> bool {
+        self.link.as_mut().is_some_and(|link| std::mem::take(&mut link.heard_from_hub))
     }
 
     pub fn is_whole(&self) -> bool {
@@ -95,7 +95,7 @@ impl Keeper {
             welcomed: false,
             repeat_at: io.now,
             needs: None,
-            heard_of_recovery: false,
+            heard_from_hub: false,
         });
     }
 
@@ -111,6 +111,7 @@ impl Keeper {
         match message {
             ToMember::Welcome { to, sent } if to == io.incarnation && self.store.is_loaded() => {
                 (link.welcomed, link.repeat_at, link.needs) = (true, io.now, None);
+                link.heard_from_hub = true;
                 let horizon = self.horizon.as_mut().expect("entering a view sets the horizon");
                 if horizon.view == link.tag.view {
                     horizon.round = horizon.round.min(sent);
@@ -133,7 +134,7 @@ impl Keeper {
                 io.send_now(from, ToHub::Stored(smallvec![]))
             }
             ToMember::Knock { .. } => (link.welcomed, link.repeat_at) = (false, io.now),
-            ToMember::Recovering => link.heard_of_recovery = true,
+            ToMember::Recovering => link.heard_from_hub = true,
             ToMember::Fetch(fetch) => self.supplier.push(*fetch),
             ToMember::Welcome { .. } | ToMember::Store { .. } => {}
         }

@@ -111,9 +111,10 @@ impl Ledger {
         });
     }
 
-    /// Whether the hub has said, since the last call, that recovery has its reports and is at work.
-    pub fn take_news_of_recovery(&mut self) -> bool {
-        self.keeper.take_news_of_recovery()
+    /// Whether, since the last call, the hub has welcomed this node, or said that recovery is at work.
+    /// A recovery that waits or refuses says nothing.
+    pub fn take_word_from_hub(&mut self) -> bool {
+        self.keeper.take_word_from_hub()
     }
 
     pub fn take_cut(&mut self) -> Option<Cut> {

@@ -71,7 +71,7 @@ pub(super) struct Pace {
     pub patience: Duration,
     /// The same, once there is other evidence against it. Also the gap between two ranks' campaigns.
     pub grace: Duration,
-    /// A node whose round trips are longer by this much than they might be is on a slow link.
+    /// A node whose round trips are longer by this much than most is on a slow link.
     pub lag: Duration,
     /// Between heartbeats to the few whose failure, or whose help, cannot wait.
     pub fast_beat: Duration,

@@ -21,6 +21,8 @@ pub(super) struct Control {
     follower: Follower,
     /// With the term that it leads.
     leader: Option<(u64, Leader)>,
+    /// Where every link is slow, each leader finds itself so. One that gave way for that will not soon again.
+    stays_until: Time,
     /// Only while there is no leader.
     convener: Option<Convener>,
     next_presence: Time,
@@ -39,6 +41,7 @@ impl Control {
             errands: Errands::default(),
             follower: Follower::default(),
             leader: None,
+            stays_until: Time(0),
             convener: None,
             next_presence: Time(0),
             verdict: None,
@@ -206,8 +209,11 @@ impl Control {
     fn follow_raft(&mut self, cx: &mut Context) {
         let group = self.admission.group().filter(|group| group.is_leader());
         if self.leader.as_ref().map(|(term, _)| *term) != group.as_ref().map(|group| group.term()) {
+            if self.leader.as_ref().is_some_and(|(_, leader)| leader.is_too_slow(cx)) {
+                self.stays_until = cx.now + 4 * cx.pace.calm;
+            }
             let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));
-            self.leader = group.map(|group| (group.term(), Leader::new(cx, group, ousted)));
+            self.leader = group.map(|group| (group.term(), Leader::new(cx, group, ousted, self.stays_until)));
             self.changed = true;
             if self.leader.is_some() || !self.follower.is_led(cx.now) {
                 self.follower.start_over(cx, 0);

@@ -2,6 +2,7 @@
 
 use super::consensus::State;
 use super::context::Context;
+use super::message::Order;
 use super::{Command, Complaint, Message};
 use crate::ledger::Cut;
 use crate::{NodeId, Time, ViewId};
@@ -16,7 +17,7 @@ pub(super) struct Errands {
     cut: Option<Cut>,
     complaints: Vec<Complaint>,
     /// One at a time, so that they take effect in order. Each lapses if no leader takes it on.
-    commands: VecDeque<(Command, Time)>,
+    commands: VecDeque<(Order, Time)>,
     command_sent: bool,
     sent_to: Option<NodeId>,
     resend_at: Time,
@@ -47,21 +48,23 @@ impl Errands {
         }
     }
 
-    pub fn command(&mut self, command: Command, lapses: Time) {
+    pub fn command(&mut self, order: Order, lapses: Time) {
         if self.commands.len() < COMMANDS {
-            self.commands.push_back((command, lapses));
+            self.commands.push_back((order, lapses));
             self.sent_to = None;
         }
     }
 
     pub fn wants_force(&self) -> bool {
-        self.commands.iter().any(|(command, _)| *command == Command::ForceStart)
+        self.commands.iter().any(|(order, _)| order.command == Command::ForceStart)
     }
 
     pub fn tick(&mut self, cx: &mut Context, state: &State, leader: Option<NodeId>) -> Time {
         // This node's state may be behind, so a command is sent once even if it seems to ask for nothing.
-        while let Some((command, lapses)) = self.commands.front()
-            && (cx.now >= *lapses || self.command_sent && state.heeds(command))
+        while let Some((order, lapses)) = self.commands.front()
+            && (cx.now >= *lapses
+                || state.overrules(order)
+                || self.command_sent && state.heeds(&order.command))
         {
             self.commands.pop_front();
             (self.command_sent, self.sent_to) = (false, None);
@@ -76,9 +79,9 @@ impl Errands {
             for &complaint in &self.complaints {
                 cx.send(leader, Message::Complaint(self.view, complaint));
             }
-            if let Some((command, _)) = self.commands.front() {
+            if let Some((order, _)) = self.commands.front() {
                 self.command_sent = true;
-                cx.send(leader, Message::Command(command.clone()));
+                cx.send(leader, Message::Order(order.clone()));
             }
         }
         self.resend_at

@@ -41,9 +41,17 @@ pub(crate) enum Message {
     /// Without its `members`, which are the view's.
     Cut(ViewId, Cut),
     Complaint(ViewId, Complaint),
-    Command(Command),
+    Order(Order),
 
     ColdStart(ColdMessage),
+}
+
+/// A command may be long on its way, and must not undo one that was given after it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub command: Command,
+    /// The last order that its node knew of when it took the command.
+    pub after: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -35,6 +35,7 @@ use crate::{Effect, Incarnation, NodeId, Time, ViewId};
 use consensus::{Log, Store};
 use context::{Clock, Context};
 use control::Control;
+use message::Order;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -69,7 +70,8 @@ pub(crate) enum Complaint {
     Stalled,
 }
 
-/// An operator's word. It is passed on to the leader; watch [`Status`] for its effect.
+/// An operator's word. It is passed on to the leader; watch [`Status`] for its effect, and repeat it if it has
+/// none. It is dropped if it would undo a command that its node had not yet seen carried out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Add(Vec<Member>),
@@ -160,7 +162,10 @@ impl Views {
     pub fn command(&mut self, io: &mut Io, command: Command) {
         self.act(io, |control, cx, _| match command {
             Command::StepDown => control.retire(cx),
-            command => control.errands.command(command, cx.now + 4 * cx.pace.calm),
+            command => {
+                let order = Order { command, after: control.state().last_order() };
+                control.errands.command(order, cx.now + 4 * cx.pace.calm);
+            }
         });
     }
 

@@ -44,6 +44,8 @@ pub enum Reason {
     Forced,
     /// After a calm spell: for a larger k, a cell that is back, or homes spread more evenly.
     Improvement,
+    /// A role holder's links were much slower than most.
+    HolderSlow,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +110,7 @@ impl Reason {
         match self {
             Reason::ColdStart => "views: dealt after a cold start",
             Reason::HolderLost => "views: dealt for a lost role holder",
+            Reason::HolderSlow => "views: dealt for a slow role holder",
             Reason::TooFewForK => "views: dealt to lower k",
             Reason::Complaints => "views: dealt on complaints",
             Reason::Membership => "views: dealt to change the membership",

@@ -27,7 +27,7 @@ pub(super) struct Chaos {
     gone: Nodes,
     /// Their disks were lost, damaged, put back or never written, and they have not been whole since.
     emptied: Nodes,
-    /// Ever a fault's target, stranded by one, or a newcomer.
+    /// Ever a fault's target, or a newcomer.
     touched: Nodes,
     stranded: Stranded,
     old_disks: BTreeMap<NodeId, Files>,
@@ -111,7 +111,7 @@ impl Chaos {
             gone: Nodes::new(),
             emptied: Nodes::new(),
             touched: Nodes::new(),
-            stranded: Stranded::default(),
+            stranded: Stranded::new(setup.settings.timing.give_up_after),
             old_disks: BTreeMap::new(),
             struck: BTreeMap::new(),
         }
@@ -122,10 +122,10 @@ impl Chaos {
         self.membership.everyone().into_iter().filter(|id| !self.gone.contains(id)).collect()
     }
 
-    /// Whether the node has been a member of a working majority all along.
-    pub fn stayed_with_majority(&self, id: NodeId) -> bool {
+    /// Whether the node has been a member of a working majority all along, and was not cut off `at` that time.
+    pub fn stayed_with_majority(&self, id: NodeId, at: Time) -> bool {
         let is_member = self.membership.members.contains(&id) && !self.membership.is_leaving(id);
-        self.keeps_majority() && is_member && !self.touched.contains(&id)
+        self.keeps_majority() && is_member && !self.touched.contains(&id) && !self.stranded.excuses(id, at)
     }
 
     pub fn next_undo(&self) -> Time {
@@ -328,7 +328,7 @@ impl Chaos {
 
     /// Undoes the faults whose time is up, and does an operator's chores. Call it often.
     pub fn tend(&mut self, world: &mut World<impl Body>) {
-        self.touched.extend(self.stranded.look(world, self.timing.give_up_after / 2));
+        self.stranded.look(world);
         let now = world.now();
         for fault in self.active.extract_if(.., |fault| fault.until <= now).collect::<Vec<_>>() {
             self.undo(world, fault);
@@ -336,7 +336,7 @@ impl Chaos {
         // A node with a rotten disk takes itself for whole, until it restarts and reads it.
         let is_struck = |id| self.active.iter().any(|fault| fault.nodes.contains(&id));
         self.emptied.retain(|&id| is_struck(id) || !world.is_whole(id));
-        for id in self.membership.observe(world) {
+        for id in self.membership.observe(world, self.evicts) {
             assert!(!self.evicts || self.gone.contains(&id), "node {id} was evicted, though it never failed");
             // A removed node that is left running must do no harm.
             if self.rng.bool() {

@@ -18,7 +18,7 @@ impl Judge<'_> {
         let Job::Work(work) = &ended.body else { return };
         let Ended { ticket, node, outcome, runs, .. } = *ended;
         let is_calm = ended.submitted_at >= self.calm_since;
-        let is_spared = is_calm || self.chaos.stayed_with_majority(node);
+        let is_spared = is_calm || self.chaos.stayed_with_majority(node, ended.ended_at);
         let overruns = work.transaction.work > self.settings.timing.body_limit;
         let allowed = match outcome {
             Outcome::Committed | Outcome::Failed(Failure::Overloaded) => true,

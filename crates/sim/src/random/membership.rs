@@ -94,7 +94,7 @@ impl Membership {
     }
 
     /// Takes note of the newest view, if it is live. Returns those who are members no longer.
-    pub fn observe(&mut self, world: &mut World<impl Body>) -> Nodes {
+    pub fn observe(&mut self, world: &mut World<impl Body>, evicts: bool) -> Nodes {
         let Some(view) = world.view().filter(|view| view.id > self.seen_in).cloned() else {
             return Nodes::new();
         };
@@ -106,11 +106,10 @@ impl Membership {
         self.seen_in = view.id;
         let before =
             std::mem::replace(&mut self.members, view.members.iter().map(|member| member.id).collect());
-        // The members may be others than planned: a node that was paused can still deliver an old command.
-        self.change.take_if(|change| match &change.command {
-            Command::Add(newcomers) => newcomers.iter().all(|member| self.members.contains(&member.id)),
-            _ => self.members.is_subset(&change.members),
-        });
+        let planned = self.change.as_ref().map_or(&before, |change| &change.members);
+        let unasked = &(&before ^ &self.members) - &(&before ^ planned);
+        assert!(evicts || unasked.is_empty(), "{unasked:?} joined or left, against the operator's last word");
+        self.change.take_if(|change| change.members == self.members);
         if before != self.members {
             world.update_configs(&view.members);
         }

@@ -1,17 +1,21 @@
-//! Who a partial partition really cuts off. Harbor does not route around a dead link, so a node that long
-//! reaches no leader, or not its hub, may give up. One that reaches both may not.
+//! Who a partial partition really cuts off. Harbor does not route around a dead link, so a node that reaches no
+//! leader, or not its hub, for about `give_up_after` on end may give up, until it is back. No other may.
 
 use crate::world::{Body, World};
 use harbor_core::{NodeId, Time};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-#[derive(Default)]
 pub(super) struct Stranded {
+    /// "About": a node that waits tests the cluster once in each eighth of its patience, and counts from there.
+    patience: Duration,
+    /// How long a node that is no longer cut off may take to find that out.
+    time_to_return: Duration,
     cuts: Vec<Cut>,
-    /// For how long each node has lacked its hub or the leader, since no such partition was in force.
-    lacking: BTreeMap<NodeId, Duration>,
-    last_look: Time,
+    /// Since when each node has lacked its hub or the leader, without a break.
+    lacking: BTreeMap<NodeId, Time>,
+    excused: BTreeMap<NodeId, RangeInclusive<Time>>,
 }
 
 struct Cut {
@@ -21,28 +25,46 @@ struct Cut {
 }
 
 impl Stranded {
+    pub fn new(give_up_after: Duration) -> Stranded {
+        Stranded {
+            patience: give_up_after * 7 / 8,
+            time_to_return: give_up_after / 4,
+            cuts: Vec::new(),
+            lacking: BTreeMap::new(),
+            excused: BTreeMap::new(),
+        }
+    }
+
     pub fn note_cut(&mut self, now: Time, near: &[NodeId], far: &[NodeId], lasts: Duration) {
-        self.last_look = now;
         self.cuts.push(Cut { near: near.to_vec(), far: far.to_vec(), until: now + lasts });
     }
 
-    /// The nodes on a far side that have lacked their hub or the leader for longer than `patience`.
-    pub fn look(&mut self, world: &World<impl Body>, patience: Duration) -> Vec<NodeId> {
-        self.cuts.retain(|cut| cut.until > world.now());
+    pub fn excuses(&self, id: NodeId, failed_at: Time) -> bool {
+        self.excused.get(&id).is_some_and(|span| span.contains(&failed_at))
+    }
+
+    /// Call it often.
+    pub fn look(&mut self, world: &World<impl Body>) {
+        let now = world.now();
+        self.cuts.retain(|cut| cut.until > now);
         if self.cuts.is_empty() {
-            self.lacking.clear();
-            return Vec::new();
+            return self.lacking.clear();
         }
-        let (elapsed, leader) = (world.now() - self.last_look, world.leader());
-        self.last_look = world.now();
-        let hub_of = |id| world.view().and_then(|view| Some(view.cells[view.cell_of(id)?].hub));
-        let lacks = |id| {
-            let mut cuts = self.cuts.iter().filter(|cut| cut.far.contains(&id));
-            cuts.any(|cut| [leader, hub_of(id)].iter().flatten().any(|needed| cut.near.contains(needed)))
-        };
-        for id in world.nodes().into_iter().filter(|&id| lacks(id)) {
-            *self.lacking.entry(id).or_default() += elapsed;
+        let leader = world.leader();
+        for id in world.nodes() {
+            let hub = world.view().and_then(|view| Some(view.cells[view.cell_of(id)?].hub));
+            let parts_from = |needed: Option<NodeId>| {
+                let mut cuts = self.cuts.iter().filter(|cut| cut.far.contains(&id));
+                cuts.any(|cut| needed.is_none_or(|needed| cut.near.contains(&needed)))
+            };
+            if !parts_from(leader) && !parts_from(hub) {
+                self.lacking.remove(&id);
+                continue;
+            }
+            let from = *self.lacking.entry(id).or_insert(now) + self.patience;
+            if now >= from {
+                self.excused.insert(id, from..=now + self.time_to_return);
+            }
         }
-        self.lacking.iter().filter(|&(_, &lacked)| lacked > patience).map(|(&id, _)| id).collect()
     }
 }

@@ -80,8 +80,9 @@ impl Member {
         self.session.join(io, hub);
     }
 
-    /// A majority is recovering the view. With much data, that may outlast any patience.
-    pub fn note_recovery(&mut self) {
+    /// This node is with the majority, though nothing commits. A recovery of much data, or a run of views that
+    /// fail, may outlast any patience.
+    pub fn note_contact(&mut self) {
         self.session.note_progress();
     }
 
@@ -167,7 +168,7 @@ impl Member {
         if self.intake.review(io.now, self.txns.len(), io.settings.timing.widest_rtt) {
             io.reached("member: overload narrows the intake");
         }
-        self.stop_overrun_bodies(io, elapsed);
+        self.stop_overrun_bodies(io);
         if self.session.has_stalled(io, elapsed) {
             for id in self.open_txns() {
                 let in_doubt = self.txns[&id].may_have_written();

@@ -28,6 +28,7 @@ impl Member {
         let Some(txn) = self.txns.get_mut(&id) else { return };
         let running = |run: &&mut Run| run.id == run_id && matches!(run.state, State::Running { .. });
         let Some(run) = txn.run.as_mut().filter(running) else { return };
+        run.charge(io.now, io.settings.timing.turn_deadline);
         let needed;
         (run.read, needed, run.state) = match step {
             Step::Need { read, wants } => (read, wants, State::NeedsObjects),
@@ -288,12 +289,12 @@ impl Member {
     }
 
     /// Fails bodies that have overrun the limit, and takes recalled objects from those that are slow.
-    pub(super) fn stop_overrun_bodies(&mut self, io: &mut Io, elapsed: Duration) {
+    pub(super) fn stop_overrun_bodies(&mut self, io: &mut Io) {
         let mut overrun = Vec::new();
         for txn in self.txns.values_mut() {
-            if let Some(Run { state: State::Running { since }, spent, .. }) = &mut txn.run {
-                *spent += elapsed.min(io.now - *since);
-                if *spent > io.settings.timing.body_limit {
+            if let Some(run @ Run { state: State::Running { .. }, .. }) = &mut txn.run {
+                run.charge(io.now, io.settings.timing.turn_deadline);
+                if run.spent > io.settings.timing.body_limit {
                     overrun.push(txn.id);
                 }
             }

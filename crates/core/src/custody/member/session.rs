@@ -74,6 +74,10 @@ impl Session {
             self.stage = Stage::Attaching;
             self.retry = Some((io.now + FIRST_RETRY, io.settings.timing.turn_deadline));
         }
+        if let Some((due, _)) = &mut self.retry {
+            // The last attempt may be lost, and after a long partition the next would be seconds away.
+            *due = (*due).min(io.now + io.settings.timing.turn_deadline);
+        }
         was_attached
     }
 
@@ -92,7 +96,10 @@ impl Session {
         if self.stage != Stage::Attaching || (attempt, incarnation) != (self.attempt, io.incarnation) {
             return false;
         }
-        (self.retry, self.cut_off) = (None, false);
+        self.retry = None;
+        if self.cut_off {
+            self.note_progress();
+        }
         if self.unsettled.is_empty() || self.recorded_in == io.post.view() {
             self.settled(io);
         } else {

@@ -81,7 +81,10 @@ pub(super) struct Run {
 }
 
 pub(super) enum State {
-    Running { since: Time },
+    /// A body is charged from the first patrol that finds it running: until its node has polled, it has not begun.
+    Running {
+        charged_until: Option<Time>,
+    },
     NeedsObjects,
     NeedsConfirmation,
     Finished(Vec<(ObjectId, Value)>),
@@ -189,7 +192,7 @@ impl Txn {
     /// Starts the body on the objects in hand, or lets a waiting one go on with them.
     pub fn run_body(&mut self, io: &mut Io) {
         let given = self.objects().expect("a body runs only with its objects in hand").clone();
-        let state = State::Running { since: io.now };
+        let state = State::Running { charged_until: None };
         let call = match &mut self.run {
             Some(run) => {
                 (run.given, run.state) = (given.clone(), state);
@@ -256,6 +259,13 @@ impl Txn {
 }
 
 impl Run {
+    /// Adds the time since the last call to `spent`. A pause of the node's own counts for `most` at most.
+    pub fn charge(&mut self, now: Time, most: Duration) {
+        if let State::Running { charged_until } = &mut self.state {
+            self.spent += charged_until.replace(now).map_or(Duration::ZERO, |last| most.min(now - last));
+        }
+    }
+
     /// Whether all that it has seen, or may be seeing, is the same in `objects`.
     pub fn agrees_with(&self, objects: &Objects) -> bool {
         match self.state {

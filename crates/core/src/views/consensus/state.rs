@@ -3,10 +3,11 @@
 use super::seats::{Reseat, Seat, Seating};
 use crate::ledger::Cut;
 use crate::views::deal::Deal;
+use crate::views::message::Order;
 use crate::views::{Command, Member, View};
 use crate::{Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A forced start may not know the newest view, so it skips to the next multiple of this.
 const FORCED_VIEW_GAP: u64 = 1_000_000;
@@ -26,8 +27,8 @@ pub(crate) struct State {
     last_view: ViewId,
     /// The addresses of those who are members no more, but may still have seats.
     former: Vec<Member>,
-    /// Everybody who was ever told to leave.
-    dismissed: BTreeSet<NodeId>,
+    /// Orders to join or leave are numbered. This is the last about each node that has ever had one.
+    orders: BTreeMap<NodeId, u64>,
     /// What operators have asked for, and no cut has yet brought about. Sorted by id.
     pub joining: Vec<Member>,
     pub leaving: BTreeSet<NodeId>,
@@ -99,7 +100,7 @@ impl State {
     }
 
     pub fn has_seen_off(&self, node: NodeId) -> bool {
-        self.dismissed.contains(&node) && !self.expects(node)
+        self.orders.contains_key(&node) && !self.expects(node)
     }
 
     pub fn next_view(&self) -> ViewId {
@@ -144,6 +145,20 @@ impl State {
         self.deal().is_some_and(|deal| deal.id == view) && !self.is_cut()
     }
 
+    pub fn last_order(&self) -> u64 {
+        self.orders.values().copied().max().unwrap_or(0)
+    }
+
+    /// Whether an order that was given after this one has already been carried out, for one of its nodes.
+    pub fn overrules(&self, order: &Order) -> bool {
+        let is_newer = |node: &NodeId| self.orders.get(node).is_some_and(|&last| last > order.after);
+        match &order.command {
+            Command::Add(members) => members.iter().map(|member| &member.id).any(is_newer),
+            Command::Remove(nodes) => nodes.iter().any(is_newer),
+            Command::ForceStart | Command::StepDown => false,
+        }
+    }
+
     /// Whether `command` has been taken on, or asks for nothing.
     pub fn heeds(&self, command: &Command) -> bool {
         match command {
@@ -171,7 +186,10 @@ impl State {
             }
             Entry::Settle => self.seating.outgoing.clear(),
             Entry::Proceed => self.resizing &= self.seating.is_joint(),
-            Entry::Command(Command::Add(members)) => members.into_iter().for_each(|member| self.add(member)),
+            Entry::Command(Command::Add(members)) => {
+                self.note_order(members.iter().map(|member| member.id));
+                members.into_iter().for_each(|member| self.add(member));
+            }
             Entry::Command(Command::Remove(nodes)) => self.remove(&nodes),
             Entry::Command(Command::ForceStart) => self.forced |= !self.is_live(),
             Entry::Command(Command::StepDown) => {}
@@ -211,6 +229,11 @@ impl State {
         self.leaving.retain(|&node| find(members, node).is_some());
     }
 
+    fn note_order(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        let number = self.last_order().saturating_add(1);
+        self.orders.extend(nodes.into_iter().map(|node| (node, number)));
+    }
+
     fn add(&mut self, member: Member) {
         self.leaving.remove(&member.id);
         let stays = self.is_member(member.id) && find(self.view_members(), member.id).is_some();
@@ -225,7 +248,7 @@ impl State {
         {
             return;
         }
-        self.dismissed.extend(&nodes);
+        self.note_order(nodes.iter().copied());
         self.joining.retain(|member| !nodes.contains(&member.id));
         let known: Vec<NodeId> = nodes.into_iter().filter(|&node| self.expects(node)).collect();
         self.leaving.extend(known);
@@ -240,7 +263,7 @@ impl State {
         (self.seating, self.resizing) = (Seating::of_voters(seats.collect()), false);
         if !has_majority {
             // The few who are here can only serve by becoming the whole cluster.
-            self.dismissed.extend(&absent);
+            self.note_order(absent.iter().copied());
             self.leaving = absent.into_iter().collect();
         }
         if forced {

@@ -11,7 +11,7 @@ use crate::{NodeId, Time};
 use std::time::Duration;
 
 const MAGIC: [u8; 8] = *b"HRBVIEWS";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// The magic, then checksum, version and length (4 bytes each). The checksum covers all that follows it.
 const HEADER: usize = 20;
 const LARGEST_FILE: u64 = 64 << 20;
@@ -191,9 +191,9 @@ mod tests {
     fn another_nodes_file_and_another_format_are_refused() {
         assert!(decode(NodeId(4), &file()).unwrap_err().contains("belongs to node 3"));
         let mut newer = file();
-        newer[12] = 2;
+        newer[12] = 99;
         let checksum = crc32fast::hash(&newer[12..]);
         newer[8..12].copy_from_slice(&checksum.to_le_bytes());
-        assert!(decode(NodeId(3), &newer).unwrap_err().contains("format 2"));
+        assert!(decode(NodeId(3), &newer).unwrap_err().contains("format 99"));
     }
 }

@@ -133,11 +133,21 @@ impl Dealing {
             Some(Reason::Forced)
         } else if complaints.any(|&complaint| complaint != Complaint::Stalled || had_its_chance) {
             Some(Reason::Complaints)
+        } else if self.has_a_slow_holder(cx, deal, watch) {
+            Some(Reason::HolderSlow)
         } else if self.membership_is_due(cx, state, watch) {
             Some(Reason::Membership)
         } else {
             self.improvable_since.filter(|&since| cx.now - since >= cx.pace.calm).map(|_| Reason::Improvement)
         }
+    }
+
+    /// A leader that lags itself leaves this to its heir. In a retreat, there may be no quicker node to be had.
+    fn has_a_slow_holder(&self, cx: &Context, deal: &Deal, watch: &Watch) -> bool {
+        let span = 2 * self.patience(cx.pace);
+        !watch.has_lagged(cx.io.me, Duration::ZERO)
+            && !self.retreat.is_on()
+            && deal.holders.keys().any(|&holder| watch.has_lagged(holder, span))
     }
 
     /// Nodes that are added together should join in one view, so the first to be ready wait a little.
@@ -186,7 +196,8 @@ impl Dealing {
         if self.retreat.is_on() {
             cx.io.reached("views: dealt in retreat");
         }
-        if matches!(reason, Reason::HolderLost | Reason::TooFewForK | Reason::Complaints) {
+        if matches!(reason, Reason::HolderLost | Reason::HolderSlow | Reason::TooFewForK | Reason::Complaints)
+        {
             (self.backoff, self.backoff_since) = ((self.backoff + 1).min(BACKOFF_STEPS), cx.now);
         }
         let members = (members != state.members()).then_some(members);
@@ -214,13 +225,15 @@ impl Dealing {
         let leader = state.address(cx.io.me)?;
         let allowed: Vec<_> =
             up.iter().filter(|(member, _)| self.retreat.allows(member, leader)).copied().collect();
-        // Everybody waits for a role holder, so a minority on slow links gets no roles.
-        let near = watch.best_round_trip(cx.io.me) + cx.pace.lag;
+        // Everybody waits for a role holder. But a role is costly to move, so one late answer does not lose it.
         let mut quick = allowed.clone();
-        quick.retain(|(member, _)| watch.peers[&member.id].round_trip <= near);
-        let allowed = if 2 * quick.len() > allowed.len() { quick } else { allowed };
-        let eligible =
-            [allowed, up.clone(), answering(Standing::Retiring)].into_iter().find(|l| !l.is_empty())?;
+        quick.retain(|(member, _)| {
+            let holds = state.deal().is_some_and(|deal| deal.holders.contains_key(&member.id));
+            !watch.has_lagged(member.id, if holds { cx.pace.grace } else { Duration::ZERO })
+        });
+        let eligible = [quick, allowed, up.clone(), answering(Standing::Retiring)]
+            .into_iter()
+            .find(|l| !l.is_empty())?;
         let settings = &cx.io.settings;
         Some(deal::deal(&Table {
             id: state.next_view(),

@@ -3,13 +3,14 @@
 //! It keeps nothing that matters: a new leader learns it all again from the log and from its heartbeats.
 
 mod dealing;
+mod lag;
 mod retreat;
 mod watch;
 
 use super::consensus::seats::{self, Reseat};
 use super::consensus::{Entry, Group, Seat, Seating, State, Store};
 use super::context::Context;
-use super::message::Ack;
+use super::message::{Ack, Order};
 use super::{Command, Message};
 use crate::ledger::Cut;
 use crate::{Incarnation, NodeId, Time, ViewId};
@@ -18,26 +19,27 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use watch::{Peer, Standing, Watch};
 
-const COMMANDS: usize = 1024;
+const ORDERS: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Leader {
     watch: Watch,
     dealing: Dealing,
     cut: Option<(ViewId, Cut)>,
-    commands: VecDeque<Command>,
+    orders: VecDeque<Order>,
     /// Deciding takes a pass over all members, so it is done only on news, and at each heartbeat.
     news: bool,
     next_decision: Time,
     next_handover: Time,
-    elected: Time,
+    /// Until then it leads even if it lags.
+    stays_until: Time,
 }
 
 impl Leader {
     /// The `ousted` leader has been silent for a while already, which counts against it.
-    pub fn new(cx: &mut Context, group: &Group, ousted: Option<NodeId>) -> Leader {
+    pub fn new(cx: &mut Context, group: &Group, ousted: Option<NodeId>, stays_until: Time) -> Leader {
         cx.io.reached("views: elected");
-        let mut leader = Leader { elected: cx.now, ..Leader::default() };
+        let mut leader = Leader { stays_until, ..Leader::default() };
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
             leader.link_broken(cx, group, ousted);
@@ -73,7 +75,9 @@ impl Leader {
         match message {
             Message::Ack(ack) if ack.term == group.term() && ack.seat.node() == from => {
                 self.news |= peer.hear(cx.now, (sender, ack.seat), Standing::of(&ack));
-                ack.beat_sent_us.into_iter().for_each(|sent| peer.note_round_trip(cx.now - Time(sent)));
+                ack.beat_sent_us
+                    .into_iter()
+                    .for_each(|sent| self.watch.note_round_trip(cx, from, Time(sent)));
                 self.hear_ack(cx, group, ack);
             }
             Message::Knock(seat) if seat.node() == from && seat.0 != 0 => {
@@ -88,10 +92,8 @@ impl Leader {
                 self.dealing.complain(from, view, complaint);
                 self.news = true;
             }
-            Message::Command(command)
-                if self.commands.len() < COMMANDS && !self.commands.contains(&command) =>
-            {
-                self.commands.push_back(command);
+            Message::Order(order) if self.orders.len() < ORDERS && !self.orders.contains(&order) => {
+                self.orders.push_back(order);
                 self.news = true;
             }
             _ => {}
@@ -125,7 +127,7 @@ impl Leader {
         }
         self.watch.tick(cx, group);
         let patience = self.dealing.patience(cx.pace);
-        self.watch.sweep(cx.now, patience, self.dealing.backed_off(cx.pace.grace));
+        self.watch.sweep(cx, group.state(), patience, self.dealing.backed_off(cx.pace.grace));
         if let Some(me) = self.watch.peers.get_mut(&cx.io.me) {
             let standing = if retiring { Standing::Retiring } else { Standing::Admitted };
             me.hear(cx.now, (cx.io.incarnation, group.seat()), standing);
@@ -138,10 +140,8 @@ impl Leader {
             return cx.now;
         }
         let state = group.state();
-        // Where every link is slow, each leader will think so. A term's least length keeps that harmless.
-        let lags =
-            cx.now - self.elected > 2 * cx.pace.calm && self.watch.best_round_trip(cx.io.me) > cx.pace.lag;
-        if retiring || lags || state.leaving.contains(&cx.io.me) || !state.is_member(cx.io.me) {
+        if retiring || self.is_too_slow(cx) || state.leaving.contains(&cx.io.me) || !state.is_member(cx.io.me)
+        {
             self.hand_over(cx, group);
         }
         if let Some(entry) = self.next_entry(cx, group) {
@@ -150,6 +150,11 @@ impl Leader {
         let soon = if self.dealing.is_surveying() { cx.now + cx.pace.fast_beat / 5 } else { Time::NEVER };
         self.next_decision = self.watch.next_beat().min(soon);
         self.next_decision
+    }
+
+    /// Whether it should give way to a node with quicker links.
+    pub fn is_too_slow(&self, cx: &Context) -> bool {
+        cx.now >= self.stays_until && self.watch.has_lagged(cx.io.me, 2 * cx.pace.patience)
     }
 
     fn has_majority(&self, seating: &Seating, counts: impl Fn(Seat, &Peer) -> bool) -> bool {
@@ -165,9 +170,9 @@ impl Leader {
             node != cx.io.me && peer.is_up() && caught_up && stays
         };
         let peers = self.watch.peers.iter().filter(fit);
-        let near = self.watch.best_round_trip(cx.io.me) + cx.pace.lag;
-        let heir =
-            peers.min_by_key(|(_, peer)| (peer.round_trip > near, !peer.rank.officer, peer.rank.number));
+        let heir = peers.min_by_key(|(_, peer)| {
+            (!self.watch.is_among_most(peer, cx.pace), !peer.rank.officer, peer.rank.number)
+        });
         let heir = heir.map(|(&node, _)| node);
         if let Some(heir) = heir.filter(|_| cx.now >= self.next_handover && group.is_idle()) {
             cx.io.reached("views: handed over the leadership");
@@ -202,8 +207,12 @@ impl Leader {
             cx.io.reached("views: changed seats");
             return Some(Entry::Reseat(change));
         }
-        self.commands.retain(|command| !state.heeds(command));
-        self.commands.pop_front().or_else(|| self.evict(cx, state)).map(Entry::Command)
+        self.orders.retain(|order| !state.heeds(&order.command) && !state.overrules(order));
+        self.orders
+            .pop_front()
+            .map(|order| order.command)
+            .or_else(|| self.evict(cx, state))
+            .map(Entry::Command)
     }
 
     /// Every member votes and every joiner learns, each from the newest seat that it has asked for.

@@ -1,9 +1,13 @@
 //! The leader's failure detector. Silence counts from a question that went unanswered, so it tests the link
 //! both ways, and blames nobody for a heartbeat that the leader was late to send.
+//!
+//! The leader sees everybody through its own links, which may be the slow ones. So it judges each node against
+//! the *usual* delay, the median of all voters', and if that is long, it is the leader that lags.
 
+use super::lag::Lag;
 use crate::views::Message;
 use crate::views::consensus::{Group, Seat, State};
-use crate::views::context::Context;
+use crate::views::context::{Context, Pace};
 use crate::views::message::{Ack, Beat, Rank};
 use crate::{Incarnation, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +20,7 @@ const SUCCESSORS: usize = 6;
 pub(super) struct Watch {
     /// Everybody who is a member, is about to be one, or still has a seat. The leader too.
     pub peers: BTreeMap<NodeId, Peer>,
+    usual_delay: Duration,
     next_fast_beat: Time,
     next_slow_beat: Time,
 }
@@ -32,8 +37,9 @@ pub(super) struct Peer {
     hinted: bool,
     /// About its slowest answer of the last few hundred.
     slowest: Duration,
-    /// About its quickest of the last dozen: what its links cost, and not what a moment's work does.
-    pub round_trip: Duration,
+    /// That of the last heartbeat that it answered.
+    round_trip: Duration,
+    pub lag: Lag,
     pub down_since: Option<Time>,
     pub rank: Rank,
 }
@@ -66,10 +72,6 @@ impl Peer {
         self.hinted || self.silent_for(now) >= patience / 2
     }
 
-    pub fn note_round_trip(&mut self, took: Duration) {
-        self.round_trip = took.min(self.round_trip + took / 12);
-    }
-
     /// Whether `seat` may still be alive.
     pub fn may_hold(&self, seat: Seat) -> bool {
         self.identity.map_or(seat != Seat::vacant(seat.node()), |(_, own)| own == seat)
@@ -86,6 +88,7 @@ impl Peer {
             answered: Some(now),
             rank: self.rank,
             round_trip: self.round_trip,
+            lag: self.lag,
             ..Peer::default()
         };
         news
@@ -178,22 +181,38 @@ impl Watch {
         true
     }
 
-    /// Marks those who have been silent for too long.
-    pub fn sweep(&mut self, now: Time, patience: Duration, grace: Duration) {
-        for peer in self.peers.values_mut() {
-            // One that has lately been slow is more likely busy than gone.
-            let allowed = if peer.hinted { grace } else { (3 * peer.slowest).clamp(patience, 4 * patience) };
-            if peer.silent_for(now) >= allowed {
-                peer.down_since.get_or_insert(now);
-            }
+    /// Many heartbeats may be in flight, so each carries the time at which it was `sent`.
+    pub fn note_round_trip(&mut self, cx: &Context, node: NodeId, sent: Time) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.round_trip = cx.now - sent;
+            peer.lag.note(cx.now, peer.round_trip.saturating_sub(self.usual_delay), cx.pace.lag);
         }
     }
 
-    /// The round trip to the nearest other node that is up. If even that is long, the leader's links are slow.
-    pub fn best_round_trip(&self, me: NodeId) -> Duration {
-        let others =
-            self.peers.iter().filter(|&(&node, peer)| node != me && peer.is_up() && peer.answered.is_some());
-        others.map(|(_, peer)| peer.round_trip).min().unwrap_or_default()
+    /// Marks those who have been silent for too long, and the leader if it lags.
+    pub fn sweep(&mut self, cx: &Context, state: &State, patience: Duration, grace: Duration) {
+        let voters = state.seating.voters.iter().filter_map(|seat| self.peers.get(&seat.node()));
+        let delays = voters.filter(|peer| !peer.is_down()).map(|p| p.round_trip.max(p.silent_for(cx.now)));
+        self.usual_delay = lower_median(delays.collect());
+        for peer in self.peers.values_mut() {
+            // One that has lately been slow is more likely busy than gone.
+            let allowed = if peer.hinted { grace } else { (3 * peer.slowest).clamp(patience, 4 * patience) };
+            if peer.silent_for(cx.now) >= allowed + self.usual_delay {
+                peer.down_since.get_or_insert(cx.now);
+            }
+        }
+        if let Some(me) = self.peers.get_mut(&cx.io.me) {
+            me.lag.note(cx.now, self.usual_delay, cx.pace.lag);
+        }
+    }
+
+    pub fn has_lagged(&self, node: NodeId, span: Duration) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.lag.has_lasted(span))
+    }
+
+    /// Whether it is about as far away as most. One that is nearer may share the leader's slow link.
+    pub fn is_among_most(&self, peer: &Peer, pace: Pace) -> bool {
+        peer.round_trip.abs_diff(self.usual_delay) <= pace.lag
     }
 
     pub fn next_beat(&self) -> Time {
@@ -224,6 +243,13 @@ impl Watch {
         for (&node, peer) in self.peers.iter_mut().filter(|(node, peer)| chosen(**node, peer)) {
             send_beat(cx, group, node, peer);
         }
+    }
+}
+
+fn lower_median(mut spans: Vec<Duration>) -> Duration {
+    match spans.len().checked_sub(1) {
+        Some(last) => *spans.select_nth_unstable(last / 2).1,
+        None => Duration::ZERO,
     }
 }
 

@@ -1,0 +1,87 @@
+//! A minority whose links turn very slow, but never fall silent. The majority must not wait for it.
+
+use harbor_core::NodeId;
+use harbor_sim::{Setup, Story, ms, txn};
+use std::time::Duration;
+
+/// The longest that a quick node waits for a commit, while all nodes contend for a few objects.
+fn longest_wait(story: &mut Story, slow: &[NodeId], span: Duration) -> Duration {
+    let (nodes, end) = (story.nodes(), story.now() + span);
+    let mut tickets = Vec::new();
+    for (number, &node) in nodes.iter().cycle().enumerate() {
+        if story.now() >= end {
+            break;
+        }
+        let ticket = story.submit(node, txn().add(&format!("berth {}", number % 17), 1));
+        tickets.extend((!slow.contains(&node)).then_some(ticket));
+        story.run_for(ms(25));
+    }
+    let waits = tickets.into_iter().map(|ticket| {
+        let ended = story.expect_commit(ticket);
+        ended.ended_at - ended.submitted_at
+    });
+    waits.max().expect("some node is quick")
+}
+
+/// The largest minority: the leader if it is to be among them, then role holders.
+fn minority(story: &Story, with_leader: bool) -> Vec<NodeId> {
+    let (mut nodes, view, leader) = (story.nodes(), story.view(), story.leader().unwrap());
+    nodes.sort_by_key(|&id| ((id == leader) != with_leader, !view.holders.contains_key(&id)));
+    nodes.truncate(view.f());
+    nodes
+}
+
+fn expect_no_office(story: &Story, slow: &[NodeId]) {
+    assert!(slow.iter().all(|&id| story.roles(id).is_empty()), "{slow:?} are slow\n{}", story.describe());
+}
+
+/// Half of what a node waits before it takes itself for cut off.
+const BEARABLE: Duration = Duration::from_secs(4);
+
+#[test]
+fn a_slow_leader_does_not_stall_the_majority_however_new_it_is() {
+    for (size, in_office) in [(3, ms(100)), (3, ms(10_000)), (9, ms(100)), (24, ms(10_000)), (60, ms(100))] {
+        let mut story = Story::with(Setup::new(size).spread(3, 1));
+        story.run_for(in_office);
+        let slow = minority(&story, true);
+        slow.iter().for_each(|&id| story.slow(id, ms(225)));
+        let wait = longest_wait(&mut story, &slow, ms(10_000));
+        assert!(wait < BEARABLE, "{wait:?} on {size} nodes");
+        expect_no_office(&story, &slow);
+    }
+}
+
+#[test]
+fn a_leader_that_turns_slow_alone_ends_no_view() {
+    for (size, delay) in [(3, 225), (9, 225), (9, 300), (60, 225), (200, 225)] {
+        let mut story = Story::with(Setup::new(size).spread(3, 1));
+        story.run_for(ms(1000));
+        let (leader, view) = (story.leader().unwrap(), story.view());
+        assert!(!view.holders.contains_key(&leader));
+        story.slow(leader, ms(delay));
+        story.run_for(ms(5000));
+        expect_no_office(&story, &[leader]);
+        assert_eq!(story.view().id, view.id, "on {size} nodes");
+    }
+}
+
+#[test]
+fn role_holders_that_are_slow_but_never_silent_lose_their_roles() {
+    let mut story = Story::with(Setup::new(24).spread(3, 1));
+    let slow = minority(&story, false);
+    slow.iter().for_each(|&id| story.slow(id, ms(150)));
+    let wait = longest_wait(&mut story, &slow, ms(10_000));
+    assert!(wait < BEARABLE, "{wait:?}");
+    expect_no_office(&story, &slow);
+}
+
+#[test]
+fn where_every_link_is_slow_the_view_stays_and_leaders_seldom_change() {
+    let mut story = Story::with(Setup::new(9).spread(3, 1));
+    let view = story.view().id;
+    story.nodes().into_iter().for_each(|id| story.slow(id, ms(50)));
+    story.run_for(ms(60_000));
+    story.commit(NodeId(0), txn().add("berth", 1));
+    assert_eq!(story.view().id, view);
+    assert!(story.reached("views: elected") < 15, "{:?}", story.counters().rare);
+}
