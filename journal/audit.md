@@ -81,10 +81,9 @@ the page cache. So runs 1 and 2 say nothing about the log's syncs. Refusing `O_D
 fallback path, where they count. **That the direct path's `RWF_DSYNC` empties a real disk's cache remains untested.**
 
 ## Findings
-1. **A slow leader stalls a healthy majority. Eased, but still open.** With some 200 ms added to the leader's links, it takes *the others*
+1. **A slow leader stalls a healthy majority. Fixed at the third try.** With some 200 ms added to the leader's links, it takes *the others*
    for the slow ones, and deals roles to itself and other slow nodes. The majority committed nothing for 18 s, once at 9 nodes and once at 3.
-   Such a leader [now hands over](failure-detection.md#slow-is-not-down), but often too late: see [the repeat](#the-repeat). No answer was wrong.
-   It fails the audit's 12 s, which we have left as it is. If a node's links are slow, stop that node.
+   No answer was wrong. Our first two fixes failed the audit's 12 s in [the repeat](#the-repeat); [the third](slow-nodes.md) passes the same seeds.
 2. **`cluster remove` and `replace` refused a healthy cluster. Fixed.** They counted the nodes that were up just once, and during a view
    change few are ("8 members, of which 2 up"). That left a replacement half done. They now wait, if a majority answers.
 3. **Exactly half of a cluster kept committing. Fixed.** With 8 of 16 nodes killed and k = 1, the other 8 were k + f, and served on. That is
@@ -112,10 +111,10 @@ came while a minority's links were slow.
 The logs of the three seeds tell one story. The slow leader deposes role holders that answer it late, and deals a view in which it holds a
 role itself. That recovery takes 5 to 8 s, and the hand-over takes effect only about when it ends. The former leader keeps its role until an
 improving view. `9765627` put that view off, to spare a second stall, and made it worse: healthy nodes meanwhile drop in and out of
-service, and one may give up. **That breaks a published promise**, that a node with the majority is never in doubt. So `d408485` takes it back; the stall remains. We have not tried the
-likely cure: a leader that lags should hand over *before* it deals, and never deal to itself.
+service, and one may give up. **That breaks a published promise**, that a node with the majority is never in doubt. So `d408485` takes it back, and the stall remained until we
+[changed how the leader judges](slow-nodes.md).
 
-A newly elected leader may not hand over at all. With one of three nodes slowed by 225 ms just after a start, a lone client of a healthy
+A newly elected leader could not hand over at all. With one of three nodes slowed by 225 ms just after a start, a lone client of a healthy
 node waited up to 14.6 s; with a leader 10 s old, up to 4.1 s (two runs each).
 
 The audit does not check, beyond what is listed above: the Rust library; the 10 minutes of a token; backups, forced starts and rolling restarts;

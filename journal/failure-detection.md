@@ -3,7 +3,7 @@
 ## The problem
 A role holder that stops must be replaced within about half a second. But 600 idle processes must use under one core, at 40 µs a
 wake-up; no node but a leader may talk to all the others; and a machine at its limit, where any process may wait 100 ms for a core, must
-see no view change. None of this affects safety ([views](views.md)).
+see no view change. None of this affects safety ([views](views.md)). Nodes that are [slow but never silent](slow-nodes.md) have a page of their own.
 
 ## Options
 | | Verdict |
@@ -70,12 +70,3 @@ data, so the figures are the control plane's share; the ledger's grows with the 
   cluster about ten seconds. We suspect the handshakes of the candidates on the far side (40 nodes campaigned in that run), but have not shown it. A candidate should sound out a few nodes before it dials them all.
 - A member that reaches a majority, but not the leader or not its hub, does not serve.
 - In a large cluster where only a few ill-ranked nodes reach a majority, their turn to campaign may take minutes.
-
-## Slow is not down
-The audit slowed the links of four nodes in nine by 225 ms, the leader among them. The healthy five then stalled for 18 s. The leader kept
-its office, since everybody answered it; it dealt roles to its slow companions; and each recovery took a dozen of their round trips.
-
-Heartbeats now carry their time of sending, since with many in flight the time to the next answer says nothing. A leader to whom *every*
-node is over 100 ms away hands over to the nearest, and a view gives no role to a minority that is that much further than the rest. Slowness
-alone still ends no view: a machine that is merely busy would set that off. So a role holder that turns slow, but never silent, slows everybody
-until it is restarted.

@@ -97,11 +97,15 @@ beside the part's own.
 | 9 | A restarted node was still not whole after two minutes (1 of 30,000) | It audited its 770 small segments at a pace meant for a dozen large ones | The more is left, the faster the audit goes |
 | 10 | **A lost write.** One founder grows, and is rewound to when the others were still joining: it cold-starts alone (5 of 403,200 seeds; one lost a write, the rest stuck) | Bug 2's fix waited for configured nodes that the log did not know. This log knew them, but only as joiners | A cold start waits for those too |
 | 11 | A transaction took 9 retries (1 of 201,600) | The pin token was taken one retry too late for the bound | It is taken one sooner |
+| 12 | `TRYAGAIN` on the majority's side, after a run of views that never opened (seeds 3038557, 4070853, 4107815, 4122853, 5146685 and 6053622, at d4bd3de) | A member gave up after so long without a *commit*, but the promise is about being *cut off*. Bug 6's fix covered one long recovery, and not many short ones | Its patience starts afresh whenever its hub welcomes it to a view while it hears a leader |
+| 13 | `UNKNOWN` on the leader itself (4064372) | Its hub's links were slow, and never silent. It fenced the member again and again | [A slow holder is replaced](slow-nodes.md) |
+| 14 | A time limit that the body had not earned (4005510, 4153428, 4197979, 5145055, 6161270) | Its clock began at the input that let it run, but the body began only at the node's next poll. All five bodies were within 2% of the limit | It is charged from the first patrol that finds it running |
 
 And one limit, which we did not lift: a node that reaches a majority, but for longer than `give_up_after`
 not the leader or its hub, is cut off like any other. Harbor does not route around a dead link. At first the random
-runs excused both sides of a long partial partition. That was wider than the promise, as the audit pointed out. They now
-excuse only the nodes that lack their hub or the leader.
+runs excused both sides of a long partial partition. Then they excused a node that had lacked its hub or the leader for 4 s in all, and
+for the rest of the run. Both were wider than the promise, as the audit pointed out. Now it must lack them for 7 s on end, and
+the excuse ends 2 s after it has them back. The seconds short of 8 are the promise's "about": a node that waits tests the cluster once a second.
 
 ## Campaigns
 
@@ -120,16 +124,8 @@ Each ran on the code of its hour, with the fixes before it. One saw a wrong answ
 
 To repeat one: `harbor sim --seeds 10000..60000`. It lists the rare paths that were reached.
 
-## Still open
-
-These seeds fail at commit 06aa209, or, from 6,000,000 up, at d408485. None gives a wrong answer. In each, a client got an error that the published conditions do
-not excuse. We have not traced them to the end, and have not widened the excuses. The batch 6,000,000..6,008,400 had not ended after six minutes, when
-the others took under five; we stopped it, and do not know whether a seed in it is slow or hangs.
-
-| What the client got | Seeds |
-|---|---|
-| `TRYAGAIN` or `UNKNOWN` on the majority's side, mostly under repeated changes of leader or slow links, with a short `give_up_after` | 3038557, 4064372, 4070853, 4107815, 4122853, 5146685, 6053622 |
-| A body's time limit, which it had not earned. In 4153428, the body takes 15.45 ms of a limit of 15.49 | 4005510, 4153428, 4197979, 5145055, 6161270 |
+**A batch that seemed to hang** did not. Seed 6007686, at d4bd3de, draws 600 nodes, the *naive* scheduler, and 1,600 discovering bodies on
+285 objects. They commit about ten a second, after hundreds of retries each, as that rival may. It passes, in 220 simulated seconds and 330 of a processor.
 
 ## A bug that it missed
 

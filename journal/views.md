@@ -59,6 +59,10 @@ If a majority is absent, those present become the whole cluster.
   and again. This showed in 4 of the first 6,000 random runs of the control plane.
 - **A removed node that is elected could not readmit its heir,** since the new seating had no place for itself. The old voters now stay until it has
   handed over.
+- **Commands had no order.** An operator repeats a `Remove` through several nodes. One copy could wait in a paused node or a blocked link, and
+  undo a later `Add`. A deadline would not do, since a paused node's clock proves nothing. Now orders are numbered in the log; a command carries the
+  last number that its node knew, and is dropped if any of its nodes has had a later one. The random runs used to allow for such
+  surprises, and now fail on any change of membership that was not asked for.
 
 ## How it is tested
 `views/tests` runs the control plane alone, with torn writes, lost messages, partitions, wipes and changes of membership, and checks

@@ -57,6 +57,9 @@ pub(super) fn draw(seed: u64, rng: &mut Rng) -> (Setup, Severity) {
     if severity == Severity::Minority && rng.one_in(12) {
         settings.evict_after = Some(settings.timing.suspect_after * rng.u32(3..10));
     }
+    if seed.is_multiple_of(4) {
+        settings.scrub_every = settings.timing.suspect_after * 10;
+    }
     (setup, severity)
 }
 

@@ -1,0 +1,60 @@
+# Slow is not down
+
+The code is `crates/core/src/views/leader/{watch,lag}.rs`, and the stories are in `crates/sim/tests/slow_links.rs`.
+
+## The problem
+[The audit](audit.md#the-repeat) adds up to 300 ms to the links of a minority. With the leader among them, the healthy majority
+stalled for up to 23 s, and a healthy node once answered `UNKNOWN`. Two fixes had failed, and each was a rule about the *leader*.
+
+So this time we began by mapping the failure in the simulator: 3 to 60 nodes, 60 to 300 ms, half or all of the largest minority, role holders
+first, with and without the leader, new in office or not. That is 160 runs, in each of which all nodes in turn write to 17 objects, 40 times a
+second. It showed a second failure, which the audit had not: **with a healthy leader and slow hubs, waits reached 21 s.** At 150 ms a
+hub never looks silent, so nothing ever replaced it.
+
+## The cause
+The leader sees everybody through its own links, and judged them by fixed times.
+- When its links turn slow, *everybody* is silent for one round trip. It marked them all down, and dealt as soon as a majority had
+  answered again. A healthy hub whose answer was a millisecond behind lost its role.
+- It measured no round trip to itself, so it looked like the one quick node, and took roles.
+- Slowness alone ended no view, for fear of a machine that is merely busy.
+
+## Options
+| | Verdict |
+|---|---|
+| Hand over when even the nearest node is far, but not in the first 8 s of office | The first fix. Too late, and blind to a site whose uplink is slow, where the leader has near neighbours |
+| Put off the view that takes the former leader's roles away | The second. Worse, and taken back |
+| A lagging leader may not deal until it has handed over | Not built. Where all links are slow every leader lags, so it needs a way out, and behind that lie the same wrong judgements |
+| **Judge everybody, the leader too, against the median** | A slow leader is then harmless, and its handing over is only a gain in speed |
+
+The *usual delay* is the median, over all voters that are not down, of the last round trip or the present silence. A minority cannot move it.
+- A node is down once it has been silent for the timeout **plus** the usual delay.
+- A node *lags* if its round trip is over 100 ms longer than that. The leader lags if the usual delay itself is over 100 ms.
+- A node that lags gets no role. A holder that has lagged for 0.8 s ends the view, and a leader hands over, to a node that is as far away as *most*.
+- **A link is late by the same every time, and a busy node is not:** it answers several heartbeats at once. So lag counts only while the
+  longest answer is within 1.5 times the shortest. That is what lets slowness end a view on a machine that may be saturated.
+- Where every link is slow, each leader thinks that it is the one. A node that has given way does not again for 16 s, and a leader that
+  lags ends no view for slowness. The leadership then moves a few times a minute, and the view stays.
+
+## Measured
+The longest wait of a healthy node, in seconds, in the simulator: the worst of the 20 runs in each cell.
+
+| Added to links | With the leader: before | after | Without it: before | after |
+|---|---|---|---|---|
+| 60 ms | 2.2 | 2.0 | 1.9 | 1.6 |
+| 150 ms | 7.7 | 2.3 | 21.0 | 3.5 |
+| 225 ms | 18.3 | 2.0 | 5.0 | 2.7 |
+| 300 ms | 19.0 | 3.3 | 2.2 | 3.3 |
+
+A leader that turns slow by itself now costs no view at all. At 3 nodes and 225 ms, the longest wait went from 17 s to 64 ms.
+
+Real processes, by the audit, on a 32-core Xeon virtual machine that was busy with other work. One run each, three at a time.
+
+| `harbor-audit local` | The majority commits after: before | after | Verdict after |
+|---|---|---|---|
+| `--nodes 9 --seed 8217` | 14.2 s | 3.2 s | All kept |
+| `--nodes 24 --seed 8221` | 15.5 s | 2.0 s | All kept |
+| `--nodes 60 --seed 7123` | 17.3 s | 2.1 s; 1.8 s | We cut the first run off at 88 s, before its verdict. The second had only the first eight episodes, the slow one among them: all kept |
+
+## Still weak
+- A holder that is slow by less than 100 ms a round trip, or erratically, keeps its role, and slows everybody.
+- Slow members still count towards k, so a commit may wait for one slow round trip. Leaving them out could mean k = 1, which costs far more.
