@@ -101,6 +101,8 @@ beside the part's own.
 | 13 | `UNKNOWN` on the leader itself (4064372) | Its hub's links were slow, and never silent. It fenced the member again and again | [A slow holder is replaced](slow-nodes.md) |
 | 14 | A time limit that the body had not earned (4005510, 4153428, 4197979, 5145055, 6161270) | Its clock began at the input that let it run, but the body began only at the node's next poll. All five bodies were within 2% of the limit | It is charged from the first patrol that finds it running |
 
+We checked bugs 12 and 14 by putting only those two fixes on d4bd3de: their eleven seeds then pass, and 4064372 still fails.
+
 And one limit, which we did not lift: a node that reaches a majority, but for longer than `give_up_after`
 not the leader or its hub, is cut off like any other. Harbor does not route around a dead link. At first the random
 runs excused both sides of a long partial partition. Then they excused a node that had lacked its hub or the leader for 4 s in all, and
