@@ -92,6 +92,12 @@ impl Harbor {
         status
     }
 
+    /// Why the last peer that this node could not greet refused it or was refused, such as another wire version.
+    pub fn refusal(&self) -> Option<String> {
+        let driver = self.shared().driver.lock();
+        driver.world.as_ref().ok()?.net.refusal.as_ref().map(|(_, reason)| reason.clone())
+    }
+
     pub fn counters(&self) -> Counters {
         self.shared().driver.lock().node.counters().clone()
     }
@@ -204,7 +210,7 @@ impl Diary {
         }
         if self.last_warning.is_none_or(|last| last.elapsed() > SLOW_WARNING_GAP) {
             self.last_warning = Some(Instant::now());
-            tracing::warn!(?total, ?trace, ?failure, "a transaction was slow");
+            warn_of(total, trace, failure);
         }
         if self.slow.len() == SLOW_LOG_LENGTH {
             self.slow.pop_front();
@@ -219,4 +225,19 @@ impl Diary {
             failure,
         });
     }
+}
+
+fn warn_of(total: Duration, trace: Trace, failure: Option<Failure>) {
+    let ms = |span: Duration| span.as_millis() as u64;
+    tracing::warn!(
+        total_ms = ms(total),
+        directory_ms = ms(trace.directory),
+        line_ms = ms(trace.line),
+        travel_ms = ms(trace.travel),
+        body_ms = ms(trace.body),
+        ledger_ms = ms(trace.ledger),
+        retries = trace.retries,
+        failure = failure.map(tracing::field::debug),
+        "a transaction was slow"
+    );
 }

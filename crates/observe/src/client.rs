@@ -7,9 +7,12 @@ use futures_util::future::{join_all, select_ok};
 use harbor::{Config, NodeId};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::{Method, Request, Response, header};
+use hyper::client::conn::http1::SendRequest;
+use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -17,18 +20,25 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 /// Reaches any node of one cluster, with the authority of whoever can read that cluster's file.
-///
-/// Each request has a connection of its own: a thousand idle ones would cost the nodes more than they save.
 #[derive(Clone)]
 pub struct Client {
     config: Arc<Config>,
     tls: Option<TlsConnector>,
+    /// At most one idle connection to each node, if it keeps any. The node closes one that stays idle for long.
+    idle: Option<Arc<Mutex<BTreeMap<NodeId, Connection>>>>,
 }
+
+type Connection = SendRequest<Full<Bytes>>;
 
 impl Client {
     pub fn new(config: Config) -> Result<Client> {
         let tls = if config.tls.is_some() { harbor::tls::connector(&config)? } else { None };
-        Ok(Client { config: Arc::new(config), tls: tls.map(TlsConnector::from) })
+        Ok(Client { config: Arc::new(config), tls: tls.map(TlsConnector::from), idle: None })
+    }
+
+    /// For one that asks the same nodes again and again: a connection costs both ends more than a question.
+    pub(crate) fn keeping_connections(self) -> Client {
+        Client { idle: Some(Arc::default()), ..self }
     }
 
     pub fn config(&self) -> &Config {
@@ -40,9 +50,8 @@ impl Client {
     }
 
     pub async fn get<T: DeserializeOwned>(&self, node: NodeId, path: &str, timeout: Duration) -> Result<T> {
-        let body = self.exchange(node, Method::GET, path, Bytes::new(), timeout).await?;
-        serde_json::from_slice(&body)
-            .context("its answer is not understood; is it another version of Harbor?")
+        let body = within(timeout, self.look(node, path)).await?;
+        serde_json::from_slice(&body).map_err(|error| anyhow!("is it another version of Harbor? {error}"))
     }
 
     /// Asks all of `nodes` at once, so that any number of silent ones cost one `timeout`.
@@ -57,7 +66,7 @@ impl Client {
     }
 
     pub async fn post(&self, node: NodeId, path: &str, body: Bytes, timeout: Duration) -> Result<Bytes> {
-        self.exchange(node, Method::POST, path, body, timeout).await
+        within(timeout, async { read_all(self.open(node, path, body).await?).await }).await
     }
 
     /// Any node that can run transactions now. Tries one more each millisecond, so usually only one is asked.
@@ -76,52 +85,77 @@ impl Client {
         Ok(select_ok(attempts).await?.0)
     }
 
-    async fn exchange(
-        &self,
-        node: NodeId,
-        method: Method,
-        path: &str,
-        body: Bytes,
-        timeout: Duration,
-    ) -> Result<Bytes> {
-        let exchange = async { Ok(self.open(node, method, path, body).await?.collect().await?.to_bytes()) };
-        tokio::time::timeout(timeout, exchange).await.map_err(|_| anyhow!("no answer in {timeout:?}"))?
+    /// Posts, and returns the body of a successful answer as it arrives.
+    pub(crate) async fn open(&self, node: NodeId, path: &str, body: Bytes) -> Result<Incoming> {
+        self.send(&mut self.connect(node).await?, node, Method::POST, path, body).await
     }
 
-    /// Sends a request, and returns the body of a successful answer as it arrives.
-    pub(crate) async fn open(
+    /// Looking twice does no harm, so if a kept connection turns out dead, a new one is tried.
+    async fn look(&self, node: NodeId, path: &str) -> Result<Bytes> {
+        let kept = self.idle.as_ref().and_then(|idle| idle.lock().remove(&node));
+        if let Some(connection) = kept
+            && let Ok(body) = self.look_over(connection, node, path).await
+        {
+            return Ok(body);
+        }
+        self.look_over(self.connect(node).await?, node, path).await
+    }
+
+    async fn look_over(&self, mut connection: Connection, node: NodeId, path: &str) -> Result<Bytes> {
+        let body = read_all(self.send(&mut connection, node, Method::GET, path, Bytes::new()).await?).await?;
+        if let Some(idle) = &self.idle {
+            idle.lock().insert(node, connection);
+        }
+        Ok(body)
+    }
+
+    async fn connect(&self, node: NodeId) -> Result<Connection> {
+        let stream = TcpStream::connect(self.address_of(node)?).await?;
+        stream.set_nodelay(true)?;
+        match &self.tls {
+            Some(tls) => speak_http(tls.connect(harbor::tls::server_name(node), stream).await?).await,
+            None => speak_http(stream).await,
+        }
+    }
+
+    async fn send(
         &self,
+        connection: &mut Connection,
         node: NodeId,
         method: Method,
         path: &str,
         body: Bytes,
     ) -> Result<Incoming> {
-        let address = self.config.node(node)?.metrics.as_deref().context("it has no `metrics` address")?;
         let request = Request::builder()
             .method(method)
             .uri(path)
-            .header(header::HOST, address)
-            .header(header::CONNECTION, "close")
+            .header(header::HOST, self.address_of(node)?)
+            .header(header::CONNECTION, if self.idle.is_some() { "keep-alive" } else { "close" })
             .header(header::AUTHORIZATION, format!("Bearer {}", token_for(&self.config, node)))
             .body(Full::new(body))?;
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        let response = match &self.tls {
-            Some(tls) => send(tls.connect(harbor::tls::server_name(node), stream).await?, request).await?,
-            None => send(stream, request).await?,
-        };
+        connection.ready().await?;
+        let response = connection.send_request(request).await?;
         if !response.status().is_success() {
-            bail!("{}", String::from_utf8_lossy(&response.collect().await?.to_bytes()).trim_end());
+            bail!("{}", String::from_utf8_lossy(&read_all(response.into_body()).await?).trim_end());
         }
         Ok(response.into_body())
     }
+
+    fn address_of(&self, node: NodeId) -> Result<&str> {
+        self.config.node(node)?.metrics.as_deref().context("it has no `metrics` address")
+    }
 }
 
-async fn send(
-    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    request: Request<Full<Bytes>>,
-) -> Result<Response<Incoming>> {
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-    tokio::spawn(connection);
-    Ok(sender.send_request(request).await?)
+async fn speak_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<Connection> {
+    let (connection, pump) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(pump);
+    Ok(connection)
+}
+
+async fn read_all(body: Incoming) -> Result<Bytes> {
+    Ok(body.collect().await?.to_bytes())
+}
+
+async fn within<T>(timeout: Duration, asking: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(timeout, asking).await.map_err(|_| anyhow!("no answer in {timeout:?}"))?
 }

@@ -112,6 +112,21 @@ fn an_isolated_node_stays_so_across_a_restart_until_it_is_healed() {
     assert_eq!(eventually(|| cluster.redis::<String>(2, "GET berth:1")), "Borealis");
 }
 
+/// Another wire version takes the same path as another cluster, but would need another build.
+#[test]
+fn status_says_why_a_node_is_refused_by_its_peers() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.run("cluster fault wipe nodes:2-3");
+    let mut config = cluster.config();
+    config.cluster.0[0] ^= 1;
+    config.save(cluster.dir().join("cluster.toml")).unwrap();
+    cluster.run("cluster start --node 2");
+    eventually(|| {
+        let status = cluster.run("status");
+        expect(status.starts_with("Serving") && status.contains("belongs to cluster"), || status.clone())
+    });
+}
+
 #[test]
 fn targets_name_the_nodes_that_the_workload_format_says() {
     let cluster = Cluster::up("--nodes 12 --sites 3 --racks-per-site 2");

@@ -1,3 +1,5 @@
+//! The disk's operations and the data directory, on real files.
+
 use super::*;
 use crate::config::{Config, NodeConfig, Secret};
 use crate::sys::Events;

@@ -10,7 +10,6 @@ use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use harbor::{Harbor, NodeId};
 use http_body_util::{BodyExt, Channel};
-use hyper::Method;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -56,7 +55,7 @@ async fn download(client: &Client, node: NodeId, path: &Path, progress: &impl Fn
     let cannot_write = || format!("cannot write {}", path.display());
     let mut file = (File::options().write(true).create(true).truncate(true).mode(0o600).open(path))
         .with_context(cannot_write)?;
-    let mut body = from_node(node, client.open(node, Method::POST, "/api/backup", Bytes::new())).await?;
+    let mut body = from_node(node, client.open(node, "/api/backup", Bytes::new())).await?;
     while let Some(piece) = from_node(node, async { Ok(body.frame().await.transpose()?) }).await? {
         let data = piece.into_data().unwrap_or_default();
         file.write_all(&data).with_context(cannot_write)?;

@@ -131,31 +131,7 @@ fn rotting_disks(survey: &Survey) -> Option<Problem> {
 fn missing_nodes(survey: &Survey, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
     let mut groups = BTreeMap::<(String, &str), Vec<NodeId>>::new();
     for node in nodes.iter().filter(|node| node.member && node.state != State::Up) {
-        let group = match (node.state, survey.silent.get(&node.id)) {
-            (State::CatchingUp, _) if !serving => {
-                ("Running, and waiting for the cluster".to_owned(), "Leave them running.")
-            }
-            (State::CatchingUp, _) => {
-                ("Catching up".to_owned(), "This ends by itself. Until it does, avoid stopping another node.")
-            }
-            (_, None) => (
-                "Running, but cut off from the majority".to_owned(),
-                "Check the network between the `peer` addresses. Nothing needs restarting once it is back.",
-            ),
-            (_, Some(reason)) if reason.starts_with("no answer") => (
-                "Not answering (paused, overloaded, or behind a broken network)".to_owned(),
-                "Look at the machine. It is safe to kill the process and start it again.",
-            ),
-            (_, Some(reason)) if reason.starts_with("Connection refused") => (
-                "Not running".to_owned(),
-                "Read the end of the log, and start the node again, on an empty disk if need be. \
-                 If a machine is gone for good: `harbor cluster replace` or `harbor cluster remove`.",
-            ),
-            (_, Some(reason)) => (
-                format!("Out of reach ({reason})"),
-                "Check the machine, and that this cluster file is the one that the node runs on.",
-            ),
-        };
+        let group = explain_absence(survey, node, serving);
         groups.entry(group).or_default().push(node.id);
     }
     let problem = |((what, advice), ids): ((String, &str), Vec<NodeId>)| Problem {
@@ -163,6 +139,40 @@ fn missing_nodes(survey: &Survey, nodes: &[NodeStatus], serving: bool) -> Vec<Pr
         advice: Some(advice.to_owned()),
     };
     groups.into_iter().map(problem).collect()
+}
+
+/// What is the matter with a node that is not up, and what to do about it.
+fn explain_absence(survey: &Survey, node: &NodeStatus, serving: bool) -> (String, &'static str) {
+    let refusal = survey.reports.get(&node.id).and_then(|report| report.refusal.as_ref());
+    match (node.state, survey.silent.get(&node.id), refusal) {
+        (State::CatchingUp, ..) if !serving => {
+            ("Running, and waiting for the cluster".into(), "Leave them running.")
+        }
+        (State::CatchingUp, ..) => {
+            ("Catching up".into(), "This ends by itself. Until it does, avoid stopping another node.")
+        }
+        (_, None, Some(refusal)) => (
+            format!("Running, but cut off from the majority ({refusal})"),
+            "Check its release, its cluster file and its certificates, and then the network.",
+        ),
+        (_, None, None) => (
+            "Running, but cut off from the majority".into(),
+            "Check the network between the `peer` addresses. Nothing needs restarting once it is back.",
+        ),
+        (_, Some(reason), _) if reason.starts_with("no answer") => (
+            "Not answering (paused, overloaded, or behind a broken network)".into(),
+            "Look at the machine. It is safe to kill the process and start it again.",
+        ),
+        (_, Some(reason), _) if reason.starts_with("Connection refused") => (
+            "Not running".into(),
+            "Read the end of the log, and start the node again, on an empty disk if need be. \
+             If a machine is gone for good: `harbor cluster replace` or `harbor cluster remove`.",
+        ),
+        (_, Some(reason), _) => (
+            format!("Out of reach ({reason})"),
+            "Check the machine, and that this cluster file is the one that the node runs on.",
+        ),
+    }
 }
 
 /// The protocol knows best why it is stuck, and its words include the remedy.

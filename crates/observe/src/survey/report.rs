@@ -14,6 +14,8 @@ pub struct NodeReport {
     pub status: harbor::Status,
     /// See [`Harbor::restore_is_unfinished`].
     pub restore_is_unfinished: Option<bool>,
+    /// See [`Harbor::refusal`].
+    pub refusal: Option<String>,
     /// Totals since the process started.
     pub committed: u64,
     pub failed: u64,
@@ -31,6 +33,7 @@ impl NodeReport {
             pid: std::process::id(),
             status: harbor.status(),
             restore_is_unfinished,
+            refusal: harbor.refusal(),
             committed: counters.committed,
             failed: counters.failed,
             latencies: harbor.latencies(),

@@ -111,7 +111,7 @@ impl Watch {
             return Ok(client.clone());
         }
         let on_disk = self.config_file.as_ref().and_then(|file| Config::load(file).ok());
-        let client = Client::new(on_disk.unwrap_or_else(|| harbor.config().clone()))?;
+        let client = Client::new(on_disk.unwrap_or_else(|| harbor.config().clone()))?.keeping_connections();
         Ok(cached.insert((changed, client)).1.clone())
     }
 }

@@ -1,3 +1,5 @@
+//! What a node records is what the checker reads back.
+
 use super::*;
 use harbor_workload::{Arrivals, Generator, Report, Transaction, Workload, check, report::Measured};
 use std::time::{Duration, Instant};
