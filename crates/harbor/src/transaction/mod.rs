@@ -91,7 +91,7 @@ impl<'a> Transaction<'a> {
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
     ) -> Pending<T> {
         let (pending, fulfil) = Pending::new();
-        self.submit(body, move |result, _| fulfil(result));
+        self.submit(body, fulfil);
         pending
     }
 

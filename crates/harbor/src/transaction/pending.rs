@@ -1,6 +1,6 @@
 //! A result that is yet to come.
 
-use crate::Result;
+use crate::{Result, Trace};
 use parking_lot::{Condvar, Mutex};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -11,17 +11,17 @@ use std::task::{Context, Poll, Waker};
 pub struct Pending<T>(Arc<(Mutex<State<T>>, Condvar)>);
 
 struct State<T> {
-    result: Option<Result<T>>,
+    result: Option<(Result<T>, Trace)>,
     waker: Option<Waker>,
 }
 
 impl<T> Pending<T> {
     /// Also returns the function that supplies the result.
-    pub(super) fn new() -> (Pending<T>, impl FnOnce(Result<T>)) {
+    pub(super) fn new() -> (Pending<T>, impl FnOnce(Result<T>, Trace)) {
         let shared = Arc::new((Mutex::new(State { result: None, waker: None }), Condvar::new()));
-        (Pending(shared.clone()), move |result| {
+        (Pending(shared.clone()), move |result, trace| {
             let mut state = shared.0.lock();
-            state.result = Some(result);
+            state.result = Some((result, trace));
             let waker = state.waker.take();
             drop(state);
             shared.1.notify_one();
@@ -31,6 +31,11 @@ impl<T> Pending<T> {
 
     /// Blocks this thread, for callers that keep many transactions in flight and have no executor.
     pub fn wait(self) -> Result<T> {
+        self.wait_traced().0
+    }
+
+    /// The same, with an account of the transaction's time.
+    pub fn wait_traced(self) -> (Result<T>, Trace) {
         let mut state = self.0.0.lock();
         loop {
             match state.result.take() {
@@ -48,6 +53,6 @@ impl<T> Future for Pending<T> {
         let mut state = self.0.0.lock();
         let result = state.result.take();
         state.waker = result.is_none().then(|| context.waker().clone());
-        result.map_or(Poll::Pending, Poll::Ready)
+        result.map_or(Poll::Pending, |(result, _)| Poll::Ready(result))
     }
 }

@@ -81,7 +81,7 @@ impl<'a> Idempotent<'a> {
         T: Serialize + DeserializeOwned + Send + 'static,
     {
         let (pending, fulfil) = Pending::new();
-        self.submit(body, move |result, _| fulfil(result));
+        self.submit(body, fulfil);
         pending
     }
 

@@ -23,6 +23,10 @@ impl KeySet {
         self.0.remove(key);
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     /// The memory that it takes, roughly.
     pub fn weight(&self) -> usize {
         self.0.keys().map(|key| key.len() + 64).sum()

@@ -125,7 +125,7 @@ impl<'a> Keyspace<'a> {
         let outcome = work(self);
         let layer = self.layers.pop().expect("pushed above");
         if outcome.is_ok() {
-            layer.writes.into_iter().for_each(|(key, entry)| self.top().insert(key, entry));
+            self.top().absorb(layer);
         }
         outcome
     }
@@ -185,6 +185,14 @@ impl<'a> Keyspace<'a> {
 }
 
 impl Layer {
+    fn absorb(&mut self, newer: Layer) {
+        if self.writes.is_empty() {
+            *self = newer;
+        } else {
+            newer.writes.into_iter().for_each(|(key, entry)| self.insert(key, entry));
+        }
+    }
+
     fn insert(&mut self, key: Vec<u8>, entry: Option<Entry>) {
         let framing = key.len() + ENTRY_OVERHEAD;
         let size = |entry: &Option<Entry>| framing + entry.as_ref().map_or(0, |entry| entry.data.len());

@@ -8,7 +8,7 @@ use crate::error::{Outcome, REPLY_TOO_LARGE, settle};
 use crate::keyspace::{Entry, KeySet, Keyspace, Kind, Mark, reserved_key};
 use crate::limits;
 use crate::resp::{Arg, Reply};
-use harbor::{Mode, Tx};
+use harbor::{Harbor, Mode, Trace, Tx};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,8 +25,13 @@ pub struct Batch {
 /// What the client expects to be atomic.
 pub enum Job {
     Command(Request, Option<Token>),
-    Block { requests: Vec<Request>, watched: Marks, token: Option<Token> },
-    Watch(Vec<Arg>),
+    Block {
+        requests: Vec<Request>,
+        watched: Marks,
+        token: Option<Token>,
+    },
+    /// With the mode in which to fetch the keys.
+    Watch(Vec<Arg>, Mode),
 }
 
 pub type Marks = BTreeMap<Arg, Option<Mark>>;
@@ -50,11 +55,23 @@ impl Batch {
         &self.jobs[self.range.clone()]
     }
 
-    pub fn keys(&self) -> KeySet {
-        let mut keys = KeySet::default();
+    /// Its first jobs, with their keys. It stops at `most_jobs`, or with the job that reaches `enough_keys`.
+    pub fn front(&self, most_jobs: usize, enough_keys: usize) -> (Batch, KeySet) {
+        let (mut keys, mut end) = (KeySet::default(), self.range.start);
         let most = if self.read_only { Mode::Read } else { Mode::Write };
-        self.jobs().iter().for_each(|job| job.declare(&mut keys, most));
-        keys
+        for job in self.jobs().iter().take(most_jobs) {
+            job.declare(&mut keys, most);
+            end += 1;
+            if keys.len() >= enough_keys {
+                break;
+            }
+        }
+        (Batch { range: self.range.start..end, ..self.clone() }, keys)
+    }
+
+    /// Runs it as a transaction of its own, and blocks until that is durable.
+    pub fn commit(self, harbor: &Harbor, keys: &KeySet) -> (harbor::Result<Vec<Answer>>, Trace) {
+        keys.declare(harbor).run_async(move |tx| self.run(tx).map(|(answers, _)| answers)).wait_traced()
     }
 
     /// Answers at least the first job, and leaves the rest once others have waited long enough.
@@ -87,7 +104,7 @@ impl Job {
                 requests.iter().for_each(|request| request.declare(keys, most));
                 watched.keys().for_each(|key| keys.add(key, Mode::Read));
             }
-            Job::Watch(watched) => watched.iter().for_each(|key| keys.add(key, Mode::Read)),
+            Job::Watch(watched, mode) => watched.iter().for_each(|key| keys.add(key, most.min(*mode))),
         }
         if let Some(token) = self.token() {
             keys.add(&token.key, Mode::Write);
@@ -97,7 +114,7 @@ impl Job {
     fn token(&self) -> Option<&Token> {
         match self {
             Job::Command(_, token) | Job::Block { token, .. } => token.as_ref(),
-            Job::Watch(_) => None,
+            Job::Watch(..) => None,
         }
     }
 
@@ -111,7 +128,7 @@ impl Job {
     fn run_afresh(&self, keyspace: &mut Keyspace) -> Outcome<Answer> {
         match self {
             Job::Command(request, _) => request.run(keyspace).map(Answer::Reply),
-            Job::Watch(keys) => {
+            Job::Watch(keys, _) => {
                 let marks = keys.iter().map(|key| Ok((key.clone(), keyspace.watch(key)?)));
                 marks.collect::<Outcome<_>>().map(Answer::Marks)
             }

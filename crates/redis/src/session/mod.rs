@@ -3,6 +3,7 @@
 mod batch;
 pub mod greeting;
 mod pipeline;
+mod stride;
 mod turn;
 pub mod walks;
 mod watch;
@@ -19,6 +20,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
+use stride::Stride;
 use watch::{Contention, Watch};
 
 /// The Redis protocol over any transport: give it the client's bytes, and it writes the replies.
@@ -31,6 +33,7 @@ pub struct Session {
     user: Option<(String, Role)>,
     name: Vec<u8>,
     pipeline: Pipeline,
+    stride: Stride,
     /// Between `MULTI` and `EXEC`.
     block: Option<Block>,
     watch: Watch,
@@ -100,6 +103,7 @@ impl Session {
             user: service.anonymous(),
             name: Vec::new(),
             pipeline: Pipeline::default(),
+            stride: Stride::default(),
             block: None,
             watch: Watch::default(),
             service: service.clone(),
@@ -147,6 +151,9 @@ impl Session {
         }
         let request = self.admit(args);
         let handler = request.as_ref().ok().map(|request| request.command.handler);
+        if self.pipeline.has_watch() && !request.as_ref().is_ok_and(|request| self.watch.covers(request)) {
+            self.flush(out)?;
+        }
         let stands_alone = match handler {
             Some(Handler::Session(_) | Handler::Control(Control::Watch | Control::Reset)) => true,
             Some(Handler::Control(Control::Exec | Control::Discard | Control::Unwatch)) => {
@@ -165,7 +172,8 @@ impl Session {
                 self.pipeline.push_reply(error.reply());
             }
         }
-        if stands_alone || self.pipeline.is_full() {
+        // A `WATCH` waits for the reads that come with it, which would otherwise cost another commit.
+        if (stands_alone && !self.pipeline.has_watch()) || self.pipeline.is_full() {
             self.flush(out)?;
         }
         let quits = matches!(handler, Some(Handler::Control(Control::Quit)));
@@ -222,6 +230,7 @@ impl Session {
         if block.spoilt {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
         }
+        self.watch.note_block(&block.requests);
         Ok(Job::Block { requests: block.requests, watched: self.watch.marks()?, token: block.token })
     }
 
@@ -229,7 +238,7 @@ impl Session {
         let keys = request.args.split_off(1);
         let contention = (!self.is_read_only()).then_some(&self.service.contention);
         self.watch.begin(&self.service.harbor, contention, &keys)?;
-        Ok(Job::Watch(keys))
+        Ok(Job::Watch(keys, self.watch.likely_mode()))
     }
 
     /// `ONCE token command...`, or `ONCE token` anywhere inside a block.

@@ -25,10 +25,15 @@ impl Pipeline {
         self.keys += match &job {
             Job::Command(request, _) => request.keys().count(),
             Job::Block { requests, .. } => requests.iter().map(|request| request.keys().count()).sum(),
-            Job::Watch(keys) => keys.len(),
+            Job::Watch(keys, _) => keys.len(),
         };
         self.replies.push(None);
         self.jobs.push(job);
+    }
+
+    /// Nothing comes before a `WATCH`.
+    pub fn has_watch(&self) -> bool {
+        matches!(self.jobs.first(), Some(Job::Watch(..)))
     }
 
     pub fn is_full(&self) -> bool {
@@ -60,9 +65,14 @@ impl Session {
     /// nothing, it tries fewer: a job that is over a limit must not take its neighbours with it.
     fn run_some(&mut self, rest: &Batch, width: &mut usize) -> Vec<Answer> {
         loop {
-            let count = rest.range.len().min(*width);
-            let batch = Batch { range: rest.range.start..rest.range.start + count, ..rest.clone() };
-            match self.watch.run(&self.service.harbor, batch) {
+            let (batch, keys) = rest.front(*width, self.stride.keys());
+            let count = batch.range.len();
+            let alone = |batch: Batch| {
+                let (answers, trace) = batch.commit(&self.service.harbor, &keys);
+                self.stride.note(keys.len(), &trace);
+                answers
+            };
+            match self.watch.run(batch, &keys, alone) {
                 Ok(answers) => return answers,
                 Err(error) if count == 1 || error.is_unknown() || error.is_transient() => {
                     let reply = Error::from(error).reply();

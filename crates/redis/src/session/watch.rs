@@ -5,6 +5,7 @@
 
 use super::batch::{Answer, Batch, Job, Marks};
 use super::turn::Turn;
+use crate::commands::{Handler, Request};
 use crate::error::Outcome;
 use crate::keyspace::KeySet;
 use crate::limits;
@@ -30,6 +31,8 @@ pub struct Watch {
     /// The keys of the last attempt, if it failed.
     claim: Option<Arc<KeySet>>,
     turn: Option<Turn>,
+    /// Whether the last block wrote every key that it watched.
+    rewrites: bool,
     penalty: Duration,
     barred_until: Option<Instant>,
 }
@@ -60,21 +63,32 @@ impl Watch {
         if let Some(claim) = claim.filter(|_| self.barred_until.is_none_or(|until| until <= Instant::now())) {
             let mut whole = self.used.clone();
             whole.add_all(&claim);
+            // Writing a key that it holds only for reading would cost the loop its turn.
+            keys.iter().filter(|key| !claim.contains(key)).for_each(|key| whole.add(key, Mode::Write));
             self.turn = Some(Turn::take(harbor, whole));
         }
         Ok(())
     }
 
-    /// Runs a batch as a transaction of its own, unless that would have to wait for this connection's turn.
-    pub fn run(&mut self, harbor: &Harbor, batch: Batch) -> harbor::Result<Vec<Answer>> {
-        let keys = batch.keys();
-        let alone =
-            |batch: Batch| keys.declare(harbor).run(move |tx| batch.run(tx).map(|(answers, _)| answers));
+    /// Has a batch run `alone`, unless that would have to wait for this connection's turn.
+    pub fn run(
+        &self,
+        batch: Batch,
+        keys: &KeySet,
+        alone: impl FnOnce(Batch) -> harbor::Result<Vec<Answer>>,
+    ) -> harbor::Result<Vec<Answer>> {
         match &self.turn {
-            Some(turn) if turn.keys.overlaps(&keys) => turn.run(&batch).unwrap_or_else(|| alone(batch)),
+            Some(turn) if turn.keys.overlaps(keys) => turn.run(&batch).unwrap_or_else(|| alone(batch)),
             Some(turn) => turn.aside(|| alone(batch)),
             None => alone(batch),
         }
+    }
+
+    /// Whether it only reads keys that this attempt has already, and so can share the `WATCH`'s transaction.
+    pub fn covers(&self, request: &Request) -> bool {
+        matches!(request.command.handler, Handler::Data(_))
+            && request.mode() == Mode::Read
+            && request.keys().all(|key| self.used.contains(key))
     }
 
     /// Notes a `WATCH` that succeeded. A key that is watched twice keeps its first mark.
@@ -99,6 +113,20 @@ impl Watch {
                 self.weight += key.len() + 32;
                 self.used.add(key, Mode::Read);
             }
+        }
+    }
+
+    /// How to fetch watched keys. A copy of one that is then written would cost a second trip. But taking the
+    /// original of one that many only watch would make them take turns.
+    pub fn likely_mode(&self) -> Mode {
+        if self.rewrites { Mode::Write } else { Mode::Read }
+    }
+
+    pub fn note_block(&mut self, requests: &[Request]) {
+        if self.is_active() {
+            let writers = requests.iter().filter(|request| request.mode() == Mode::Write);
+            let written: BTreeSet<&[u8]> = writers.flat_map(Request::keys).collect();
+            self.rewrites = self.marks.keys().all(|key| written.contains(&key[..]));
         }
     }
 

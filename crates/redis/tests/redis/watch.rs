@@ -101,6 +101,53 @@ fn so_does_one_that_retries_on_another_connection() {
 }
 
 #[test]
+fn a_watch_shares_its_commit_with_the_reads_that_come_with_it() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    client.ask("MSET berth 1 crane 2");
+    let before = cluster.nodes[0].counters().committed;
+    for _ in 0..100 {
+        let replies = client.pipeline(&["WATCH berth crane", "GET berth", "GET crane", "UNWATCH"]);
+        assert_eq!(replies, ["+OK", "\"1\"", "\"2\"", "+OK"]);
+    }
+    let commits = cluster.nodes[0].counters().committed - before;
+    assert!((100..150).contains(&commits), "{commits}");
+}
+
+#[test]
+fn a_whole_attempt_may_come_in_one_pipeline() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    for (meanwhile, outcome) in [("GET berth", "*[+PONG]"), ("SET berth 1", "*-1")] {
+        let replies = client.pipeline(&["WATCH berth", "GET berth", meanwhile, "MULTI", "PING", "EXEC"]);
+        assert_eq!(replies[5], outcome);
+    }
+}
+
+/// Each loop watches the hot key and one of its own, and writes both, so no two have the same keys.
+#[test]
+fn loops_that_share_one_key_of_several_do_not_fail_in_their_turns() {
+    let (cluster, clients, loops) = (Cluster::start(3), 6, 40);
+    cluster.client(0).ask("SET counter 0");
+    let failures: usize = std::thread::scope(|scope| {
+        let threads =
+            (0..clients).map(|number| (number, cluster.client(number))).map(|(number, mut client)| {
+                let mut fails = move |step| {
+                    let own = format!("own:{number}:{step}");
+                    let seen = client.pipeline(&[format!("WATCH counter {own}"), "GET counter".into()]);
+                    client.exec(&[&format!("MSET counter {} {own} x", self::number(&seen[1]) + 1)]) == "*-1"
+                };
+                scope.spawn(move || {
+                    (0..loops).map(|step| (0..).take_while(|_| fails(step)).count()).sum::<usize>()
+                })
+            });
+        threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).sum()
+    });
+    assert_eq!(number(&cluster.client(1).ask("GET counter")), (clients * loops) as i64);
+    assert!(failures < clients * loops / 2, "{failures}");
+}
+
+#[test]
 fn a_client_that_falls_asleep_in_its_turn_loses_it() {
     let cluster = Cluster::start(3);
     let (mut sleeper, mut rival) = (cluster.client(0), cluster.client(1));

@@ -1,0 +1,59 @@
+//! How much of a pipeline goes into one transaction.
+//!
+//! A connection commits one transaction at a time, so a wide one does more for each wait for the disks. But two
+//! transactions that share one key take turns with all their keys. A few dozen wide pipelines thereby form a single
+//! line, and the cluster runs one body at a time. So a connection that waits for others takes fewer keys.
+//!
+//! It counts distinct keys: commands that repeat a hot key cost nobody anything by going together.
+
+use crate::limits;
+use harbor::Trace;
+
+/// Fewer would lose more by commits than they could gain by overlapping.
+const LEAST_KEYS: usize = 32;
+
+pub struct Stride {
+    keys: usize,
+}
+
+impl Default for Stride {
+    fn default() -> Stride {
+        Stride { keys: limits::BATCH_SIZE }
+    }
+}
+
+impl Stride {
+    /// A transaction takes no further job once it has this many.
+    pub fn keys(&self) -> usize {
+        self.keys
+    }
+
+    /// Learns from a transaction that had this many keys.
+    pub fn note(&mut self, keys: usize, trace: &Trace) {
+        let held_up = trace.directory + trace.line + trace.travel > trace.body + trace.ledger;
+        if held_up && keys > LEAST_KEYS {
+            self.keys = (keys.min(self.keys) * 3 / 4).max(LEAST_KEYS);
+        } else if !held_up && keys >= self.keys {
+            self.keys = (self.keys + self.keys / 8).min(limits::BATCH_SIZE);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn it_narrows_while_it_waits_for_others_and_widens_again() {
+        let alone = Trace { ledger: Duration::from_millis(2), ..Trace::default() };
+        let in_line = Trace { line: Duration::from_millis(9), ..alone };
+        let mut stride = Stride::default();
+        (0..20).for_each(|_| stride.note(stride.keys(), &in_line));
+        assert_eq!(stride.keys(), LEAST_KEYS);
+        (0..50).for_each(|_| stride.note(1, &alone));
+        assert_eq!(stride.keys(), LEAST_KEYS, "single commands say nothing of wide ones");
+        (0..50).for_each(|_| stride.note(stride.keys(), &alone));
+        assert_eq!(stride.keys(), limits::BATCH_SIZE);
+    }
+}
