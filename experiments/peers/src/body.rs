@@ -29,12 +29,17 @@ pub fn first_value(bytes: usize) -> String {
 }
 
 pub fn count(value: &[u8]) -> anyhow::Result<Count> {
-    let digits = value.get(..DIGITS).and_then(|digits| str::from_utf8(digits).ok());
-    digits.and_then(|digits| digits.parse().ok()).context("a value is missing or damaged")
+    let add = |count: Count, &digit: &u8| count.checked_mul(10)?.checked_add(char::from(digit).to_digit(10)?);
+    let count = value.get(..DIGITS).and_then(|digits| digits.iter().try_fold(0, add));
+    count.context("a value is missing or damaged")
 }
 
 /// The count that `value` holds, and the value to write in its place.
-pub fn raise(value: &[u8]) -> anyhow::Result<(Count, String)> {
-    let count = count(value)?;
-    Ok((count, format!("{:010}{}", count + 1, str::from_utf8(&value[DIGITS..])?)))
+pub fn raise(value: &[u8]) -> anyhow::Result<(Count, Vec<u8>)> {
+    let (count, mut raised) = (count(value)?, value.to_vec());
+    let mut rest = count + 1;
+    for digit in raised[..DIGITS].iter_mut().rev() {
+        (*digit, rest) = (b'0' + (rest % 10) as u8, rest / 10);
+    }
+    Ok((count, raised))
 }

@@ -35,6 +35,9 @@ struct Args {
     /// How long to run the mix with each number of clients
     #[arg(long, default_value_t = 3.0)]
     seconds: f64,
+    /// Run the mix with these numbers of clients, and not with each contender's own
+    #[arg(long, value_delimiter = ',')]
+    clients: Option<Vec<usize>>,
     /// A workload file whose first stream is the mix, and whose second is the storm
     #[arg(long)]
     workload: Option<PathBuf>,
@@ -109,7 +112,8 @@ async fn measure<S: Store>(setup: Setup<'_>, args: &Args) -> Result<Vec<String>>
     let (mut history, mut rows) = (Vec::new(), Vec::new());
     for &Contender { name, way, mix_clients, storm_clients } in contenders {
         history.append(&mut store.perform(way, Job { clients: 64, ..chore(Work::Mix(span / 2)) }).await?);
-        let mixes = mix_clients.iter().map(|&clients| (Work::Mix(span), clients));
+        let mixes =
+            args.clients.as_deref().unwrap_or(mix_clients).iter().map(|&clients| (Work::Mix(span), clients));
         for (work, clients) in mixes.chain(storm_clients.iter().map(|&clients| (storm, clients))) {
             // The seed depends on the step alone, so that all stores meet the same transactions.
             let (job, busy_before) = (Job { work, clients, seed: clients as u64 }, busy_micros()?);

@@ -5,12 +5,13 @@
 
 use super::{Contender, Server, Setup, Store, free_addresses, redis};
 use crate::body::{self, Count, Object};
-use crate::driver::{self, Answer, Done, Job, Share};
+use crate::driver::{self, Answer, Done, Job, Share, Work};
 use anyhow::{Context, Result};
 use harbor::{Config, Harbor, NodeConfig, NodeId, Tx};
 use harbor_workload::Workload;
 use rustix::process::Signal;
 use serde::{Serialize, de::DeserializeOwned};
+use smallvec::SmallVec;
 use std::io::{Read, Write};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -40,13 +41,19 @@ impl Store for Cluster {
         Contender {
             name: "Harbor library",
             way: Way::Library,
-            mix_clients: &[1, 16, 64, 256, 1024, 4096],
+            mix_clients: &[1, 16, 64, 256, 1024, 2048, 4096],
             storm_clients: &[3000],
         },
         Contender {
             name: "Harbor Lua",
-            way: Way::Resp(redis::Way::Lua),
+            way: Way::Resp(redis::Way::Lua { connections: 36 }),
             mix_clients: &[1, 16, 64, 256, 1024, 4096],
+            storm_clients: &[3000],
+        },
+        Contender {
+            name: "Harbor Lua over 1024 connections",
+            way: Way::Resp(redis::Way::Lua { connections: 1024 }),
+            mix_clients: &[256, 1024, 4096],
             storm_clients: &[3000],
         },
         // A failed EXEC earns the connection a real turn, so backing off would only waste time.
@@ -77,7 +84,11 @@ impl Store for Cluster {
             Server::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()), Signal::KILL)
         };
         let nodes = (0..workload.nodes).map(spawn).collect::<Result<_>>()?;
-        Ok(Cluster { nodes, resp: resp.into_iter().rev().collect(), workload: workload.clone() })
+        let mut cluster =
+            Cluster { nodes, resp: resp.into_iter().rev().collect(), workload: workload.clone() };
+        // A node takes its first job once it serves.
+        cluster.perform(Way::Library, Job { work: Work::Census, clients: 0, seed: 0 }).await?;
+        Ok(cluster)
     }
 
     async fn perform(&mut self, way: Way, job: Job) -> Result<Vec<Done>> {
@@ -129,12 +140,19 @@ fn receive<T: DeserializeOwned>(pipe: &mut impl Read) -> Result<T> {
 
 struct Client(Harbor);
 
+type Key = SmallVec<[u8; 16]>;
+
 /// The names that a Redis client gives the objects.
-fn keys(objects: impl Iterator<Item = Object>) -> Arc<[String]> {
-    objects.map(|object| object.to_string()).collect()
+fn keys(objects: impl Iterator<Item = Object>) -> Arc<[Key]> {
+    let key = |object| {
+        let mut key = Key::new();
+        write!(key, "{object}").expect("it grows as needed");
+        key
+    };
+    objects.map(key).collect()
 }
 
-fn raise(tx: &mut Tx, key: &str) -> harbor::Result<Count> {
+fn raise(tx: &mut Tx, key: &Key) -> harbor::Result<Count> {
     let value = tx.get_raw(key)?;
     let (count, raised) = body::raise(value.as_deref().unwrap_or_default()).map_err(harbor::Error::abort)?;
     tx.set_raw(key, raised)?;
@@ -149,7 +167,11 @@ impl driver::Client for Client {
             let (own_keys, own_runs) = (keys.clone(), runs.clone());
             let pending = self.0.transaction().writes(keys.iter()).run_async(move |tx| {
                 own_runs.fetch_add(1, Ordering::Relaxed);
-                own_keys.iter().map(|key| raise(tx, key)).collect()
+                let mut counts = Vec::with_capacity(own_keys.len());
+                for key in own_keys.iter() {
+                    counts.push(raise(tx, key)?);
+                }
+                Ok(counts)
             });
             match pending.await {
                 Err(error) if error.is_transient() => driver::back_off(refusals).await,

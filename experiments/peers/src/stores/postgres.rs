@@ -180,7 +180,8 @@ impl Client {
     async fn for_update(&self, ids: &[i32]) -> Result<Vec<Count>> {
         let (_, rows) = tokio::try_join!(biased; self.sql.batch_execute("BEGIN"), async { self.sql.query(&self.lock, &[&ids]).await })?;
         let raised = rows.iter().rev().map(|row| body::raise(row.get::<_, &str>(0).as_bytes()));
-        let (counts, values): (Vec<Count>, Vec<String>) = raised.collect::<Result<_>>()?;
+        let (counts, values): (Vec<Count>, Vec<Vec<u8>>) = raised.collect::<Result<_>>()?;
+        let values: Vec<String> = values.into_iter().map(String::from_utf8).collect::<Result<_, _>>()?;
         tokio::try_join!(biased; async { self.sql.execute(&self.write, &[&ids, &values]).await }, self.sql.batch_execute("COMMIT"))?;
         Ok(counts)
     }

@@ -24,8 +24,6 @@ const SETTINGS: &str = "
     io-threads 4
     io-threads-do-reads yes
 ";
-/// Scripts need no connection of their own, so they are pipelined over this many.
-const SHARED_CONNECTIONS: usize = 36;
 
 pub struct Redis {
     _server: Server,
@@ -37,8 +35,8 @@ pub struct Redis {
 pub enum Way {
     /// The body runs on the client, between two pipelined round trips, and again if `EXEC` fails.
     Watch { back_off: bool },
-    /// The body runs on the server.
-    Lua,
+    /// The body runs on the server. Scripts need no connection of their own, so they are pipelined over this many.
+    Lua { connections: usize },
 }
 
 impl Store for Redis {
@@ -52,8 +50,14 @@ impl Store for Redis {
         },
         Contender {
             name: "Redis Lua",
-            way: Way::Lua,
+            way: Way::Lua { connections: 36 },
             mix_clients: &[1, 16, 64, 256, 1024, 4096],
+            storm_clients: &[3000],
+        },
+        Contender {
+            name: "Redis Lua over 1024 connections",
+            way: Way::Lua { connections: 1024 },
+            mix_clients: &[256, 1024, 4096],
             storm_clients: &[3000],
         },
     ];
@@ -78,8 +82,10 @@ pub async fn perform(servers: &[SocketAddr], workload: &Workload, way: Way, job:
     let script = Script::new(body::LUA);
     let mut clients: Vec<Client> = Vec::new();
     for index in 0..job.clients {
-        let connection = match (way, index.checked_sub(SHARED_CONNECTIONS)) {
-            (Way::Lua, Some(earlier)) => clients[earlier].connection.clone(),
+        let connection = match way {
+            Way::Lua { connections } if index >= connections => {
+                clients[index - connections].connection.clone()
+            }
             _ => connect(servers[index % servers.len()]).await?,
         };
         clients.push(Client { connection, way, script: script.clone() });
@@ -107,7 +113,7 @@ impl Client {
         let mut read = redis::pipe();
         read.cmd("WATCH").arg(objects).ignore().cmd("MGET").arg(objects);
         let (values,): (Vec<Vec<u8>>,) = read.query_async(&mut self.connection).await?;
-        let (counts, values): (Vec<Count>, Vec<String>) =
+        let (counts, values): (Vec<Count>, Vec<Vec<u8>>) =
             values.iter().map(|value| body::raise(value)).collect::<Result<_>>()?;
         let writes: Vec<_> = objects.iter().zip(values).collect();
         let written: Option<()> =
@@ -126,7 +132,7 @@ impl driver::Client for Client {
         loop {
             let (attempt, back_off) = match self.way {
                 Way::Watch { back_off } => (self.watch(objects).await, back_off),
-                Way::Lua => (self.lua(objects).await, false),
+                Way::Lua { .. } => (self.lua(objects).await, false),
             };
             match attempt {
                 Ok(Some(counts)) => return Ok(Answer { counts, retries }),
