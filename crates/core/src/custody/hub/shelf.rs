@@ -25,6 +25,9 @@ use std::collections::hash_map::Entry as MapEntry;
 const MAX_KEPT_BYTES: usize = 16 << 10;
 /// What a slot costs beyond its value, roughly.
 const SLOT_BYTES: usize = 100;
+/// How many queues are kept for reuse, and how long each may be.
+const SPARE_QUEUES: usize = 4096;
+const SPARE_ENTRIES: usize = 4;
 
 pub(super) struct Shelf {
     /// By which objects leave.
@@ -33,6 +36,8 @@ pub(super) struct Shelf {
     slots: Table<Slot>,
     /// Only those that are not empty.
     lines: Map<ObjectId, Line>,
+    /// The queues of lines that have ended. Nearly every turn begins a line on each of its objects.
+    spare_queues: Vec<VecDeque<Entry>>,
     /// By object and turn. Objects travel by other links than admissions, so they may come first.
     arrivals: Map<(ObjectId, u64), Gathering>,
     /// Lines that may be able to move.
@@ -52,7 +57,6 @@ struct Slot {
     used: bool,
 }
 
-#[derive(Default)]
 struct Line {
     entries: VecDeque<Entry>,
     /// How many at the front are cleared turns.
@@ -89,6 +93,7 @@ impl Shelf {
             cell,
             slots: Table::default(),
             lines: Map::default(),
+            spare_queues: Vec::new(),
             arrivals: Map::default(),
             stirred: VecDeque::new(),
             value_bytes: 0,
@@ -134,12 +139,30 @@ impl Shelf {
     }
 
     fn append(&mut self, object: ObjectId, entry: Entry) {
-        self.lines.entry(object).or_default().entries.push_back(entry);
+        let begin =
+            || Line { entries: self.spare_queues.pop().unwrap_or_default(), cleared: 0, writer: None };
+        self.lines.entry(object).or_insert_with(begin).entries.push_back(entry);
         self.stir(object);
     }
 
+    fn end_line(&mut self, object: ObjectId) {
+        let Line { entries, .. } = self.lines.remove(&object).expect("a line ends once");
+        if self.spare_queues.len() < SPARE_QUEUES && entries.capacity() <= SPARE_ENTRIES {
+            self.spare_queues.push(entries);
+        }
+    }
+
     pub fn arrive(&mut self, object: ObjectId, turn: u64, parcel: Parcel) {
-        self.arrivals.entry((object, turn)).or_default().add(parcel);
+        // Most objects have no copies and are awaited, so there is nothing to gather.
+        let is_head = |line: &Line| matches!(line.entries[0], Entry::Turn { number, .. } if number == turn);
+        if is_sole(&parcel)
+            && self.lines.get(&object).is_some_and(is_head)
+            && let Some(slot) = self.slots.get_mut(object).filter(|slot| slot.parcel.is_none())
+        {
+            self.value_bytes += slot.parcel.insert(parcel).value.len();
+        } else {
+            self.arrivals.entry((object, turn)).or_default().add(parcel);
+        }
         self.stir(object);
     }
 
@@ -179,7 +202,7 @@ impl Shelf {
             }
             line.entries.pop_front();
             if line.entries.is_empty() {
-                self.lines.remove(&object);
+                self.end_line(object);
             }
             self.obey(io, object, next);
         }
@@ -265,7 +288,7 @@ impl Shelf {
         line.cleared -= 1;
         line.writer.take_if(|writer| *writer == turn);
         if line.entries.is_empty() {
-            self.lines.remove(&object);
+            self.end_line(object);
         } else {
             self.stir(object);
         }
