@@ -12,7 +12,8 @@ fn a_lone_transaction_waits_for_one_sync_and_no_timer() {
         let hop =
             (network.rack_rtt / 2).mul_f64(1.0 + network.jitter) + network.per_packet + 2 * setup.loop_time;
         // Request, grant, record, bundle, acknowledgement, outcome.
-        let allowed = setup.disk.sync + 6 * hop;
+        // Nine nodes have several hubs: add root, home and back for the object, and home, hubs and their counts.
+        let allowed = setup.disk.sync + if nodes < 9 { 6 } else { 12 } * hop;
         let mut story = Story::with(setup);
         story.commit(NodeId(0), txn().add("crane", 1));
         story.run_for(ms(100));

@@ -18,7 +18,7 @@ fn small_log(setup: Setup) -> Setup {
 
 /// Three sites of one cell each. With five nodes to a cell k is 4, so blocks are really coded.
 fn three_cells() -> Setup {
-    Setup::new(15).spread(3, 1)
+    Setup::new(15).spread(3, 1).with(|settings| settings.cell_size = Some(5))
 }
 
 fn status(story: &Story, node: NodeId) -> ledger::Status {

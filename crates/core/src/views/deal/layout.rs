@@ -6,6 +6,8 @@ use crate::views::Member;
 const TINY: usize = 8;
 /// One hub serves this many members with ease, so no rack is split into much smaller groups.
 const USUAL_RACK: usize = 25;
+/// Every round costs packets between all pairs of hubs, so beyond this many groups each has just one.
+const FEW_GROUPS: usize = 3;
 
 /// In tree order. It depends on the membership alone.
 pub(super) fn groups(members: &[Member], cell_size: Option<usize>) -> Vec<Vec<&Member>> {
@@ -30,6 +32,13 @@ pub(super) fn groups(members: &[Member], cell_size: Option<usize>) -> Vec<Vec<&M
         }
     }
     groups
+}
+
+/// Whether a hub for each group would leave most of the cluster's cores idle: a hub is one thread, and a few of
+/// them are full long before their members are. `journal/small-clusters.md` has the layouts that we tried.
+pub(super) fn lacks_hubs(groups: &[Vec<&Member>]) -> bool {
+    let members: usize = groups.iter().map(Vec::len).sum();
+    groups.len() <= FEW_GROUPS && members > TINY && members <= USUAL_RACK
 }
 
 pub(super) fn split_evenly<T>(items: &[T], parts: usize) -> impl Iterator<Item = &[T]> {

@@ -3,6 +3,7 @@
 //! Homes and deputies hold shards in memory, which take long to rebuild, so they are dealt first and move
 //! only when they must. Every home is a hub: when a deputy takes over, its group is split between it and
 //! the hub that was there. The other roles hold nothing, and go to whoever has the least to do.
+//! In a small cluster every holder of a role is a hub as well.
 
 mod layout;
 mod loads;
@@ -10,7 +11,7 @@ mod loads;
 use super::{Cell, Member, Reason, Shard, View};
 use crate::ledger::Cut;
 use crate::{Incarnation, NodeId, ViewId};
-use layout::{groups, split_evenly};
+use layout::{groups, lacks_hubs, split_evenly};
 use loads::Loads;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,10 +62,9 @@ pub(super) fn deal(table: &Table) -> Deal {
     let loads = Loads::new(&dealer.players, &hubs.concat(), &homes);
     let lopsided = loads.are_lopsided();
     let shards = dealer.choose_deputies(&homes, deputies, loads);
-    let cells: Vec<Cell> = cells.into_iter().map(|(_, cell)| cell).collect();
     let mut deal = Deal {
         id: table.id,
-        cells,
+        cells: cells.into_iter().map(|(_, cell)| cell).collect(),
         sites,
         root,
         shards,
@@ -75,6 +75,10 @@ pub(super) fn deal(table: &Table) -> Deal {
         lopsided,
     };
     deal.holders = deal.roles().map(|node| (node, table.eligible[&node])).collect();
+    if dealer.holders_are_hubs {
+        let hubs = dealer.by_group(deal.holders.keys().copied());
+        deal.cells = form_cells(&groups, &hubs).into_iter().map(|(_, cell)| cell).collect();
+    }
     deal
 }
 
@@ -95,6 +99,8 @@ struct Dealer<'a> {
     players: BTreeMap<NodeId, Player>,
     /// How many roles each group has. A group is often one machine, so roles are spread over them.
     group_roles: Vec<usize>,
+    /// The loss of any holder ends the view, so making them all hubs makes no failure dearer.
+    holders_are_hubs: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -111,7 +117,12 @@ impl<'a> Dealer<'a> {
             let eligible = members.iter().filter(|member| table.eligible.contains_key(&member.id));
             eligible.map(move |m| (m.id, Player { id: m.id, site: m.site, group, roles: 0 }))
         });
-        let mut dealer = Dealer { table, players: players.collect(), group_roles: vec![0; groups.len()] };
+        let mut dealer = Dealer {
+            table,
+            players: players.collect(),
+            group_roles: vec![0; groups.len()],
+            holders_are_hubs: table.cell_size.is_none() && lacks_hubs(groups),
+        };
         assert!(!dealer.players.is_empty(), "some member must be eligible");
         dealer.give(table.leader);
         dealer
@@ -129,6 +140,12 @@ impl<'a> Dealer<'a> {
         let suitable = self.players.values().filter(|player| suits(player));
         let best = suitable.min_by_key(|player| (player.roles, self.group_roles[player.group], player.id))?;
         Some(self.give(best.id))
+    }
+
+    fn by_group(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<Vec<NodeId>> {
+        let mut groups = vec![Vec::new(); self.group_roles.len()];
+        nodes.for_each(|node| groups[self.players[&node].group].push(node));
+        groups
     }
 
     /// Whether a holder of the last view is eligible, and has not restarted since.
@@ -166,7 +183,8 @@ impl<'a> Dealer<'a> {
         let Some(last) = self.table.last else { return vec![None] };
         let keep = |&node: &NodeId| {
             let free = self.survives(node) && self.players[&node].roles == 0;
-            (free && last.cells.iter().all(|cell| cell.hub != node)).then(|| self.give(node))
+            (free && (self.holders_are_hubs || last.cells.iter().all(|cell| cell.hub != node)))
+                .then(|| self.give(node))
         };
         std::iter::once(&last.root).chain(&last.sites).map(keep).collect()
     }
@@ -204,7 +222,8 @@ impl<'a> Dealer<'a> {
                 if of_site.len() == 1 { None } else { spare.or_else(|| self.pick(|p| p.site == site)) };
             sites.push(holder.unwrap_or(hub));
         }
-        let root = if cells.len() == 1 { None } else { spares[0].or_else(|| self.pick(|_| true)) };
+        let one_cell = cells.len() == 1 && !self.holders_are_hubs;
+        let root = if one_cell { None } else { spares[0].or_else(|| self.pick(|_| true)) };
         (sites, root.unwrap_or(cells[0].1.hub))
     }
 

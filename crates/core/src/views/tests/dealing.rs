@@ -42,8 +42,10 @@ fn the_main_job_gets_a_cell_a_rack_and_a_node_for_each_role() {
 fn cells_follow_the_size_of_the_cluster_or_the_setting() {
     let cases = [
         ((3, 3, 1), None, 1),
-        ((9, 1, 1), None, 1),
-        ((9, 3, 1), None, 3),
+        ((8, 1, 1), None, 1),
+        ((9, 1, 1), Some(9), 1),
+        ((9, 3, 1), Some(3), 3),
+        ((48, 3, 1), None, 3),
         ((150, 3, 2), None, 6),
         ((600, 1, 1), None, 24),
         ((600, 3, 40), None, 30),
@@ -56,6 +58,20 @@ fn cells_follow_the_size_of_the_cluster_or_the_setting() {
     for ((nodes, sites, racks), cell_size, cells) in cases {
         let dealt = deal_to(&members(nodes, sites, racks), &[], None, cell_size);
         assert_eq!((dealt.cells.len(), dealt.shards.len()), (cells, cells), "{nodes} {sites} {racks}");
+    }
+}
+
+#[test]
+fn in_a_small_cluster_the_holders_are_hubs_and_some_members_stay_plain() {
+    for ((nodes, sites), shards, hubs) in [((9, 1), 1, 3), ((25, 1), 1, 3), ((9, 3), 3, 7), ((24, 3), 3, 7)] {
+        let members = members(nodes, sites, 1);
+        let first = deal_to(&members, &[], None, None);
+        assert_eq!((first.shards.len(), first.cells.len(), first.holders.len()), (shards, hubs, hubs));
+        assert_eq!(deal_to(&members, &[], Some(&first), None), first);
+        for &lost in first.holders.keys() {
+            let next = deal_to(&members, &[lost], Some(&first), None);
+            assert!(next.cells.len() == next.holders.len() && next.cells.len() <= hubs + 1, "{next:?}");
+        }
     }
 }
 
