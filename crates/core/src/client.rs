@@ -106,6 +106,8 @@ pub enum Failure {
 pub struct Trace {
     /// Runs beyond the first, and turns given up.
     pub retries: u8,
+    /// Whether the scheduler saw other writers in line for one of its objects.
+    pub contended: bool,
     /// From the request until the hub had it in line: the way up and down the tree, and any parking.
     pub directory: Duration,
     /// Behind other transactions at the hub.

@@ -30,7 +30,9 @@ impl Stride {
 
     /// Learns from a transaction that had this many keys.
     pub fn note(&mut self, keys: usize, trace: &Trace) {
-        let held_up = trace.directory + trace.line + trace.travel > trace.body + trace.ledger;
+        // Fetching many keys takes a while even when nobody else wants them.
+        let waited = trace.directory + trace.line + trace.travel;
+        let held_up = trace.contended && waited > trace.body + trace.ledger;
         if held_up && keys > LEAST_KEYS {
             self.keys = (keys.min(self.keys) * 3 / 4).max(LEAST_KEYS);
         } else if !held_up && keys >= self.keys {
@@ -46,8 +48,9 @@ mod tests {
 
     #[test]
     fn it_narrows_while_it_waits_for_others_and_widens_again() {
-        let alone = Trace { ledger: Duration::from_millis(2), ..Trace::default() };
-        let in_line = Trace { line: Duration::from_millis(9), ..alone };
+        let alone =
+            Trace { travel: Duration::from_millis(9), ledger: Duration::from_millis(2), ..Trace::default() };
+        let in_line = Trace { contended: true, ..alone };
         let mut stride = Stride::default();
         (0..20).for_each(|_| stride.note(stride.keys(), &in_line));
         assert_eq!(stride.keys(), LEAST_KEYS);

@@ -239,6 +239,7 @@ impl Member {
         let waited = txn.lap(io.now);
         let travel = Duration::from_micros(grant.travel_us).min(waited);
         let line = Duration::from_micros(grant.line_us).min(waited - travel);
+        txn.trace.contended |= grant.hot;
         txn.trace.travel += travel;
         txn.trace.line += line;
         txn.trace.directory += waited - travel - line;
