@@ -20,11 +20,12 @@ pub enum Temper {
 /// Only speed depends on any of this, so whatever the system refuses is done without.
 pub fn follow_roles(harbor: &Harbor) {
     let (me, usual) = (harbor.id(), getpriority_process(None).unwrap_or(0));
-    harbor.watch_views(move |view| {
+    harbor.watch_views(move |view, leads| {
         let holds_role = view.holders.contains_key(&me);
         set(if holds_role { Temper::Fast } else { Temper::Thrifty });
         // On a full machine a hub would get the share of one member, while it does the work of twenty.
-        set_nice(if holds_role { usual - PRECEDENCE } else { usual });
+        // The leader has little to do, but a view change waits for it, and so does every failure detector.
+        set_nice(if holds_role || leads { usual - PRECEDENCE } else { usual });
     });
 }
 

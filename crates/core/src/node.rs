@@ -236,7 +236,7 @@ impl Node {
         }
         self.roles = Some(Roles::new(&self.io, view, cut.first_round));
         if let Some(cell) = view.cell_of(self.io.me) {
-            self.member.join(&self.io, view.cells[cell].hub);
+            self.member.join(&self.io, view.cells[cell].hub, view.members.len());
         }
         for (from, message) in std::mem::take(&mut self.before_live) {
             self.deliver(from, message);
@@ -301,6 +301,10 @@ impl Node {
 
     pub fn counters(&self) -> &Counters {
         &self.io.counters
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.views.is_leader()
     }
 
     /// Whether it can run transactions now.

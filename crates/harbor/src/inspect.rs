@@ -129,7 +129,8 @@ impl Harbor {
     }
 
     /// Calls `watcher`, on the node's own thread, with the present view if there is one, and with each later one.
-    pub fn watch_views(&self, watcher: impl Fn(&View) + Send + Sync + 'static) {
+    /// It is also told whether this node is the leader, and is called again when that changes.
+    pub fn watch_views(&self, watcher: impl Fn(&View, bool) + Send + Sync + 'static) {
         let watcher = Arc::new(watcher);
         self.shared().visit(|driver, _| driver.watch_views(watcher.clone()));
     }

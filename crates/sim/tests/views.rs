@@ -247,3 +247,23 @@ fn a_delayed_command_does_not_undo_a_later_one() {
         assert_eq!(story.view().members.len(), members_now, "after a late {first:?}");
     }
 }
+
+#[test]
+fn after_a_view_change_the_oldest_transactions_go_first_and_a_slow_one_holds_nobody_long() {
+    let mut story = Story::with(Setup::new(9).spread(3, 1).with(|s| s.limits.backlog_under_way = 9));
+    let (hub, member) = story.hub_and_member();
+    story.pause(hub);
+    let mut submit = |body| {
+        story.run_for(ms(10));
+        story.submit(member, body)
+    };
+    let mut bookings = Vec::from_iter((0..20).map(|n| submit(txn().add(&format!("berth {n}"), 1))));
+    submit(txn().work(ms(4000)).add("crane", 1));
+    bookings.push(submit(txn().add("tug", 1)));
+    let ends = Vec::from_iter(bookings.into_iter().map(|booking| {
+        let ended = story.expect_commit(booking);
+        assert!(ended.ended_at - ended.submitted_at < ms(1000));
+        ended.ended_at
+    }));
+    assert!(ends.is_sorted() && ends[19] - ends[0] > ms(20), "they went all at once: {ends:?}");
+}

@@ -30,7 +30,8 @@ pub(crate) fn after_conflict(
     let attempt = (timing.widest_rtt + timing.link_pace) * 3 + Duration::from_millis(1);
     match scheduler {
         Scheduler::Backoff => {
-            AfterConflict::Wait((attempt / 4 * (1 << conflicts.min(13))).mul_f64(rng.f64()))
+            let longest = (attempt / 4 * (1 << conflicts.min(13))).min(LONGEST_BACKOFF);
+            AfterConflict::Wait(longest.mul_f64(rng.f64()))
         }
         // After Sharma, Estrade and Busch. A transaction has low priority, and loses conflicts, until a frame
         // drawn at random from its window; then high priority, and wins them. Each miss doubles the guess at
@@ -42,6 +43,8 @@ pub(crate) fn after_conflict(
     }
 }
 
+/// Only distant sites reach this. Without it, a body there could sleep for many minutes.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
 /// The paper's constants would give frames of 44 seconds here. Of those tried on the main job the least were
 /// best, though a draw from one frame is no delay at all.
 const WINDOW_FRAMES: u32 = 1;

@@ -229,6 +229,10 @@ impl Views {
         self.control.address(id)
     }
 
+    pub fn is_leader(&self) -> bool {
+        self.control.leader(self.me, self.clock.last_read()) == Some(self.me)
+    }
+
     pub fn status(&self) -> Status {
         let (now, admitted) = (self.clock.last_read(), self.control.admission.admitted);
         let is_newest = self.control.state().deal().is_some_and(|deal| deal.id == self.view);

@@ -67,7 +67,7 @@ pub(crate) struct Driver {
     clock: Clock,
     inbox: Arc<Inbox>,
     timers: Timers,
-    view_noted: ViewId,
+    view_noted: (ViewId, bool),
     view_watchers: Vec<ViewWatcher>,
     milestones: Milestones,
     /// When the node wants its next `poll`. Every input makes that now.
@@ -76,7 +76,7 @@ pub(crate) struct Driver {
     inputs: Vec<Input>,
 }
 
-type ViewWatcher = Arc<dyn Fn(&View) + Send + Sync>;
+type ViewWatcher = Arc<dyn Fn(&View, bool) + Send + Sync>;
 
 /// What a running node holds, and a stopped one has let go.
 pub(crate) struct World {
@@ -134,7 +134,7 @@ impl Shared {
             clock,
             inbox: inbox.clone(),
             timers: Timers::default(),
-            view_noted: ViewId(0),
+            view_noted: (ViewId(0), false),
             view_watchers: Vec::new(),
             milestones: Milestones::default(),
             poll_at: Time(0),
@@ -276,21 +276,22 @@ impl Driver {
 
     pub fn watch_views(&mut self, watcher: ViewWatcher) {
         if let Some(view) = self.node.view().cloned() {
-            let watcher = watcher.clone();
-            self.crew.push(Job::Call(Box::new(move || watcher(&view))));
+            let (watcher, leads) = (watcher.clone(), self.node.is_leader());
+            self.crew.push(Job::Call(Box::new(move || watcher(&view, leads))));
         }
         self.view_watchers.push(watcher);
     }
 
     fn note_view(&mut self) {
-        let Some(view) = self.node.view().filter(|view| view.id != self.view_noted) else { return };
-        self.view_noted = view.id;
+        let leads = self.node.is_leader();
+        let Some(view) = self.node.view().filter(|view| (view.id, leads) != self.view_noted) else { return };
+        self.view_noted = (view.id, leads);
         if let Ok(world) = &mut self.world {
             world.net.busy = view.holders.contains_key(&self.id);
         }
         for watcher in &self.view_watchers {
             let (watcher, view) = (watcher.clone(), view.clone());
-            self.crew.push(Job::Call(Box::new(move || watcher(&view))));
+            self.crew.push(Job::Call(Box::new(move || watcher(&view, leads))));
         }
     }
 

@@ -148,7 +148,7 @@ fn a_watcher_is_told_of_the_present_view_and_the_next() {
     let first = cluster.nodes[0].view().unwrap();
     let (tell, told) = std::sync::mpsc::channel();
     let root = usize::from(first.root.0);
-    cluster.nodes[(root + 1) % 3].watch_views(move |view| _ = tell.send(view.root));
+    cluster.nodes[(root + 1) % 3].watch_views(move |view, _| _ = tell.send(view.root));
     assert_eq!(told.recv_timeout(PATIENCE), Ok(first.root));
     cluster.nodes[root].halt();
     while told.recv_timeout(PATIENCE).unwrap() == first.root {}

@@ -57,6 +57,9 @@ pub(super) fn draw(seed: u64, rng: &mut Rng) -> (Setup, Severity) {
     if severity == Severity::Minority && rng.one_in(12) {
         settings.evict_after = Some(settings.timing.suspect_after * rng.u32(3..10));
     }
+    if seed.is_multiple_of(3) {
+        settings.limits.backlog_under_way = nodes;
+    }
     if seed.is_multiple_of(4) {
         settings.scrub_every = settings.timing.suspect_after * 10;
     }
@@ -115,5 +118,6 @@ fn limits(rng: &mut Rng) -> Limits {
         resting_bytes: shrink(1, 8 << 10, usual.resting_bytes as u64) as usize,
         rounds_in_flight: shrink(1, 8, usual.rounds_in_flight),
         segment_bytes: shrink(2, 32, 64) * harbor_core::disk::ALIGN as u64,
+        ..usual
     }
 }

@@ -48,6 +48,10 @@ impl Session {
         self.stage
     }
 
+    pub fn unsettled(&self) -> usize {
+        self.unsettled.len()
+    }
+
     pub fn is_cut_off(&self) -> bool {
         self.cut_off
     }

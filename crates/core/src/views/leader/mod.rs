@@ -154,7 +154,9 @@ impl Leader {
 
     /// Whether it should give way to a node with quicker links.
     pub fn is_too_slow(&self, cx: &Context) -> bool {
-        cx.now >= self.stays_until && self.watch.has_lagged(cx.io.me, 2 * cx.pace.patience)
+        // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
+        let span = (2 * cx.pace.patience).max(4 * cx.pace.slow_beat);
+        cx.now >= self.stays_until && self.watch.has_lagged(cx.io.me, span)
     }
 
     fn has_majority(&self, seating: &Seating, counts: impl Fn(Seat, &Peer) -> bool) -> bool {
