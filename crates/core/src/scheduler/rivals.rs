@@ -49,3 +49,18 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
 /// best, though a draw from one frame is no delay at all.
 const WINDOW_FRAMES: u32 = 1;
 const WINDOW_DRAWS: u32 = 1;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_body_that_keeps_losing_between_distant_sites_does_not_sleep_for_minutes() {
+        let timing = Timing { widest_rtt: Duration::from_millis(60), ..Timing::default() };
+        let mut rng = fastrand::Rng::with_seed(1);
+        for conflicts in 1..40 {
+            let after = after_conflict(Scheduler::Backoff, &timing, conflicts, &mut rng);
+            assert!(matches!(after, AfterConflict::Wait(delay) if delay <= LONGEST_BACKOFF));
+        }
+    }
+}
