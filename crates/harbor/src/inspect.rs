@@ -27,35 +27,22 @@ pub struct SlowTransaction {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Latencies {
     /// `counts[i]` took at most `BOUNDS[i]`, and more than the bound before. The last is of all slower ones.
-    pub counts: [u64; 15],
+    pub counts: [u64; Latencies::BOUNDS.len() + 1],
     pub sum: Duration,
     /// The sum of each stage. `retries` is not kept here, but in [`Counters`].
     pub stages: Trace,
 }
 
 impl Latencies {
-    pub const BOUNDS: [Duration; 14] = {
-        const fn us(micros: u64) -> Duration {
-            Duration::from_micros(micros)
-        }
+    /// Closest together where a large cluster's commits fall.
+    #[rustfmt::skip]
+    pub const BOUNDS: [Duration; 18] = {
         const fn ms(millis: u64) -> Duration {
             Duration::from_millis(millis)
         }
         [
-            us(500),
-            ms(1),
-            ms(2),
-            ms(5),
-            ms(10),
-            ms(20),
-            ms(35),
-            ms(50),
-            ms(100),
-            ms(250),
-            ms(500),
-            ms(1000),
-            ms(2500),
-            ms(5000),
+            Duration::from_micros(500), ms(1), ms(2), ms(5), ms(10), ms(20), ms(35), ms(50), ms(70), ms(100),
+            ms(130), ms(175), ms(250), ms(350), ms(500), ms(1000), ms(2500), ms(5000),
         ]
     };
 }

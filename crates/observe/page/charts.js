@@ -33,7 +33,7 @@ function chart(id, formatValue, formatTick, lines) {
     ...size(),
     legend: { show: false },
     cursor: { y: false, drag: { x: false } },
-    padding: [6, 4, 0, 0],
+    padding: [6, 24, 0, 0],
     scales: {
       x: { range: (_, first, last) => [Math.min(first, last - SHORTEST_SPAN_S), last] },
       y: { range: (_, least, most) => [0, 1.15 * (most || 1)] },

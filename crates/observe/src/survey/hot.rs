@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 const MOST_SHOWN: usize = 10;
 const LINGER: Duration = Duration::from_secs(10);
+/// From this many waiters on, an object is worth naming between two surveys.
+const CROWD: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hot {
@@ -41,10 +43,7 @@ struct Peak {
 
 impl HotList {
     pub async fn ask(&mut self, client: &Client, view: &View) -> Vec<Hot> {
-        self.merge(sum_over_holders(client, view).await, Instant::now());
-        let unnamed = self.peaks.iter_mut().filter(|peak| peak.key.is_none());
-        join_all(unnamed.map(async |peak| peak.key = find_key(client, peak.hot.object, peak.at).await)).await;
-
+        self.note(client, sum_over_holders(client, view).await).await;
         let show = |Peak { hot, key, .. }: &Peak| Hot {
             key: key.as_deref().map(words::key),
             object: format!("{:016x}", hot.object.0),
@@ -52,6 +51,21 @@ impl HotList {
             longest_wait_ms: in_ms(hot.longest_wait),
         };
         self.peaks.iter().map(show).collect()
+    }
+
+    /// A look between two surveys, for crowds alone.
+    pub async fn glance(&mut self, client: &Client, view: &View) {
+        let mut crowded = sum_over_holders(client, view).await;
+        crowded.retain(|_, peak| peak.hot.waiting >= CROWD);
+        if !crowded.is_empty() {
+            self.note(client, crowded).await;
+        }
+    }
+
+    async fn note(&mut self, client: &Client, latest: BTreeMap<ObjectId, Peak>) {
+        self.merge(latest, Instant::now());
+        let unnamed = self.peaks.iter_mut().filter(|peak| peak.key.is_none());
+        join_all(unnamed.map(async |peak| peak.key = find_key(client, peak.hot.object, peak.at).await)).await;
     }
 
     fn merge(&mut self, mut latest: BTreeMap<ObjectId, Peak>, now: Instant) {

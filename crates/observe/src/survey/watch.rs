@@ -6,16 +6,19 @@ use crate::Client;
 use crate::server::with_node;
 use crate::words::in_ms;
 use anyhow::{Context, Result};
-use harbor::{Config, Harbor, Latencies, NodeId};
+use harbor::{Config, Harbor, Latencies, NodeId, View};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
 
 const SAMPLES_KEPT: usize = 300;
 const SLOWEST_SHOWN: usize = 8;
+/// The mean time between two glances at the hot objects.
+const GLANCE_GAP: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Overview {
@@ -49,18 +52,20 @@ pub(crate) struct Watch {
     client: Mutex<Option<(Option<SystemTime>, Client)>>,
     /// Held throughout a survey, so that any number of viewers cost the cluster no more than one.
     past: Mutex<Past>,
+    hot: Arc<Mutex<HotList>>,
 }
 
 #[derive(Default)]
 struct Past {
     last: Option<(Instant, Arc<Overview>)>,
     reports: BTreeMap<NodeId, NodeReport>,
-    hot: HotList,
+    /// Goes on for one period after each survey.
+    glancing: Option<JoinHandle<()>>,
 }
 
 impl Watch {
     pub fn new(config_file: Option<PathBuf>) -> Watch {
-        Watch { config_file, client: Mutex::default(), past: Mutex::default() }
+        Watch { config_file, client: Mutex::default(), past: Mutex::default(), hot: Arc::default() }
     }
 
     pub async fn why(&self, harbor: &Harbor, key: Vec<u8>) -> Result<Why> {
@@ -80,10 +85,13 @@ impl Watch {
 
         let now = Instant::now();
         let survey = Survey::take(&client).await;
-        let hot = match &survey.view {
-            Some(view) => past.hot.ask(&client, view).await,
-            None => Vec::new(),
-        };
+        past.glancing.take().inspect(JoinHandle::abort);
+        let mut hot = Vec::new();
+        if let Some(view) = &survey.view {
+            hot = self.hot.lock().await.ask(&client, view).await;
+            past.glancing =
+                Some(tokio::spawn(glance(self.hot.clone(), client.clone(), view.clone(), period)));
+        }
         let mut slow =
             Vec::from_iter(survey.reports.values().filter_map(|report| report.slowest_lately.clone()));
         slow.sort_by(|a, b| b.total_ms.total_cmp(&a.total_ms));
@@ -113,6 +121,15 @@ impl Watch {
         let on_disk = self.config_file.as_ref().and_then(|file| Config::load(file).ok());
         let client = Client::new(on_disk.unwrap_or_else(|| harbor.config().clone()))?.keeping_connections();
         Ok(cached.insert((changed, client)).1.clone())
+    }
+}
+
+/// At random moments: surveys are seconds apart and regular, so storms that are regular too could slip between them all.
+async fn glance(hot: Arc<Mutex<HotList>>, client: Client, view: View, span: Duration) {
+    let start = Instant::now();
+    while start.elapsed() < span {
+        tokio::time::sleep(GLANCE_GAP.mul_f64(0.5 + fastrand::f64())).await;
+        hot.lock().await.glance(&client, &view).await;
     }
 }
 
