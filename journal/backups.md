@@ -31,8 +31,35 @@ A 32-core Xeon virtual machine with one virtio disk, shared with other work, so 
 
 No transaction was refused and no view changed. We could not tell the backup's effect on p99 from the machine's noise.
 
+## When the view changes
+
+The first version simply failed, and a nightly job would have had no backup that night.
+
+| Option | |
+|---|---|
+| Let the snapshot outlive the view | Deputies must keep old values too, and copying a table must copy them. It still dies with a home and its deputy, or with the sending node |
+| **Start over, through any node** | One loop in the command, which covers every such failure. The work so far is lost |
+
+## A restore that is interrupted
+
+It used to leave a cluster that looked healthy and lacked keys. Only the runbook said to keep clients away. Now a restore writes a hidden
+*mark* first, and removes it last. The question was who should look at the mark.
+
+| Option | |
+|---|---|
+| Only `status` and `/ready` | Clients still read half a state |
+| Every transaction reads it | Exact, but one more object in every transaction, for ever |
+| Hubs refuse records, as at the memory limit | They would have to know before the first record of each view, so it would enter recovery |
+| **Each node looks once, when it starts or is told to** | One read-only commit a start, and then one flag. The restore must reach every running node |
+
+The mark names the backup, so running the same restore again goes on, and another is refused. Each write of a restore reads the mark as
+well. That closed a hole that we had not seen: a write that timed out and was sent again could land late, over a client's.
+
+**Wrong at first.** Transactions that waited for that one look were refused if the node was told to stop meanwhile, though it had accepted
+them. The library's rolling-restart test caught it. A graceful stop now lets them in first.
+
 ## What is left
 
 The walk asks for one page at a time, so its speed is set by round trips; asking several homes at once would be the next
 step. Until then, a cluster whose views change more often than a backup takes can never finish one. There are no
-incremental backups.
+incremental backups, and an interrupted restore writes everything again.

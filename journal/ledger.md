@@ -95,5 +95,5 @@ holds transactions back at the hubs, and the log's budget grows in proportion, w
 - Every round costs every member a wake-up and a page, however little it holds. In `minority.toml`, at 2,000
   transactions a second on 600 nodes, we measured 3.8 ms of processor time a commit.
 - A round of nothing but reads is logged like any other.
-- Nothing scrubs a running node's disk. Rot is found when a fragment is fetched, or at the next start.
+- Rot may go unseen for a day, until [the scrub](scrubbing.md) comes by.
 - Damage to the last records of a one-node cluster looks like a torn write, and is taken for one.

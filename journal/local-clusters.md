@@ -18,7 +18,8 @@ directory. That leaves three things that can go stale: ports, pids and injected 
 | **Ports outside the ephemeral range, claimed in a shared folder** | An unrelated server binds one while its node is down. The node then says so |
 
 A claim is a symbolic link to the cluster's directory, so it lasts while the cluster is stopped, and lapses when the
-directory is deleted, with nothing to clean up. We chose by reasoning, and did not build the others.
+directory is deleted. The folder itself stayed for ever, until we had `bench`, `demo` and `cluster down --release-ports` remove it
+with its last claim. A plain `down` keeps the claim: the addresses are in the cluster's log, and must still be free at the next `up`. We chose by reasoning, and did not build the others.
 
 ## Pids
 

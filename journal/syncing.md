@@ -27,8 +27,23 @@ inside an open segment. All else (creating, allocating, reading, the Raft log) g
 everything where the kernel refuses AIO or the file system refuses `O_DIRECT`. Writes that queue up behind each other in one
 file are merged into one, so a slow disk syncs less often.
 
-Is it durable? Tracing a node through 100 commits showed 100 calls of `io_submit`, none of `fdatasync`, and 100 entries into
-the kernel's `ext4_sync_file` for its segments.
+## Is it durable?
+Tracing a node through 100 commits showed 100 calls of `io_submit`, none of `fdatasync`, and 100 entries into the kernel's
+`ext4_sync_file`. We then took real power cuts of virtual machines for proof. They were none: those machines keep every
+`O_DIRECT` write, flushed or not.
+
+| A better test | |
+|---|---|
+| Count the device's flushes against commits | Shows that there are enough, but not that each comes before its acknowledgement |
+| Put the data directory on FUSE | Tests FUSE's idea of `RWF_DSYNC`, and not ext4's |
+| `dm-log-writes` or `dm-flakey` | Our machine has no device mapper |
+| **ext4, on a loop device, on one FUSE file that keeps only what was flushed** | The whole path is real, down to the block layer's flush request |
+
+`every_acknowledged_write_was_flushed` cuts the power of such disks three times under load, on one node and on three, and then checks
+every acknowledged transfer. It passes. With `RWF_DSYNC` taken out of `aio.rs` it failed in five runs of five, keeping 16 to 301 of
+the 295 to 536 acknowledged transfers. A second test has the disk feign its flushes, and demands the loss, so that the rig cannot go
+blind unnoticed. Both need root, and say that they are skipped without it. These disks drop all unflushed writes; keeping some sectors and
+not others is left to the simulator.
 
 ## What went wrong
 - **"Asynchronous" calls sleep.** Nearly half of all submissions slept, through io_uring too, in `blk_mq_get_tag`: the disk has
