@@ -78,7 +78,7 @@ another, mostly all five within two seconds; in two rounds, the first went half 
 
 Run 3 is why one runs a control. These machines' power loss empties the page cache, but has no disk cache to empty, and the log bypasses
 the page cache. So runs 1 and 2 say nothing about the log's syncs. Refusing `O_DIRECT` (by a preloaded library) puts the log on its
-fallback path, where they count. **That the direct path's `RWF_DSYNC` empties a real disk's cache remains untested.**
+fallback path, where they count. The direct path has since been tested [on disks that do forget](syncing.md#is-it-durable).
 
 ## Findings
 1. **A slow leader stalls a healthy majority. Fixed at the third try.** With some 200 ms added to the leader's links, it takes *the others*

@@ -99,6 +99,7 @@ impl Cluster {
             status.diagnosis.health == Health::Unavailable,
             "the cluster is serving; there is nothing to force"
         );
+        ensure!(!status.diagnosis.half_restored, "it waits only for a restore to end; run that again");
         let members = status.nodes.iter().filter(|node| node.member);
         let missing =
             Vec::from_iter(members.clone().filter(|node| node.state == State::Down).map(|node| node.id));

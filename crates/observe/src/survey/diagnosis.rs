@@ -17,6 +17,8 @@ pub struct Diagnosis {
     pub summary: String,
     /// How many more nodes may fail, disks and all, while the rest keep serving.
     pub can_lose: usize,
+    /// The nodes may work, but they refuse clients.
+    pub half_restored: bool,
     pub problems: Vec<Problem>,
 }
 
@@ -65,7 +67,7 @@ impl Diagnosis {
             }
             false => (Health::Unavailable, tally.describe_outage()),
         };
-        Diagnosis { health, summary, can_lose, problems }
+        Diagnosis { health, summary, can_lose, half_restored, problems }
     }
 }
 
