@@ -9,7 +9,7 @@ use std::path::Path;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Changes to the file")]
-pub struct Size {
+pub struct WorkloadFlags {
     /// Ranges of nodes in the file keep their relative place
     #[arg(long, value_name = "N", requires = "file", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
@@ -25,7 +25,7 @@ pub struct Size {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Changes to the nodes' settings")]
-pub struct Tuning {
+pub struct SettingFlags {
     /// sweep, or a rival: fifo, naive, backoff, window
     #[arg(long, value_name = "NAME", value_parser = parse_scheduler)]
     pub scheduler: Option<Scheduler>,
@@ -49,7 +49,7 @@ pub struct Tuning {
     pub round_pace_us: Option<u64>,
 }
 
-impl Size {
+impl WorkloadFlags {
     pub fn read_workload(&self, file: &Path) -> Result<Workload> {
         let text =
             std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
@@ -66,7 +66,7 @@ impl Size {
 }
 
 /// For the report. It gives the nodes and the duration anyway.
-pub fn departures(size: &Size, tuning: &Tuning) -> BTreeMap<String, String> {
+pub fn departures(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<String, String> {
     fn text(value: Option<impl std::fmt::Debug>) -> Option<String> {
         value.map(|value| format!("{value:?}").to_lowercase())
     }

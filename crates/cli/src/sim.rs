@@ -1,6 +1,6 @@
 //! `harbor sim`: a workload file, or random workloads and faults, in the deterministic simulator.
 
-use crate::changes::{Size, Tuning, departures};
+use crate::changes::{SettingFlags, WorkloadFlags, departures};
 use anyhow::{Context, bail, ensure};
 use harbor_sim::Setup;
 use harbor_sim::experiment::{self, Progress};
@@ -32,9 +32,9 @@ pub struct Args {
     #[arg(long)]
     trace: bool,
     #[command(flatten)]
-    size: Size,
+    size: WorkloadFlags,
     #[command(flatten)]
-    tuning: Tuning,
+    tuning: SettingFlags,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

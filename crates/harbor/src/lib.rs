@@ -50,6 +50,7 @@ mod inspect;
 mod keys;
 mod net;
 mod pool;
+mod private_file;
 mod restore;
 mod scan;
 mod sys;

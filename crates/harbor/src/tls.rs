@@ -5,7 +5,8 @@
 
 pub use rustls;
 
-use crate::config::{Config, NodeConfig, Tls, host_of, write_private};
+use crate::config::{Config, NodeConfig, Tls, host_of};
+use crate::private_file::write_private;
 use crate::{Error, NodeId, Result};
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};

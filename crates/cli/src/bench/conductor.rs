@@ -5,7 +5,7 @@ use super::clock::Clock;
 use super::faults::{Faults, ids, roles_of};
 use super::hosts::{Hosts, Order, Usage};
 use super::phase::Phase;
-use super::{Plan, crew};
+use super::{Plan, slices};
 use crate::cluster::Cluster;
 use anyhow::{Context, Result};
 use harbor::NodeId;
@@ -77,7 +77,7 @@ impl Conductor {
         self.hosts.order::<()>(Order::Prepare(Box::new(self.plan.workload.clone())))?;
         let all = ids(0..self.plan.workload.nodes);
         let loaded =
-            crew::visit_all_objects("Loading", &self.cluster, &self.plan.workload, &all, Request::Load);
+            slices::visit_all_objects("Loading", &self.cluster, &self.plan.workload, &all, Request::Load);
         self.report_deaths(all)?;
         loaded.context("cannot load the objects")?;
         self.generate()
@@ -185,7 +185,7 @@ impl Conductor {
         if nodes.len() <= self.plan.workload.topology().minority() {
             nodes = self.nodes_not_under(faults, |action| action.kills() || action == Action::Pause);
         }
-        if let Err(error) = crew::visit_all_objects(
+        if let Err(error) = slices::visit_all_objects(
             "Reading back",
             &self.cluster,
             &self.plan.workload,

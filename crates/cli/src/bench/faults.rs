@@ -61,12 +61,14 @@ impl Faults {
     /// When to call [`Faults::act`] next.
     pub fn next_time(&self) -> Option<Micros> {
         let step = self.steps.front()?;
-        Some(match () {
-            () if self.chosen_early.is_none() => 0,
-            () if !self.needs_survey(step) => step.at,
-            () if self.under(|action| action == Action::Pause).is_empty() => step.at - SURVEY_LEAD,
-            () => step.at - SURVEY_LEAD_WITH_PAUSED,
-        })
+        if self.chosen_early.is_none() {
+            return Some(0);
+        }
+        if !self.needs_survey(step) {
+            return Some(step.at);
+        }
+        let none_paused = self.under(|action| action == Action::Pause).is_empty();
+        Some(step.at - if none_paused { SURVEY_LEAD } else { SURVEY_LEAD_WITH_PAUSED })
     }
 
     /// Does the next thing, and says what, if it is worth saying.

@@ -10,15 +10,16 @@
 pub mod agent;
 mod clock;
 pub mod conductor;
-mod crew;
 mod faults;
 mod history;
 pub mod hosts;
 mod phase;
+mod slices;
 
-use crate::changes::{Size, Tuning, departures};
+use crate::changes::{SettingFlags, WorkloadFlags, departures};
 use anyhow::{Context, Result, bail, ensure};
 use conductor::Conductor;
+use harbor::config::Tuning;
 use harbor_workload::{Report, Workload};
 use hosts::{Hosts, Place};
 use serde::{Deserialize, Serialize};
@@ -49,9 +50,9 @@ pub struct Args {
     #[arg(long, value_name = "MICROSECONDS")]
     slack_us: Option<u64>,
     #[command(flatten)]
-    size: Size,
+    size: WorkloadFlags,
     #[command(flatten)]
-    tuning: Tuning,
+    tuning: SettingFlags,
     /// Any key of the cluster file's [settings], such as suspect_after_ms=800
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
@@ -83,7 +84,7 @@ struct Machines {
 pub struct Plan {
     pub workload: Workload,
     pub seed: u64,
-    pub settings: harbor::config::Tuning,
+    pub settings: Tuning,
     pub tls: bool,
     pub inject_delay: bool,
     pub slack: Option<Duration>,
@@ -97,7 +98,7 @@ impl Plan {
     /// On this machine, with default settings.
     pub fn new(workload: Workload, seed: Option<u64>) -> Plan {
         Plan {
-            settings: harbor::config::Tuning { evict_after_s: workload.evict_after_s, ..Default::default() },
+            settings: Tuning { evict_after_s: workload.evict_after_s, ..Default::default() },
             workload,
             // Short enough to type, and to survive a JSON reader that has only floats.
             seed: seed.unwrap_or_else(|| fastrand::u64(1..1_000_000_000)),
@@ -171,10 +172,10 @@ impl Args {
         })
     }
 
-    fn settings(&self, workload: &Workload) -> Result<harbor::config::Tuning> {
-        let set: harbor::config::Tuning = toml::from_str(&self.set.join("\n")).context("in --set")?;
+    fn settings(&self, workload: &Workload) -> Result<Tuning> {
+        let set: Tuning = toml::from_str(&self.set.join("\n")).context("in --set")?;
         let (tuning, in_ms) = (&self.tuning, |us: u64| us as f64 / 1e3);
-        Ok(harbor::config::Tuning {
+        Ok(Tuning {
             scheduler: tuning.scheduler.or(set.scheduler),
             cell_size: tuning.cell_size.map(usize::from).or(set.cell_size),
             max_k: tuning.max_k.map(usize::from).or(set.max_k),

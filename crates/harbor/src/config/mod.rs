@@ -23,12 +23,11 @@ pub use credentials::{ClusterId, Role, Secret, Tls, User};
 pub use tuning::{Network, RoundTrips, Tuning};
 
 use crate::Error;
+use crate::private_file::write_private;
 use harbor_core::{NodeId, Settings, views::Member};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::io::Write;
 use std::net::IpAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 /// A cluster's description. Unknown keys are errors, so that a misspelt one cannot pass for a default.
@@ -246,17 +245,4 @@ fn is_loopback(address: &str) -> bool {
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
-}
-
-/// After a crash the file is either as it was or complete.
-pub(crate) fn write_private(path: &Path, contents: &[u8]) -> std::io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let mut draft = path.clone().into_os_string();
-    draft.push(".new");
-    let mut file =
-        std::fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-    file.write_all(contents)?;
-    file.sync_all()?;
-    std::fs::rename(&draft, &path)?;
-    std::fs::File::open(path.parent().unwrap_or(&path))?.sync_all()
 }

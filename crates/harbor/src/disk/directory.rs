@@ -1,6 +1,7 @@
 //! A node's data directory: whose it is, and which files are in it.
 
-use crate::config::{ClusterId, Config, write_private};
+use crate::config::{ClusterId, Config};
+use crate::private_file::write_private;
 use crate::{Error, Result};
 use harbor_core::NodeId;
 use harbor_core::disk::File;
