@@ -117,6 +117,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_object_that_only_readers_want_ranks_below_the_one_that_holds_them_up() {
+        let (mut list, seen) = (HotList::default(), Instant::now());
+        let peaks = [(1, 7, false), (2, 6, true)].map(|(id, waiting, contended)| {
+            let hot = HotObject { object: ObjectId(id), waiting, contended, longest_wait: Duration::ZERO };
+            (hot.object, Peak { hot, key: None, at: NodeId(0), seen })
+        });
+        list.merge(peaks.into(), seen);
+        assert_eq!(list.peaks[0].hot.object, ObjectId(2));
+    }
+
+    #[test]
     fn a_peak_lingers_and_its_name_outlasts_it() {
         let (mut list, start, object) = (HotList::default(), Instant::now(), ObjectId(7));
         let mut look = |after: Duration, waiting: usize, key: Option<&str>| {
