@@ -33,17 +33,26 @@ On a 32-core Xeon virtual machine, shared with other work (load average 60 to 17
 | 100 of them paused | 1.16 s |
 | 644 of them paused, no quorum | 1.16 s |
 
-Processor time of all 600 nodes of an otherwise idle cluster, over 15 s:
+## What it costs the main job
 
-| | Cores | Over idle |
-|---|---|---|
-| Idle (before and after) | 0.23, 0.24 | |
-| Prometheus's load: every node's `/metrics` each 15 s | 0.27 | 0.03 |
-| One `top` or page: a survey each 1.8 s | 0.37 | 0.14 |
-| Both, and the page following an object 8 times a second | 0.51 | 0.27 |
+On an idle cluster of 600, scraping took 0.03 cores, and scraping with an open page 0.27. From that we guessed 0.9% of the machine. Under
+load it was nearly three times as much.
 
-So scraping costs 0.1% of the machine, and everything together 0.9%. That is not the same as an A/B run of the main
-job, which the machine was too noisy to resolve. Under load `hot_objects` also walks a role holder's waiting
+We ran the main job at a third of its rate, alternately unwatched (logs off, no questions) and watched (logs on, every node scraped each 15 s,
+and the questions of a page that follows an object). The machine was a 32-core EPYC virtual machine that ran nothing else, and a fresh one
+for each row, so compare only within a row. Medians, with their ranges ([every run](../results/observing.csv)):
+
+| | Runs of each | µs of processor a commit, unwatched | Watched | | p99 ms, unwatched | Watched |
+|---|---|---|---|---|---|---|
+| A connection for each question | 4 | 469 (464 to 474) | 483 (475 to 485) | +3.0% | 109 | 112 |
+| **Connections kept** | 4 | 492 (485 to 501) | 488 (487 to 498) | -0.9% | 128 | 131 |
+
+A page makes its node ask about 750 questions a second, and each opened a connection. A comment said that idle connections would cost more
+than they saved; nobody had measured it. With them kept, the cost is lost in the runs' own spread of 3%: the minus sign is noise, not a gain.
+Watching costs the same at any rate, so its share at the full rate should be smaller. The counting itself cannot be switched off, and is in both columns.
+Scraping still opens a connection each time in this experiment, and TLS was off.
+
+Under load `hot_objects` also walks a role holder's waiting
 transactions, once a survey. What a transaction itself pays is a few additions to plain integers. A node that has
 served the page keeps about 12 MB more than its neighbours. Any number of viewers on one node share one survey.
 
@@ -67,7 +76,19 @@ served the page keeps about 12 MB more than its neighbours. Any number of viewer
 - **A cap on connections** made newcomers wait, so 128 idle sockets would have made a healthy node look dead. Now the
   oldest connection without credentials makes way.
 - **`top` listed only who waited at the instant of each look.** With a storm on one key every half second, four of six
-  looks missed it altogether. An object now stays listed for 10 s, as it was at its worst. A single storm shorter than
-  the gap between two looks can still pass unseen, except in the slow log.
+  looks missed it altogether. An object now stays listed for 10 s, as it was at its worst. That was not enough: at 1,000 nodes looks are 3 s
+  apart, and in step with a storm each second, the page missed a key with 1,000 waiters for 10 s on end. The watching node now
+  also glances at the role holders in between, at random moments. A single short storm can still pass unseen, except in the slow log.
+- **`top` put a bystander first.** Every call of a script reads the script's own object, so that had as many waiters as the key that they
+  fought over, and at times won the tie. Objects that somebody wants to write now rank first.
+- **`status` blamed the network for a node of another wire version.** The node knew better, but we had stopped quoting those who are cut
+  off. Its reason for a refused greeting is now shown.
+- **The page's p99 was about 250 ms when the true one was 145.** The histogram had no bound between 100 and 250, just where a large cluster's commits fall.
 - **"Catching up; this ends by itself"** was also said of nodes that were waiting for a missing member, which does not
   end by itself. We saw it when we rehearsed the deployment guide on four network namespaces.
+
+## Memory over time
+
+Five nodes were filled with 500,000 values of 500 bytes and flushed, seven times over. Each time the tables went back to nothing, and the disks
+from about 310 MB to 12. The hub's process did not: it went from 533 MB to 898, and ended at 657. That is no leak in seven rounds, but an operator
+will not see memory come back. With 1.4 million values, the hub held only 493,000 of them beside its table, and sent the rest home.
