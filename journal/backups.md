@@ -40,6 +40,9 @@ The first version simply failed, and a nightly job would have had no backup that
 | Let the snapshot outlive the view | Deputies must keep old values too, and copying a table must copy them. It still dies with a home and its deputy, or with the sending node |
 | **Start over, through any node** | One loop in the command, which covers every such failure. The work so far is lost |
 
+With 5 million objects on 30 nodes under load, and a hub killed part of the way through, the backup started over once and took 17.8 s in all.
+Restoring it into 7 nodes, with a hub killed as it began, took 29.7 s. That is one run, on the same busy machine.
+
 ## A restore that is interrupted
 
 It used to leave a cluster that looked healthy and lacked keys. Only the runbook said to keep clients away. Now a restore writes a hidden

@@ -29,6 +29,7 @@ at 120 KB/s. The scrub rests during a recovery, and while the node is being mend
   a false alarm would take a healthy node out of the count.
 - On three real processes, a test flips bits in every copy of a value, one node after another, and then kills them all.
 - Once, 6,000 random runs of the simulator with periods of 5 to 500 ms. All passed, and in 356 the scrub found damage.
+- Once, `role-fails` on 30 real nodes with a period of one second. It verified, and no node saw damage where there was none.
 
 ## What is left
 - Raft's two small files are not scrubbed. Either is enough; if both rot, the node starts as if its disk were lost.
