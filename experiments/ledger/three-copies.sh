@@ -4,7 +4,7 @@
 # THE PATCHED BUILD BREAKS THE FIRST PROMISE, AND CANNOT RECOVER ITS DATA. It is made in a temporary folder, and removed.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
-commit=@COMMIT@ # the one that the patch fits
+commit=a96c22f # the one that the patch fits
 work=$(mktemp -d -p /var/tmp)
 trap 'rm -rf "$work"' EXIT
 
