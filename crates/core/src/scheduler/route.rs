@@ -10,7 +10,7 @@ pub(super) const HOP: Duration = Duration::from_micros(200);
 /// Where a request runs. Stops sort in tree order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Stop {
-    cell: CellId,
+    pub cell: CellId,
     member: NodeId,
 }
 
@@ -24,6 +24,10 @@ pub(super) struct Route {
 impl Stop {
     pub fn of(request: &Request) -> Stop {
         Stop { cell: request.ticket.cell, member: request.member }
+    }
+
+    pub fn end_of_cell(self) -> Stop {
+        Stop { member: NodeId(u16::MAX), ..self }
     }
 }
 

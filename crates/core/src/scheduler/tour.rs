@@ -1,15 +1,21 @@
 //! Parked requests that go round together, in tree order.
 //!
-//! Invariant: the cursor never skips a stop, and takes only what was there when it came. So a request is at
-//! the cursor within one lap.
+//! A long lap would bring all of the tour's work to one cell at a time, which is more than a cell can do; and the
+//! lap would grow longer still. So a cell gets only a helping each lap, and the next lap goes on from there.
+//!
+//! Invariant: within a cell the cursor never skips a stop, and takes only what was there when it came. So a
+//! request is at the cursor within as many laps as its cell has members, and usually one.
 
 use super::route::Stop;
-use crate::directory::Request;
+use crate::directory::{CellId, Request};
 use crate::table::Map;
 use crate::{ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
+
+/// The cursor leaves a cell once it has taken this many requests there: a few milliseconds of a hub's time.
+const HELPING: usize = 200;
 
 pub(super) struct Tour {
     /// The object that it is for. `None` for the common tour.
@@ -19,8 +25,14 @@ pub(super) struct Tour {
     cursor: Stop,
     /// What is left of the stop at the cursor.
     visiting: VecDeque<Parked>,
+    /// How many it has taken since it came to this cell.
+    helped: usize,
+    /// The last stop visited in each cell that it left early.
+    bookmarks: Map<CellId, Stop>,
     len: usize,
 }
+
+type Visit<'a> = (&'a Stop, &'a VecDeque<Parked>);
 
 pub(super) struct Parked {
     pub since: Time,
@@ -45,7 +57,7 @@ impl Parked {
 
 impl Tour {
     pub fn new(exile: Option<ObjectId>, cursor: Stop) -> Tour {
-        Tour { exile, stops: BTreeMap::new(), cursor, visiting: VecDeque::new(), len: 0 }
+        Tour { exile, stops: BTreeMap::new(), cursor, visiting: VecDeque::new(), helped: 0, bookmarks: Map::default(), len: 0 }
     }
 
     pub fn park(&mut self, parked: Parked) {
@@ -60,16 +72,49 @@ impl Tour {
 
     pub fn take(&mut self) -> Option<Parked> {
         if self.visiting.is_empty() {
-            self.cursor = *self.next_stop()?.0;
-            self.visiting = self.stops.remove(&self.cursor)?;
+            self.move_to(*self.next_stop()?.0);
             self.visiting.make_contiguous().chunks_mut(u128::BITS as usize).for_each(arrange_in_layers);
         }
         self.len -= 1;
         self.visiting.pop_front()
     }
 
-    fn next_stop(&self) -> Option<(&Stop, &VecDeque<Parked>)> {
-        self.stops.range((Excluded(self.cursor), Unbounded)).next().or(self.stops.first_key_value())
+    fn move_to(&mut self, stop: Stop) {
+        if self.next_in_cell().is_none() {
+            if self.after_in_cell(self.cursor).is_some() {
+                self.bookmarks.insert(self.cursor.cell, self.cursor);
+            } else {
+                self.bookmarks.remove(&self.cursor.cell);
+            }
+            self.helped = 0;
+        }
+        self.cursor = stop;
+        self.visiting = self.stops.remove(&stop).expect("the cursor moves only to where something is parked");
+        self.helped += self.visiting.len();
+    }
+
+    fn next_stop(&self) -> Option<Visit<'_>> {
+        self.next_in_cell().or_else(|| {
+            let first = self.after(self.cursor.end_of_cell()).or(self.stops.first_key_value())?;
+            // If no other cell has anything, the bookmark is the cursor itself.
+            let bookmark = match first.0.cell {
+                cell if cell == self.cursor.cell => Some(&self.cursor),
+                cell => self.bookmarks.get(&cell),
+            };
+            bookmark.and_then(|&stop| self.after_in_cell(stop)).or(Some(first))
+        })
+    }
+
+    fn next_in_cell(&self) -> Option<Visit<'_>> {
+        self.after_in_cell(self.cursor).filter(|_| self.helped < crate::knob!("Q", HELPING) as usize)
+    }
+
+    fn after_in_cell(&self, stop: Stop) -> Option<Visit<'_>> {
+        self.after(stop).filter(|(next, _)| next.cell == stop.cell)
+    }
+
+    fn after(&self, stop: Stop) -> Option<Visit<'_>> {
+        self.stops.range((Excluded(stop), Unbounded)).next()
     }
 
     pub fn len(&self) -> usize {

@@ -3,6 +3,9 @@
 //!
 //! Every window is measured against this, so a stall must not move it. It therefore takes one small step
 //! for each span of its own length, however many requests end in that span and however late they are.
+//!
+//! Nor may it exceed what the network can explain. A request that seems to meet nobody may be in line behind
+//! uncounted ones, which wait for the tour. If that lengthened the windows, each would feed the other for good.
 
 use crate::Time;
 use std::time::Duration;
@@ -33,13 +36,17 @@ impl Turnaround {
 
     /// By what factor turnarounds have lately been longer than the network can explain. At least 1.
     pub fn lateness(&self) -> f32 {
-        self.lately.div_duration_f32(self.guess * 2 + SLACK).max(1.0)
+        self.lately.div_duration_f32(self.explicable()).max(1.0)
     }
 
-    pub fn sample(&mut self, now: Time, took: Duration) {
+    fn explicable(&self) -> Duration {
+        self.guess * 2 + SLACK
+    }
+
+    pub fn sample(&mut self, now: Time, took: Duration, body: Duration) {
         self.lately = (self.lately * 63 + took) / 64;
         self.samples += 1;
-        self.longer += u32::from(took > self.estimate);
+        self.longer += u32::from(took.min(self.explicable().mul_f64(crate::knob!("TX", 1)) + body) > self.estimate);
         if now - self.last_step >= self.estimate {
             let too_short = self.longer > self.samples / 20;
             let estimate = self.estimate.mul_f32(if too_short { STEP } else { 1.0 / STEP });

@@ -14,6 +14,8 @@ pub struct Tuning {
     pub max_k: Option<usize>,
     pub keep: Option<bool>,
     pub relay: Option<bool>,
+    /// Whether nodes on one machine talk over Unix sockets, which no firewall sees. They do by default.
+    pub local_sockets: Option<bool>,
     pub evict_after_s: Option<f64>,
     pub memory_limit_mb: Option<u64>,
     pub scrub_every_s: Option<f64>,
@@ -85,6 +87,10 @@ impl Tuning {
         settings.memory_limit = self.memory_limit_mb.map(|mb| mb.saturating_mul(1 << 20));
         settings.scrub_every = self.scrub_every_s.map_or(settings.scrub_every, Duration::from_secs_f64);
         settings.limits.open_txns = self.open_txns.unwrap_or(settings.limits.open_txns);
+    }
+
+    pub(crate) fn local_sockets(&self) -> bool {
+        self.local_sockets.unwrap_or(true)
     }
 
     pub(crate) fn slow_after(&self) -> Duration {

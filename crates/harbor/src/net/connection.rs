@@ -5,12 +5,11 @@ use super::frame;
 use super::greeting::{self, Hello, MAX_GREETING};
 use super::link::{LinkId, MAX_FRAME, RESTING_CAPACITY, Route, Token};
 use super::socket::Socket;
-use super::{LISTENER, Net, Reminder};
+use super::{FIRST_CONNECTION, LISTENER, Net, Reminder};
 use crate::sys::{READABLE, WRITABLE};
 use harbor_core::{Packet, Time};
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
-use std::net::TcpStream;
 use std::time::Duration;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
@@ -53,8 +52,8 @@ impl From<io::Error> for Hangup {
 impl Net {
     /// Serves an event from `epoll`.
     pub fn ready(&mut self, now: Time, token: Token, readiness: u32) {
-        if token == LISTENER {
-            return self.accept(now);
+        if token < FIRST_CONNECTION {
+            return self.accept(now, (token - LISTENER) as usize);
         }
         if readiness != WRITABLE {
             self.read(now, token);
@@ -66,14 +65,14 @@ impl Net {
         }
     }
 
-    fn accept(&mut self, now: Time) {
+    fn accept(&mut self, now: Time, listener: usize) {
         for _ in 0..ACCEPT_AT_ONCE {
-            let Some(listener) = &self.listener else { return };
+            let Some(listener) = self.listeners.get(listener) else { return };
             let caller = match self.strangers {
                 ..MAX_STRANGERS => listener.accept(),
                 _ => Err(io::Error::other("too many callers have yet to greet")),
             };
-            match caller.map(|(tcp, _)| self.open(now, tcp, None)) {
+            match caller.map(|(stream, _)| self.open(now, stream, None)) {
                 Ok(opened) => self.strangers += usize::from(opened.is_ok()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) => {
@@ -86,13 +85,13 @@ impl Net {
     }
 
     pub(super) fn set_listening(&self, on: bool) {
-        if let Some(listener) = &self.listener {
-            self.epoll.modify(listener, LISTENER, if on { READABLE } else { 0 }).expect("it is registered");
+        for (token, listener) in (LISTENER..).zip(&self.listeners) {
+            self.epoll.modify(listener, token, if on { READABLE } else { 0 }).expect("it is registered");
         }
     }
 
-    pub(super) fn open(&mut self, now: Time, tcp: TcpStream, dialled: Option<LinkId>) -> io::Result<Token> {
-        let socket = Socket::new(tcp, self.tls.as_ref(), dialled.map(|(peer, _)| peer))?;
+    pub(super) fn open(&mut self, now: Time, stream: socket2::Socket, dialled: Option<LinkId>) -> io::Result<Token> {
+        let socket = Socket::new(stream, self.tls.as_ref(), dialled.map(|(peer, _)| peer))?;
         self.last_token += 1;
         let token = self.last_token;
         self.epoll.add(&socket, token, READABLE)?;

@@ -16,6 +16,7 @@ mod link;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod transport;
 
 pub use conditions::Fault;
 pub use greeting::WIRE_VERSION;
@@ -31,7 +32,6 @@ use harbor_core::views::Member;
 use harbor_core::{Incarnation, Lane, NodeId, Packet, Time};
 use link::{Link, LinkId, Route, Token};
 use rustc_hash::FxHashMap;
-use socket::Socket;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::io;
@@ -40,13 +40,15 @@ use std::sync::Arc;
 
 /// This token and all higher ones are the network's.
 pub(crate) const LISTENER: u64 = 16;
+const FIRST_CONNECTION: Token = LISTENER + 2;
 const READ_AT_ONCE: usize = 256 << 10;
 
 pub(crate) struct Net {
     me: Identity,
     config: Arc<Config>,
     epoll: Arc<Epoll>,
-    listener: Option<TcpListener>,
+    /// For TCP first, and then for neighbours.
+    listeners: Vec<socket2::Socket>,
     tls: Option<tls::Mutual>,
     conditions: Conditions,
     resolver: Pool,
@@ -106,18 +108,18 @@ impl Net {
         let place = Place { site: node.site, rack: node.rack };
         let secret_fingerprint = config.secret.fingerprint();
         let listen = |address| {
-            listen_for_peers(address, &epoll).map_err(Error::io(format!("cannot listen on {address}")))
+            listen_for_peers(address, config.settings.local_sockets(), &epoll).map_err(Error::io(format!("cannot listen on {address}")))
         };
         Ok(Net {
             me: Identity { cluster: config.cluster, secret_fingerprint, id: node.id, incarnation, place },
             tls: config.tls.as_ref().map(|tls| tls::Mutual::load(tls, node.id)).transpose()?,
-            listener: node.peer.as_deref().map(listen).transpose()?,
+            listeners: node.peer.as_deref().map(listen).transpose()?.unwrap_or_default(),
             conditions: Conditions::new(place, config.network),
             resolver: Pool::new("harbor-dns", 4),
             on_resolved: Arc::new(on_resolved),
             links: FxHashMap::default(),
             connections: FxHashMap::default(),
-            last_token: LISTENER,
+            last_token: FIRST_CONNECTION,
             strangers: 0,
             callers_refused: 0,
             reminders: BinaryHeap::new(),
@@ -214,7 +216,7 @@ impl Net {
         let turn = link.failures as usize / 2;
         match addresses {
             Ok(addresses) if !addresses.is_empty() => {
-                self.connect(now, id, addresses[turn % addresses.len()])
+                self.dial_tcp(now, id, addresses[turn % addresses.len()])
             }
             _ => self.break_link(now, id, Some("its host name does not resolve")),
         }
@@ -252,21 +254,31 @@ impl Net {
         let Some(address) = link.address.take() else {
             return self.break_link(now, id, Some("its address is not known"));
         };
-        if let Ok(address) = address.parse() {
-            return self.connect(now, id, address);
+        if self.config.settings.local_sockets()
+            && let Some(stream) = transport::dial_neighbour(&address)
+            && self.connect(now, id, stream).is_ok()
+        {
+            return;
         }
-        link.route = Route::Resolving;
+        if let Ok(address) = address.parse() {
+            return self.dial_tcp(now, id, address);
+        }
+        self.links.entry(id).or_default().route = Route::Resolving;
         let on_resolved = self.on_resolved.clone();
         self.resolver
             .run(move || on_resolved(Resolved(id, address.to_socket_addrs().map(Iterator::collect))));
     }
 
-    fn connect(&mut self, now: Time, id: LinkId, address: SocketAddr) {
-        match Socket::dial(address).and_then(|tcp| self.open(now, tcp, Some(id))) {
-            Ok(token) => {
-                self.links.entry(id).or_default().route = Route::Dialled(token);
-                self.flush_later(id);
-            }
+    fn connect(&mut self, now: Time, id: LinkId, stream: socket2::Socket) -> io::Result<()> {
+        let token = self.open(now, stream, Some(id))?;
+        self.links.entry(id).or_default().route = Route::Dialled(token);
+        self.flush_later(id);
+        Ok(())
+    }
+
+    fn dial_tcp(&mut self, now: Time, id: LinkId, address: SocketAddr) {
+        match transport::dial(address).and_then(|stream| self.connect(now, id, stream)) {
+            Ok(()) => {}
             Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => self.break_link(now, id, None),
             Err(error) => self.break_link(now, id, Some(&format!("cannot dial {address}: {error}"))),
         }
@@ -299,14 +311,17 @@ pub fn listen(address: &str) -> io::Result<TcpListener> {
         Some((_, port)) if is_name => TcpListener::bind(format!("0.0.0.0:{port}"))?,
         _ => TcpListener::bind(address)?,
     };
-    // A whole cluster may call at once.
-    socket2::SockRef::from(&listener).listen(4096)?;
+    socket2::SockRef::from(&listener).listen(transport::BACKLOG)?;
     Ok(listener)
 }
 
-fn listen_for_peers(address: &str, epoll: &Epoll) -> io::Result<TcpListener> {
-    let listener = listen(address)?;
-    listener.set_nonblocking(true)?;
-    epoll.add(&listener, LISTENER, READABLE)?;
-    Ok(listener)
+fn listen_for_peers(address: &str, local_sockets: bool, epoll: &Epoll) -> io::Result<Vec<socket2::Socket>> {
+    let mut listeners = vec![listen(address)?.into()];
+    // Without it, neighbours come by TCP like everyone else.
+    listeners.extend(local_sockets.then(|| transport::listen_for_neighbours(address).ok()).flatten());
+    for (token, listener) in (LISTENER..).zip(&listeners) {
+        listener.set_nonblocking(true)?;
+        epoll.add(listener, token, READABLE)?;
+    }
+    Ok(listeners)
 }

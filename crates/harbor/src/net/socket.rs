@@ -1,46 +1,22 @@
-//! One TCP connection that never blocks, with or without TLS.
+//! One connection that never blocks, with or without TLS.
 
+use super::transport;
 use crate::tls;
 use harbor_core::NodeId;
-use socket2::{Domain, SockRef, TcpKeepalive, Type};
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
-use std::time::Duration;
-
-/// TCP doubles its wait after each loss, and so would sleep on long after a partition has healed.
-/// A connection whose bytes stay unacknowledged for this long is given up, and dialled afresh.
-const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(4);
-/// Finds the connections of a machine that lost power while they were idle.
-const KEEPALIVE: Duration = Duration::from_secs(60);
 
 pub(super) struct Socket {
-    tcp: TcpStream,
+    stream: socket2::Socket,
     tls: Option<Box<rustls::Connection>>,
 }
 
 impl Socket {
-    /// Starts to connect. The stream becomes writable once that has succeeded or failed.
-    pub fn dial(address: SocketAddr) -> io::Result<TcpStream> {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-        // Our end's port may be the very one on which a stopped node will want to listen again.
-        socket.set_reuse_address(true)?;
-        match socket.connect(&address.into()) {
-            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-            _ => Ok(socket.into()),
-        }
-    }
-
-    pub fn new(tcp: TcpStream, tls: Option<&tls::Mutual>, calling: Option<NodeId>) -> io::Result<Socket> {
-        tcp.set_nonblocking(true)?;
-        tcp.set_nodelay(true)?;
-        // Our links carry bursts far below their capacity. BBR, a common default, spreads each burst out to the
-        // rate that it has seen, and all but stops every ten seconds. Reno is the one that every user may pick.
-        SockRef::from(&tcp).set_tcp_congestion(b"reno").ok();
-        SockRef::from(&tcp).set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
-        SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    pub fn new(stream: socket2::Socket, tls: Option<&tls::Mutual>, calling: Option<NodeId>) -> io::Result<Socket> {
+        transport::configure(&stream)?;
         let tls = tls.map(|tls| tls.session(calling)).transpose().map_err(io::Error::other)?;
-        Ok(Socket { tcp, tls: tls.map(Box::new) })
+        Ok(Socket { stream, tls: tls.map(Box::new) })
     }
 
     /// Whether the other end may call itself node `id`.
@@ -53,7 +29,7 @@ impl Socket {
     /// Reads once, and returns what is to be parsed. With no `backlog` and no TLS it stays in `scratch`,
     /// uncopied; otherwise it is added to `backlog`, and `None` is returned.
     pub fn read<'a>(&mut self, scratch: &'a mut [u8], backlog: &mut Vec<u8>) -> io::Result<Option<&'a [u8]>> {
-        let mut bytes: &[u8] = match unless_blocked(self.tcp.read(scratch))? {
+        let mut bytes: &[u8] = match unless_blocked(self.stream.read(scratch))? {
             Some(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end")),
             count => &scratch[..count.unwrap_or(0)],
         };
@@ -69,7 +45,7 @@ impl Socket {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
             let state = session.process_new_packets().map_err(|error| {
-                let _ = session.write_tls(&mut self.tcp); // The alert tells the other end why.
+                let _ = session.write_tls(&mut Quiet(&self.stream)); // The alert tells the other end why.
                 io::Error::new(ErrorKind::InvalidData, format!("TLS: {error}"))
             })?;
             let start = backlog.len();
@@ -83,7 +59,7 @@ impl Socket {
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<(usize, bool)> {
         let Some(session) = &mut self.tls else {
             let taken =
-                if bytes.is_empty() { 0 } else { unless_blocked(self.tcp.write(bytes))?.unwrap_or(0) };
+                if bytes.is_empty() { 0 } else { unless_blocked(Quiet(&self.stream).write(bytes))?.unwrap_or(0) };
             return Ok((taken, taken < bytes.len()));
         };
         let mut taken = 0;
@@ -94,26 +70,44 @@ impl Socket {
             if !session.wants_write() {
                 return Ok((taken, false));
             }
-            if unless_blocked(session.write_tls(&mut self.tcp))?.is_none() {
+            if unless_blocked(session.write_tls(&mut Quiet(&self.stream)))?.is_none() {
                 return Ok((taken, true));
             }
         }
     }
 
     pub fn is_within_this_machine(&self) -> bool {
-        let here = self.tcp.local_addr().map(|address| address.ip());
-        self.remote()
-            .is_some_and(|there| there.ip().is_loopback() || here.is_ok_and(|here| here == there.ip()))
+        let here = self.stream.local_addr().ok();
+        let (is_unix, here) = here.map_or((false, None), |here| (here.is_unix(), here.as_socket()));
+        let same = |there: SocketAddr| there.ip().is_loopback() || here.is_some_and(|here| here.ip() == there.ip());
+        is_unix || self.remote().is_some_and(same)
     }
 
     pub fn remote(&self) -> Option<SocketAddr> {
-        self.tcp.peer_addr().ok()
+        self.stream.peer_addr().ok()?.as_socket()
+    }
+}
+
+/// A write to a closed connection is an error, and no signal to a program that embeds us.
+struct Quiet<'a>(&'a socket2::Socket);
+
+impl Write for Quiet<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.send_with_flags(bytes, libc::MSG_NOSIGNAL)
+    }
+
+    fn write_vectored(&mut self, slices: &[io::IoSlice]) -> io::Result<usize> {
+        self.0.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
 impl AsRawFd for Socket {
     fn as_raw_fd(&self) -> RawFd {
-        self.tcp.as_raw_fd()
+        self.stream.as_raw_fd()
     }
 }
 

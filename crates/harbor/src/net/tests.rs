@@ -255,7 +255,7 @@ fn a_host_name_is_resolved() {
     config.nodes[1].peer = Some("localhost:0".into());
     let mut b = End::new(&config, 1);
     config.nodes[1].peer =
-        Some(format!("localhost:{}", b.net.listener.as_ref().unwrap().local_addr().unwrap().port()));
+        Some(format!("localhost:{}", b.net.listeners[0].local_addr().unwrap().as_socket().unwrap().port()));
     let mut a = End::new(&config, 0);
     a.send(1);
     run_until(&mut a, &mut b, |_, b| b.heard == [Some(1)]);
