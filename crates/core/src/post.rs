@@ -70,7 +70,7 @@ impl Message {
     /// so the fewer links of a kind it has, the more often each may be used.
     pub fn pace(&self, timing: &Timing) -> Duration {
         match self {
-            Message::Directory(_) => timing.link_pace / 2,
+            Message::Directory(_) => (timing.link_pace / 2).min(Duration::from_millis(1)),
             Message::Hub(custody::ToHub::Move { .. }) => timing.mesh_pace,
             // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
             Message::Hub(_) => Duration::ZERO,

@@ -51,7 +51,8 @@ impl Lines {
     pub fn mark_hot(&mut self, now: Time, request: &mut Request, turnaround: &Turnaround) -> bool {
         // A line holds those who are done until the news is here. Late news must not make everything look hot.
         let very_long = (VERY_LONG_LINE as f32 * turnaround.lateness()) as u32;
-        let (stop, busy_gap) = (Stop::of(request), self.busy_gap);
+        // Where every move is slow, as on a full machine, fewer requests a second are too many.
+        let (stop, busy_gap) = (Stop::of(request), self.busy_gap.max(turnaround.get() * 3 / 5));
         // A line formed within one turnaround. Where that is long, a few more requests must confirm it.
         let first_gap = (busy_gap * 6 / 5).min(turnaround.get());
         for claim in &mut request.claims {

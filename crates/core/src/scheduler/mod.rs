@@ -223,7 +223,7 @@ impl Scheduler {
         if flight.guarded {
             self.guards.lift(ticket, &flight.claims);
         } else if flight.undisturbed {
-            self.turnaround.sample(now, took);
+            self.turnaround.sample(now, took, body);
         }
         for &leg in &flight.legs {
             self.lines.spot(leg.object).served(now, leg, took, body, self.turnaround.get());

@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-/// The cursor leaves a cell once it has taken this many requests there: a few milliseconds of a hub's time.
-const HELPING: usize = 200;
+/// The cursor leaves a cell once it has taken this many requests there: some ten milliseconds of a hub's time.
+const HELPING: usize = 600;
 
 pub(super) struct Tour {
     /// The object that it is for. `None` for the common tour.
@@ -57,7 +57,15 @@ impl Parked {
 
 impl Tour {
     pub fn new(exile: Option<ObjectId>, cursor: Stop) -> Tour {
-        Tour { exile, stops: BTreeMap::new(), cursor, visiting: VecDeque::new(), helped: 0, bookmarks: Map::default(), len: 0 }
+        Tour {
+            exile,
+            stops: BTreeMap::new(),
+            cursor,
+            visiting: VecDeque::new(),
+            helped: 0,
+            bookmarks: Map::default(),
+            len: 0,
+        }
     }
 
     pub fn park(&mut self, parked: Parked) {
@@ -106,7 +114,7 @@ impl Tour {
     }
 
     fn next_in_cell(&self) -> Option<Visit<'_>> {
-        self.after_in_cell(self.cursor).filter(|_| self.helped < crate::knob!("Q", HELPING) as usize)
+        self.after_in_cell(self.cursor).filter(|_| self.helped < HELPING)
     }
 
     fn after_in_cell(&self, stop: Stop) -> Option<Visit<'_>> {

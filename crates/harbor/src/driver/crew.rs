@@ -177,6 +177,7 @@ fn follow(shared: &Shared, driver: &mut Locked) -> bool {
 
 /// The loop. Returns when another thread has taken over, or the node has stopped.
 fn lead(shared: &Arc<Shared>, driver: &mut Locked, events: &mut Events) {
+    let mut looked = Time(0);
     while run_shift(shared, driver) {
         if driver.world.is_err() {
             shared.stopped.notify_all();
@@ -185,6 +186,10 @@ fn lead(shared: &Arc<Shared>, driver: &mut Locked, events: &mut Events) {
             }
             driver.crew.disbanded = true;
             return;
+        }
+        let nap = driver.nap_after(looked) - shared.clock.now();
+        if !nap.is_zero() {
+            MutexGuard::unlocked(driver, || std::thread::sleep(nap));
         }
         let starved = !driver.crew.bodies.is_empty() && driver.crew.threads < MAX_THREADS;
         let deadline =
@@ -196,6 +201,7 @@ fn lead(shared: &Arc<Shared>, driver: &mut Locked, events: &mut Events) {
             timeout = Some(Duration::ZERO);
         }
         MutexGuard::unlocked(driver, || shared.epoll.wait(events, timeout));
+        looked = shared.clock.now();
         driver.guarded(|driver| driver.serve(events));
     }
 }

@@ -33,8 +33,10 @@ use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use timers::Timers;
+
+const NAPS_IN_A_PACE: u32 = 7;
 
 /// What all threads of a node, and all handles to it, have in common.
 pub(crate) struct Shared {
@@ -72,6 +74,7 @@ pub(crate) struct Driver {
     milestones: Milestones,
     /// When the node wants its next `poll`. Every input makes that now.
     poll_at: Time,
+    nap: Duration,
     effects: Vec<Effect>,
     inputs: Vec<Input>,
 }
@@ -138,6 +141,7 @@ impl Shared {
             view_watchers: Vec::new(),
             milestones: Milestones::default(),
             poll_at: Time(0),
+            nap: timing.link_pace / NAPS_IN_A_PACE,
             effects: Vec::new(),
             inputs: Vec::new(),
         };
@@ -307,6 +311,15 @@ impl Driver {
             self.crew.push(Job::Call(chore));
             None
         });
+    }
+
+    /// When to look at the sockets again at the earliest, having last done so at `looked`.
+    ///
+    /// On a crowded machine each wake-up finds the caches cold, and costs more than the packet that caused it. A
+    /// role holder would have thousands a second, so it lets packets gather for a moment.
+    fn nap_after(&self, looked: Time) -> Time {
+        let holds_role = self.world.as_ref().is_ok_and(|world| world.net.busy);
+        if holds_role && !self.crew.has_job() { looked + self.nap } else { Time(0) }
     }
 
     /// When the leader must next be awake.

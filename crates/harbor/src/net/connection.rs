@@ -90,7 +90,12 @@ impl Net {
         }
     }
 
-    pub(super) fn open(&mut self, now: Time, stream: socket2::Socket, dialled: Option<LinkId>) -> io::Result<Token> {
+    pub(super) fn open(
+        &mut self,
+        now: Time,
+        stream: socket2::Socket,
+        dialled: Option<LinkId>,
+    ) -> io::Result<Token> {
         let socket = Socket::new(stream, self.tls.as_ref(), dialled.map(|(peer, _)| peer))?;
         self.last_token += 1;
         let token = self.last_token;

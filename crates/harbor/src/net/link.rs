@@ -34,6 +34,8 @@ pub(super) struct Link {
     /// Breaks since the peer last greeted us.
     pub failures: u32,
     pub no_dial_before: Time,
+    /// It has waited once for the peer to dial first.
+    pub gave_way: bool,
     /// An injected fault has swallowed some of its packets.
     pub lossy: bool,
 }

@@ -6,7 +6,8 @@
 //! its packets and deals with gaps.
 //!
 //! A node sends over the first connection that it has, dialled or accepted. If both ends dial at once, each
-//! keeps its own for sending: that wastes a socket, and saves a tie-break and its round trip.
+//! keeps its own for sending, which needs no tie-break. But then no TCP acknowledgement can ride with data, and the
+//! packets double. Role holders all dial each other as a view begins, so the higher id of each pair gives way for a moment.
 
 mod conditions;
 mod connection;
@@ -37,10 +38,12 @@ use std::collections::BinaryHeap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// This token and all higher ones are the network's.
 pub(crate) const LISTENER: u64 = 16;
 const FIRST_CONNECTION: Token = LISTENER + 2;
+const GIVE_WAY: Duration = Duration::from_millis(25);
 const READ_AT_ONCE: usize = 256 << 10;
 
 pub(crate) struct Net {
@@ -108,7 +111,8 @@ impl Net {
         let place = Place { site: node.site, rack: node.rack };
         let secret_fingerprint = config.secret.fingerprint();
         let listen = |address| {
-            listen_for_peers(address, config.settings.local_sockets(), &epoll).map_err(Error::io(format!("cannot listen on {address}")))
+            listen_for_peers(address, config.settings.local_sockets(), &epoll)
+                .map_err(Error::io(format!("cannot listen on {address}")))
         };
         Ok(Net {
             me: Identity { cluster: config.cluster, secret_fingerprint, id: node.id, incarnation, place },
@@ -260,10 +264,19 @@ impl Net {
         {
             return;
         }
+        let link = self.links.entry(id).or_default();
+        if self.busy
+            && id.1 == Lane::Data
+            && id.0 < self.me.id
+            && !std::mem::replace(&mut link.gave_way, true)
+        {
+            (link.address, link.no_dial_before) = (Some(address), now + GIVE_WAY);
+            return self.reminders.push(Reverse((link.no_dial_before, Reminder::Dial(id))));
+        }
         if let Ok(address) = address.parse() {
             return self.dial_tcp(now, id, address);
         }
-        self.links.entry(id).or_default().route = Route::Resolving;
+        link.route = Route::Resolving;
         let on_resolved = self.on_resolved.clone();
         self.resolver
             .run(move || on_resolved(Resolved(id, address.to_socket_addrs().map(Iterator::collect))));

@@ -13,7 +13,11 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    pub fn new(stream: socket2::Socket, tls: Option<&tls::Mutual>, calling: Option<NodeId>) -> io::Result<Socket> {
+    pub fn new(
+        stream: socket2::Socket,
+        tls: Option<&tls::Mutual>,
+        calling: Option<NodeId>,
+    ) -> io::Result<Socket> {
         transport::configure(&stream)?;
         let tls = tls.map(|tls| tls.session(calling)).transpose().map_err(io::Error::other)?;
         Ok(Socket { stream, tls: tls.map(Box::new) })
@@ -58,8 +62,11 @@ impl Socket {
     /// Returns how many bytes it took, and whether it waits for the socket to become writable.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<(usize, bool)> {
         let Some(session) = &mut self.tls else {
-            let taken =
-                if bytes.is_empty() { 0 } else { unless_blocked(Quiet(&self.stream).write(bytes))?.unwrap_or(0) };
+            let taken = if bytes.is_empty() {
+                0
+            } else {
+                unless_blocked(Quiet(&self.stream).write(bytes))?.unwrap_or(0)
+            };
             return Ok((taken, taken < bytes.len()));
         };
         let mut taken = 0;
@@ -79,7 +86,8 @@ impl Socket {
     pub fn is_within_this_machine(&self) -> bool {
         let here = self.stream.local_addr().ok();
         let (is_unix, here) = here.map_or((false, None), |here| (here.is_unix(), here.as_socket()));
-        let same = |there: SocketAddr| there.ip().is_loopback() || here.is_some_and(|here| here.ip() == there.ip());
+        let same =
+            |there: SocketAddr| there.ip().is_loopback() || here.is_some_and(|here| here.ip() == there.ip());
         is_unix || self.remote().is_some_and(same)
     }
 
