@@ -20,6 +20,8 @@ pub struct Counters {
     /// Links crossed by objects on their way to a transaction, counted by the sender.
     pub object_hops: u64,
     pub relays: u64,
+    /// Packets that came by a detour before they came by their own link.
+    pub detoured: u64,
     pub parked: u64,
     pub revocations: u64,
     pub fencings: u64,

@@ -5,6 +5,7 @@
 
 pub mod client;
 mod custody;
+mod detours;
 mod directory;
 pub mod disk;
 pub mod ids;

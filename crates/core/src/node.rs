@@ -2,16 +2,19 @@
 
 use crate::client::{Call, Failure, RunId, Step, TxnId, Wants};
 use crate::custody;
+use crate::detours::{self, Detour, Detours, Errand};
 use crate::disk::{File, Op, OpId, OpResult};
 use crate::inspect::{Counters, HotObject, Sighting, Status};
 use crate::io::Io;
 use crate::ledger::{self, Cut, Ledger, Page, Scan, ScanId};
-use crate::post::{Body, Message};
+use crate::post::{Batch, Body, Message};
 use crate::probes::Probes;
 use crate::roles::Roles;
 use crate::views::{self, Command, Complaint, Member, View, Views};
 use crate::{Incarnation, Lane, NodeId, ObjectId, Packet, Settings, Time};
+use std::cmp::Ordering;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Any more are dropped, which shows as a gap.
 const EARLY_PACKETS: usize = 4096;
@@ -28,6 +31,7 @@ pub struct Node {
     /// `None` until the view is live.
     roles: Option<Roles>,
     probes: Probes,
+    detours: Detours,
     /// From peers that entered a view before this node did.
     early: Vec<(NodeId, Packet)>,
     /// From peers that learned before this node that the view is live.
@@ -70,6 +74,7 @@ impl Node {
             member: Default::default(),
             roles: None,
             probes: Probes::default(),
+            detours: Detours::default(),
             early: Vec::new(),
             before_live: Vec::new(),
         }
@@ -90,20 +95,56 @@ impl Node {
                 }
             }
             Body::Data { view, number, messages } if view == current && self.view.is_some() => {
-                if !self.io.post.follows(from, packet.sender, number) {
-                    self.lose_messages(from);
+                if let Some(patience) = self.detour_patience(from) {
+                    self.detours.note_heard(self.io.now, patience, from);
                 }
-                if let Some(roles) = &self.roles {
-                    for message in &messages {
-                        if let Message::Directory(message) = message {
-                            roles.warm(message);
-                        }
-                    }
+                // A copy may have come first.
+                if self.io.post.compare(from, packet.sender, number) != Some(Ordering::Less) {
+                    self.unpack(from, packet.sender, number, messages);
                 }
-                messages.into_iter().for_each(|message| self.deliver(from, message));
             }
-            Body::Data { .. } => {}
+            Body::Detour { view, ref detour } if view == current && detour.to != self.io.me => {
+                if detour.from == from && self.detour_patience(detour.to).is_some() {
+                    self.io.effects.push(Effect::Send(detour.to, packet));
+                }
+            }
+            Body::Detour { view, detour } if view == current => self.end_detour(from, packet.sender, detour),
+            Body::Data { .. } | Body::Detour { .. } => {}
         }
+    }
+
+    fn unpack(&mut self, from: NodeId, sender: Incarnation, number: u64, messages: Batch) {
+        if !self.io.post.follows(from, sender, number) {
+            self.lose_messages(from);
+        }
+        if let Some(roles) = &self.roles {
+            for message in messages.iter() {
+                if let Message::Directory(message) = message {
+                    roles.warm(message);
+                }
+            }
+        }
+        Arc::unwrap_or_clone(messages).into_iter().for_each(|message| self.deliver(from, message));
+    }
+
+    fn end_detour(&mut self, via: NodeId, sender: Incarnation, Detour { from, errand, .. }: Detour) {
+        let Some(patience) = self.detour_patience(from) else { return };
+        match errand {
+            Errand::Ask { number } => self.detours.answer(&mut self.io, patience, from, via, number),
+            Errand::Copy { number, messages } => {
+                if self.io.post.compare(from, sender, number) == Some(Ordering::Equal) {
+                    self.io.counters.detoured += 1;
+                    self.detours.note_copy(from);
+                    self.unpack(from, sender, number, messages);
+                }
+            }
+        }
+    }
+
+    /// `None` unless the link to that peer may take a detour.
+    fn detour_patience(&self, peer: NodeId) -> Option<Duration> {
+        let view = self.view.as_ref()?;
+        detours::patience(&self.io, view).filter(|_| peer != self.io.me && view.holders.contains_key(&peer))
     }
 
     /// A connection closed, could not be made, or was dropped because its queue overflowed.
@@ -161,8 +202,24 @@ impl Node {
             }
         };
         effects.append(&mut self.io.effects);
+        let flushed = effects.len();
         let wake = wake.min(self.io.post.flush(self.io.now, &mut self.io.counters, effects));
+        let wake = wake.min(self.mind_detours(&effects[flushed..]));
+        effects.append(&mut self.io.effects);
         self.io.in_drivers_time(wake)
+    }
+
+    fn mind_detours(&mut self, sent: &[Effect]) -> Time {
+        let Some(view) = &self.view else { return Time::NEVER };
+        let Some(patience) = detours::patience(&self.io, view) else { return Time::NEVER };
+        for effect in sent {
+            if let Effect::Send(to, Packet { body: Body::Data { number, messages, .. }, .. }) = effect
+                && view.holders.contains_key(to)
+            {
+                self.detours.note_sent(&mut self.io, *to, *number, messages);
+            }
+        }
+        self.detours.tick(&mut self.io, patience, view)
     }
 
     fn probe_links(&mut self) -> Time {
@@ -213,7 +270,7 @@ impl Node {
         self.io.post.enter(view.id);
         self.io.complaints.clear();
         self.before_live.clear();
-        self.probes = Probes::default();
+        (self.probes, self.detours) = Default::default();
         self.member.leave_view();
         if let Some(roles) = self.roles.take().filter(|roles| !roles.is_empty()) {
             self.io.effects.push(Effect::Discard(Box::new(roles)));

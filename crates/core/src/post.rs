@@ -3,12 +3,15 @@
 //! Invariant: parts see a peer's messages of the current view in order, and are told of a gap before
 //! anything that follows it. This holds whatever the driver loses, so long as it does not reorder.
 
+use crate::detours::Detour;
 use crate::inspect::Counters;
 use crate::settings::Timing;
 use crate::table::Map;
 use crate::{Effect, Incarnation, NodeId, Time, ViewId, custody, directory, ledger, probes, views};
 use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// What a driver carries from node to node. It is opaque, but can be serialized.
@@ -21,8 +24,12 @@ pub struct Packet {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Control(views::Message),
-    Data { view: ViewId, number: u64, messages: Vec<Message> },
+    Data { view: ViewId, number: u64, messages: Batch },
+    Detour { view: ViewId, detour: Detour },
 }
+
+/// Shared, so that a sender can keep it at no cost, in case it must take a detour.
+pub(crate) type Batch = Arc<Vec<Message>>;
 
 /// Each lane between two nodes is a connection of its own, so that a backlog of data delays no heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,7 +49,7 @@ impl Packet {
     pub fn lane(&self) -> Lane {
         match self.body {
             Body::Control(_) => Lane::Control,
-            Body::Data { .. } => Lane::Data,
+            Body::Data { .. } | Body::Detour { .. } => Lane::Data,
         }
     }
 }
@@ -169,6 +176,16 @@ impl Post {
         self.to_self.pop_front()
     }
 
+    /// The number of the packet that the peer owes next.
+    pub fn expected_from(&self, from: NodeId) -> u64 {
+        self.expected.get(&from).map_or(0, |&(_, number)| number)
+    }
+
+    /// Where a packet stands to the one that its sender owes next. `None` if no other has come from that process.
+    pub fn compare(&self, from: NodeId, sender: Incarnation, number: u64) -> Option<Ordering> {
+        self.expected.get(&from).filter(|(of, _)| *of == sender).map(|(_, expected)| number.cmp(expected))
+    }
+
     /// Notes a packet of the current view, and says whether it directly follows the last from that peer.
     pub fn follows(&mut self, from: NodeId, sender: Incarnation, number: u64) -> bool {
         let expected = self.expected.insert(from, (sender, number.wrapping_add(1)));
@@ -190,7 +207,7 @@ impl Post {
                 std::mem::replace(&mut link.messages, Vec::with_capacity(room.min(RESERVED_MESSAGES)));
             counters.packets_sent += 1;
             counters.messages_sent += messages.len() as u64;
-            let body = Body::Data { view: self.view, number: link.sent, messages };
+            let body = Body::Data { view: self.view, number: link.sent, messages: messages.into() };
             effects.push(Effect::Send(to, Packet { sender: self.incarnation, body }));
             (link.sent, link.last_sent) = (link.sent + 1, now);
             false

@@ -78,6 +78,8 @@ pub struct Timing {
     pub mesh_pace: Duration,
     /// A busy cluster closes one round, and so syncs each disk once, per this span.
     pub round_pace: Duration,
+    /// How long a busy link between role holders may be silent before its packets are asked for by another way.
+    pub detour_after: Option<Duration>,
     /// The longest round trip expected between two nodes.
     pub widest_rtt: Duration,
     /// How long a first turn may last, and how long a member may leave its hub unanswered.
@@ -96,6 +98,7 @@ impl Default for Timing {
             link_pace: Duration::ZERO,
             mesh_pace: Duration::ZERO,
             round_pace: Duration::ZERO,
+            detour_after: None,
             widest_rtt: Duration::from_millis(4),
             turn_deadline: Duration::from_millis(200),
             body_limit: Duration::from_secs(5),
@@ -114,7 +117,10 @@ impl Timing {
         let mesh_pace = (link_pace * 4).min(Duration::from_millis(6));
         let for_the_disk = Duration::from_micros(60) * neighbours as u32;
         let for_the_hubs = Duration::from_micros(10) * nodes as u32 + link_pace * 6;
-        Timing { link_pace, mesh_pace, round_pace: for_the_disk.max(for_the_hubs), ..Timing::default() }
+        let round_pace = for_the_disk.max(for_the_hubs);
+        // Within one machine no link stands still by itself.
+        let detour_after = (neighbours < nodes).then(|| round_pace + Duration::from_millis(10));
+        Timing { link_pace, mesh_pace, round_pace, detour_after, ..Timing::default() }
     }
 }
 

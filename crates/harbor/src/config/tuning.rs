@@ -16,6 +16,8 @@ pub struct Tuning {
     pub relay: Option<bool>,
     /// Whether nodes on one machine talk over Unix sockets, which no firewall sees. They do by default.
     pub local_sockets: Option<bool>,
+    /// Whether packets go round a link that stands still. They do by default, between machines.
+    pub detours: Option<bool>,
     pub evict_after_s: Option<f64>,
     pub memory_limit_mb: Option<u64>,
     pub scrub_every_s: Option<f64>,
@@ -77,6 +79,7 @@ impl Tuning {
         ] {
             *span = ms.map_or(*span, millis);
         }
+        timing.detour_after = timing.detour_after.filter(|_| self.detours.unwrap_or(true));
         settings.timing = timing;
         settings.scheduler = self.scheduler.unwrap_or(settings.scheduler);
         settings.cell_size = self.cell_size;

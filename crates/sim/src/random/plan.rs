@@ -94,6 +94,7 @@ fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
     let suspect_after = rng.span((8 * (exchange + sync + round_pace)).max(ms(50))..=usual.suspect_after);
     Timing {
         mesh_pace: link_pace,
+        detour_after: rng.one_in(2).then(|| round_pace + rng.span(100 * MICRO..=ms(20))),
         link_pace,
         round_pace,
         widest_rtt,

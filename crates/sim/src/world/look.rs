@@ -157,6 +157,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.packets_sent += more.packets_sent;
     total.messages_sent += more.messages_sent;
     total.object_hops += more.object_hops;
+    total.detoured += more.detoured;
     total.relays += more.relays;
     total.parked += more.parked;
     total.revocations += more.revocations;

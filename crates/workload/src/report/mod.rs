@@ -210,6 +210,7 @@ pub fn counters(counters: &harbor_core::inspect::Counters) -> BTreeMap<String, u
         ("packets_sent", counters.packets_sent),
         ("messages_sent", counters.messages_sent),
         ("object_hops", counters.object_hops),
+        ("detoured", counters.detoured),
         ("relays", counters.relays),
         ("parked", counters.parked),
         ("revocations", counters.revocations),

@@ -1,0 +1,163 @@
+//! Going round a link that stands still.
+//!
+//! Every round waits for every link between hubs, and there are hundreds. One lost segment stops a TCP connection
+//! for 200 ms, and so would stop every commit. So a role holder that misses a busy peer asks it, by way of a
+//! third node, for copies of its packets, which come back the same way. `journal/detours.md` has the measurements.
+//!
+//! Invariant: a copy is opened only if it is the very packet that its link owes next, and the original is then
+//! dropped. So parts see what they would have seen anyway, only sooner, and any detour may be lost.
+
+use crate::io::Io;
+use crate::post::{Batch, Body};
+use crate::views::View;
+use crate::{Effect, NodeId, Packet, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// After this many packets in quick succession, a peer's silence means something.
+const BUSY: u32 = 8;
+/// If more links than this stand still at once, the trouble is with a node, and copies would only add to it.
+const MOST_AT_ONCE: usize = 3;
+/// A peer that has had nothing to copy this often has simply fallen quiet.
+const FRUITLESS_ASKS: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct Detours {
+    heard: BTreeMap<NodeId, Pulse>,
+    sent: BTreeMap<NodeId, Trail>,
+    next_look: Time,
+}
+
+/// Goes from one role holder to another by way of a third.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Detour {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub errand: Errand,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Errand {
+    /// Send copies from this packet on, for a little while.
+    Ask {
+        number: u64,
+    },
+    Copy {
+        number: u64,
+        messages: Batch,
+    },
+}
+
+/// How a peer's packets have been coming over its own link.
+#[derive(Default)]
+struct Pulse {
+    last: Time,
+    streak: u32,
+    /// When it was last asked, and by which way.
+    asked: Option<(Time, NodeId)>,
+    /// Since a copy last came.
+    asks: u32,
+}
+
+/// What a peer has been sent lately.
+#[derive(Default)]
+struct Trail {
+    packets: VecDeque<(Time, u64, Batch)>,
+    /// By which way it wants copies, and until when.
+    copying: Option<(NodeId, Time)>,
+}
+
+/// How long a busy link may be silent. `None` if this node takes no detours in this view.
+pub(crate) fn patience(io: &Io, view: &View) -> Option<Duration> {
+    io.settings.timing.detour_after.filter(|_| view.cells.len() >= 3 && view.holders.contains_key(&io.me))
+}
+
+impl Detours {
+    pub fn note_heard(&mut self, now: Time, patience: Duration, from: NodeId) {
+        let pulse = self.heard.entry(from).or_default();
+        let streak = if now - pulse.last < patience { pulse.streak.saturating_add(1) } else { 1 };
+        *pulse = Pulse { last: now, streak, ..Pulse::default() };
+    }
+
+    pub fn note_copy(&mut self, from: NodeId) {
+        self.heard.entry(from).or_default().asks = 0;
+    }
+
+    pub fn note_sent(&mut self, io: &mut Io, to: NodeId, number: u64, messages: &Batch) {
+        let trail = self.sent.entry(to).or_default();
+        trail.packets.push_back((io.now, number, messages.clone()));
+        if let Some((via, _)) = trail.copying {
+            send(io, via, to, Errand::Copy { number, messages: messages.clone() });
+        }
+    }
+
+    pub fn answer(&mut self, io: &mut Io, patience: Duration, asker: NodeId, via: NodeId, first: u64) {
+        let others = self.sent.iter().filter(|&(&peer, trail)| peer != asker && trail.copying.is_some());
+        let has_room = others.count() < MOST_AT_ONCE;
+        let Some(trail) = self.sent.get_mut(&asker).filter(|_| has_room) else { return };
+        let Some(start) = trail.packets.iter().position(|&(_, number, _)| number == first) else { return };
+        let until = io.now + patience * 2;
+        if trail.copying.replace((via, until)).is_none_or(|(former, _)| former != via) {
+            io.reached("post: packets take a detour");
+            for (_, number, messages) in trail.packets.range(start..) {
+                send(io, via, asker, Errand::Copy { number: *number, messages: messages.clone() });
+            }
+        }
+    }
+
+    /// Returns when it next needs a call. An idle node needs none.
+    pub fn tick(&mut self, io: &mut Io, patience: Duration, view: &View) -> Time {
+        if io.now >= self.next_look {
+            self.next_look = io.now + patience / 5;
+            self.forget(io, patience);
+            self.ask_the_silent(io, patience, view);
+        }
+        if self.heard.is_empty() && self.sent.is_empty() { Time::NEVER } else { self.next_look }
+    }
+
+    /// A packet is kept for as long as the last ask for it may take to come.
+    fn forget(&mut self, io: &Io, patience: Duration) {
+        let memory = patience * (FRUITLESS_ASKS + 1) + io.settings.timing.widest_rtt * 2;
+        self.sent.retain(|_, trail| {
+            while trail.packets.pop_front_if(|(sent, ..)| io.now - *sent > memory).is_some() {}
+            trail.copying.take_if(|(_, until)| *until <= io.now);
+            !trail.packets.is_empty()
+        });
+        self.heard.retain(|_, pulse| {
+            io.now - pulse.last < patience || (pulse.streak >= BUSY && pulse.asks < FRUITLESS_ASKS)
+        });
+    }
+
+    fn ask_the_silent(&mut self, io: &mut Io, patience: Duration, view: &View) {
+        let now = io.now;
+        let is_silent = |pulse: &Pulse| now - pulse.last >= patience;
+        if self.heard.values().filter(|pulse| is_silent(pulse)).count() > MOST_AT_ONCE {
+            return self.heard.retain(|_, pulse| !is_silent(pulse));
+        }
+        for (&peer, pulse) in self.heard.iter_mut().filter(|(_, pulse)| is_silent(pulse)) {
+            let via = match pulse.asked {
+                Some((asked, _)) if now - asked < patience => continue,
+                Some((_, via)) if pulse.asks == 0 => via,
+                _ => pick_a_way(io, view, peer),
+            };
+            (pulse.asked, pulse.asks) = (Some((now, via)), pulse.asks + 1);
+            send(io, via, peer, Errand::Ask { number: io.post.expected_from(peer) });
+        }
+    }
+}
+
+/// Any other hub will do, but one in the same site as either end adds least to the way.
+fn pick_a_way(io: &mut Io, view: &View, peer: NodeId) -> NodeId {
+    let site =
+        |id| view.members.binary_search_by_key(&id, |member| member.id).map(|at| view.members[at].site);
+    let ends = [io.me, peer];
+    let hubs = view.cells.iter().map(|cell| cell.hub).filter(|hub| !ends.contains(hub));
+    let (near, far): (Vec<_>, Vec<_>) = hubs.partition(|&hub| ends.map(site).contains(&site(hub)));
+    io.rng.choice(if near.is_empty() { far } else { near }).expect("there are three hubs")
+}
+
+fn send(io: &mut Io, via: NodeId, to: NodeId, errand: Errand) {
+    let body = Body::Detour { view: io.post.view(), detour: Detour { from: io.me, to, errand } };
+    io.effects.push(Effect::Send(via, Packet { sender: io.incarnation, body }));
+}
