@@ -100,6 +100,8 @@ beside the part's own.
 | 12 | `TRYAGAIN` on the majority's side, after a run of views that never opened (seeds 3038557, 4070853, 4107815, 4122853, 5146685 and 6053622, at d4bd3de) | A member gave up after so long without a *commit*, but the promise is about being *cut off*. Bug 6's fix covered one long recovery, and not many short ones | Its patience starts afresh whenever its hub welcomes it to a view while it hears a leader |
 | 13 | `UNKNOWN` on the leader itself (4064372) | Its hub's links were slow, and never silent. It fenced the member again and again | [A slow holder is replaced](slow-nodes.md) |
 | 14 | A time limit that the body had not earned (4005510, 4153428, 4197979, 5145055, 6161270) | Its clock began at the input that let it run, but the body began only at the node's next poll. All five bodies were within 2% of the limit | It is charged from the first patrol that finds it running |
+| 15 | A transaction still open after five minutes (7051286) | The rival `backoff` may sleep for 2,048 attempts' time, which between distant sites is six minutes | A minute at most |
+| 16 | `UNKNOWN` on the majority's side (8008192) | A hub's links were too slow for a turn of 2 ms, and not slow enough to cost it its role. It attached and fenced the member in turn, and bug 12's fix did not count that as contact | It does |
 
 We checked bugs 12 and 14 by putting only those two fixes on d4bd3de: their eleven seeds then pass, and 4064372 still fails.
 
@@ -119,10 +121,11 @@ Each ran on the code of its hour, with the fixes before it. One saw a wrong answ
 | 60,000..90,000 | 12.4 million | 1: bug 6 again |
 | 90,000..120,000 | 12.4 million | 3: bug 9, and two of the harness's own |
 | 108,000 more, in three runs | | None |
-| 3,000,000..3,201,600 | 82 million | 3: bugs 10 and 11, and one that is open |
-| 4,000,000..4,201,600 | about as many | 11: bug 10 four times, and seven that are open |
-| 5,000,000..5,201,600, after the fixes | about as many | 2 that are open |
-| 6,008,400..6,201,600, at d408485 | | 2 that are open |
+| 3,000,000..3,201,600 | 82 million | 3: bugs 10 and 11, and bug 12 |
+| 4,000,000..4,201,600 | about as many | 11: bug 10 four times, and bugs 12 to 14 |
+| 5,000,000..5,201,600, after the fixes | about as many | 2: bugs 12 and 14 |
+| 6,008,400..6,201,600, at d408485 | | 2: bugs 12 and 14 |
+| 7,000,000..7,100,000, with those fixed and the narrower excuse | 41 million | 1: bug 15 |
 
 To repeat one: `harbor sim --seeds 10000..60000`. It lists the rare paths that were reached.
 

@@ -29,7 +29,7 @@ The leader sees everybody through its own links, and judged them by fixed times.
 The *usual delay* is the median, over all voters that are not down, of the last round trip or the present silence. A minority cannot move it.
 - A node is down once it has been silent for the timeout **plus** the usual delay.
 - A node *lags* if its round trip is over 100 ms longer than that. The leader lags if the usual delay itself is over 100 ms.
-- A node that lags gets no role. A holder that has lagged for 0.8 s ends the view, and a leader hands over, to a node that is as far away as *most*.
+- A node that lags by even half that gets no new role, so that one near the limit does not gain and lose it in turn. A holder that has lagged for 0.8 s ends the view, and a leader hands over (after 2 s, at 600 nodes), to a node that is as far away as *most*.
 - **A link is late by the same every time, and a busy node is not:** it answers several heartbeats at once. So lag counts only while the
   longest answer is within 1.5 times the shortest. That is what lets slowness end a view on a machine that may be saturated.
 - Where every link is slow, each leader thinks that it is the one. A node that has given way does not again for 16 s, and a leader that
@@ -54,6 +54,9 @@ Real processes, by the audit, on a 32-core Xeon virtual machine that was busy wi
 | `--nodes 9 --seed 8217` | 14.2 s | 3.2 s | All kept |
 | `--nodes 24 --seed 8221` | 15.5 s | 2.0 s | All kept |
 | `--nodes 60 --seed 7123` | 17.3 s | 2.1 s; 1.8 s | We cut the first run off at 88 s, before its verdict. The second had only the first eight episodes, the slow one among them: all kept |
+
+**A saturated machine** did not set it off. In three runs of 600 processes at 150,000 transactions a second, single answers of role holders were up to 331 ms late,
+but none was steadily late for even 140 ms. With the machine also full of other work, at a third of the rate, none was for 400 ms. Those runs were of half a minute each.
 
 ## Still weak
 - A holder that is slow by less than 100 ms a round trip, or erratically, keeps its role, and slows everybody.

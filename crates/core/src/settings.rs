@@ -109,6 +109,11 @@ impl Default for Timing {
 }
 
 impl Timing {
+    /// The slowest link between a member and its hub that is waited for.
+    pub(crate) fn longest_round_trip(&self) -> Duration {
+        self.suspect_after * 3
+    }
+
     /// Paces for a cluster of `nodes`, of which `neighbours` share this node's `cores` and its disk.
     /// Every packet and every sync wakes a process, so the more crowded a machine, the more it must batch.
     pub fn paced_for(nodes: usize, neighbours: usize, cores: usize) -> Timing {

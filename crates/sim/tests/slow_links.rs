@@ -85,3 +85,25 @@ fn where_every_link_is_slow_the_view_stays_and_leaders_seldom_change() {
     assert_eq!(story.view().id, view);
     assert!(story.reached("views: elected") < 15, "{:?}", story.counters().rare);
 }
+
+#[test]
+fn a_link_too_slow_for_any_turn_costs_one_fencing() {
+    let mut story = Story::with(Setup::new(5).with(|settings| settings.timing.turn_deadline = ms(1)));
+    let (hub, member) = story.hub_and_member();
+    // Too little to cost the hub its role.
+    story.slow(hub, ms(40));
+    for _ in 0..5 {
+        assert_eq!(story.commit(member, txn().add("berth", 1)).trace.retries, 0);
+    }
+    assert_eq!(story.counters().fencings, 1);
+}
+
+#[test]
+fn a_minority_that_stays_slow_costs_one_view_and_soon_holds_nobody_up_for_long() {
+    let mut story = Story::with(Setup::new(9).spread(3, 1));
+    let (slow, view) = (minority(&story, true), story.view().id);
+    slow.iter().for_each(|&id| story.slow(id, ms(300)));
+    let wait = longest_wait(&mut story, &slow, ms(30_000));
+    assert!(wait < BEARABLE, "{wait:?}");
+    assert_eq!(story.view().id.0, view.0 + 1);
+}

@@ -31,6 +31,10 @@ pub(crate) enum ToHub {
     Return(ObjectId),
     Unpin(TxnId),
     Pong,
+    /// The answer to `Attach` took this long, which is longer than a turn may.
+    Slow {
+        round_trip_us: u32,
+    },
     /// From another hub, or from a home.
     Move {
         object: ObjectId,

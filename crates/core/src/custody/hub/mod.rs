@@ -37,6 +37,7 @@ use roster::{Roster, Seat};
 use rounds::Rounds;
 use shelf::Shelf;
 use std::sync::Arc;
+use std::time::Duration;
 use turns::Turns;
 
 pub(crate) struct Hub {
@@ -100,6 +101,9 @@ impl Hub {
                 if let Some(pin) = self.roster.unpin(seat, txn) {
                     self.parent.send_up(io, Up::Unpin(pin));
                 }
+            }
+            ToHub::Slow { round_trip_us } => {
+                self.roster.set_lag(seat, Duration::from_micros(round_trip_us.into()))
             }
             ToHub::Pong | ToHub::Attach { .. } | ToHub::Move { .. } | ToHub::Landed { .. } => {}
         }

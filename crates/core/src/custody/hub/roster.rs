@@ -7,6 +7,7 @@ use crate::custody::ToMember;
 use crate::custody::outcome::Outcome;
 use crate::directory::Ticket;
 use crate::io::Io;
+use crate::settings::Timing;
 use crate::table::{Map, Set};
 use crate::{Incarnation, NodeId, ObjectId, Time};
 use std::time::Duration;
@@ -51,6 +52,14 @@ pub(super) struct Debts {
     turns: usize,
     pub recalls: Set<ObjectId>,
     pub pins: Map<TxnId, Ticket>,
+}
+
+impl Member {
+    /// A round trip that no deadline allows for is added to each. Or else every turn would be lost, and taken again.
+    fn slowness(&self, timing: &Timing) -> Duration {
+        let lag = self.lags[0].min(self.lags[1]);
+        if lag > timing.turn_deadline / 2 { lag.min(timing.longest_round_trip()) } else { Duration::ZERO }
+    }
 }
 
 impl Debts {
@@ -158,6 +167,15 @@ impl Roster {
         last.min(before).as_micros().try_into().unwrap_or(u32::MAX)
     }
 
+    /// The member has found its link slow when it attached. That is known before any turn could show it.
+    pub fn set_lag(&mut self, seat: Seat, lag: Duration) {
+        self.at_mut(seat).lags = [lag; 2];
+    }
+
+    pub fn slowness(&self, io: &Io, seat: Seat) -> Duration {
+        self.at(seat).slowness(&io.settings.timing)
+    }
+
     pub fn recall(&mut self, io: &mut Io, seat: Seat, object: ObjectId) {
         if self.debts(io.now, seat).recalls.insert(object) {
             io.send(self.id(seat), ToMember::Recall(object));
@@ -202,12 +220,14 @@ impl Roster {
             if io.now - member.last_silence > deadline * FORGIVE_AFTER {
                 member.doublings = 0;
             }
+            let patience =
+                (deadline * 3 / 4) * (1 << member.doublings) + member.slowness(&io.settings.timing);
             match member.probed {
                 None if io.now - member.quiet_since >= deadline / 4 => {
                     member.probed = Some(io.now);
                     io.send_now(member.id, ToMember::Ping);
                 }
-                Some(probed) if io.now - probed >= (deadline * 3 / 4) * (1 << member.doublings) => {
+                Some(probed) if io.now - probed >= patience => {
                     (member.doublings, member.last_silence) =
                         (MAX_DOUBLINGS.min(member.doublings + 1), io.now);
                     silent.push(Seat(index as u16));

@@ -63,6 +63,8 @@ pub(super) struct Turn {
     hot: bool,
     admitted: Time,
     pub granted: Time,
+    /// What its member's link adds to its deadline.
+    slowness_us: u32,
     last_arrival: Time,
 }
 
@@ -120,6 +122,7 @@ impl Turns {
             hot: false,
             admitted: Time(0),
             granted: Time(0),
+            slowness_us: 0,
             last_arrival: Time(0),
         };
         self.turns.insert(number, turn);
@@ -233,6 +236,7 @@ impl Turns {
     fn grant(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
         let turn = self.turns.get_mut(&number).expect("a turn that is granted is open");
         (turn.stage, turn.granted) = (Stage::Granted, io.now);
+        turn.slowness_us = roster.slowness(io, turn.seat).as_micros() as u32;
         roster.lend_turn(io.now, turn.seat);
         let (id, member) = (GrantId { turn: number, attempt: turn.attempt }, roster.id(turn.seat));
         let at_hand =
@@ -269,7 +273,8 @@ impl Turns {
                 Allowance::Long => timing.turn_deadline * 5,
                 Allowance::Full => timing.body_limit + timing.turn_deadline * 10,
             };
-            self.deadlines.insert((*turn.deadline.insert(io.now + allowed), number));
+            let deadline = io.now + allowed + Duration::from_micros(turn.slowness_us.into());
+            self.deadlines.insert((*turn.deadline.insert(deadline), number));
         }
     }
 

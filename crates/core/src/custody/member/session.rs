@@ -19,7 +19,8 @@ pub(super) struct Session {
     hub: Option<NodeId>,
     stage: Stage,
     attempt: u32,
-    /// When to send `Attach` next, and how long to wait after that.
+    attempted: Time,
+    /// When to send `Attach` next, and how long to wait after that. Each attempt voids the one before.
     retry: Option<(Time, Duration)>,
     last_record: u64,
     unsettled: BTreeMap<u64, TxnId>,
@@ -68,7 +69,7 @@ impl Session {
 
     pub fn join(&mut self, io: &Io, hub: NodeId) {
         self.hub = Some(hub);
-        self.retry = Some((io.now, io.settings.timing.turn_deadline));
+        self.retry = Some((io.now, io.settings.timing.longest_round_trip()));
     }
 
     /// Attaches anew. Returns whether there was a session to lose.
@@ -76,10 +77,9 @@ impl Session {
         let was_attached = self.stage != Stage::Attaching;
         if was_attached {
             self.stage = Stage::Attaching;
-            self.retry = Some((io.now + FIRST_RETRY, io.settings.timing.turn_deadline));
-        }
-        if let Some((due, _)) = &mut self.retry {
-            // The last attempt may be lost, and after a long partition the next would be seconds away.
+            self.retry = Some((io.now + FIRST_RETRY, io.settings.timing.longest_round_trip()));
+        } else if let Some((due, _)) = &mut self.retry {
+            // The last attempt may be lost, and the next would be seconds away.
             *due = (*due).min(io.now + io.settings.timing.turn_deadline);
         }
         was_attached
@@ -88,7 +88,7 @@ impl Session {
     /// Returns when it next needs a call.
     pub fn tick(&mut self, io: &mut Io) -> Time {
         if let Some((_, wait)) = self.retry.filter(|&(due, _)| due <= io.now) {
-            self.attempt += 1;
+            (self.attempt, self.attempted) = (self.attempt + 1, io.now);
             self.send(io, true, ToHub::Attach { incarnation: io.incarnation, attempt: self.attempt });
             self.retry = Some((io.now + wait, (wait * 3 / 2).min(LONGEST_RETRY)));
         }
@@ -96,11 +96,12 @@ impl Session {
     }
 
     /// Takes the hub's answer, if it is to the latest attempt.
-    pub fn confirm(&mut self, io: &Io, attempt: u32, incarnation: Incarnation) -> bool {
+    pub fn confirm(&mut self, io: &mut Io, attempt: u32, incarnation: Incarnation) -> bool {
         if self.stage != Stage::Attaching || (attempt, incarnation) != (self.attempt, io.incarnation) {
             return false;
         }
         self.retry = None;
+        self.report_slowness(io);
         if self.cut_off {
             self.note_progress();
         }
@@ -110,6 +111,15 @@ impl Session {
             self.stage = Stage::Settling;
         }
         true
+    }
+
+    /// Otherwise the hub would find out only by fencing this member, and by taking its turns away.
+    fn report_slowness(&self, io: &mut Io) {
+        let round_trip = (io.now - self.attempted).min(io.settings.timing.longest_round_trip());
+        if round_trip > io.settings.timing.turn_deadline {
+            io.reached("member: the link to its hub is slow");
+            self.send(io, false, ToHub::Slow { round_trip_us: round_trip.as_micros() as u32 });
+        }
     }
 
     pub fn settled(&mut self, io: &Io) {

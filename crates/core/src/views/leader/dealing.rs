@@ -145,9 +145,9 @@ impl Dealing {
     /// A leader that lags itself leaves this to its heir. In a retreat, there may be no quicker node to be had.
     fn has_a_slow_holder(&self, cx: &Context, deal: &Deal, watch: &Watch) -> bool {
         let span = 2 * self.patience(cx.pace);
-        !watch.has_lagged(cx.io.me, Duration::ZERO)
+        !watch.lag_of(cx.io.me).exceeds(cx.pace.lag, Duration::ZERO)
             && !self.retreat.is_on()
-            && deal.holders.keys().any(|&holder| watch.has_lagged(holder, span))
+            && deal.holders.keys().any(|&holder| watch.lag_of(holder).exceeds(cx.pace.lag, span))
     }
 
     /// Nodes that are added together should join in one view, so the first to be ready wait a little.
@@ -225,25 +225,29 @@ impl Dealing {
         let leader = state.address(cx.io.me)?;
         let allowed: Vec<_> =
             up.iter().filter(|(member, _)| self.retreat.allows(member, leader)).copied().collect();
-        // Everybody waits for a role holder. But a role is costly to move, so one late answer does not lose it.
+        // Everybody waits for a role holder. A role is harder to get than to keep, or it would go to and fro.
+        let lags = |node: NodeId| watch.lag_of(node).exceeds(cx.pace.lag, cx.pace.grace);
         let mut quick = allowed.clone();
         quick.retain(|(member, _)| {
-            let holds = state.deal().is_some_and(|deal| deal.holders.contains_key(&member.id));
-            !watch.has_lagged(member.id, if holds { cx.pace.grace } else { Duration::ZERO })
+            match state.deal().is_some_and(|deal| deal.holders.contains_key(&member.id)) {
+                true => !lags(member.id),
+                false => !watch.lag_of(member.id).exceeds(cx.pace.lag / 2, Duration::ZERO),
+            }
         });
-        let eligible = [quick, allowed, up.clone(), answering(Standing::Retiring)]
-            .into_iter()
-            .find(|l| !l.is_empty())?;
+        // Nor should a round have to wait for those who lag.
+        let storing = up.iter().filter(|(member, _)| !lags(member.id)).count();
+        let eligible =
+            [quick, allowed, up, answering(Standing::Retiring)].into_iter().find(|l| !l.is_empty())?;
         let settings = &cx.io.settings;
         Some(deal::deal(&Table {
             id: state.next_view(),
             members,
             eligible: &eligible.into_iter().map(|(member, incarnation)| (member.id, incarnation)).collect(),
-            up: up.len(),
+            up: storing,
             leader: cx.io.me,
             last: state.last_deal(),
             cell_size: settings.cell_size,
-            max_k: [settings.max_k, self.retreat.max_k(up.len())].into_iter().flatten().min(),
+            max_k: [settings.max_k, self.retreat.max_k(storing)].into_iter().flatten().min(),
             rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.pace),
             forced: state.forced,
             reason,

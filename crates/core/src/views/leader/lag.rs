@@ -3,12 +3,9 @@
 use crate::Time;
 use std::time::Duration;
 
-/// An unbroken run of answers that were all late, and by about as much.
+/// The latest unbroken run of answers that were all late by about as much.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Lag(Option<Run>);
-
-#[derive(Clone, Copy)]
-struct Run {
+pub(super) struct Lag {
     first: Time,
     last: Time,
     least: Duration,
@@ -16,21 +13,17 @@ struct Run {
 }
 
 impl Lag {
-    pub fn note(&mut self, now: Time, late_by: Duration, tolerated: Duration) {
-        let longer = self.0.map(|run| Run {
-            last: now,
-            least: run.least.min(late_by),
-            most: run.most.max(late_by),
-            ..run
-        });
-        let steady = longer.filter(|run| run.most < run.least * 3 / 2);
-        let fresh = Run { first: now, last: now, least: late_by, most: late_by };
-        self.0 = (late_by > tolerated).then(|| steady.unwrap_or(fresh));
+    pub fn note(&mut self, now: Time, late_by: Duration) {
+        let (least, most) = (self.least.min(late_by), self.most.max(late_by));
+        *self = match most < least * 3 / 2 {
+            true => Lag { last: now, least, most, ..*self },
+            false => Lag { first: now, last: now, least: late_by, most: late_by },
+        };
     }
 
-    /// With no `span`, whether the last answer was late.
-    pub fn has_lasted(&self, span: Duration) -> bool {
-        self.0.is_some_and(|run| run.last - run.first >= span)
+    /// Whether it has been late by more than `by` for `span`. With no span, one answer is enough.
+    pub fn exceeds(&self, by: Duration, span: Duration) -> bool {
+        (self.least + self.most) / 2 > by && self.last - self.first >= span
     }
 }
 
@@ -41,12 +34,8 @@ mod tests {
     fn lasts_a_second(late_by_ms: impl Fn(u64) -> u64) -> bool {
         let mut lag = Lag::default();
         (0..200).any(|beat| {
-            lag.note(
-                Time(beat * 50_000),
-                Duration::from_millis(late_by_ms(beat)),
-                Duration::from_millis(100),
-            );
-            lag.has_lasted(Duration::from_secs(1))
+            lag.note(Time(beat * 50_000), Duration::from_millis(late_by_ms(beat)));
+            lag.exceeds(Duration::from_millis(100), Duration::from_secs(1))
         })
     }
 

@@ -156,7 +156,7 @@ impl Leader {
     pub fn is_too_slow(&self, cx: &Context) -> bool {
         // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
         let span = (2 * cx.pace.patience).max(4 * cx.pace.slow_beat);
-        cx.now >= self.stays_until && self.watch.has_lagged(cx.io.me, span)
+        cx.now >= self.stays_until && self.watch.lag_of(cx.io.me).exceeds(cx.pace.lag, span)
     }
 
     fn has_majority(&self, seating: &Seating, counts: impl Fn(Seat, &Peer) -> bool) -> bool {

@@ -39,7 +39,7 @@ pub(super) struct Peer {
     slowest: Duration,
     /// That of the last heartbeat that it answered.
     round_trip: Duration,
-    pub lag: Lag,
+    lag: Lag,
     pub down_since: Option<Time>,
     pub rank: Rank,
 }
@@ -185,7 +185,7 @@ impl Watch {
     pub fn note_round_trip(&mut self, cx: &Context, node: NodeId, sent: Time) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.round_trip = cx.now - sent;
-            peer.lag.note(cx.now, peer.round_trip.saturating_sub(self.usual_delay), cx.pace.lag);
+            peer.lag.note(cx.now, peer.round_trip.saturating_sub(self.usual_delay));
         }
     }
 
@@ -202,12 +202,12 @@ impl Watch {
             }
         }
         if let Some(me) = self.peers.get_mut(&cx.io.me) {
-            me.lag.note(cx.now, self.usual_delay, cx.pace.lag);
+            me.lag.note(cx.now, self.usual_delay);
         }
     }
 
-    pub fn has_lagged(&self, node: NodeId, span: Duration) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.lag.has_lasted(span))
+    pub fn lag_of(&self, node: NodeId) -> Lag {
+        self.peers.get(&node).map(|peer| peer.lag).unwrap_or_default()
     }
 
     /// Whether it is about as far away as most. One that is nearer may share the leader's slow link.

@@ -1,0 +1,64 @@
+# The stall at a view change
+
+## The problem
+When a role holder fails under the main job (`role-fails.toml`), no transaction of another node should wait over 1 s, and p99 should be
+normal within 3 s. At full rate we had measured 1.8 s for a killed hub and 3.9 s for a paused root ([one machine](one-machine.md)).
+The simulator, which charges nothing for processor time, needs 0.49 s for the root. So most of the stall was not the protocol's.
+
+All runs here: 600 processes on a 32-core Xeon virtual machine with one disk, which other work used at a lower priority. The file is
+shortened to 29 s, with its faults 11 s apart, and each figure is of a single run. Every run verified.
+
+## Where the time went
+We had every node print the time of each step. At full rate, in milliseconds:
+
+| Step | Hub killed | Root paused |
+|---|---|---|
+| Noticing: a broken link and a quarter of the timeout, or all of it | 115 | 415 |
+| Raft commits the view, and the median member enters it | 87 | 114 |
+| Seal and reports, until the root has its plan | 42 | 35 |
+| Homes load, and carry the tail (none; one round) | 10 | 52 |
+| Raft commits the cut, and the median member is live | 68 | 52 |
+| The median member attaches and settles | 52 | 8 (but the slowest tenth: 290) |
+| **From there to its first acknowledgement** | **305** | **491** |
+| ... and to the last that had waited, on the slowest members | 1,115 | 1,769 |
+
+Dropping the old roles' tables does not show: another thread does it. We had expected to find the time in Raft, with its 600 syncs for
+each entry, or in the recovery. Together they take a quarter of a second. **The rest was the backlog.** All members sent some 90,000 waiting
+transactions at once. A transaction takes several hops, and at each it queued behind all the others, so the oldest ended little sooner than the youngest.
+The burst also made ordinary objects look congested, and the scheduler parked their requests.
+
+## Options
+| | Verdict |
+|---|---|
+| A shorter timeout | No. With no fault, a holder's answer came 331 ms late in one run and 327 in the next, against a limit of 404 |
+| Serve before the cut commits | It would save 50 ms, and complicate the argument for safety. Not built |
+| Replay the backlog at a fixed multiple of its rate of arrival | Too fast for a full machine and needlessly slow for an idle one. Not built |
+| A window alone | It could fill with transactions that wait for one hot object, and hold up all others. Not built |
+| **A window, oldest first, and for each transaction a time at which it goes anyway** | `custody/member/backlog.rs` |
+
+The window is each member's share of 8,192: at 600 nodes 14, about twice what it usually has under way. A cluster that serves first come,
+first served, and has anything to spare, makes nobody wait longer than the oldest. The times guarantee that much even if the window is blocked, and end all holding back within 3 s.
+
+We also gave the leader the same `nice` as a role holder. It had had a plain member's share of a full machine, while it wrote to 600 links in turn.
+
+## Measured
+The longest wait of a transaction on another node, in seconds. None was refused, and no view changed without cause.
+
+| 600 nodes, full rate | Hub killed | Root paused | Leader killed |
+|---|---|---|---|
+| Before | 1.48 | 2.53 | 0.84 |
+| The leader's `nice` alone | 1.01 | 1.88 | 0.36 |
+| **And the backlog in order** | **0.69** | **0.91** | 0.27 |
+
+In that last run, p99 was back at its usual 110 to 140 ms in the fourth second after each fault. Requests parked fell from 1,416 to 2.
+
+| With both | Hub killed | Root paused | Leader killed |
+|---|---|---|---|
+| 1,000 nodes, two thirds of the rate | 0.86 | 1.31 | 0.52 |
+| 40 ms between sites, a third of the rate | 0.96 | 1.34 | 0.27 |
+
+With 40 ms between sites, the full rate is too much even before any fault: a fifth of it was refused.
+
+## The price
+A node that was itself paused, and wakes to a new view, sends its own backlog through the same window, though it is alone in having one. The paused
+root committed again 2.0 s after it woke, where it had taken 0.3 s.
