@@ -101,7 +101,7 @@ beside the part's own.
 | 13 | `UNKNOWN` on the leader itself (4064372) | Its hub's links were slow, and never silent. It fenced the member again and again | [A slow holder is replaced](slow-nodes.md) |
 | 14 | A time limit that the body had not earned (4005510, 4153428, 4197979, 5145055, 6161270) | Its clock began at the input that let it run, but the body began only at the node's next poll. All five bodies were within 2% of the limit | It is charged from the first patrol that finds it running |
 | 15 | A transaction still open after five minutes (7051286) | The rival `backoff` may sleep for 2,048 attempts' time, which between distant sites is six minutes | A minute at most |
-| 16 | `UNKNOWN` on the majority's side (8008192) | A hub's links were too slow for a turn of 2 ms, and not slow enough to cost it its role. It attached and fenced the member in turn, and bug 12's fix did not count that as contact | It does |
+| 16 | `UNKNOWN` on the majority's side (8008192) | A hub's links were too slow for a turn of 2 ms, and not slow enough to cost it its role. It attached and fenced the member in turn | A member [tells its hub](slow-nodes.md#what-our-first-version-hid) that the link is slow |
 
 We checked bugs 12 and 14 by putting only those two fixes on d4bd3de: their eleven seeds then pass, and 4064372 still fails.
 
@@ -126,6 +126,7 @@ Each ran on the code of its hour, with the fixes before it. One saw a wrong answ
 | 5,000,000..5,201,600, after the fixes | about as many | 2: bugs 12 and 14 |
 | 6,008,400..6,201,600, at d408485 | | 2: bugs 12 and 14 |
 | 7,000,000..7,100,000, with those fixed and the narrower excuse | 41 million | 1: bug 15 |
+| 116,000 from 8,000,000 | 48 million | 1: bug 16 |
 
 To repeat one: `harbor sim --seeds 10000..60000`. It lists the rare paths that were reached.
 

@@ -35,19 +35,35 @@ The *usual delay* is the median, over all voters that are not down, of the last 
 - Where every link is slow, each leader thinks that it is the one. A node that has given way does not again for 16 s, and a leader that
   lags ends no view for slowness. The leadership then moves a few times a minute, and the view stays.
 
+## What our first version hid
+It had no wait over 3.5 s in the map, and passed the audit. Then we ran the map for 30 s in place of 12, and looked at the slow nodes' own waits: up to 50 s, and up to 10 view changes.
+- **An improving view raised k on the strength of slow members.** Hubs then took those for silent and complained, and k went down again. Now a node that lags does not count towards k.
+- That ended the view changes, and *healthy* waits rose to 9 s, or 17 in longer runs. The view changes had been keeping the slow members out. A slow member needed 6 s to be served
+  at all: each attempt to attach voided the one in flight, and its hub fenced it until the doubling of its patience sufficed. Then its whole backlog came at once, and every first turn was revoked.
+
+| Tried, on 9 nodes at 300 ms for 30 s | Longest healthy wait |
+|---|---|
+| Add the round trip that a hub has seen in past turns to a turn's deadline | 16.7 s. It sees none until a turn has survived |
+| Also wait 1.2 s for the answer to an attachment | 12.6 s |
+| **Also have the member time that answer, and tell the hub.** It adds that to every deadline, and the scheduler knows the member for a laggard from its first request | **2.2 s**, with no turn revoked |
+| Also pace the slow member's backlog over 24 s | 2.6 s. Not kept |
+
 ## Measured
 The longest wait of a healthy node, in seconds, in the simulator: the worst of the 20 runs in each cell.
 
 | Added to links | With the leader: before | after | Without it: before | after |
 |---|---|---|---|---|
-| 60 ms | 2.2 | 2.0 | 1.9 | 1.6 |
-| 150 ms | 7.7 | 2.3 | 21.0 | 3.5 |
-| 225 ms | 18.3 | 2.0 | 5.0 | 2.7 |
-| 300 ms | 19.0 | 3.3 | 2.2 | 3.3 |
+| 60 ms | 2.2 | 1.5 | 1.9 | 1.2 |
+| 150 ms | 7.7 | 1.8 | 21.0 | 1.7 |
+| 225 ms | 18.3 | 3.1 | 5.0 | 3.1 |
+| 300 ms | 19.0 | 8.3 | 2.2 | 4.9 |
+
+Each run now has one view change at most. What is left at 300 ms is no stall, but a line: the slow nodes' turns keep 11 of the 17 objects busy.
+The old code looks better in one cell only because its slow nodes got no turns yet (see below).
 
 A leader that turns slow by itself now costs no view at all. At 3 nodes and 225 ms, the longest wait went from 17 s to 64 ms.
 
-Real processes, by the audit, on a 32-core Xeon virtual machine that was busy with other work. One run each, three at a time.
+Real processes, by the audit, on a 32-core Xeon virtual machine that was busy with other work. One run each, three at a time, of the first version.
 
 | `harbor-audit local` | The majority commits after: before | after | Verdict after |
 |---|---|---|---|
@@ -60,4 +76,5 @@ but none was steadily late for even 140 ms. With the machine also full of other 
 
 ## Still weak
 - A holder that is slow by less than 100 ms a round trip, or erratically, keeps its role, and slows everybody.
-- Slow members still count towards k, so a commit may wait for one slow round trip. Leaving them out could mean k = 1, which costs far more.
+- Members that turn slow and hold no role count towards k until the next view, so a commit may wait for one slow round trip.
+- A slow member's turn keeps its objects from everybody for a round trip. Only hot objects are shielded from that.

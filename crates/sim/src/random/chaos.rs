@@ -333,7 +333,7 @@ impl Chaos {
         for fault in self.active.extract_if(.., |fault| fault.until <= now).collect::<Vec<_>>() {
             self.undo(world, fault);
         }
-        // A node with a rotten disk takes itself for whole, until it restarts and reads it.
+        // A node with a rotten disk takes itself for whole, until a scrub or its restart finds the rot.
         let is_struck = |id| self.active.iter().any(|fault| fault.nodes.contains(&id));
         self.emptied.retain(|&id| is_struck(id) || !world.is_whole(id));
         for id in self.membership.observe(world, self.evicts) {

@@ -1,3 +1,5 @@
+//! Starting when no Raft group is left: whom it waits for, and when it refuses.
+
 use super::harness::{Cluster, Disk, members, ms};
 use crate::views::Command;
 

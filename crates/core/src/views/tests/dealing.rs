@@ -1,3 +1,5 @@
+//! Who gets which role.
+
 use super::harness::members;
 use crate::views::deal::{Deal, Table, deal};
 use crate::views::{Member, Reason};

@@ -1,3 +1,5 @@
+//! Role holders and leaders that crash, pause or are cut off, and what each costs in views.
+
 use super::harness::{Cluster, Disk, members, ms};
 use crate::NodeId;
 use crate::views::Command;

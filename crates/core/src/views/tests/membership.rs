@@ -1,3 +1,5 @@
+//! Adding, removing and evicting members, with faults in between.
+
 use super::harness::{Cluster, Disk, members, ms};
 use crate::NodeId;
 use crate::views::Command;
