@@ -50,7 +50,8 @@ for each row, so compare only within a row. Medians, with their ranges ([every r
 A page makes its node ask about 750 questions a second, and each opened a connection. A comment said that idle connections would cost more
 than they saved; nobody had measured it. With them kept, the cost is lost in the runs' own spread of 3%: the minus sign is noise, not a gain.
 Watching costs the same at any rate, so its share at the full rate should be smaller. The counting itself cannot be switched off, and is in both columns.
-Scraping still opens a connection each time in this experiment, and TLS was off.
+Scraping still opens a connection each time in this experiment, and TLS was off. The glances between surveys (below) came after it, and add about
+90 questions a second whose cost we have not measured.
 
 Under load `hot_objects` also walks a role holder's waiting
 transactions, once a survey. What a transaction itself pays is a few additions to plain integers. A node that has
