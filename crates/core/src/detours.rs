@@ -17,8 +17,6 @@ use std::time::Duration;
 
 /// After this many packets in quick succession, a peer's silence means something.
 const BUSY: u32 = 8;
-/// If more links than this stand still at once, the trouble is with a node, and copies would only add to it.
-const MOST_AT_ONCE: usize = 3;
 /// A peer that has had nothing to copy this often has simply fallen quiet.
 const FRUITLESS_ASKS: u32 = 3;
 
@@ -94,7 +92,7 @@ impl Detours {
 
     pub fn answer(&mut self, io: &mut Io, patience: Duration, asker: NodeId, via: NodeId, first: u64) {
         let others = self.sent.iter().filter(|&(&peer, trail)| peer != asker && trail.copying.is_some());
-        let has_room = others.count() < MOST_AT_ONCE;
+        let has_room = is_few(others.count() + 1, self.sent.len());
         let Some(trail) = self.sent.get_mut(&asker).filter(|_| has_room) else { return };
         let Some(start) = trail.packets.iter().position(|&(_, number, _)| number == first) else { return };
         let until = io.now + patience * 2;
@@ -132,14 +130,16 @@ impl Detours {
     fn ask_the_silent(&mut self, io: &mut Io, patience: Duration, view: &View) {
         let now = io.now;
         let is_silent = |pulse: &Pulse| now - pulse.last >= patience;
-        if self.heard.values().filter(|pulse| is_silent(pulse)).count() > MOST_AT_ONCE {
+        if !is_few(self.heard.values().filter(|pulse| is_silent(pulse)).count(), self.heard.len()) {
             return self.heard.retain(|_, pulse| !is_silent(pulse));
         }
+        let silent =
+            Vec::from_iter(self.heard.iter().filter(|(_, pulse)| is_silent(pulse)).map(|(&peer, _)| peer));
         for (&peer, pulse) in self.heard.iter_mut().filter(|(_, pulse)| is_silent(pulse)) {
             let via = match pulse.asked {
                 Some((asked, _)) if now - asked < patience => continue,
                 Some((_, via)) if pulse.asks == 0 => via,
-                _ => pick_a_way(io, view, peer),
+                _ => pick_a_way(io, view, peer, &silent),
             };
             (pulse.asked, pulse.asks) = (Some((now, via)), pulse.asks + 1);
             send(io, via, peer, Errand::Ask { number: io.post.expected_from(peer) });
@@ -147,14 +147,20 @@ impl Detours {
     }
 }
 
-/// Any other hub will do, but one in the same site as either end adds least to the way.
-fn pick_a_way(io: &mut Io, view: &View, peer: NodeId) -> NodeId {
+/// If most of a node's links stand still, the trouble is with the node, and copies would only add to it.
+fn is_few(stalled: usize, links: usize) -> bool {
+    stalled <= links.div_ceil(2)
+}
+
+/// Any other hub will do. Best is one that is heard, in the same site as either end.
+fn pick_a_way(io: &mut Io, view: &View, peer: NodeId, silent: &[NodeId]) -> NodeId {
     let site =
         |id| view.members.binary_search_by_key(&id, |member| member.id).map(|at| view.members[at].site);
     let ends = [io.me, peer];
     let hubs = view.cells.iter().map(|cell| cell.hub).filter(|hub| !ends.contains(hub));
-    let (near, far): (Vec<_>, Vec<_>) = hubs.partition(|&hub| ends.map(site).contains(&site(hub)));
-    io.rng.choice(if near.is_empty() { far } else { near }).expect("there are three hubs")
+    let (best, rest): (Vec<_>, Vec<_>) =
+        hubs.partition(|hub| !silent.contains(hub) && ends.map(site).contains(&site(*hub)));
+    io.rng.choice(if best.is_empty() { rest } else { best }).expect("there are three hubs")
 }
 
 fn send(io: &mut Io, via: NodeId, to: NodeId, errand: Errand) {

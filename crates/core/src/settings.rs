@@ -118,10 +118,10 @@ impl Timing {
     /// Every packet and every sync wakes a process, so the more crowded a machine, the more it must batch.
     pub fn paced_for(nodes: usize, neighbours: usize, cores: usize) -> Timing {
         let crowding = (neighbours as f64 / cores as f64 - 1.0).max(0.0);
-        let link_pace = Duration::from_micros(300).mul_f64(crowding).min(Duration::from_millis(4));
+        let link_pace = Duration::from_micros(450).mul_f64(crowding).min(Duration::from_millis(4));
         let mesh_pace = (link_pace * 4).min(Duration::from_millis(6));
         let for_the_disk = Duration::from_micros(60) * neighbours as u32;
-        let for_the_hubs = Duration::from_micros(10) * nodes as u32 + link_pace * 6;
+        let for_the_hubs = Duration::from_micros(10) * nodes as u32 + link_pace * 4;
         let round_pace = for_the_disk.max(for_the_hubs);
         // Within one machine no link stands still by itself.
         let detour_after = (neighbours < nodes).then(|| round_pace + Duration::from_millis(10));
