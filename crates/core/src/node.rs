@@ -10,6 +10,7 @@ use crate::ledger::{self, Cut, Ledger, Page, Scan, ScanId};
 use crate::post::{Batch, Body, Message};
 use crate::probes::Probes;
 use crate::roles::Roles;
+use crate::settings::Timing;
 use crate::views::{self, Command, Complaint, Member, View, Views};
 use crate::{Incarnation, Lane, NodeId, ObjectId, Packet, Settings, Time};
 use std::cmp::Ordering;
@@ -180,6 +181,11 @@ impl Node {
     pub fn scan(&mut self, now: Time, scan: Scan, max_objects: usize) -> ScanId {
         self.io.advance(now);
         self.ledger.scan(&mut self.io, scan, max_objects)
+    }
+
+    /// No duration affects safety, so the driver may change them at any time.
+    pub fn set_timing(&mut self, timing: Timing) {
+        self.io.settings.timing = timing;
     }
 
     pub fn command(&mut self, now: Time, command: Command) {

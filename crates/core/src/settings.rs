@@ -118,14 +118,30 @@ impl Timing {
     /// Every packet and every sync wakes a process, so the more crowded a machine, the more it must batch.
     pub fn paced_for(nodes: usize, neighbours: usize, cores: usize) -> Timing {
         let crowding = (neighbours as f64 / cores as f64 - 1.0).max(0.0);
-        let link_pace = Duration::from_micros(450).mul_f64(crowding).min(Duration::from_millis(4));
-        let mesh_pace = (link_pace * 4).min(Duration::from_millis(6));
-        let for_the_disk = Duration::from_micros(60) * neighbours as u32;
+        let link_pace = Duration::from_micros(450).mul_f64(crowding).min(Duration::from_micros(2500));
+        let for_the_disk = Duration::from_micros(53) * neighbours as u32;
         let for_the_hubs = Duration::from_micros(10) * nodes as u32 + link_pace * 4;
         let round_pace = for_the_disk.max(for_the_hubs);
-        // Within one machine no link stands still by itself.
-        let detour_after = (neighbours < nodes).then(|| round_pace + Duration::from_millis(10));
+        // Packets that leave the machine cost more, and only their links ever stand still.
+        let (mesh_pace, detour_after) = if neighbours < nodes {
+            ((link_pace * 4).min(Duration::from_millis(6)), Some(round_pace + Duration::from_millis(10)))
+        } else {
+            (link_pace * 4 / 3, None)
+        };
         Timing { link_pace, mesh_pace, round_pace, detour_after, ..Timing::default() }
+    }
+
+    /// For a machine that is short of processor time. Links cause most wake-ups, so they slow down most.
+    pub fn stretched(&self, factor: f64) -> Timing {
+        let link_pace = self.link_pace.mul_f64(factor);
+        let more = link_pace.saturating_sub(self.link_pace);
+        Timing {
+            link_pace,
+            mesh_pace: self.mesh_pace + more,
+            round_pace: self.round_pace + more * 2,
+            detour_after: self.detour_after.map(|patience| patience + more * 2),
+            ..self.clone()
+        }
     }
 }
 

@@ -98,6 +98,11 @@ impl Harbor {
         self.shared().inbox.post(Input::Timer { from, until: from + slack, callback: Box::new(callback) });
     }
 
+    /// How often a busy node wakes anyway, just now. A `slack` a little longer makes [`Harbor::at`] nearly free.
+    pub fn link_pace(&self) -> Duration {
+        Duration::from_micros(self.shared().link_pace_us.load(std::sync::atomic::Ordering::Relaxed))
+    }
+
     /// Passes an operator's word to the cluster. Watch [`Harbor::status`] and [`Harbor::view`] for its effect.
     pub fn command(&self, command: Command) {
         self.shared().visit(|driver, now| driver.node_mut().command(now, command));

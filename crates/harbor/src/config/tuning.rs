@@ -22,7 +22,7 @@ pub struct Tuning {
     pub memory_limit_mb: Option<u64>,
     pub scrub_every_s: Option<f64>,
     pub open_txns: Option<usize>,
-    /// By default, from how many nodes share this machine.
+    /// By default, from how many nodes share this machine, and how busy it is.
     pub link_pace_ms: Option<f64>,
     pub mesh_pace_ms: Option<f64>,
     pub round_pace_ms: Option<f64>,
@@ -90,6 +90,10 @@ impl Tuning {
         settings.memory_limit = self.memory_limit_mb.map(|mb| mb.saturating_mul(1 << 20));
         settings.scrub_every = self.scrub_every_s.map_or(settings.scrub_every, Duration::from_secs_f64);
         settings.limits.open_txns = self.open_txns.unwrap_or(settings.limits.open_txns);
+    }
+
+    pub(crate) fn fixes_paces(&self) -> bool {
+        self.link_pace_ms.or(self.mesh_pace_ms).or(self.round_pace_ms).is_some()
     }
 
     pub(crate) fn local_sockets(&self) -> bool {

@@ -189,6 +189,7 @@ fn lead(shared: &Arc<Shared>, driver: &mut Locked, events: &mut Events) {
         }
         let nap = driver.nap_after(looked) - shared.clock.now();
         if !nap.is_zero() {
+            driver.crew.wakeups += 1;
             MutexGuard::unlocked(driver, || std::thread::sleep(nap));
         }
         let starved = !driver.crew.bodies.is_empty() && driver.crew.threads < MAX_THREADS;
@@ -202,6 +203,7 @@ fn lead(shared: &Arc<Shared>, driver: &mut Locked, events: &mut Events) {
         }
         MutexGuard::unlocked(driver, || shared.epoll.wait(events, timeout));
         looked = shared.clock.now();
+        driver.review_paces(shared, looked);
         driver.guarded(|driver| driver.serve(events));
     }
 }

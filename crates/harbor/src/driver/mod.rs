@@ -7,6 +7,7 @@
 pub(crate) mod crew;
 mod inbox;
 mod milestones;
+mod pacer;
 pub(crate) mod runs;
 mod timers;
 
@@ -26,23 +27,25 @@ use crew::{Crew, Job, Watchdog};
 use harbor_core::ledger::{Page, ScanId};
 use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
 use milestones::Milestones;
+use pacer::Pacer;
 use parking_lot::{Condvar, Mutex};
 use runs::Runs;
 use rustc_hash::FxHashMap;
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use timers::Timers;
-
-const NAPS_IN_A_PACE: u32 = 7;
 
 /// What all threads of a node, and all handles to it, have in common.
 pub(crate) struct Shared {
     pub id: NodeId,
     pub config: Arc<Config>,
     pub timing: harbor_core::settings::Timing,
+    /// As the [`Pacer`] has it now.
+    pub link_pace_us: AtomicU64,
     pub hasher: Hasher,
     pub clock: Clock,
     pub driver: Mutex<Driver>,
@@ -74,7 +77,7 @@ pub(crate) struct Driver {
     milestones: Milestones,
     /// When the node wants its next `poll`. Every input makes that now.
     poll_at: Time,
-    nap: Duration,
+    pacer: Pacer,
     effects: Vec<Effect>,
     inputs: Vec<Input>,
 }
@@ -141,11 +144,12 @@ impl Shared {
             view_watchers: Vec::new(),
             milestones: Milestones::default(),
             poll_at: Time(0),
-            nap: timing.link_pace / NAPS_IN_A_PACE,
+            pacer: Pacer::new(&timing, config.settings.fixes_paces()),
             effects: Vec::new(),
             inputs: Vec::new(),
         };
         let shared = Arc::new(Shared {
+            link_pace_us: AtomicU64::new(timing.link_pace.as_micros() as u64),
             hasher: Hasher::new(&config.secret),
             driver: Mutex::new(driver),
             stopped: Condvar::new(),
@@ -313,13 +317,17 @@ impl Driver {
         });
     }
 
+    fn review_paces(&mut self, shared: &Shared, now: Time) {
+        if let Some(timing) = self.pacer.review(now, self.crew.wakeups) {
+            shared.link_pace_us.store(timing.link_pace.as_micros() as u64, Ordering::Relaxed);
+            self.node.set_timing(timing);
+        }
+    }
+
     /// When to look at the sockets again at the earliest, having last done so at `looked`.
-    ///
-    /// On a crowded machine each wake-up finds the caches cold, and costs more than the packet that caused it. A
-    /// role holder would have thousands a second, so it lets packets gather for a moment.
     fn nap_after(&self, looked: Time) -> Time {
         let holds_role = self.world.as_ref().is_ok_and(|world| world.net.busy);
-        if holds_role && !self.crew.has_job() { looked + self.nap } else { Time(0) }
+        if holds_role && !self.crew.has_job() { looked + self.pacer.nap() } else { Time(0) }
     }
 
     /// When the leader must next be awake.

@@ -133,9 +133,8 @@ impl Agent {
             return Ok(());
         }
         // A busy hub wakes its member once in each link pace, so most transactions can ride on that.
-        let link_pace = self.harbor.config().settings_for(self.harbor.id())?.timing.link_pace;
         let from = if restarted { clock.now() } else { Micros::MIN };
-        traffic::start(client.clone(), clock, slack.unwrap_or(link_pace.mul_f64(1.3)), from);
+        traffic::start(client.clone(), clock, slack, from);
 
         // The node reads its own counters: asking hundreds of nodes at second 0 would disturb that second.
         let (harbor, readings, end) = (self.harbor.clone(), self.readings.clone(), client.workload.end());

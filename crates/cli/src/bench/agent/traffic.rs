@@ -14,11 +14,11 @@ struct Traffic {
     arrivals: Arrivals,
     clock: Clock,
     /// How late a submission may be, to share a wake-up with other work. It counts toward the latency.
-    slack: Duration,
+    slack: Option<Duration>,
 }
 
 /// Leaves out whatever was due before `from`.
-pub fn start(client: Arc<Client>, clock: Clock, slack: Duration, from: Micros) {
+pub fn start(client: Arc<Client>, clock: Clock, slack: Option<Duration>, from: Micros) {
     let mut arrivals = Arrivals::new(&client.workload, client.seed, client.harbor.id().0.into());
     while arrivals.next_due().is_some_and(|due| due < from) {
         arrivals.next();
@@ -30,7 +30,9 @@ impl Traffic {
     fn wait(self: Box<Self>) {
         let Some(due) = self.arrivals.next_due() else { return };
         let (client, when) = (self.client.0.clone(), Instant::now() + self.clock.until(due));
-        client.harbor.at(when, self.slack, move || self.submit_what_is_due());
+        // A little more than a link's pace, so that the hub's packet usually comes first and one wake-up serves both.
+        let slack = self.slack.unwrap_or_else(|| client.harbor.link_pace().mul_f64(1.3));
+        client.harbor.at(when, slack, move || self.submit_what_is_due());
     }
 
     fn submit_what_is_due(mut self: Box<Self>) {
