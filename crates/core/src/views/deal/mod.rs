@@ -76,8 +76,7 @@ pub(super) fn deal(table: &Table) -> Deal {
     };
     deal.holders = deal.roles().map(|node| (node, table.eligible[&node])).collect();
     if dealer.holders_are_hubs {
-        let hubs = dealer.by_group(deal.holders.keys().copied());
-        deal.cells = form_cells(&groups, &hubs).into_iter().map(|(_, cell)| cell).collect();
+        dealer.make_holders_hubs(&mut deal, &groups);
     }
     deal
 }
@@ -142,10 +141,13 @@ impl<'a> Dealer<'a> {
         Some(self.give(best.id))
     }
 
-    fn by_group(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<Vec<NodeId>> {
-        let mut groups = vec![Vec::new(); self.group_roles.len()];
-        nodes.for_each(|node| groups[self.players[&node].group].push(node));
-        groups
+    /// A site's vertex goes with its last cell, which is its largest: so plain members have no extra hop to it.
+    fn make_holders_hubs(&self, deal: &mut Deal, groups: &[Vec<&Member>]) {
+        let mut hubs = vec![Vec::new(); groups.len()];
+        deal.holders.keys().for_each(|&holder| hubs[self.players[&holder].group].push(holder));
+        hubs.iter_mut().for_each(|of_group| of_group.sort_by_key(|&hub| hub != deal.root));
+        deal.cells = form_cells(groups, &hubs).into_iter().map(|(_, cell)| cell).collect();
+        deal.cells.iter().for_each(|cell| deal.sites[cell.site] = cell.hub);
     }
 
     /// Whether a holder of the last view is eligible, and has not restarted since.
