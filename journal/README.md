@@ -20,7 +20,8 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 |---|---|
 | [One machine](one-machine.md), [the baseline](baseline.md) | The main job on 32 cores |
 | [Many machines](many-machines.md) | The main job on 24, stage by stage |
-| [Peers](peers.md) | Against PostgreSQL and Redis |
+| [Peers](peers.md), [small clusters](small-clusters.md) | Nine nodes against PostgreSQL and Redis |
+| [Three copies](three-copies.md) | What the first promise costs, measured |
 | [Running bodies](running-bodies.md), [syncing](syncing.md), [tempers](tempers.md) | What a wake-up, a sync and an allocation cost |
 | [TLS](tls.md), [injected delay](injected-delay.md) | The links between nodes |
 

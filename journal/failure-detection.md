@@ -35,7 +35,7 @@ would move a second shard, and making hubs each other's deputies would double on
 after a site's absence, a planned view change moves the shards back, warm. A site or root vertex above a single cell stays on that cell's hub.
 
 A rack is not split until it has about 38 nodes. That favours latency in small clusters: on nine nodes in one rack a lone transaction took 1.1 and
-1.8 ms (median; two runs, busy machine) with one hub, and 9.4 and 2.3 ms with three. One hub does limit throughput; `cell_size` overrides it.
+1.8 ms (median; two runs, busy machine) with one hub, and 9.4 and 2.3 ms with three. One hub does limit throughput, so we later gave [small clusters](small-clusters.md) more.
 
 ## Measured
 `experiments/views/stalls.py`: real processes, 3 sites 4 ms apart, one client that commits without pause. The machine (32-core Xeon, virtual,

@@ -36,7 +36,7 @@ It was, at a sixth of the main job.
 So a cell is a rack, or about √N nodes where racks are much larger or smaller.
 
 ## Where it is wrong
-- **On nine nodes, more hubs are better.** A hub is one thread, and a small cluster has cores to spare: see [peers](peers.md).
-  The default keeps one hub for a rack, since there a lone transaction is quickest and most failures need no new view.
+- **On nine nodes, more hubs are better.** A hub is one thread, and a small cluster has cores to spare. So there,
+  [every holder of a role is a hub](small-clusters.md).
 - **A hub's death stops everybody** for a view change, and sends every object home.
 - **A hot object pays for the detour on every visit,** which is why members [relay](custody.md#the-relay-is-a-hint) those directly.

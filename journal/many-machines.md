@@ -92,5 +92,4 @@ At half the rate, one run each. Every byte is written N / k times, plus padding 
 | 100 | 201 | 6,200 | 42 | 61 |
 | 50 | 251 | 10,200 | 46 | 74 |
 
-Waiting for fewer members gains nothing, since it is hubs that are waited for. So k is two thirds of the margin, which still lets four racks go. Three plain copies would write about 2,300 bytes
-a commit, and sync on 72 nodes in place of 600; that is arithmetic, since we did not build them.
+Waiting for fewer members gains nothing, since it is hubs that are waited for. So k is two thirds of the margin, which still lets four racks go. We also built and measured [three plain copies](three-copies.md).

@@ -22,6 +22,13 @@ One transaction for each command would have to be chained to keep the order, and
 So all commands that have arrived run in one body, each in a layer of writes that is dropped if it fails. If the
 whole fails on a limit it certainly changed nothing, so we halve it and try again, until the culprit stands alone.
 
+That has a price, which we saw only under [the comparison with peers](peers.md): the deeper the pipelines, the *lower* the rate. Any two transactions of 500 keys
+shared a hot one, so 36 connections formed one line, and nine nodes ran one body at a time. Now a connection takes a quarter fewer distinct keys whenever it waited for others longer than
+for its own body and commit, down to 32, and widens again when it did not. With 4,096 scripts open the rate went from 13,000–18,000 a second to 25,000–33,000 (three runs each, on the EPYC).
+
+**Wrong guess:** that a long wait is proof of others. A lone loader waits as long for 400 cold keys, narrowed itself, and lost half its speed. So the scheduler must also have seen another
+writer in one of the transaction's lines. A connection still commits one transaction at a time, which is why 1,024 connections do half as much again as 36.
+
 ## Lists and hashes stay packed
 A key is one object, and the ledger logs whole objects, so a push costs the list's size whatever we do. We only
 avoid making it worse: items have their length on both sides, and a push or pop is one copy with no decoding.

@@ -60,6 +60,24 @@ write draws a random 64-bit mark. That leaves the key that is missing, made, and
 - **The watcher leaves a placeholder**, with a mark and an expiry. A write replaces it, a deletion leaves
   nothing, and either way the mark is gone. Only watchers pay, and ordinary expiry cleans up.
 
+## What a loop costs
+Nine nodes under [the comparison with peers](peers.md), on its AMD EPYC machine. Medians of three runs, old and new in turn; the new cluster also has [more hubs](small-clusters.md).
+
+| | Before | Now | Redis |
+|---|--:|--:|--:|
+| Peak, loops a second | 12,600 | 19,700 | 26,600 |
+| A lone loop, ms | 4.6 | 3.7 | 0.42 |
+| 3,000 loops on one key, s | 15.6 | 6.9 | 2.2 |
+| Retries a commit there | 1.0 | 0.02 | |
+
+- **A turn held its new keys only for reading.** It took the modes from the attempt that had failed. A loop with other keys beside the hot one then lost its turn
+  at `EXEC`, every time. Keys that the failed attempt did not use are now taken for writing.
+- **`WATCH` was a commit of its own.** It now shares one with the reads of its keys that arrive with it. A client that waits for the `OK` first gains nothing.
+- **`WATCH` fetched copies,** and `EXEC` then fetched the originals. A connection whose last block wrote all that it watched now fetches originals at once.
+
+A hot key still serves one loop for each durable round and trip to the client. No loop may be shown a value before it is durable, so the rounds cannot overlap.
+Redis has the same chain, with one sync on one machine in place of our round.
+
 ## What went wrong
 The first storm ended in `TRYAGAIN`. A node judged itself overloaded when even its quickest commit took a
 second, and then admitted 32 transactions; it had 33 or 34 connections, all in one line. A wait for a hot object
