@@ -102,6 +102,7 @@ beside the part's own.
 | 14 | A time limit that the body had not earned (4005510, 4153428, 4197979, 5145055, 6161270) | Its clock began at the input that let it run, but the body began only at the node's next poll. All five bodies were within 2% of the limit | It is charged from the first patrol that finds it running |
 | 15 | A transaction still open after five minutes (7051286) | The rival `backoff` may sleep for 2,048 attempts' time, which between distant sites is six minutes | A minute at most |
 | 16 | `UNKNOWN` on the majority's side (8008192) | A hub's links were too slow for a turn of 2 ms, and not slow enough to cost it its role. It attached and fenced the member in turn | A member [tells its hub](slow-nodes.md#what-our-first-version-hid) that the link is slow |
+| 17 | **A forced start left out the only disk with data** (10333250) | The forcing node waited for the log of a node that had just died, and asked nobody meanwhile. By then its wait for the others had run out, so it started alone and empty. The disk was refused as foreign, and not overwritten | That wait begins only once no log is awaited |
 
 We checked bugs 12 and 14 by putting only those two fixes on d4bd3de: their eleven seeds then pass, and 4064372 still fails.
 
@@ -127,11 +128,22 @@ Each ran on the code of its hour, with the fixes before it. One saw a wrong answ
 | 6,008,400..6,201,600, at d408485 | | 2: bugs 12 and 14 |
 | 7,000,000..7,100,000, with those fixed and the narrower excuse | 41 million | 1: bug 15 |
 | 116,000 from 8,000,000 | 48 million | 1: bug 16 |
+| 40,000 from 9,000,000 | 16 million | None |
+| 72,000 from 10,000,000, at 9b12878 | 29 million | 2: bug 17, and one that is open |
 
 To repeat one: `harbor sim --seeds 10000..60000`. It lists the rare paths that were reached.
 
 **A batch that seemed to hang** did not. Seed 6007686, at d4bd3de, draws 600 nodes, the *naive* scheduler, and 1,600 discovering bodies on
 285 objects. They commit about ten a second, after hundreds of retries each, as that rival may. It passes, in 220 simulated seconds and 330 of a processor.
+Seed 8057840 also draws 600 nodes and that scheduler; we stopped it after half an hour, and its batch of 500 is not counted above.
+
+## Still open
+Neither gives a wrong answer, and we have widened no excuse for them.
+- **10018755, at 9b12878: the harness oversteps.** It wipes 3 of 8 members at the instant that they become 8, while a newcomer is not yet whole. That is four, and Harbor
+  refuses to serve, as promised. The budget in `chaos.rs` counts a newcomer only once it has seen the new view live.
+- **A node may give up less than 7 s after it was cut off.** We ran 7,000 seeds with the faults skewed to long partial partitions. In three, a node gave up after 6.7 to 6.9 s on end
+  without its hub or the leader. Its patience had begun earlier, in a recovery that stood still, or without a leader. A hub that answered such a recovery's reports would mend the first.
+  But a cluster that refuses to serve would then hold its clients for longer, so we left it.
 
 ## A bug that it missed
 

@@ -49,8 +49,10 @@ The longest wait of a transaction on another node, in seconds. None was refused,
 | Before | 1.48 | 2.53 | 0.84 |
 | The leader's `nice` alone | 1.01 | 1.88 | 0.36 |
 | **And the backlog in order** | **0.69** | **0.91** | 0.27 |
+| Again, at 9b12878, with other changes to the network and the scheduler | 0.57 | 0.96 | 0.24 |
 
-In that last run, p99 was back at its usual 110 to 140 ms in the fourth second after each fault. Requests parked fell from 1,416 to 2.
+In the third run, p99 was back at its usual 110 to 140 ms within 3 s of each fault, and requests parked fell from 1,416 to 2. In the fourth it
+was so after the hub, but after the root it stayed near 450 ms until 5 s had passed, which **misses** the target.
 
 | With both | Hub killed | Root paused | Leader killed |
 |---|---|---|---|

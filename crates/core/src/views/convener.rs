@@ -124,10 +124,12 @@ impl Convener {
         }
         self.next_decision = cx.now + cx.pace.grace;
         self.consider(cx, own);
-        self.forced_since = force.then(|| self.forced_since.unwrap_or(cx.now));
         self.present.retain(|_, (_, heard)| cx.now - *heard < 4 * cx.pace.patience);
         self.present.insert(cx.io.me, (me(cx), cx.now));
-        if !self.fetch_better_log(cx) {
+        // Nobody is asked during a fetch. Were that time counted, a forced start could leave the best disk out.
+        let fetching = self.fetch_better_log(cx);
+        self.forced_since = (force && !fetching).then(|| self.forced_since.unwrap_or(cx.now));
+        if !fetching {
             self.decide(cx, unprompted || force || self.present.len() > 1);
         }
         self.next_decision
