@@ -22,6 +22,10 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Many machines](many-machines.md) | The main job on 24, stage by stage |
 | [Peers](peers.md), [small clusters](small-clusters.md) | Nine nodes against PostgreSQL and Redis |
 | [Three copies](three-copies.md) | What the first promise costs, measured |
+| [Pacing](pacing.md) | Naps, Unix sockets, and batching more as a machine fills |
+| [Slow tours](slow-tours.md) | Why the peaked job collapsed on real machines, and three wrong guesses |
+| [Detours](detours.md) | Going round a link that stands still |
+| [Peers](peers.md) | Against PostgreSQL and Redis |
 | [Running bodies](running-bodies.md), [syncing](syncing.md), [tempers](tempers.md) | What a wake-up, a sync and an allocation cost |
 | [TLS](tls.md), [injected delay](injected-delay.md) | The links between nodes |
 
