@@ -48,7 +48,7 @@ The rows were not all run in the same minutes. Helpings are needed, and their si
 | p99, ms | 886 | 2,029 | 6,468 |
 
 **Calm requests should wait aside, claiming nothing, until the toured one has gone by.** We built that ([the patch](../experiments/siding)).
-It was far worse: two to nine tenths were refused in four runs of eight. We think that those who waited for one object are let go
+It was far worse: in four runs of eight, two thirds or more were refused. We think that those who waited for one object are let go
 together, and form just the long line that the next toured request then meets.
 
 **The hottest object's own steps are the critical path.** We logged every turn for two seconds, and walked back along the latest cause of each.
