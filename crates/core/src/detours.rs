@@ -18,7 +18,7 @@ use std::time::Duration;
 /// After this many packets in quick succession, a peer's silence means something.
 const BUSY: u32 = 8;
 /// A peer that has had nothing to copy this often has simply fallen quiet.
-const FRUITLESS_ASKS: u32 = 3;
+const FRUITLESS_ASKS: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Detours {
@@ -91,6 +91,13 @@ impl Detours {
     }
 
     pub fn answer(&mut self, io: &mut Io, patience: Duration, asker: NodeId, via: NodeId, first: u64) {
+        // A link usually stands still both ways, and this way has just been shown to work.
+        if let Some(pulse) = self.heard.get_mut(&asker)
+            && (1..FRUITLESS_ASKS).contains(&pulse.asks)
+            && pulse.asked.is_some_and(|(_, tried)| tried != via)
+        {
+            pulse.ask(io, via, asker);
+        }
         let others = self.sent.iter().filter(|&(&peer, trail)| peer != asker && trail.copying.is_some());
         let has_room = is_few(others.count() + 1, self.sent.len());
         let Some(trail) = self.sent.get_mut(&asker).filter(|_| has_room) else { return };
@@ -116,7 +123,7 @@ impl Detours {
 
     /// A packet is kept for as long as the last ask for it may take to come.
     fn forget(&mut self, io: &Io, patience: Duration) {
-        let memory = patience * (FRUITLESS_ASKS + 1) + io.settings.timing.widest_rtt * 2;
+        let memory = patience * (FRUITLESS_ASKS / 2 + 1) + io.settings.timing.widest_rtt * 2;
         self.sent.retain(|_, trail| {
             while trail.packets.pop_front_if(|(sent, ..)| io.now - *sent > memory).is_some() {}
             trail.copying.take_if(|(_, until)| *until <= io.now);
@@ -133,23 +140,31 @@ impl Detours {
         if !is_few(self.heard.values().filter(|pulse| is_silent(pulse)).count(), self.heard.len()) {
             return self.heard.retain(|_, pulse| !is_silent(pulse));
         }
+        // A way is given time for a round trip before another is tried.
+        let tries_a_way = 1 + (io.settings.timing.widest_rtt * 2).div_duration_f32(patience) as u32;
         let silent =
             Vec::from_iter(self.heard.iter().filter(|(_, pulse)| is_silent(pulse)).map(|(&peer, _)| peer));
         for (&peer, pulse) in self.heard.iter_mut().filter(|(_, pulse)| is_silent(pulse)) {
             let via = match pulse.asked {
-                Some((asked, _)) if now - asked < patience => continue,
-                Some((_, via)) if pulse.asks == 0 => via,
+                Some((asked, _)) if now - asked < patience / 2 => continue,
+                Some((_, via)) if pulse.asks < tries_a_way => via,
                 _ => pick_a_way(io, view, peer, &silent),
             };
-            (pulse.asked, pulse.asks) = (Some((now, via)), pulse.asks + 1);
-            send(io, via, peer, Errand::Ask { number: io.post.expected_from(peer) });
+            pulse.ask(io, via, peer);
         }
     }
 }
 
-/// If most of a node's links stand still, the trouble is with the node, and copies would only add to it.
+impl Pulse {
+    fn ask(&mut self, io: &mut Io, via: NodeId, peer: NodeId) {
+        (self.asked, self.asks) = (Some((io.now, via)), self.asks + 1);
+        send(io, via, peer, Errand::Ask { number: io.post.expected_from(peer) });
+    }
+}
+
+/// If nearly all of a node's links stand still, the trouble is with the node, and copies would only add to it.
 fn is_few(stalled: usize, links: usize) -> bool {
-    stalled <= links.div_ceil(2)
+    stalled <= (links * 3).div_ceil(4)
 }
 
 /// Any other hub will do. Best is one that is heard, in the same site as either end.
