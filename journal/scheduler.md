@@ -5,7 +5,8 @@ order on one common tour. Each hot object has a window that bounds the *distance
 slow by its own fault is exiled to a tour of its own. Everything else is admitted at once, and mostly not even counted.
 
 In the simulator this meets the targets for `shift-change`, `shift-peak`, `one-berth` and `wide`. It does not keep up with
-Zipf 0.99, nor with `shift-peak` at full rate when 600 processes share 32 cores. [What is missed](#what-is-missed) says why.
+Zipf 0.99 ([why](#what-is-missed)). Real machines needed three more rules before they held `shift-peak` at full rate: those have
+[their own entry](slow-tours.md), and the figures here are from before them.
 
 ## The problem
 
@@ -131,10 +132,8 @@ stood still does not count: our first rule refused requests after a one-second s
 
 ## What is missed
 
-- **`shift-peak` at full rate on one machine.** The flat job alone nearly fills it, and a visit then waits about 4 ms for a core.
-  A lap of 600 visits takes seconds, and all toured work is done by one process at a time. On 24 machines it fails too, with 15%
-  refused: a hub there manages about 15,000 transactions a second, and the tour brings it 22,000. In the model, with slow hops, two tours
-  dealt by hash made p99 1.7 times worse, and four 2.8 times; but it does not reproduce the hub's limit, so that is not settled.
+- **A short lap on real machines.** It takes 100 ms or more: see [slow tours](slow-tours.md#what-is-left). More tours are no cure. In the model, with
+  slow hops, two dealt by hash made p99 1.7 times worse, and four 2.8 times.
 - **Zipf 0.99.** Nothing is refused in a simulated run of 4 s, but p50 is 1.5 s and p99 3.9 s, which the report calls a growing
   backlog. Nine transactions in ten are on the tour. Zipf 0.8 (49 / 259 ms) and 80 ms between sites (456 / 880 ms) hold steady.
 - **A storm five times sooner than under `fifo`.** It is about twice.

@@ -107,7 +107,7 @@ beside the part's own.
 We checked bugs 12 and 14 by putting only those two fixes on d4bd3de: their eleven seeds then pass, and 4064372 still fails.
 
 And one limit, which we did not lift: a node that reaches a majority, but for longer than `give_up_after`
-not the leader or its hub, is cut off like any other. Harbor does not route around a dead link. At first the random
+not the leader or its hub, is cut off like any other. Only links between role holders [take detours](detours.md). At first the random
 runs excused both sides of a long partial partition. Then they excused a node that had lacked its hub or the leader for 4 s in all, and
 for the rest of the run. Both were wider than the promise, as the audit pointed out. Now it must lack them for 7 s on end, and
 the excuse ends 2 s after it has them back. The seconds short of 8 are the promise's "about": a node that waits tests the cluster once a second.

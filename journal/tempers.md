@@ -52,4 +52,4 @@ So `harbor node` asks for a lower `nice` while it holds a role: −12, which did
 ([one-machine.md](one-machine.md)). That needs root or `LimitNICE`, and is silently done without otherwise.
 Making members nicer would need no privilege, but could not be undone when one of them becomes a hub. `SCHED_BATCH` needs
 none either and helps a little; we left it out because it delays each member's wake-up, and we have not measured what that
-does to a hot object's tour. A shorter time slice for role holders did not help in the one pair that we ran.
+does to a hot object's tour. A shorter time slice for role holders did not help, [then or later](pacing.md#what-we-tried).

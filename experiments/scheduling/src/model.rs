@@ -166,6 +166,7 @@ impl<'a> Model<'a> {
             priority: 0,
             age_us: 0,
             lag_us,
+            pin: None,
             guarded: None,
         };
         match self.scheduler.offer(&mut self.io, Box::new(request)) {

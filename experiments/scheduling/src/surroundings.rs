@@ -24,6 +24,8 @@ pub mod directory {
         pub priority: u8,
         pub age_us: u64,
         pub lag_us: u32,
+        #[allow(dead_code, reason = "only the directory reads it")]
+        pub pin: Option<Ticket>,
         pub guarded: Option<TxnId>,
     }
 

@@ -152,3 +152,34 @@ fn arrange_in_layers(requests: &mut [Parked]) {
         layer
     });
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+    use crate::directory::Ticket;
+
+    /// Two cells of four members each have so many requests parked. Returns the members, in the order visited.
+    fn visits(each: usize) -> Vec<u16> {
+        let request = |member: u16| {
+            let (ticket, member) = (Ticket { cell: member / 4, number: 0 }, NodeId(member));
+            let (claims, pin, guarded) = (Vec::new(), None, None);
+            Box::new(Request { ticket, member, claims, priority: 0, age_us: 0, lag_us: 0, pin, guarded })
+        };
+        let mut tour = Tour::new(None, Stop::of(&request(7)));
+        for member in (0..8).flat_map(|member| std::iter::repeat_n(member, each)) {
+            tour.park(Parked { since: Time(0), asides: 0, request: request(member) });
+        }
+        let mut visits =
+            Vec::from_iter(std::iter::from_fn(|| tour.take()).map(|parked| parked.request.member.0));
+        assert_eq!(visits.len(), 8 * each);
+        visits.dedup();
+        visits
+    }
+
+    #[test]
+    fn a_short_lap_goes_in_tree_order_and_a_long_one_in_helpings() {
+        assert_eq!(visits(HELPING / 4), [0, 1, 2, 3, 4, 5, 6, 7]);
+        assert_eq!(visits(HELPING / 2), [0, 1, 4, 5, 2, 3, 6, 7]);
+    }
+}

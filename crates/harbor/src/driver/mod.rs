@@ -99,6 +99,12 @@ impl Clock {
         Clock(Instant::now())
     }
 
+    /// It shows zero until then.
+    #[cfg(test)]
+    pub fn starting_in(span: std::time::Duration) -> Clock {
+        Clock(Instant::now() + span)
+    }
+
     pub fn now(self) -> Time {
         Time(self.0.elapsed().as_micros() as u64)
     }

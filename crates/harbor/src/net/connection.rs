@@ -21,7 +21,7 @@ const ACCEPT_AT_ONCE: usize = 64;
 const DEAF_FOR: Duration = Duration::from_millis(50);
 
 pub(super) struct Connection {
-    socket: Socket,
+    pub socket: Socket,
     /// Known from the start if we dialled, and otherwise from the greeting.
     link: Option<LinkId>,
     greeted: bool,

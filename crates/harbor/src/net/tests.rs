@@ -26,7 +26,16 @@ fn cluster() -> Config {
         site: id,
         ..NodeConfig::new(NodeId(id), "")
     };
-    Config::new(vec![node(0), node(1)])
+    let mut config = Config::new(vec![node(0), node(1)]);
+    config.settings.local_sockets = Some(false);
+    config
+}
+
+/// One cluster that talks TCP, and one that talks over Unix sockets.
+fn both_kinds() -> [Config; 2] {
+    let mut local = cluster();
+    local.settings.local_sockets = None;
+    [cluster(), local]
 }
 
 /// Packets are opaque, so this spells one out: sender, `Body::Data`, view, number, no messages.
@@ -113,8 +122,9 @@ fn one_connection_serves_both_directions() {
 
 #[test]
 fn backlogs_arrive_whole_and_in_order_when_both_dial_at_once() {
-    for tls in [false, true] {
-        let mut config = cluster();
+    for (tls, mut config) in
+        [false, true].into_iter().flat_map(|tls| both_kinds().map(|config| (tls, config)))
+    {
         let _certificates = tls.then(|| with_tls(&mut config));
         let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
         // Several times what the kernel will buffer.
@@ -129,8 +139,36 @@ fn backlogs_arrive_whole_and_in_order_when_both_dial_at_once() {
 }
 
 #[test]
-fn a_death_is_reported_and_a_restart_is_reached() {
+fn neighbours_need_no_tcp_unless_either_end_insists() {
+    let [tcp, mut local] = both_kinds();
+    local = Config { settings: local.settings, ..tcp.clone() };
+    for (caller, called, by_tcp) in [(&local, &local, false), (&tcp, &local, true), (&local, &tcp, true)] {
+        let (mut a, mut b) = (End::new(caller, 0), End::new(called, 1));
+        a.send(1);
+        run_until(&mut a, &mut b, |_, b| b.heard == [Some(1)]);
+        assert!(a.net.connections.values().all(|connection| connection.socket.remote().is_some() == by_tcp));
+    }
+}
+
+#[test]
+fn role_holders_that_both_have_something_to_say_share_one_connection() {
     let config = cluster();
+    let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    (a.net.busy, b.net.busy) = (true, true);
+    // The clock of the one that gives way stands still, so that no slow machine can wear out its patience.
+    b.clock = Clock::starting_in(Duration::from_secs(3600));
+    b.send(2);
+    a.send(1);
+    run_until(&mut a, &mut b, |a, b| a.heard == [Some(2)] && b.heard == [Some(1)]);
+    assert_eq!((a.net.connection_count(), b.net.connection_count()), (1, 1));
+}
+
+#[test]
+fn a_death_is_reported_and_a_restart_is_reached() {
+    both_kinds().into_iter().for_each(die_and_restart);
+}
+
+fn die_and_restart(config: Config) {
     let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
     a.send(1);
     run_until(&mut a, &mut b, |_, b| b.heard == [Some(1)]);
@@ -172,7 +210,10 @@ fn dialling_a_dead_peer_is_throttled() {
 
 #[test]
 fn however_links_break_nothing_is_reordered_and_no_loss_goes_untold() {
-    let mut config = cluster();
+    both_kinds().into_iter().for_each(break_links_at_random);
+}
+
+fn break_links_at_random(mut config: Config) {
     config.network = Some(Network { rtt_ms: RoundTrips { rack: 0.0, site: 0.0, wide: 0.2 }, jitter: 5.0 });
     let mut ends = [End::new(&config, 0), End::new(&config, 1)];
     ends[0].net.busy = true;

@@ -1,4 +1,4 @@
-//! Who a partial partition really cuts off. Harbor does not route around a dead link, so a node that reaches no
+//! Who a partial partition really cuts off. No member has a second way to hub or leader, so a node that reaches no
 //! leader, or not its hub, for about `give_up_after` on end may give up, until it is back. No other may.
 
 use crate::world::{Body, World};
