@@ -99,7 +99,7 @@ The model's figures leave out the ledger. What each step taught:
 
 ## Stalls, neighbours and slow members
 
-From the model ([data](../results/scheduling-model.csv)), as p99 of the wait. *Machines* has hops of about 0.4 ms with a long
+From the model ([data](../results/scheduling-model.csv), which is of the present rules and differs a little), as p99 of the wait. *Machines* has hops of about 0.4 ms with a long
 tail, and links paced at 3–6 ms.
 
 | | quiet network | machines |

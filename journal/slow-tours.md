@@ -37,7 +37,8 @@ uncounted ones looked undisturbed. Its estimate rose, the windows rose with it, 
 | The same; 1,200 | 0, 0.04% | 345 ms, 3.0 s (a view change) |
 
 The rows were not all run in the same minutes. Helpings are needed, and their size is lost in the noise. Small ones cost the hottest object more steps between cells: in the model, 200 made p99
-1.5 to 3 times worse than no limit.
+1.5 to 3 times worse than no limit. With 80 ms between sites even 600 made it three times worse, so a helping now grows with that distance.
+Where the model has no hub to spare, helpings still cost something: Zipf 0.99 went from 274 to 409 ms ([data](../results/scheduling-model.csv)).
 
 ## Wrong guesses
 **A longer lead would keep the hot object busier.** It does the opposite. On one machine:

@@ -263,7 +263,7 @@ impl Scheduler {
         let exile = self.exile_among(now, &parked);
         let place = self.tours.iter().position(|tour| tour.exile == exile).unwrap_or_else(|| {
             let object = exile.or(parked.hot_objects().next()).expect("a parked request has a hot claim");
-            self.tours.push_back(Tour::new(exile, self.lines.spot(object).last));
+            self.tours.push_back(Tour::new(exile, self.lines.spot(object).last, self.route.helping()));
             self.next_look = now;
             self.tours.len() - 1
         });

@@ -41,6 +41,12 @@ impl Route {
         Route { sites, between_sites: Route::BETWEEN_CELLS + Route::hops_in(widest_rtt / 2) }
     }
 
+    /// The most that a tour serves in one cell before it goes on: some ten milliseconds of a hub's time. Each lap
+    /// pays for the way between the sites, so where that is long, a helping must be larger to be worth it.
+    pub fn helping(&self) -> usize {
+        600.max((self.between_sites * 40.0) as usize)
+    }
+
     pub fn hops_in(span: Duration) -> f32 {
         span.div_duration_f32(HOP)
     }

@@ -14,9 +14,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-/// The cursor leaves a cell once it has taken this many requests there: some ten milliseconds of a hub's time.
-const HELPING: usize = 600;
-
 pub(super) struct Tour {
     /// The object that it is for. `None` for the common tour.
     pub exile: Option<ObjectId>,
@@ -25,7 +22,8 @@ pub(super) struct Tour {
     cursor: Stop,
     /// What is left of the stop at the cursor.
     visiting: VecDeque<Parked>,
-    /// How many it has taken since it came to this cell.
+    /// It leaves a cell once it has taken so many there, and has taken `helped` in this one.
+    helping: usize,
     helped: usize,
     /// The last stop visited in each cell that it left early.
     bookmarks: Map<CellId, Stop>,
@@ -56,12 +54,13 @@ impl Parked {
 }
 
 impl Tour {
-    pub fn new(exile: Option<ObjectId>, cursor: Stop) -> Tour {
+    pub fn new(exile: Option<ObjectId>, cursor: Stop, helping: usize) -> Tour {
         Tour {
             exile,
             stops: BTreeMap::new(),
             cursor,
             visiting: VecDeque::new(),
+            helping,
             helped: 0,
             bookmarks: Map::default(),
             len: 0,
@@ -114,7 +113,7 @@ impl Tour {
     }
 
     fn next_in_cell(&self) -> Option<Visit<'_>> {
-        self.after_in_cell(self.cursor).filter(|_| self.helped < HELPING)
+        self.after_in_cell(self.cursor).filter(|_| self.helped < self.helping)
     }
 
     fn after_in_cell(&self, stop: Stop) -> Option<Visit<'_>> {
@@ -159,6 +158,8 @@ mod tests {
     use crate::NodeId;
     use crate::directory::Ticket;
 
+    const HELPING: usize = 12;
+
     /// Two cells of four members each have so many requests parked. Returns the members, in the order visited.
     fn visits(each: usize) -> Vec<u16> {
         let request = |member: u16| {
@@ -166,7 +167,7 @@ mod tests {
             let (claims, pin, guarded) = (Vec::new(), None, None);
             Box::new(Request { ticket, member, claims, priority: 0, age_us: 0, lag_us: 0, pin, guarded })
         };
-        let mut tour = Tour::new(None, Stop::of(&request(7)));
+        let mut tour = Tour::new(None, Stop::of(&request(7)), HELPING);
         for member in (0..8).flat_map(|member| std::iter::repeat_n(member, each)) {
             tour.park(Parked { since: Time(0), asides: 0, request: request(member) });
         }
