@@ -87,7 +87,9 @@ pub enum Step {
 pub enum Failure {
     #[error("this node, or an object that the transaction wants, has more work than it can do; try again")]
     Overloaded,
-    #[error("this node cannot reach a working majority of the cluster; try again, or try another node")]
+    #[error(
+        "this node is stopping, or cannot reach a working majority of the cluster; try again, or try another node"
+    )]
     Unavailable,
     #[error("this node lost the majority before it learned whether the transaction committed")]
     Unknown,

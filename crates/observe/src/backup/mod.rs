@@ -57,11 +57,11 @@ fn size(entry: &Entry) -> u64 {
 }
 
 /// Waits out a change of view.
-async fn await_serving_node(client: &Client) -> Result<NodeId> {
+async fn await_serving_node(client: &Client, patience: Duration) -> Result<NodeId> {
     let start = Instant::now();
     loop {
         match client.serving_node().await {
-            Err(_) if start.elapsed() < PATIENCE => tokio::time::sleep(RETRY_PAUSE).await,
+            Err(_) if start.elapsed() < patience => tokio::time::sleep(RETRY_PAUSE).await,
             found => return found,
         }
     }

@@ -40,14 +40,15 @@ pub async fn save(client: &Client, file: &Path, progress: impl Fn(Progress)) -> 
 
 /// Only the cluster's failures are worth another attempt, and not those of the disk here.
 async fn save_draft(client: &Client, draft: &Path, progress: &impl Fn(Progress)) -> Result<Contents> {
-    let (mut node, mut attempts) = (client.serving_node().await?, 1);
+    // Less patience at first: more likely than not, the cluster is simply down.
+    let (mut node, mut attempts) = (await_serving_node(client, PATIENCE / 6).await?, 1);
     loop {
         let saved = download(client, node, draft, progress).await.and_then(|()| verify(draft));
         match saved.as_ref().err().and_then(|error| error.downcast_ref::<Unfinished>()) {
             Some(why) if attempts < MAX_ATTEMPTS => progress(Progress::StartingOver(why)),
             _ => return saved,
         }
-        (node, attempts) = (await_serving_node(client).await?, attempts + 1);
+        (node, attempts) = (await_serving_node(client, PATIENCE).await?, attempts + 1);
     }
 }
 
