@@ -323,7 +323,10 @@ impl Chaos {
     /// Those who cannot be counted on for a majority just now.
     fn impaired(&self, world: &World<impl Body>) -> Nodes {
         let struck = self.active.iter().flat_map(|fault| &fault.nodes).chain(&self.gone).copied();
-        struck.chain(self.membership.members.iter().copied().filter(|&id| !world.is_whole(id))).collect()
+        // A newcomer counts from when it is dealt into a view, since that may go live at any moment.
+        let dealt = world.view().into_iter().flat_map(|view| &view.members).map(|member| member.id);
+        let members = self.membership.members.iter().copied().chain(dealt);
+        struck.chain(members.filter(|&id| !world.is_whole(id))).collect()
     }
 
     /// Undoes the faults whose time is up, and does an operator's chores. Call it often.
