@@ -55,7 +55,7 @@ impl Stranded {
             let hub = world.view().and_then(|view| Some(view.cells[view.cell_of(id)?].hub));
             let parts_from = |needed: Option<NodeId>| {
                 let mut cuts = self.cuts.iter().filter(|cut| cut.far.contains(&id));
-                cuts.any(|cut| needed.is_none_or(|needed| cut.near.contains(&needed)))
+                cuts.any(|cut| needed.is_some_and(|needed| cut.near.contains(&needed)))
             };
             if !parts_from(leader) && !parts_from(hub) {
                 self.lacking.remove(&id);
