@@ -106,7 +106,7 @@ came while a minority's links were slow.
 | `9765627` | The three failed seeds, thrice each | **0** | 14.3 to 19.9 s. In two runs of seed 8221, a healthy node answered `UNKNOWN` |
 | `fbc7406`, as a control | Those seeds: 6, 6 and 12 times | 2 | 12.2 to 22.7 s. No healthy node answered `UNKNOWN` |
 | `06aa209` | 12 fresh seeds | 12 | |
-| `d408485`, **the last code** | 12 fresh seeds | 12 | |
+| `d408485` | 12 fresh seeds | 12 | |
 
 The logs of the three seeds tell one story. The slow leader deposes role holders that answer it late, and deals a view in which it holds a
 role itself. That recovery takes 5 to 8 s, and the hand-over takes effect only about when it ends. The former leader keeps its role until an
@@ -131,3 +131,51 @@ full or slow disks; the limits on sizes; and any cluster of the size that we adv
 | That excuse, narrowed (`stranded.rs`) | Yes, by a later reading: only a node that lacks its hub or the leader. It is still a little wider than the promise: 4 s in all, not 8 s on end, and for the rest of the run |
 | Trap 19's restored order | Yes, by a later reading: the same steps and assertions as at first |
 | The pin token's two stories got a crowd of 12 writers, since a guard now beats one | Yes for the token: assertions and limits are unchanged. But the retry bound lost its lone writer that never pauses. That story is back, and passes |
+
+## The third reader
+A third reader, who wrote none of the code, read the audit's checks against its table above, and found that they do what it says. But the audit
+sends no pipeline, takes no backup, and runs on one host, where no packet takes a [detour](detours.md). So it was repeated with additions, before
+the last changes and after them, on 4-core EPYC virtual machines. **No run had a wrong answer.**
+
+| `harbor-audit local`, 3 to 60 nodes | Fresh seeds | The three seeds that used to fail | Longest wait |
+|---|---|---|---|
+| `41fc439` | 12 of 12 passed | 9 of 9 | 8.4 s |
+| `d2d9c1b` | 9 of 9 | | 8.2 s |
+| `18837b7`, the last change to the protocol | 14 of 14 | 9 of 9 | 8.3 s |
+| `3f15c15` | 7 of 7 | 3 of 3 | 8.3 s |
+
+**Between hosts**, `harbor-audit remote` ran beside a second client, a throwaway script that is not in this repository. That one sent pipelines of up to 24
+appends, reads and `MULTI` blocks, and `WATCH` loops with a pipelined read. It took a backup every 8 s, restored four of them a run, and checked
+that each held all that was acknowledged before it began, and no half of a transaction. As a control we emptied every disk: both judges
+reported the loss. `remote` judges answers, but not how long they took or who may be in doubt; we read those off the histories.
+
+| Faults | Before (`41fc439`, `d2d9c1b`) | After (`18837b7`) |
+|---|---|---|
+| 9 nodes on 3 machines: 2% loss; partial, one-way and clean partitions; two power cuts of all three, with 4 disks wiped after each, and `O_DIRECT` refused | 176,172 acknowledged, all kept | 211,014, all kept |
+| A network namespace a node. Links between role holders stand still for up to 300 ms, and either end may be killed meanwhile | 9, 12 and 24 nodes: 462,000 packets detoured; longest wait 1.8 s | 9 and 24 nodes: 401,000; 1.7 s |
+| The same, cut for 15 s: one link, one way of one link, all into or out of a node, or two halves with one node between | 3 to 24 nodes: longest wait 10.9 s | 9 to 60 nodes: **15.6 s**, with the leader between the halves |
+| Rolling restarts, without a pause between nodes | No `UNKNOWN`. In the run that we traced, refusals followed the stopping node | No `UNKNOWN` |
+| Rot on the largest minority, with a scrub every 2 s; 8 s later another minority is wiped; four or five times over | All kept, on 3 and 9 nodes | All kept, on 9 |
+| A restore of 600,000 keys is killed, 4 of 9 disks are wiped, all restart, and the root dies in the second try | | Every node refused until the end, and then the count of keys was right |
+
+1. **A partial partition can stop everybody for 10 s. Not fixed; now in [the promises](../docs/promises.md#4-a-node-cut-off-from-the-majority-commits-nothing).**
+   If two halves reach the leader but not each other, it learns which links are dead a view at a time, and a view whose links are
+   silent takes up to 2.8 s to fail. Nobody committed for 4 to 9.7 s. The longest pauses came from an *improving* view, which dealt roles across the cut again.
+   A cut-off node took 12 s to refuse, where we promised about 8, and a commit took 15.6 s, which the audit's 12 s would fail.
+2. **One dead link between role holders pauses everybody for 3 to 4 s. Not fixed.** Detours only put that off, until TCP gives the link up. The one that
+   loses its role may then be dealt to the very hub that it cannot reach, and is cut off though it reaches all others.
+3. **A backup begun during a view change failed at once. Fixed:** it waits a little.
+4. **A stopping node said that it could not reach a majority. Fixed.**
+
+By reading, a detour cannot change an answer. A copy is opened only if its view, its sender's incarnation and its number are just those that the link
+owes next; any other copy is dropped, and a real gap still ends the view. What a sender keeps for copying is bounded in time, but not in bytes.
+
+| Changed test | As strict? |
+|---|---|
+| The excuse for a partial partition: 7 s on end, not 4 s in all, and until 2 s after the node is back, not for good | Stricter, but for one thing: it also excused the far side while there was *no* leader, and so would have hidden a partition that prevents elections. We took that out, and 24,000 runs pass |
+| Random changes of membership must end as the operator last said | Stricter |
+| Random runs draw detours, a short scrub and a small backlog | More is covered. The new draw gives every seed another run, but no test pins a seed's fate |
+| A newcomer counts against the faults' budget once it is dealt into a view | The test was wrong: it could strike f nodes beside a newcomer that was not whole, which the first promise counts as f + 1. Faults still strike during growth. The same 4,000 seeds draw 23,475 faults, against 23,545 |
+| The ledger's three cells are pinned to five nodes each | Yes: that is the layout that they had. With every role holder a hub, those stories are not run; random runs and the audit are |
+| A lone transaction on 9 nodes may take 12 hops, not 6 | **No**, but it is no fault test. It records a real cost of the new layout |
+| The sizes of cells that dealing must give | Yes: the old cases remain, with the size set, and the new layout has its own |
