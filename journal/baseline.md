@@ -47,8 +47,12 @@ times each, 5 s of warm-up and 20 measured (`results/baseline-peak.csv`). **Neit
 
 | offered a second | version | committed a second | refused | p50, ms | p99, ms | µs a commit |
 |---|---|---|---|---|---|---|
+| 90,000 | `d4bd3de` | 90,000 | 0.005 to 0.14% | 139 (122–220) | 7,003 (2,779–7,402) | 289 (286–291) |
+| | `18837b7` | 90,000 | none | 92 (91–98) | 282 (260–329) | 285 (284–285) |
 | 150,000 | `d4bd3de` | 93,100 (88,500–96,600) | 36 to 41% | 564 (524–652) | refused | 293 (283–309) |
 | | `18837b7` | 117,600 (116,900–128,200) | 15 to 22% | 184 (160–195) | refused | 227 (209–229) |
+
+At 90,000 the older code falls behind, and the newer is within the job's 500 ms. We did not try the rates between the two.
 
 ## Earlier figures
 The baseline on the same kind of machine, in runs of 4 to 6 measured seconds. All verified, with no refusal and no retry.
