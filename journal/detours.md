@@ -25,7 +25,7 @@ then dropped. No part above can tell, which is why the argument for safety is on
 The simulator's random runs have detours on in half of their seeds.
 
 ## What it gained
-The main job at full rate on 1 million objects, 30 s, on 24 machines of 4 EPYC cores, in turn. Every run verified.
+The main job at full rate on 1 million objects, 30 s, on 24 machines of 4 EPYC cores, in turn ([data](../results/detours.csv)). Every run verified.
 
 | | p50, ms | p99, ms | View changes | µs a commit |
 |---|---|---|---|---|
