@@ -8,9 +8,9 @@
 | | 42 | 74 | 60 | 0 | 0 |
 | | 44 | 280 | 78 | 0 | 0 |
 | | 41 | 613 | 60 | 0 | 0 |
-| | 50 | 2,669 | @@C5@@ | 2 | 0 |
+| | 50 | 2,669 | 81 | 2 | 0 |
 | `shift-peak` | 50 | 187 | 168 | 0 | 0 |
-| | 51 | 256 | @@P5@@ | 0 | 0 |
+| | 51 | 256 | 164 | 0 | 0 |
 | | 57 | 1,126 | 188 | 1 | 9 in all |
 | | 60 | 5,731 | 172 | 1 | 0.4% |
 | | 116 | never | never | 1 | 5.5% |
@@ -81,7 +81,11 @@ hubs, and the chance that some link stalls grows with its square. Beyond two doz
 `thousand.toml` on 30 machines met its target of 1.25 times the figures at 600 nodes, in one run of 15 s: a p99 of 76 ms against our best 68, and 1.02 times the messages and 1.01 times the hops.
 
 ## Storms and faults, at full rate
-@@FAULTS@@
+| | Target | Measured |
+|---|---|---|
+| `one-berth.toml`, six storms in two runs | 0.5 s | 0.27 to 0.40 s, no retry. The other stream's p99 was **61 and 168 ms** (target 50) |
+| `role-fails.toml`, slowest other transaction, two runs | 1 s | 0.84 s. **1.56 s** in the second, which also had two view changes that we did not ask for. None refused |
+| `holder-fails.toml`, three runs | 0.5 s | **0.59, 0.78 and 4.9 s**; the last refused 8. Each run had one view change. The struck nodes held no role, and [one machine](one-machine.md#with-faults) has none, so we put them down to stalled links |
 
 ## The choice of k
 At half the rate, one run each. Every byte is written N / k times, plus padding and checkpoints.

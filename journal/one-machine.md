@@ -1,63 +1,57 @@
 # 600 nodes on one machine
 
-The target is the main job at its full rate with a p99 of 100 ms, on 32 cores and one disk. **We hold the rate and miss the
-latency: p99 is 160 ms.** The peaked job is missed by far.
+The target is the main job at its full rate with a p99 of 100 ms, on 32 cores and one disk. **We hold the rate and just miss the
+latency: p99 is 110 to 112 ms.** The peaked job meets its 500 ms.
 
-We had two kinds of 32-core virtual machine, each with one virtio disk. On the **Xeon**, a commit at full rate costs 150 µs.
-The **EPYC**, whose host at times took up to 8 cores away, saturated at 40,000 to 75,000 a second, at 370 µs a commit or more.
-So "a 32-core machine" can mean a factor of two. Every run below verified, on a fresh seed. Each is a single run, and most
-are shorter than their files. `results/runs/` has the whole reports of the rows marked ¹, which are of the code of
-`fbc7406`; most others are of slightly older commits, some before the last change to the scheduler.
+We had two kinds of 32-core virtual machine, each with one virtio disk. The figures here are from the **Xeon**. The **EPYC** is slower: it holds the flat job with a p99 of
+167 ms, and the peaked one at 90,000 a second but not at 150,000 ([the baseline](baseline.md)). Every run verified, on a fresh seed.
+[The data](../results/one-machine.csv) has all runs of this code, and `results/runs/` some whole reports.
 
 ## Without faults
 
-| workload | machine, rate | result | target |
-|---|---|---|---|
-| shift-change ¹ | Xeon, full | p50 97, p99 160, longest 384 ms; none refused | **missed** (100 ms) |
-| its footprint ¹ | | median node 21 MB, largest 270; disk 22 MB, flat from second 15; no view change | met for 60 s; 10 and 30 minutes not run |
-| shift-peak ¹ | Xeon, full | p50 139 ms, but 2% refused and waits of 17 s | **missed** (500 ms) |
-| thousand ¹ | Xeon, full | p99 202 ms, none refused. An earlier run fell behind and refused 14% | met once in two |
-| wide | Xeon, full | p99 266 ms, none refused | met |
-| a storm ¹ | Xeon, full | 1,085 ms, no retry | **missed** (1 s) |
-| a storm, 500,000 objects | EPYC, a third | 460 ms. `fifo` 1,047 ms; `backoff` unfinished after 25 s; `naive` (on the Xeon, stopped before it was verified) still had 63,000 transactions open a minute after the run | 1 s met; 5 times `fifo` **missed** |
-| own-yard | EPYC, a third | 0.19 moves a commit | met |
-| chase | Xeon, full | 0.32 retries a commit, 7 at most | met |
-| small, readers | Xeon, full | p99 40 and 24 ms | met |
-| idle, 600 nodes | Xeon | 0.26 cores | met |
-| a lone `SET`; 1, 3, 5, 9 nodes | Xeon, maybe shared | median 1.9, 1.0, 1.1, 1.3 ms; p99 2 to 8 ms | met at the median |
+| workload, at full rate | result, ms | target |
+|---|---|---|
+| shift-change, three runs | p50 81, p99 112; p50 79, p99 110; and one that **refused 2%**, in which the ledger took a second for the first 18 s and p99 was then near 95 | **missed** (100) |
+| thirty minutes of it, beside builds and tests | 270 million commits, none refused; p99 149, longest 299; no view change. Median node 21 MB and disk 22 MB, [both flat](../results/thirty-minutes.csv); the largest node crept from 255 to about 290 MB | met |
+| shift-peak, two runs | p50 79, p99 244; p50 76, p99 207; none refused | met (500) |
+| one-berth | storms of 606, 669 and 647, no retry; the other stream's p99 116 | met (1,000) |
+| thousand, 20 s | p99 178, no backlog | met |
+| wide, 15 s | p99 252, no backlog | met |
 
-**The main job's 97 ms** are on average 3 to submit, 16 in the directory, 10 for travel, 1 for the body, and **70 in the
-ledger**. All 600 members sync each round to the same disk: 16,700 syncs and 390 MB a second, which the device sees as over
-40,000 operations. A commit waits 18 ms for its round to close, and then for 499 of those syncs, which
-[alone take 20 to 30 ms](syncing.md). Five cores or more were idle. Even 2,000 transactions a second have a p99 of 95 ms on
-the EPYC, so the cause is the number of disks that the first promise needs, and not the load.
+These are from before [the paces followed the load](pacing.md), and were not run again:
 
-**The peaked job** waits in the directory (mean 946 ms, p99 15 s), while the ledger is as quick as ever. With every core
-shared by nineteen nodes a visit takes milliseconds, and the tour falls behind: see [scheduler.md](scheduler.md).
+| | | |
+|---|---|---|
+| a storm on the EPYC at a third of the rate | 460 ms. `fifo` 1,047 ms; `backoff` unfinished after 25 s; `naive` (on the Xeon, stopped before it was verified) still had 63,000 open a minute after the run | 5 times `fifo` **missed** |
+| storms with a kill, and with a pause, in the line | 1,385 and 977 ms, against 1,085 with neither | met |
+| own-yard; chase | 0.19 moves a commit; 0.32 retries a commit, 7 at most | met |
+| idle, 600 nodes | 0.26 cores | met |
+| a lone `SET`; 1, 3, 5, 9 nodes | median 1.9, 1.0, 1.1, 1.3 ms; p99 2 to 8 ms ([since then](small-clusters.md)) | met at the median |
+
+**The main job's 81 ms** are on average 2 to submit, 11 in the directory, 6 for travel, and **62 in the ledger**. All 600 members sync each round to the same disk. A commit waits 16 ms for its round to close,
+10 for the hubs to code and spread it, and then 25 to 30 for 499 of those syncs, which [alone take nearly as long](syncing.md). Six cores are idle. Even 2,000 transactions a second have a p99 of 80 ms, so the cause is
+the number of disks that the first promise needs, and not the load.
+
+**The disk sometimes stalls.** In the run that refused, and for up to a second in three of the runs below, the time went into the ledger with no fault near. That run began just after 13 GB of another's were deleted, on a file
+system that discards at once. We suspect the disk under the virtual machine, and have not proved it.
 
 ![Second by second](../results/plots/one-machine.svg)
 
 ## With faults
 No run gave a wrong answer, and none refused a transaction of another node.
 
-| workload | machine, rate | longest wait on other nodes | target |
+| workload | rate | longest wait on other nodes | target |
 |---|---|---|---|
-| holder-fails ¹ | Xeon, full | over 20,000 objects held, no view change. In the second of the kill 0.47 s, of the pause 0.66 s, of the berth's holder's 0.76 s; 1.5 s away from any fault | **missed** (0.5 s) |
-| holder-fails | EPYC, a third, much stolen | 1.8 s | **missed** |
-| role-fails ¹ | Xeon, full | hub 1.8 s, normal after 9 s; root 3.9 s, and p99 still near 1 s when the leader died 15 s later | **missed** (1 s, 3 s) |
-| role-fails | Xeon, a third | hub 0.58 s, root 1.13 s, leader 0.14 s; p99 normal within 3 s | **missed** for the root |
-| storm-faults ¹ | Xeon, full | storms of 1,385 ms with a kill and 977 with a pause, against 1,085 | met |
-| minority | EPYC, full | 1.6 s | met |
-| site-cut-off | EPYC, a third | 1.96 s; 2.35 s when the site came back | met, narrowly |
-| blackout | EPYC, a third | serving 2.8 s after the restart | met |
-
-At full rate the machine has about a tenth to spare, so a stall of one second takes ten to drain. In holder-fails there were
-also four stalls with no fault near, probably in the ledger, and we have not found why. We did not run role-fails with 1,000 nodes or 40 ms.
+| holder-fails | full | over 21,000 objects held, no view change. Under 0.38 s at the kill, and 0.43 s at the berth's holder's pause. **0.96 s** in a stall of the ledger that began half a second before the other pause, and 0.70 s at its end | **missed** (0.5 s) |
+| role-fails | full | hub 0.64 s, root 0.86 s, leader under 0.38 s; p99 normal within 3 s. 0.87 s away from any fault. [More runs](stalls.md), at 1,000 nodes and at 40 ms too | met |
+| minority | full | 2.1 s | met (5 s) |
+| site-cut-off | a third | 0.91 s; 1.08 s when the site came back | met (2 s) |
+| blackout | a third | serving 3.5 s after the restart | met (10 s) |
 
 ## Overload
-`overload.toml` ¹ offers 400,000 a second for 20 s, 2.4 times the 168,000 that Harbor then sustains at best. It committed
-149,000 a second on average, which is 88% (the target is 90), with a dip to 89,000 for two seconds. It refused the rest, and
-p99 was normal one second after the surge. The largest node reached 779 MB.
+`overload.toml` offers 400,000 a second for 20 s. Once it is refusing steadily, Harbor commits about 210,000 a second. Over the whole surge it committed 155,000, which is
+**74%** of that (the target is 90). Before refusals begin a backlog of 8 s builds up, and in this run it also caused two view changes, whose complaints we have not traced. p99 was normal two seconds
+after the surge. The largest node reached 652 MB. The code before this sustained 168,000, averaged 149,000, and changed no view.
 
 Knowing when to refuse took three tries:
 1. *Even the quickest commit of the last half second took a second.* Any stall looks like that, and refusals followed stalls.
@@ -79,7 +73,7 @@ The main job on 1 million objects, 5 measured seconds, one run each, on the idle
 | 2.5, 36 | −12 | 92 / 131 | 21 | 69 | 174 |
 
 The optimum is flat. A shorter round only queues at the disk, and a shorter link pace buys 3 ms for a fifth more processor
-time. We kept the paces, and took the lower `nice`.
+time. We took the lower `nice`. Once hubs had become cheaper, shorter paces did pay: see [pacing](pacing.md).
 
 ## What did not help
 These were tried on disturbed machines, so they show only that there was no large gain.

@@ -1,8 +1,8 @@
 # Waking less: naps, Unix sockets, and paces that follow the load
 
 **Decision.** On a crowded machine a role holder naps between looks at its sockets, neighbours talk over Unix sockets, and
-all paces stretch as the machine fills. The main job on one machine went from 172 µs a commit to between 100 and 160, according to
-how much is to be had, and it now holds its full rate on 16 cores.
+all paces stretch as the machine fills. The main job on one machine now holds its full rate on 16 cores, at 101 µs a commit where it took 172.
+On 32 cores it spends the saving on shorter paces, and costs what it did.
 
 Figures are from a 32-core Xeon virtual machine: the main job at full rate on 1 million objects, 6 measured seconds, one verified
 run each. Builds and simulations ran beside it at idle priority, so differences of 5% are noise.

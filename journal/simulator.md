@@ -129,7 +129,9 @@ Each ran on the code of its hour, with the fixes before it. One saw a wrong answ
 | 7,000,000..7,100,000, with those fixed and the narrower excuse | 41 million | 1: bug 15 |
 | 116,000 from 8,000,000 | 48 million | 1: bug 16 |
 | 40,000 from 9,000,000 | 16 million | None |
-| 72,000 from 10,000,000, at 9b12878 | 29 million | 2: bug 17, and one that is open |
+| 72,000 from 10,000,000, at 9b12878 | 29 million | 2: bug 17, and one of the harness's |
+| 20,000,000..20,216,000, at 18837b7, with detours | | 2: that one of the harness's again |
+| The same, and 198,000 from 21,000,000, with the harness mended and the narrowest excuse | | 1, which is open. Two more batches of 9,000 were stopped unfinished |
 
 To repeat one: `harbor sim --seeds 10000..60000`. It lists the rare paths that were reached.
 
@@ -137,10 +139,13 @@ To repeat one: `harbor sim --seeds 10000..60000`. It lists the rare paths that w
 285 objects. They commit about ten a second, after hundreds of retries each, as that rival may. It passes, in 220 simulated seconds and 330 of a processor.
 Seed 8057840 also draws 600 nodes and that scheduler; we stopped it after half an hour, and its batch of 500 is not counted above.
 
+**The harness overstepped** in seeds 10018755, 20157709 and 20177055. It counted a newcomer against its budget only once it had seen the new view live, so
+it left one more than a minority down or not whole, and Harbor waited, as promised. A newcomer now counts as soon as it is dealt into a view. A second reader
+agreed, and found that the same 4,000 seeds draw 23,475 faults, against 23,545 before.
+
 ## Still open
 Neither gives a wrong answer, and we have widened no excuse for them.
-- **10018755, at 9b12878: the harness oversteps.** It wipes 3 of 8 members at the instant that they become 8, while a newcomer is not yet whole. That is four, and Harbor
-  refuses to serve, as promised. The budget in `chaos.rs` counts a newcomer only once it has seen the new view live.
+- **21068112, at 3f15c15.** Eleven rounds of stepping down and restarting in 3 s, on 29 nodes whose patience was drawn as half a second. An untouched node answered `Unavailable`. We have not traced it.
 - **A node may give up less than 7 s after it was cut off.** We ran 7,000 seeds with the faults skewed to long partial partitions. In three, a node gave up after 6.7 to 6.9 s on end
   without its hub or the leader. Its patience had begun earlier, in a recovery that stood still, or without a leader. A hub that answered such a recovery's reports would mend the first.
   But a cluster that refuses to serve would then hold its clients for longer, so we left it.

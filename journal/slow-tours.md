@@ -1,6 +1,7 @@
 # Why the peaked job collapsed on real machines
 
-**Outcome.** `shift-peak` used to refuse 2 to 15% at full rate. It now holds that rate on one machine and on 24. Three small rules in
+**Outcome.** `shift-peak` used to refuse 2 to 15% at full rate. It now holds that rate on one 32-core Xeon, and on 24 machines unless a view changes. On a slower
+32-core EPYC it [still refuses a fifth](baseline.md). Three small rules in
 [the scheduler](scheduler.md) did part of it, and [spare processor time](pacing.md) the rest.
 
 All runs here are of 6 to 10 measured seconds on 1 million objects, and verified. *Cluster* is 24 machines of 4 EPYC cores, whose speed
@@ -64,4 +65,5 @@ longest chain picks out just those. So spare processor time mattered more than a
 
 ## What is left
 A lap takes 100 ms or more, since the hottest object makes 24 steps between cells and some 130 relays in it. That, and the ledger, is the p99 of
-150 to 240 ms. The 50 ms that we aimed for would need a lap of 10 ms. After a stall the tour has little speed to spare, and takes seconds to catch up.
+150 to 240 ms. The 50 ms that we aimed for would need a lap of 10 ms. After a stall the tour has little speed to spare, and takes seconds to catch up. After a view change on 24 machines it fell back into the bad
+state in two runs of three, for 20 s or more, and refused work. A new root knows of no hot object, and meets the whole backlog at once; that is where we would look next.
