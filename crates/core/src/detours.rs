@@ -9,7 +9,7 @@
 
 use crate::io::Io;
 use crate::post::{Batch, Body};
-use crate::views::View;
+use crate::views::{Member, View};
 use crate::{Effect, NodeId, Packet, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -137,13 +137,13 @@ impl Detours {
     fn ask_the_silent(&mut self, io: &mut Io, patience: Duration, view: &View) {
         let now = io.now;
         let is_silent = |pulse: &Pulse| now - pulse.last >= patience;
-        if !is_few(self.heard.values().filter(|pulse| is_silent(pulse)).count(), self.heard.len()) {
+        let silent =
+            Vec::from_iter(self.heard.iter().filter(|(_, pulse)| is_silent(pulse)).map(|(&peer, _)| peer));
+        if !is_few(silent.len(), self.heard.len()) {
             return self.heard.retain(|_, pulse| !is_silent(pulse));
         }
         // A way is given time for a round trip before another is tried.
         let tries_a_way = 1 + (io.settings.timing.widest_rtt * 2).div_duration_f32(patience) as u32;
-        let silent =
-            Vec::from_iter(self.heard.iter().filter(|(_, pulse)| is_silent(pulse)).map(|(&peer, _)| peer));
         for (&peer, pulse) in self.heard.iter_mut().filter(|(_, pulse)| is_silent(pulse)) {
             let via = match pulse.asked {
                 Some((asked, _)) if now - asked < patience / 2 => continue,
@@ -169,8 +169,7 @@ fn is_few(stalled: usize, links: usize) -> bool {
 
 /// Any other hub will do. Best is one that is heard, in the same site as either end.
 fn pick_a_way(io: &mut Io, view: &View, peer: NodeId, silent: &[NodeId]) -> NodeId {
-    let site =
-        |id| view.members.binary_search_by_key(&id, |member| member.id).map(|at| view.members[at].site);
+    let site = |id| Member::find(&view.members, id).map(|member| member.site);
     let ends = [io.me, peer];
     let hubs = view.cells.iter().map(|cell| cell.hub).filter(|hub| !ends.contains(hub));
     let (best, rest): (Vec<_>, Vec<_>) =

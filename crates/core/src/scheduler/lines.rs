@@ -45,7 +45,7 @@ impl Lines {
 
     /// Marks the claims whose objects need a tour, and returns whether there are any.
     ///
-    /// A tour passes through one hub at a time, so it can carry only a fraction of a cluster's work. And the
+    /// A tour is in only a few cells at a time, so it can carry only a fraction of a cluster's work. And the
     /// longer its lap, the more objects have a line. So a line is not enough: the object must be asked for more
     /// often than it could move in arrival order, or else its line must be very long.
     pub fn mark_hot(&mut self, now: Time, request: &mut Request, turnaround: &Turnaround) -> bool {

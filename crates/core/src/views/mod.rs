@@ -204,8 +204,7 @@ impl Views {
         if newest > self.view && concerned {
             let view = state.view().expect("there is a view");
             let previous = view.previous.iter().flat_map(|cut| &cut.members);
-            let leaving =
-                previous.filter(|member| view.members.binary_search_by_key(&member.id, |m| m.id).is_err());
+            let leaving = previous.filter(|member| Member::find(&view.members, member.id).is_none());
             leaving.for_each(|member| self.control.remember(member));
             (self.view, self.live) = (newest, false);
             self.control.errands.enter(newest);

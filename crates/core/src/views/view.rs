@@ -73,6 +73,13 @@ pub struct Shard {
     pub deputy: Option<NodeId>,
 }
 
+impl Member {
+    /// `members` is sorted by id, as a view's are.
+    pub(crate) fn find(members: &[Member], id: NodeId) -> Option<&Member> {
+        members.binary_search_by_key(&id, |member| member.id).ok().map(|at| &members[at])
+    }
+}
+
 impl View {
     /// The largest minority: how many members may be lost.
     pub fn f(&self) -> usize {

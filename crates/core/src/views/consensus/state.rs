@@ -79,7 +79,7 @@ impl State {
     }
 
     pub fn is_member(&self, node: NodeId) -> bool {
-        find(self.members(), node).is_some()
+        Member::find(self.members(), node).is_some()
     }
 
     /// Members past, present and future. Some come more than once.
@@ -91,12 +91,14 @@ impl State {
     pub fn address(&self, node: NodeId) -> Option<&Member> {
         [self.view_members(), &self.joining, &self.members_before, &self.former]
             .into_iter()
-            .find_map(|list| find(list, node))
+            .find_map(|list| Member::find(list, node))
     }
 
     /// Whether the node is a member or on its way to being one.
     pub fn expects(&self, node: NodeId) -> bool {
-        [self.members(), self.view_members(), &self.joining].iter().any(|list| find(list, node).is_some())
+        [self.members(), self.view_members(), &self.joining]
+            .iter()
+            .any(|list| Member::find(list, node).is_some())
     }
 
     pub fn has_seen_off(&self, node: NodeId) -> bool {
@@ -204,8 +206,9 @@ impl State {
             self.cut_before = Some(cut);
             if let Some(members) = members {
                 let old = std::mem::replace(&mut self.members_before, members);
-                self.former
-                    .extend(old.into_iter().filter(|member| find(&self.members_before, member.id).is_none()));
+                self.former.extend(
+                    old.into_iter().filter(|member| Member::find(&self.members_before, member.id).is_none()),
+                );
                 self.former.retain(|member| self.seating.seat_of(member.id).is_some());
                 self.former.sort_by_key(|member| member.id);
                 self.former.dedup_by_key(|member| member.id);
@@ -225,8 +228,8 @@ impl State {
         newest.cut = Some(cut);
         self.forced = false;
         let members = newest.members.as_ref().unwrap_or(&self.members_before);
-        self.joining.retain(|member| find(members, member.id).is_none());
-        self.leaving.retain(|&node| find(members, node).is_some());
+        self.joining.retain(|member| Member::find(members, member.id).is_none());
+        self.leaving.retain(|&node| Member::find(members, node).is_some());
     }
 
     fn note_order(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
@@ -236,7 +239,7 @@ impl State {
 
     fn add(&mut self, member: Member) {
         self.leaving.remove(&member.id);
-        let stays = self.is_member(member.id) && find(self.view_members(), member.id).is_some();
+        let stays = self.is_member(member.id) && Member::find(self.view_members(), member.id).is_some();
         if let (false, Err(at)) = (stays, self.joining.binary_search_by_key(&member.id, |m| m.id)) {
             self.joining.insert(at, member);
         }
@@ -284,10 +287,6 @@ impl State {
             && self.cut_before.as_ref().is_none_or(|cut| cut.fits(self.members_before.len()))
             && self.cut().is_none_or(|cut| cut.fits(cut.members.len()))
     }
-}
-
-fn find(members: &[Member], node: NodeId) -> Option<&Member> {
-    members.binary_search_by_key(&node, |member| member.id).ok().map(|at| &members[at])
 }
 
 fn with_members(cut: &Cut, members: &[Member]) -> Cut {
