@@ -40,5 +40,4 @@ thin evidence. The story in `sim/tests/detours.rs` is the firm kind: a link held
   half its patience, and takes the way by which the peer's own ask came. Those last changes came after the table above.
 
 ## What is left
-Heartbeats take no detour. When a hub's link to the leader is among those that stand still for 400 ms, the view changes, and that costs a second. Asking a third node
-whether it hears the hub would mend that. A machine whose links all stall still stops everybody.
+A machine whose links all stall still stops everybody. Heartbeats have [a way round of their own](hails.md).

@@ -71,6 +71,8 @@ pub(super) struct Pace {
     pub patience: Duration,
     /// The same, once there is other evidence against it. Also the gap between two ranks' campaigns.
     pub grace: Duration,
+    /// How long a link may stand still before it is taken for dead, though both its ends are well.
+    pub longest_stall: Duration,
     /// A node whose round trips are longer by this much than most is on a slow link.
     pub lag: Duration,
     /// Between heartbeats to the few whose failure, or whose help, cannot wait.
@@ -89,6 +91,7 @@ impl Pace {
         Pace {
             patience: unit + timing.widest_rtt,
             grace: unit / 4 + timing.widest_rtt,
+            longest_stall: unit * 4 + timing.widest_rtt,
             lag: unit / 4 + 2 * timing.widest_rtt,
             fast_beat: unit / 8,
             slow_beat: unit / 8 * (members as u32 / 60).clamp(2, 16),

@@ -7,7 +7,7 @@ use super::convener::Convener;
 use super::errands::Errands;
 use super::follower::Follower;
 use super::leader::Leader;
-use super::message::ColdMessage;
+use super::message::{ColdMessage, Hail};
 use super::{Member, Message};
 use crate::table::Map;
 use crate::{Incarnation, NodeId, Time};
@@ -106,6 +106,7 @@ impl Control {
                 }
             }
             Message::Hello => {}
+            Message::Hail(hail) => self.receive_hail(cx, from, hail),
             Message::TakeOver => {
                 if let Some(group) = self.admission.group().filter(|_| self.follower.leader == Some(from)) {
                     group.campaign(store, true);
@@ -130,6 +131,19 @@ impl Control {
             }
             Some(_) => group.step(message),
             None => self.follower.receive(cx, group, message),
+        }
+    }
+
+    fn receive_hail(&mut self, cx: &mut Context, way: NodeId, hail: Hail) {
+        if hail.to != cx.io.me {
+            if way == hail.from && self.address(hail.to).is_some() {
+                cx.send(hail.to, Message::Hail(hail));
+            }
+        } else if self.admission.group().is_some_and(|group| group.term() == hail.term) {
+            match &mut self.leader {
+                Some((_, leader)) => leader.hear_hail(cx, hail.from),
+                None => self.follower.hear_hail(cx, way, hail),
+            }
         }
     }
 

@@ -6,7 +6,7 @@
 use super::Message;
 use super::consensus::{Group, Kind, RaftMessage, State, Store};
 use super::context::{Context, Pace};
-use super::message::Rank;
+use super::message::{Hail, Rank};
 use crate::{NodeId, Time};
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,6 +55,13 @@ impl Follower {
         let next_campaign = trusted_until + turn(cx.pace, rank);
         let (leader, hellos_sent) = (Some(leader), self.hellos_sent);
         *self = Follower { leader, hellos_sent, trusted_until, rank, next_campaign, ..Follower::default() };
+    }
+
+    pub fn hear_hail(&mut self, cx: &mut Context, way: NodeId, hail: Hail) {
+        if self.leader == Some(hail.from) {
+            self.hear_leader(cx, hail.from, self.rank);
+            cx.send(way, Message::Hail(Hail { from: hail.to, to: hail.from, ..hail }));
+        }
     }
 
     pub fn prepare_to_lead(&mut self, cx: &mut Context, state: &State) {

@@ -3,7 +3,7 @@
 use super::consensus::{Log, Position, RaftMessage, Seat};
 use super::{Command, Complaint, Member};
 use crate::ledger::Cut;
-use crate::{Incarnation, ViewId};
+use crate::{Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -25,6 +25,9 @@ pub(crate) enum Message {
     Dismissed(Position),
     /// Stand for election now, in my place.
     TakeOver,
+
+    /// Between the leader and a follower, by way of a third node.
+    Hail(Hail),
 
     // Among followers.
     /// To one who has refused a vote: your log is better, so stand yourself, and let me have it.
@@ -67,6 +70,15 @@ pub(crate) struct Beat {
     pub rank: Rank,
     /// On the leader's clock. It comes back in the answer.
     pub sent_us: u64,
+}
+
+/// "I am still here", for when the link between the two stands still. The follower sends it back the same way.
+/// It carries nothing of Raft's, so all that it can do is to put off a timeout.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Hail {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub term: u64,
 }
 
 /// A follower's place in the line of succession.

@@ -27,6 +27,8 @@ pub(super) struct Dealing {
     live_since: Option<Time>,
     complaints: BTreeMap<NodeId, Vec<Complaint>>,
     survey: Option<Time>,
+    /// Whether there was a reason to end the view, at the last look.
+    ending: bool,
     backoff: u32,
     backoff_since: Time,
     retreat: Retreat,
@@ -65,6 +67,11 @@ impl Dealing {
         self.survey.is_some()
     }
 
+    /// Whether the view is live, and nothing speaks against it.
+    pub fn is_content(&self) -> bool {
+        self.live_since.is_some() && !self.ending
+    }
+
     /// In a recovery, role holders open their links and load their shards, and may be slow to answer.
     pub fn patience(&self, pace: Pace) -> Duration {
         self.backed_off(pace.patience).max(pace.patience * if self.live_since.is_some() { 1 } else { 2 })
@@ -79,6 +86,7 @@ impl Dealing {
         let state = group.state();
         self.note_calm(cx, state, watch);
         let reason = self.reason(cx, state, watch);
+        self.ending = reason.is_some();
         let patience = self.backed_off(cx.pace.patience);
         let doubt = holders(state, watch).any(|(_, peer)| peer.is_doubtful(cx.now, patience));
         if reason.is_none() && !doubt {

@@ -109,6 +109,10 @@ impl Leader {
         self.news |= self.dealing.is_surveying() && self.watch.peers.len() < 64;
     }
 
+    pub fn hear_hail(&mut self, cx: &mut Context, from: NodeId) {
+        self.watch.hear_hail(cx, from);
+    }
+
     pub fn link_broken(&mut self, cx: &mut Context, group: &Group, peer: NodeId) {
         self.news |= self.watch.link_broken(cx, group, peer);
     }
@@ -125,7 +129,13 @@ impl Leader {
         if !std::mem::take(&mut self.news) && cx.now < self.next_decision {
             return self.next_decision;
         }
-        self.watch.tick(cx, group);
+        let has_beaten = self.watch.tick(cx, group);
+        if !self.dealing.is_content() {
+            // Raft takes no detours, so a node whose link stands still would only hold up the next view.
+            self.watch.forget_hails();
+        } else if has_beaten {
+            self.watch.hail(cx, group.term());
+        }
         let patience = self.dealing.patience(cx.pace);
         self.watch.sweep(cx, group.state(), patience, self.dealing.backed_off(cx.pace.grace));
         if let Some(me) = self.watch.peers.get_mut(&cx.io.me) {

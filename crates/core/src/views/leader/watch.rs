@@ -3,18 +3,23 @@
 //!
 //! The leader sees everybody through its own links, which may be the slow ones. So it judges each node against
 //! the *usual* delay, the median of all voters', and if that is long, it is the leader that lags.
+//!
+//! A link may also stand still for a second, with both its ends well. So the leader *hails* a silent node by way of
+//! others, long before its time is up. That delays no verdict on a node that is really gone.
 
 use super::lag::Lag;
 use crate::views::Message;
 use crate::views::consensus::{Group, Seat, State};
 use crate::views::context::{Context, Pace};
-use crate::views::message::{Ack, Beat, Rank};
+use crate::views::message::{Ack, Beat, Hail, Rank};
 use crate::{Incarnation, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Followers without a role who are made officers, to be first in line for the leadership.
 const SUCCESSORS: usize = 6;
+/// By how many ways an officer is hailed at each heartbeat. Others, who are many, are hailed by one.
+const WAYS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Watch {
@@ -31,8 +36,10 @@ pub(super) struct Peer {
     pub identity: Option<(Incarnation, Seat)>,
     pub standing: Standing,
     pub answered: Option<Time>,
-    /// The first question since its last answer.
+    /// The first question since its last answer, by whatever way.
     asked: Option<Time>,
+    /// The first since its last answer over its own link.
+    link_asked: Option<Time>,
     /// A link to it has broken since its last answer.
     hinted: bool,
     /// About its slowest answer of the last few hundred.
@@ -66,6 +73,15 @@ impl Peer {
 
     pub fn silent_for(&self, now: Time) -> Duration {
         self.asked.map_or(Duration::ZERO, |asked| now - asked)
+    }
+
+    fn link_silent_for(&self, now: Time) -> Duration {
+        self.link_asked.map_or(Duration::ZERO, |asked| now - asked)
+    }
+
+    /// A link that stays silent is dead, and its other end is then left to time out.
+    fn may_be_stalled(&self, now: Time, pace: Pace) -> bool {
+        self.is_up() && !self.hinted && (pace.grace..pace.longest_stall).contains(&self.link_silent_for(now))
     }
 
     pub fn is_doubtful(&self, now: Time, patience: Duration) -> bool {
@@ -219,10 +235,10 @@ impl Watch {
         self.next_fast_beat
     }
 
-    /// Sends the heartbeats that are due.
-    pub fn tick(&mut self, cx: &mut Context, group: &Group) {
+    /// Sends the heartbeats that are due, and returns whether any were.
+    pub fn tick(&mut self, cx: &mut Context, group: &Group) -> bool {
         if cx.now < self.next_fast_beat {
-            return;
+            return false;
         }
         self.next_fast_beat = cx.now + if self.peers.len() > 1 { cx.pace.fast_beat } else { cx.pace.calm };
         let everybody = cx.now >= self.next_slow_beat;
@@ -231,6 +247,41 @@ impl Watch {
             self.rank(cx.io.me, group.state());
         }
         self.beat(cx, group, |_, peer| everybody || peer.rank.officer && !peer.is_down());
+        true
+    }
+
+    /// The ways are tried in the order of succession: the first have links open to everybody, and neighbours in
+    /// the line are far apart.
+    pub fn hail(&self, cx: &mut Context, term: u64) {
+        let (me, now, pace) = (cx.io.me, cx.now, cx.pace);
+        let wanted = |peer: &Peer| peer.asked.is_some() && peer.may_be_stalled(now, pace);
+        if cx.io.settings.timing.detour_after.is_none() || !self.peers.values().any(wanted) {
+            return;
+        }
+        // By a slow way, no answer could come in time.
+        let is_quick = |peer: &Peer| peer.round_trip.max(peer.link_silent_for(now)) < pace.grace;
+        let is_a_way = |peer: &Peer| peer.rank.officer && peer.is_up() && is_quick(peer);
+        let mut ways =
+            Vec::from_iter(self.peers.iter().filter(|&(&node, peer)| node != me && is_a_way(peer)));
+        ways.sort_by_key(|(_, way)| way.rank.number);
+        for (&to, peer) in self.peers.iter().filter(|(_, peer)| wanted(peer)) {
+            let at_once = if peer.rank.officer { WAYS.min(ways.len()) } else { 1 };
+            let tries = (peer.link_silent_for(now) - pace.grace).div_duration_f32(pace.fast_beat) as usize;
+            for &(&way, _) in ways.iter().cycle().skip(tries * at_once).take(at_once) {
+                cx.send(way, Message::Hail(Hail { from: me, to, term }));
+            }
+        }
+    }
+
+    pub fn forget_hails(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.asked = peer.link_asked);
+    }
+
+    pub fn hear_hail(&mut self, cx: &mut Context, from: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.may_be_stalled(cx.now, cx.pace)) {
+            cx.io.reached("views: a silent node answered by another way");
+            peer.asked = None;
+        }
     }
 
     pub fn beat_one(&mut self, cx: &mut Context, group: &Group, node: NodeId) {
@@ -262,6 +313,7 @@ fn send_beat(cx: &mut Context, group: &Group, node: NodeId, peer: &mut Peer) {
         return;
     }
     peer.asked.get_or_insert(cx.now);
+    peer.link_asked.get_or_insert(cx.now);
     let state = group.state();
     let to = state.seating.seat_of(node);
     let beat = Beat {
