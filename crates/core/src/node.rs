@@ -299,7 +299,7 @@ impl Node {
         }
         self.roles = Some(Roles::new(&self.io, view, cut.first_round));
         if let Some(cell) = view.cell_of(self.io.me) {
-            self.member.join(&self.io, view.cells[cell].hub, view.members.len());
+            self.member.join(&self.io, view.cells[cell].hub);
         }
         for (from, message) in std::mem::take(&mut self.before_live) {
             self.deliver(from, message);

@@ -150,8 +150,8 @@ impl Timing {
 pub struct Limits {
     /// Transactions that one node has accepted and not yet answered.
     pub open_txns: usize,
-    /// Of the transactions that waited out a view change, how many the whole cluster works on at once.
-    pub backlog_under_way: usize,
+    /// Requests for which one hub is fetching objects. Further ones wait in its lobby.
+    pub window: usize,
     /// Objects that one member keeps.
     pub kept_objects: usize,
     /// Bytes of idle objects and copies that rest at one hub before some are sent home.
@@ -166,7 +166,7 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             open_txns: 8192,
-            backlog_under_way: 8192,
+            window: 400,
             kept_objects: 50_000,
             resting_bytes: 256 << 20,
             rounds_in_flight: 16,

@@ -250,7 +250,7 @@ fn a_delayed_command_does_not_undo_a_later_one() {
 
 #[test]
 fn after_a_view_change_the_oldest_transactions_go_first_and_a_slow_one_holds_nobody_long() {
-    let mut story = Story::with(Setup::new(9).spread(3, 1).with(|s| s.limits.backlog_under_way = 9));
+    let mut story = Story::with(Setup::new(9).spread(3, 1).with(|s| s.limits.window = 1));
     let (hub, member) = story.hub_and_member();
     story.pause(hub);
     let mut submit = |body| {

@@ -97,6 +97,8 @@ pub(crate) enum Down {
         pins: bool,
     },
     Refuse(Ticket),
+    /// The request is parked, or otherwise made to wait. Meanwhile it takes no room in its hub's window.
+    Held(Ticket),
     /// Give up the object, and every copy of it.
     Give {
         object: ObjectId,

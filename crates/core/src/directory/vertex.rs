@@ -92,8 +92,10 @@ impl Vertex {
         match (message, self.parent) {
             (Up::Request(request), parent) => {
                 let covers = |claim: &Claim| parent.is_none() || self.arrows.covers(claim);
-                if let Some(decision) = self.gate.arrive(io, request, covers) {
-                    self.carry_out(io, decision);
+                let ticket = request.ticket;
+                match self.gate.arrive(io, request, covers) {
+                    Some(decision) => self.carry_out(io, decision),
+                    None => self.tell(io, ticket, Down::Held(ticket)),
                 }
             }
             (Up::Done { ticket, counted_by, body_us }, _) if counted_by == self.level => {
@@ -111,7 +113,7 @@ impl Vertex {
             Down::Admit { ticket, claims, counted_by, pins } => {
                 self.admit(io, ticket, claims, counted_by, pins)
             }
-            Down::Refuse(ticket) => self.refuse(io, ticket),
+            Down::Refuse(ticket) | Down::Held(ticket) => self.tell(io, ticket, message),
             Down::Give { object, to, hot } => {
                 for child in self.arrows.give_up(object) {
                     self.send(io, child, Down::Give { object, to, hot });
@@ -131,7 +133,7 @@ impl Vertex {
             (Decision::Admit(request, counted_by), _) => {
                 self.admit(io, request.ticket, request.claims.into(), counted_by, false);
             }
-            (Decision::Refuse(ticket), _) => self.refuse(io, ticket),
+            (Decision::Refuse(ticket), _) => self.tell(io, ticket, Down::Refuse(ticket)),
             (Decision::Climb(request), Some(parent)) => parent.send_up(io, Up::Request(request)),
             (Decision::Climb(request), None) => {
                 let pin =
@@ -181,9 +183,10 @@ impl Vertex {
         self.send(io, toward, Down::Admit { ticket, claims, counted_by, pins });
     }
 
-    fn refuse(&mut self, io: &mut Io, ticket: Ticket) {
+    /// Sends a message toward the hub that made this request.
+    fn tell(&self, io: &mut Io, ticket: Ticket, message: Down) {
         if let Some(toward) = self.child_toward(io, ticket) {
-            self.send(io, toward, Down::Refuse(ticket));
+            self.send(io, toward, message);
         }
     }
 
@@ -199,7 +202,7 @@ impl Vertex {
                 self.admit_holder(io, *request);
             }
         } else if let Some(request) = self.token.withdraw(pin) {
-            self.refuse(io, request.ticket);
+            self.tell(io, request.ticket, Down::Refuse(request.ticket));
         }
     }
 

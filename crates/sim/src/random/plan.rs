@@ -58,7 +58,7 @@ pub(super) fn draw(seed: u64, rng: &mut Rng) -> (Setup, Severity) {
         settings.evict_after = Some(settings.timing.suspect_after * rng.u32(3..10));
     }
     if seed.is_multiple_of(3) {
-        settings.limits.backlog_under_way = nodes;
+        settings.limits.window = 8;
     }
     if seed.is_multiple_of(4) {
         settings.scrub_every = settings.timing.suspect_after * 10;

@@ -3,7 +3,8 @@
 //! | part | owns |
 //! |---|---|
 //! | [`shelf`] | the objects that are here, and each one's line |
-//! | [`turns`] | each request, from its arrival until its record is accepted |
+//! | [`lobby`] | requests that wait for room in the window of those under way |
+//! | [`turns`] | each request, from when it is let in until its record is accepted |
 //! | [`roster`] | the members: sessions, outcomes, and who has fallen silent |
 //! | [`rounds`] | the open round's writes, and the acknowledgements that wait for the watermark |
 //! | [`doorstep`] | as a home: objects that leave the shard, or come back to it |
@@ -14,6 +15,7 @@ mod doorstep;
 mod eviction;
 mod freight;
 mod gathering;
+mod lobby;
 mod reports;
 mod roster;
 mod rounds;
@@ -33,6 +35,7 @@ use crate::{NodeId, ObjectId, Round, Time};
 use doorstep::Doorstep;
 use eviction::Eviction;
 use freight::Mesh;
+use lobby::Lobby;
 use roster::{Roster, Seat};
 use rounds::Rounds;
 use shelf::Shelf;
@@ -45,6 +48,7 @@ pub(crate) struct Hub {
     parent: Link,
     pub gate: Gate,
     shelf: Shelf,
+    lobby: Lobby,
     turns: Turns,
     roster: Roster,
     rounds: Rounds,
@@ -62,6 +66,7 @@ impl Hub {
             parent: Tree(view).parent_of_hub(cell),
             gate: Gate::new(io, view, Level::Hub),
             shelf: Shelf::new(Mesh::new(view.clone()), cell),
+            lobby: Lobby::default(),
             turns: Turns::default(),
             roster: Roster::new(&view.cells[usize::from(cell)].members),
             rounds: Rounds::new(view.clone(), cell, first_round),
@@ -125,7 +130,8 @@ impl Hub {
                 }
                 self.admit(io, ticket, &claims, counted_by);
             }
-            Down::Refuse(ticket) => self.turns.refuse(io, ticket.number, &self.roster),
+            Down::Refuse(ticket) => self.refuse(io, ticket),
+            Down::Held(ticket) => self.lobby.leave(ticket.number),
             Down::Give { object, to, hot } => self.shelf.give(io, object, to, hot, &self.roster),
             Down::Lend { object, to, hot } => self.shelf.lend(io, object, to, hot),
             Down::Unpin => {
@@ -154,6 +160,7 @@ impl Hub {
         self.rounds.acknowledge(io, ledger.watermark(), &mut self.roster);
         self.roster.tell_memory(io, ledger.memory_full());
         self.turns.resume_confirmed(io, ledger.watermark());
+        self.lobby.expire(io);
         self.settle(io);
         if io.now >= self.next_patrol {
             self.next_patrol = Time::NEVER;
@@ -166,14 +173,25 @@ impl Hub {
         let supplies = self.turns.supply_late(io, &self.shelf, &self.roster);
         let eviction = self.eviction.tick(io, &mut self.shelf, &self.roster, self.parent);
         let rounds = self.rounds.tick(io, ledger, &self.roster);
-        self.next_patrol.min(self.gate.scheduler.next_look()).min(supplies).min(eviction).min(rounds)
+        let admissions = self.lobby.next_expiry(io).min(self.gate.scheduler.next_look());
+        self.next_patrol.min(admissions).min(supplies).min(eviction).min(rounds)
     }
 
     fn take_request(&mut self, io: &mut Io, seat: Seat, request: Request) {
         if !request.wants.is_sorted_by(|a, b| a.object < b.object) {
             return self.fence(io, seat);
         }
-        let ticket = Ticket { cell: self.cell, number: self.turns.next_number() };
+        // The window may be full of those who wait for the token's holder.
+        if request.pins || self.lobby.has_nobody_ahead(io) {
+            self.let_in(io, seat, request);
+        } else {
+            io.reached("hub: a request waits in the lobby");
+            self.lobby.wait(io.now, seat, request);
+        }
+    }
+
+    fn let_in(&mut self, io: &mut Io, seat: Seat, request: Request) {
+        let ticket = Ticket { cell: self.cell, number: self.lobby.enter(io.now) };
         // Everyone who wants what the token's holder has touched is waiting for it.
         let hot = request.pins;
         let claims = request.wants.iter().map(|want| Claim { object: want.object, mode: want.mode, hot });
@@ -188,8 +206,9 @@ impl Hub {
             pin: request.pins.then(|| self.roster.pin(io.now, seat, request.ask.txn, ticket)),
         });
         self.turns.open(ticket.number, seat, request);
-        if let Some(decision) = self.gate.arrive(io, climbing, |claim| self.shelf.covers(claim)) {
-            self.carry_out(io, decision);
+        match self.gate.arrive(io, climbing, |claim| self.shelf.covers(claim)) {
+            Some(decision) => self.carry_out(io, decision),
+            None => self.lobby.leave(ticket.number),
         }
     }
 
@@ -205,8 +224,13 @@ impl Hub {
                 self.admit(io, request.ticket, &request.claims, counted_by)
             }
             Decision::Climb(request) => self.parent.send_up(io, Up::Request(request)),
-            Decision::Refuse(ticket) => self.turns.refuse(io, ticket.number, &self.roster),
+            Decision::Refuse(ticket) => self.refuse(io, ticket),
         }
+    }
+
+    fn refuse(&mut self, io: &mut Io, ticket: Ticket) {
+        self.lobby.leave(ticket.number);
+        self.turns.refuse(io, ticket.number, &self.roster);
     }
 
     fn admit(&mut self, io: &mut Io, ticket: Ticket, claims: &[Claim], counted_by: Option<Level>) {
@@ -228,8 +252,13 @@ impl Hub {
             while let Some(cleared) = self.shelf.next_cleared(io, &mut self.roster) {
                 self.turns.clear(cleared);
             }
-            let Some(number) = self.turns.next_stirred() else { return };
-            self.advance_turn(io, number);
+            if let Some(number) = self.turns.next_stirred() {
+                self.advance_turn(io, number);
+            } else if let Some((seat, request)) = self.lobby.next(io) {
+                self.let_in(io, seat, request);
+            } else {
+                return;
+            }
         }
     }
 
@@ -245,6 +274,7 @@ impl Hub {
     /// Ends a member's session: its later records are refused, and its turns run empty.
     fn fence(&mut self, io: &mut Io, seat: Seat) {
         let Some(debts) = self.roster.detach(io, seat) else { return };
+        self.lobby.drop_all_of(seat);
         self.turns.drop_all_of(io, seat, &mut self.roster);
         for object in debts.recalls {
             self.shelf.stir(object);

@@ -54,7 +54,10 @@ impl Hub {
         match self.turns.next_step(io, number) {
             Next::Wait => {}
             Next::Grant | Next::Finish if self.rounds.is_full() => self.turns.postpone(number),
-            Next::Grant => self.turns.offer(io, number, &self.shelf, &mut self.roster),
+            Next::Grant => {
+                self.lobby.leave(number);
+                self.turns.offer(io, number, &self.shelf, &mut self.roster)
+            }
             Next::Confirm(seat, record) => {
                 self.accept(io, seat, record);
                 self.turns.await_round(number, self.rounds.open());
@@ -65,6 +68,7 @@ impl Hub {
 
     fn finish(&mut self, io: &mut Io, number: u64) {
         let (turn, report) = self.turns.close(number, &mut self.roster);
+        self.lobby.leave(number);
         let (passed, body_us) = report.as_ref().map_or((0, 0), |report| (report.passed, report.body_us));
         let record = report.and_then(|report| report.record);
         let committed = record.is_some();

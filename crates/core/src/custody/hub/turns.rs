@@ -29,7 +29,6 @@ const LIGHT_BYTES: usize = 4 << 10;
 #[derive(Default)]
 pub(super) struct Turns {
     turns: Map<u64, Turn>,
-    last_number: u64,
     /// Turns that may be able to take their next step.
     stirred: VecDeque<u64>,
     /// Ready to begin or to end, but the open round has no room for their writes.
@@ -101,11 +100,6 @@ impl Turn {
 }
 
 impl Turns {
-    pub fn next_number(&mut self) -> u64 {
-        self.last_number += 1;
-        self.last_number
-    }
-
     pub fn open(&mut self, number: u64, seat: Seat, request: Request) {
         let turn = Turn {
             seat,

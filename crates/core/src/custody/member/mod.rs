@@ -7,12 +7,10 @@
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`kept`] | the objects that it may use without asking |
 //! | [`intake`] | whether to accept more work |
-//! | [`backlog`] | the transactions that waited out a view change, and when each may go |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
 //! hub, or after a view change the log, has said that its record never will be.
 
-mod backlog;
 mod intake;
 mod kept;
 mod running;
@@ -26,7 +24,6 @@ use crate::io::Io;
 use crate::planted::Bug;
 use crate::table::Map;
 use crate::{Effect, NodeId, ObjectId, Time, Value};
-use backlog::Backlog;
 use intake::Intake;
 use kept::Kept;
 use session::{Session, Stage};
@@ -43,7 +40,6 @@ pub(crate) struct Member {
     session: Session,
     kept: Kept,
     intake: Intake,
-    backlog: Backlog,
     /// Whose grant each of the hub's turns is.
     grants: Map<u64, TxnId>,
     /// Relays that came before their grant, or after its end. The hub makes up for any that are dropped.
@@ -70,10 +66,7 @@ impl Member {
         self.last_txn += 1;
         let id = TxnId(self.last_txn);
         self.txns.insert(id, Box::new(Txn::new(io, id, declared)));
-        match self.backlog.len() {
-            0 => self.proceed(io, id),
-            _ => self.backlog.hold(id, io.now),
-        }
+        self.proceed(io, id);
         Ok(id)
     }
 
@@ -83,8 +76,7 @@ impl Member {
         self.lose_session();
     }
 
-    pub fn join(&mut self, io: &Io, hub: NodeId, members: usize) {
-        self.backlog = Backlog::new(io.now, io.settings.limits.backlog_under_way.div_ceil(members));
+    pub fn join(&mut self, io: &Io, hub: NodeId) {
         self.session.join(io, hub);
     }
 
@@ -154,15 +146,7 @@ impl Member {
             }
         }
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
-        sleepers.min(self.release_backlog(io)).min(self.session.tick(io)).min(self.patrol(io))
-    }
-
-    fn release_backlog(&mut self, io: &mut Io) -> Time {
-        let under_way = |me: &Member| me.txns.len().saturating_sub(me.backlog.len() + me.session.unsettled());
-        while let Some(id) = self.backlog.release(io.now, under_way(self)) {
-            self.proceed(io, id);
-        }
-        self.backlog.next_due()
+        sleepers.min(self.session.tick(io)).min(self.patrol(io))
     }
 
     /// Looks for overrun bodies and a stalled cluster. It goes early if the node is awake anyway.
@@ -195,7 +179,6 @@ impl Member {
     }
 
     fn lose_session(&mut self) {
-        self.backlog.clear();
         self.kept = Kept::default();
         self.grants.clear();
         self.stray_relays.clear();
@@ -248,7 +231,7 @@ impl Member {
         }
         self.intake.restart(io.now);
         for id in self.open_txns() {
-            self.backlog.hold(id, self.txns[&id].submitted);
+            self.proceed(io, id);
         }
     }
 

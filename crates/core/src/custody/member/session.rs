@@ -49,10 +49,6 @@ impl Session {
         self.stage
     }
 
-    pub fn unsettled(&self) -> usize {
-        self.unsettled.len()
-    }
-
     pub fn is_cut_off(&self) -> bool {
         self.cut_off
     }

@@ -41,7 +41,7 @@ pub(super) struct Txn {
     pub pins: bool,
     /// Under a rival scheduler, it runs outside its turns.
     pub optimistic: bool,
-    pub submitted: Time,
+    submitted: Time,
     pub trace: Trace,
     last_lap: Time,
 }

@@ -1,0 +1,114 @@
+//! Requests that wait to be let into the directory.
+//!
+//! A cluster that is handed more than it can do does less. Each request holds some objects while it queues for
+//! the rest, lines form on objects that are not hot at all, and the scheduler takes them for hot. So a hub has only
+//! a *window* of requests under way. The rest wait here, where they claim nothing and cost nobody else anything.
+//!
+//! The window is for work, not for waiting. A request gives up its place once it has its objects, or a scheduler
+//! parks it, or it has taken so long that something other than load must be holding it up.
+//! `journal/overload.md` has the measurements.
+
+use super::roster::Seat;
+use crate::Time;
+use crate::custody::Request;
+use crate::io::Io;
+use crate::settings::Timing;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Where a request takes longer than this to get its objects, the window grows in proportion.
+const USUAL_TRIP: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub(super) struct Lobby {
+    /// Members with requests that wait, in the order in which they may each send one. So none can crowd out the
+    /// others. Each has its oldest transaction first, and bounds its own queue by how many it has open.
+    queues: VecDeque<(Seat, VecDeque<Waiting>)>,
+    /// For the latest turns, by number: when each was let in, if it still has its place in the window.
+    places: VecDeque<Option<Time>>,
+    first_number: u64,
+    taken: usize,
+}
+
+struct Waiting {
+    since: Time,
+    request: Request,
+}
+
+impl Lobby {
+    pub fn has_nobody_ahead(&self, io: &Io) -> bool {
+        self.queues.is_empty() && self.has_room(io)
+    }
+
+    pub fn wait(&mut self, now: Time, seat: Seat, request: Request) {
+        let place = self.queues.iter().position(|(waiting, _)| *waiting == seat).unwrap_or_else(|| {
+            self.queues.push_back((seat, VecDeque::new()));
+            self.queues.len() - 1
+        });
+        let queue = &mut self.queues[place].1;
+        let older = queue.partition_point(|waiting| waiting.request.ask.txn <= request.ask.txn);
+        queue.insert(older, Waiting { since: now, request });
+    }
+
+    /// The next request for which the window has room.
+    pub fn next(&mut self, io: &Io) -> Option<(Seat, Request)> {
+        if self.queues.is_empty() || !self.has_room(io) {
+            return None;
+        }
+        let (seat, mut queue) = self.queues.pop_front()?;
+        let Waiting { since, mut request } = queue.pop_front().expect("an empty queue is dropped");
+        if !queue.is_empty() {
+            self.queues.push_back((seat, queue));
+        }
+        request.age_us = request.age_us.saturating_add(io.now.0.saturating_sub(since.0));
+        Some((seat, request))
+    }
+
+    /// Takes a place in the window, and returns the number of the new turn.
+    pub fn enter(&mut self, now: Time) -> u64 {
+        self.places.push_back(Some(now));
+        self.taken += 1;
+        self.first_number + self.places.len() as u64 - 1
+    }
+
+    /// Frees that turn's place, if it still has one.
+    pub fn leave(&mut self, number: u64) {
+        let place =
+            number.checked_sub(self.first_number).and_then(|index| self.places.get_mut(index as usize));
+        self.taken -= usize::from(place.and_then(Option::take).is_some());
+    }
+
+    pub fn drop_all_of(&mut self, seat: Seat) {
+        self.queues.retain(|(waiting, _)| *waiting != seat);
+    }
+
+    /// Frees the places that have been held for too long.
+    pub fn expire(&mut self, io: &Io) {
+        let stay = longest_stay(&io.settings.timing);
+        let is_over = |place: &mut Option<Time>| place.is_none_or(|since| io.now - since >= stay);
+        while let Some(place) = self.places.pop_front_if(is_over) {
+            self.first_number += 1;
+            self.taken -= usize::from(place.is_some());
+        }
+    }
+
+    /// When the next place expires, if anybody waits for it.
+    pub fn next_expiry(&self, io: &Io) -> Time {
+        let oldest = self.places.iter().flatten().next().filter(|_| !self.queues.is_empty());
+        oldest.map_or(Time::NEVER, |&since| since + longest_stay(&io.settings.timing))
+    }
+
+    fn has_room(&self, io: &Io) -> bool {
+        let stretch = trip(&io.settings.timing).div_duration_f32(USUAL_TRIP).max(1.0);
+        self.taken < (io.settings.limits.window as f32 * stretch) as usize
+    }
+}
+
+/// Up to the root and down, and then the objects from another site.
+fn trip(timing: &Timing) -> Duration {
+    timing.widest_rtt * 3 / 2 + timing.link_pace * 3
+}
+
+fn longest_stay(timing: &Timing) -> Duration {
+    timing.turn_deadline.max(trip(timing) * 4)
+}
