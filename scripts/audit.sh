@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The long audit: clusters of 3 to 60 real processes under load and random faults, checked against every
-# promise (journal/audit.md). About 8 minutes. Flags are those of `harbor-audit local --help`.
+# promise (journal/audit.md). About 13 minutes. Flags are those of `harbor-audit local --help`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 cargo build --release -p harbor-cli -p harbor-audit

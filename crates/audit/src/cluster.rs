@@ -84,17 +84,21 @@ impl Cluster {
 
     /// Strikes all of `nodes` at once. If they are isolated, each run of consecutive ids forms an island.
     pub fn strike(&self, action: &str, nodes: &[NodeId]) -> Result<()> {
-        let mut nodes = nodes.to_vec();
-        nodes.sort_unstable();
+        self.run_all(targets(nodes).iter().map(|target| format!("cluster fault {action} {target}")))
+    }
+
+    /// Cuts the links between two groups, and no other.
+    pub fn sever(&self, these: &[NodeId], those: &[NodeId]) -> Result<()> {
+        let (these, those) = (targets(these), targets(those));
+        let pairs = these.iter().flat_map(|a| those.iter().map(move |b| (a, b)));
+        self.run_all(pairs.map(|(a, b)| format!("cluster fault isolate {a} --from {b}")))
+    }
+
+    fn run_all(&self, commands: impl Iterator<Item = String>) -> Result<()> {
         thread::scope(|scope| {
-            let strike = |run: &[NodeId]| {
-                let arguments = format!("cluster fault {action} nodes:{}-{}", run[0], run[run.len() - 1] + 1);
-                scope.spawn(move || self.run(&arguments).map(drop))
-            };
-            let strikes: Vec<_> = nodes.chunk_by(|a, b| a + 1 == *b).map(strike).collect();
-            strikes
-                .into_iter()
-                .try_for_each(|strike| strike.join().expect("running a command does not panic"))
+            let runs = Vec::from_iter(commands.map(|command| scope.spawn(move || self.run(&command))));
+            runs.into_iter()
+                .try_for_each(|run| run.join().expect("running a command does not panic").map(drop))
         })
     }
 
@@ -114,6 +118,14 @@ impl Cluster {
         }
         Ok(panics)
     }
+}
+
+/// One for each run of consecutive ids.
+fn targets(nodes: &[NodeId]) -> Vec<String> {
+    let mut nodes = nodes.to_vec();
+    nodes.sort_unstable();
+    let runs = nodes.chunk_by(|a, b| a + 1 == *b);
+    runs.map(|run| format!("nodes:{}-{}", run[0], run[run.len() - 1] + 1)).collect()
 }
 
 impl Drop for Cluster {

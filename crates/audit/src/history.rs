@@ -118,7 +118,7 @@ pub enum State {
     CutOff(Vec<NodeId>),
     /// For the whole period at most, these nodes were stopped.
     Paused(Vec<NodeId>),
-    /// These nodes were left alone, and were a majority.
+    /// These nodes were left alone, and reached a majority.
     Spared(Vec<NodeId>),
     /// Every node was up, and no fault in force.
     Calm,

@@ -27,6 +27,7 @@ struct Local {
     #[arg(long)]
     seed: Option<u64>,
     /// What to do to each cluster; by default, every kind once and the short ones thrice, in random order
+    /// but for the partial partitions, which come last
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<Episode>,
     #[arg(long, default_value_t = 32)]
@@ -89,8 +90,11 @@ impl Local {
         let mut episodes = self.episodes.clone();
         if episodes.is_empty() {
             let short = [Episode::Minority, Episode::Flurry, Episode::Blackout, Episode::Membership];
+            let partial = [Episode::Halves, Episode::Bridge, Episode::DeadLink];
             episodes = [Episode::value_variants(), &short, &short].concat();
+            episodes.retain(|episode| !partial.contains(episode));
             fastrand::Rng::with_seed(seed).shuffle(&mut episodes);
+            episodes.extend(partial);
         }
         Ok(Plan {
             program: self.harbor.clone().unwrap_or(env::current_exe()?.with_file_name("harbor")),

@@ -16,6 +16,11 @@ fn seven_nodes_keep_every_promise() {
     run(7, &[Minority, Flurry, Partition, Membership, Blackout, Relay, Minority]);
 }
 
+#[test]
+fn nine_nodes_keep_every_promise_in_a_partial_partition() {
+    run(9, &[Halves]);
+}
+
 fn run(nodes: usize, episodes: &[Episode]) {
     let dir = tempfile::tempdir().unwrap();
     let plan = Plan {

@@ -10,6 +10,8 @@ use crate::history::{NodeId, State};
 
 /// Longer than a node holds transactions without a majority (`give_up_after_ms`), so that it must answer.
 const LONG_OUTAGE: Duration = Duration::from_secs(10);
+/// Long enough, too, for the leader to try to improve the view meanwhile.
+const PARTIAL_OUTAGE: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Episode {
@@ -29,6 +31,12 @@ pub enum Episode {
     MajorityDown,
     /// Beyond the budget: more than a minority of the disks are empty for a while. All must refuse.
     MajorityWiped,
+    /// Two halves reach the leader, but not each other.
+    Halves,
+    /// Two groups of any size reach some node between them, but not each other.
+    Bridge,
+    /// Two role holders cannot reach each other.
+    DeadLink,
 }
 
 impl Saboteur<'_> {
@@ -47,6 +55,9 @@ impl Saboteur<'_> {
             Episode::Membership => self.membership(),
             Episode::MajorityDown => self.majority_down(),
             Episode::MajorityWiped => self.majority_wiped(),
+            Episode::Halves => self.halves(),
+            Episode::Bridge => self.bridge(),
+            Episode::DeadLink => self.dead_link(),
         }
         .and_then(|()| self.recover())
         .with_context(|| format!("in a {episode:?} episode"))?;
@@ -95,6 +106,48 @@ impl Saboteur<'_> {
         self.open.push((self.load.now(), State::CutOff(victims.to_vec())));
         self.expect_commits(spared)?;
         sleep(LONG_OUTAGE);
+        Ok(())
+    }
+
+    fn halves(&mut self) -> Result<()> {
+        let leader = self.members.iter().find(|node| node.roles.iter().any(|role| role == "leader"));
+        let others = self.all_but(leader.context("nobody leads")?.id);
+        let (these, those) = others.split_at(others.len() / 2);
+        self.sever(these, those)
+    }
+
+    fn bridge(&mut self) -> Result<()> {
+        let between = self.line_up()[0];
+        let others = self.all_but(between);
+        let (these, those) = others.split_at(self.rng.usize(1..others.len()));
+        self.sever(these, those)
+    }
+
+    fn dead_link(&mut self) -> Result<()> {
+        let mut nodes = self.line_up();
+        nodes.sort_by_key(|&node| self.member(node).roles.iter().all(|role| role == "leader"));
+        self.sever(&nodes[..1], &nodes[1..2])
+    }
+
+    /// In a ring, from any place in it.
+    fn all_but(&mut self, node: NodeId) -> Vec<NodeId> {
+        let mut others = Vec::from_iter(self.members.iter().map(|member| member.id).filter(|&id| id != node));
+        let first = self.rng.usize(..others.len());
+        others.rotate_left(first);
+        others
+    }
+
+    /// Either side may be cut off, and must then say so in time. Those who reach everybody must carry on.
+    fn sever(&mut self, these: &[NodeId], those: &[NodeId]) -> Result<()> {
+        self.say(format!("Sever {these:?} from {those:?}"));
+        self.struck.extend([these, those].concat());
+        let began = self.load.now();
+        self.cluster.sever(these, those)?;
+        let mut spared = self.line_up();
+        spared.retain(|node| !self.struck.contains(node));
+        self.expect_commits(&spared)?;
+        sleep(PARTIAL_OUTAGE);
+        self.load.note(began, State::Spared(spared));
         Ok(())
     }
 

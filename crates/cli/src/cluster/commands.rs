@@ -5,8 +5,8 @@ use super::{CONFIG_FILE, Cluster, ports, preflight};
 use crate::operate::Dir;
 use crate::progress;
 use anyhow::{Context, Result, bail, ensure};
-use harbor::NodeId;
 use harbor::config::{Network, RoundTrips};
+use harbor::{Fault, NodeId};
 use harbor_observe::words::{self, count};
 use harbor_workload::{Action, Target, Topology};
 use std::time::{Duration, Instant};
@@ -97,6 +97,9 @@ struct FaultArgs {
     /// nodes:A-B (B left out), rack:N, site:N, random:COUNT, minority, all, holder:OBJECT, busiest:COUNT
     /// or role:NAME
     target: Option<Target>,
+    /// Makes `isolate` a partial partition: the targets lose their links to these nodes only
+    #[arg(long, value_name = "TARGET")]
+    from: Option<Target>,
     /// What `slow` adds to each link
     #[arg(long, default_value = "50", value_parser = |text: &str| parse_span(text, 1e-3))]
     delay_ms: Duration,
@@ -253,7 +256,12 @@ fn fault(args: FaultArgs) -> Result<()> {
     }
     let action: Action = args.action.parse().map_err(|problem| anyhow::anyhow!("{problem}, heal"))?;
     let target = args.target.context("say which nodes, such as nodes:0-2 or role:hub")?;
-    let nodes = cluster.resolve(&target, args.seed.unwrap_or_else(|| fastrand::u64(..)))?;
+    let seed = args.seed.unwrap_or_else(|| fastrand::u64(..));
+    let nodes = cluster.resolve(&target, seed)?;
+    if let Some(from) = args.from {
+        ensure!(action == Action::Isolate, "only `isolate` takes --from");
+        return sever(&cluster, nodes, cluster.resolve(&from, seed.wrapping_add(1))?, args.for_s);
+    }
     cluster.strike(action, &nodes, args.delay_ms)?;
     println!("{}: {}", action.name(), words::nodes(nodes.clone()));
     if let Some(span) = args.for_s {
@@ -261,6 +269,17 @@ fn fault(args: FaultArgs) -> Result<()> {
         cluster.undo(action, &nodes, args.delay_ms)?;
     }
     Ok(())
+}
+
+fn sever(cluster: &Cluster, nodes: Vec<NodeId>, from: Vec<NodeId>, span: Option<Duration>) -> Result<()> {
+    let done = format!("isolate: {}, from {}", words::nodes(nodes.clone()), words::nodes(from.clone()));
+    let fault = Fault::Sever { nodes, from };
+    cluster.inject(&fault)?;
+    println!("{done}");
+    span.map_or(Ok(()), |span| {
+        std::thread::sleep(span);
+        cluster.lift(&fault)
+    })
 }
 
 fn add(cluster: &mut Cluster, newcomers: &Newcomers, place: Option<(u16, u16)>) -> Result<()> {

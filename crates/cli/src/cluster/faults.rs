@@ -46,12 +46,12 @@ impl Cluster {
     }
 
     /// Returns once every target that runs on this machine obeys.
-    fn inject(&self, fault: &Fault) -> Result<()> {
+    pub(super) fn inject(&self, fault: &Fault) -> Result<()> {
         self.change_faults(|faults| faults.push(fault.clone()))
     }
 
     /// Ends one fault, and leaves the others in force.
-    fn lift(&self, fault: &Fault) -> Result<()> {
+    pub(super) fn lift(&self, fault: &Fault) -> Result<()> {
         self.change_faults(|faults| {
             if let Some(index) = faults.iter().position(|other| other == fault) {
                 faults.remove(index);
@@ -183,7 +183,9 @@ fn read_faults(file: &Path) -> Vec<Fault> {
 
 fn faults_of(faults: &[Fault], node: NodeId) -> Vec<Fault> {
     let aims_at_node = |fault: &&Fault| match fault {
-        Fault::Isolate { nodes } | Fault::Slow { nodes, .. } => nodes.contains(&node),
+        Fault::Isolate { nodes } | Fault::Sever { nodes, .. } | Fault::Slow { nodes, .. } => {
+            nodes.contains(&node)
+        }
         Fault::Heal => false,
     };
     faults.iter().filter(aims_at_node).cloned().collect()

@@ -13,6 +13,8 @@ use std::time::Duration;
 pub enum Fault {
     /// These nodes reach each other and nobody else. Packets vanish with no warning, as in a real partition.
     Isolate { nodes: Vec<NodeId> },
+    /// These nodes do not reach those, nor those these. All other links are spared.
+    Sever { nodes: Vec<NodeId>, from: Vec<NodeId> },
     /// All that these nodes send or receive takes this much longer.
     Slow { nodes: Vec<NodeId>, delay: Duration },
     /// Ends all faults on the node that is told.
@@ -45,25 +47,28 @@ pub(super) struct Conditions {
     rng: fastrand::Rng,
     /// If this node is isolated, those that it still reaches.
     island: Option<Vec<NodeId>>,
+    severed: Vec<NodeId>,
     slowness: Duration,
 }
 
 impl Conditions {
     pub fn new(here: Place, network: Option<Network>) -> Conditions {
-        Conditions { here, network, rng: fastrand::Rng::new(), island: None, slowness: Duration::ZERO }
+        let rng = fastrand::Rng::new();
+        Conditions { here, network, rng, island: None, severed: Vec::new(), slowness: Duration::ZERO }
     }
 
     pub fn inject(&mut self, me: NodeId, fault: Fault) {
         match fault {
             Fault::Isolate { nodes } if nodes.contains(&me) => self.island = Some(nodes),
             Fault::Slow { nodes, delay } if nodes.contains(&me) => self.slowness = delay,
-            Fault::Heal => (self.island, self.slowness) = (None, Duration::ZERO),
-            Fault::Isolate { .. } | Fault::Slow { .. } => {}
+            Fault::Sever { nodes, from } if nodes.contains(&me) => self.severed.extend(from),
+            Fault::Heal => *self = Conditions::new(self.here, self.network),
+            Fault::Isolate { .. } | Fault::Sever { .. } | Fault::Slow { .. } => {}
         }
     }
 
     pub fn reaches(&self, peer: NodeId) -> bool {
-        self.island.as_ref().is_none_or(|island| island.contains(&peer))
+        self.island.as_ref().is_none_or(|island| island.contains(&peer)) && !self.severed.contains(&peer)
     }
 
     pub fn owed(&self, served_here: bool) -> Option<Owed> {
