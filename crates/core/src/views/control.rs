@@ -8,6 +8,7 @@ use super::errands::Errands;
 use super::follower::Follower;
 use super::leader::Leader;
 use super::message::{ColdMessage, Hail};
+use super::sounder::Sounder;
 use super::{Member, Message};
 use crate::table::Map;
 use crate::{Incarnation, NodeId, Time};
@@ -19,6 +20,7 @@ pub(super) struct Control {
     pub admission: Admission,
     pub errands: Errands,
     follower: Follower,
+    sounder: Sounder,
     /// With the term that it leads.
     leader: Option<(u64, Leader)>,
     /// Where every link is slow, each leader finds itself so. One that gave way for that will not soon again.
@@ -40,6 +42,7 @@ impl Control {
             admission: Admission::new(cx, log, knows_of_a_cluster),
             errands: Errands::default(),
             follower: Follower::default(),
+            sounder: Sounder::default(),
             leader: None,
             stays_until: Time(0),
             convener: None,
@@ -107,6 +110,9 @@ impl Control {
             }
             Message::Hello => {}
             Message::Hail(hail) => self.receive_hail(cx, from, hail),
+            Message::Sound { nonce, nodes } => self.sounder.sound(cx, from, nonce, &nodes),
+            Message::Call(nonce) => cx.send(from, Message::Reply(nonce)),
+            Message::Reply(nonce) => self.sounder.hear_reply(from, nonce),
             Message::TakeOver => {
                 if let Some(group) = self.admission.group().filter(|_| self.follower.leader == Some(from)) {
                     group.campaign(store, true);
@@ -265,6 +271,7 @@ impl Control {
         self.pump(cx, store);
         let leader = self.leader(cx.io.me, cx.now);
         wake = wake.min(self.errands.tick(cx, &self.admission.log().state, leader));
+        wake = wake.min(self.sounder.tick(cx));
         match leader {
             Some(_) => (self.convener, self.verdict) = (None, None),
             None => wake = wake.min(self.look_for_a_cold_start(cx, store)),

@@ -5,6 +5,7 @@ use super::{Command, Complaint, Member};
 use crate::ledger::Cut;
 use crate::{Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +26,11 @@ pub(crate) enum Message {
     Dismissed(Position),
     /// Stand for election now, in my place.
     TakeOver,
+    /// Call these nodes, and tell me which do not reply.
+    Sound {
+        nonce: u64,
+        nodes: Arc<BTreeSet<NodeId>>,
+    },
 
     /// Between the leader and a follower, by way of a third node.
     Hail(Hail),
@@ -34,6 +40,9 @@ pub(crate) enum Message {
     Nominate,
     /// Says nothing. It opens a link that an election would need.
     Hello,
+    /// With the nonce of a sounding.
+    Call(u64),
+    Reply(u64),
 
     // To the leader.
     Ack(Ack),
@@ -44,6 +53,10 @@ pub(crate) enum Message {
     /// Without its `members`, which are the view's.
     Cut(ViewId, Cut),
     Complaint(ViewId, Complaint),
+    Sounded {
+        nonce: u64,
+        unheard: BTreeSet<NodeId>,
+    },
     Order(Order),
 
     ColdStart(ColdMessage),

@@ -7,6 +7,7 @@
 //! | `convener` | The cold start, which founds a group when there is none |
 //! | `follower`, `errands` | Watching the leader, replacing it, and asking things of it |
 //! | `leader` | Watching everybody, and deciding when a view is over |
+//! | `sounder` | Testing links for the leader, which cannot see them |
 //! | `deal` | Who gets which role |
 //!
 //! `journal/views.md` has the safety argument.
@@ -21,6 +22,7 @@ mod errands;
 mod follower;
 mod leader;
 mod message;
+mod sounder;
 #[cfg(test)]
 mod tests;
 mod view;

@@ -3,6 +3,7 @@
 //! Most members are asked only now and then whether they are up. So at the first doubt about a view the leader
 //! takes a *survey* of everybody, and by the time the doubt is certain it knows who is left.
 
+use super::chart::Chart;
 use super::retreat::Retreat;
 use super::watch::{Peer, Standing, Watch};
 use crate::views::consensus::{Entry, Group, State};
@@ -31,6 +32,7 @@ pub(super) struct Dealing {
     ending: bool,
     backoff: u32,
     backoff_since: Time,
+    pub chart: Chart,
     retreat: Retreat,
     /// Since when a better view has been possible, and when to look again.
     improvable_since: Option<Time>,
@@ -84,6 +86,9 @@ impl Dealing {
     /// Returns the next view, if it is time for one and the log can take it.
     pub fn tick(&mut self, cx: &mut Context, group: &Group, watch: &mut Watch) -> Option<Entry> {
         let state = group.state();
+        if self.chart.tick(cx, state, watch) {
+            self.next_look = cx.now;
+        }
         self.note_calm(cx, state, watch);
         let reason = self.reason(cx, state, watch);
         self.ending = reason.is_some();
@@ -99,6 +104,11 @@ impl Dealing {
         }
         let reason =
             reason.filter(|&reason| group.is_idle() && self.survey_is_done(cx, reason, state, watch))?;
+        // Not before the survey is done: most complaints are about a node that has died, and that cannot wait.
+        let sounds = matches!(reason, Reason::Complaints | Reason::Improvement);
+        if sounds && !self.chart.update(cx, state, watch, self.survey?) {
+            return None;
+        }
         self.deal(cx, reason, state, watch)
     }
 
@@ -126,7 +136,7 @@ impl Dealing {
     fn reason(&mut self, cx: &Context, state: &State, watch: &Watch) -> Option<Reason> {
         let Some(deal) = state.deal() else { return Some(Reason::ColdStart) };
         let members = state.view_members();
-        let up = members.iter().filter(|member| watch.peers.get(&member.id).is_some_and(Peer::is_up)).count();
+        let up = watch.count_up(members);
         let lost = |(held_as, peer): (Incarnation, &Peer)| {
             let restarted = peer.identity.is_some_and(|(incarnation, _)| incarnation != held_as);
             peer.is_down() || restarted || peer.standing == Standing::Retiring && up > 0
@@ -150,11 +160,12 @@ impl Dealing {
         }
     }
 
-    /// A leader that lags itself leaves this to its heir. In a retreat, there may be no quicker node to be had.
+    /// A leader that lags itself leaves this to its heir. In a retreat or a partition, there may be no quicker node.
     fn has_a_slow_holder(&self, cx: &Context, deal: &Deal, watch: &Watch) -> bool {
         let span = 2 * self.patience(cx.pace);
         !watch.lag_of(cx.io.me).exceeds(cx.pace.lag, Duration::ZERO)
             && !self.retreat.is_on()
+            && self.chart.is_clear()
             && deal.holders.keys().any(|&holder| watch.lag_of(holder).exceeds(cx.pace.lag, span))
     }
 
@@ -195,7 +206,7 @@ impl Dealing {
     fn deal(&mut self, cx: &mut Context, reason: Reason, state: &State, watch: &Watch) -> Option<Entry> {
         let served = self.live_since.map_or(Duration::ZERO, |since| cx.now - since);
         if reason == Reason::Complaints && served < 2 * cx.pace.calm {
-            self.retreat.fail(&std::mem::take(&mut self.complaints));
+            self.retreat.fail(&std::mem::take(&mut self.complaints), !self.chart.is_clear());
         }
         let members = next_members(cx.io.me, state, watch);
         let deal = self.draft(cx, state, &members, watch, reason)?;
@@ -230,9 +241,9 @@ impl Dealing {
             members.iter().filter_map(|member| Some((member, incarnation(member.id)?))).collect()
         };
         let up = answering(Standing::Admitted);
-        let leader = state.address(cx.io.me)?;
-        let allowed: Vec<_> =
-            up.iter().filter(|(member, _)| self.retreat.allows(member, leader)).copied().collect();
+        let fit = |node: NodeId| node == cx.io.me || self.chart.allows(node);
+        let mut allowed = up.clone();
+        allowed.retain(|(member, _)| fit(member.id) && self.retreat.allows(member.id, cx.io.me));
         // Everybody waits for a role holder. A role is harder to get than to keep, or it would go to and fro.
         let lags = |node: NodeId| watch.lag_of(node).exceeds(cx.pace.lag, cx.pace.grace);
         let mut quick = allowed.clone();
@@ -243,7 +254,7 @@ impl Dealing {
             }
         });
         // Nor should a round have to wait for those who lag.
-        let storing = up.iter().filter(|(member, _)| !lags(member.id)).count();
+        let storing = self.chart.within_reach(up.iter().filter(|(member, _)| !lags(member.id)).count());
         let eligible =
             [quick, allowed, up, answering(Standing::Retiring)].into_iter().find(|l| !l.is_empty())?;
         let settings = &cx.io.settings;

@@ -2,6 +2,7 @@
 //!
 //! It keeps nothing that matters: a new leader learns it all again from the log and from its heartbeats.
 
+mod chart;
 mod dealing;
 mod lag;
 mod retreat;
@@ -92,6 +93,7 @@ impl Leader {
                 self.dealing.complain(from, view, complaint);
                 self.news = true;
             }
+            Message::Sounded { nonce, unheard } => self.news |= self.dealing.chart.hear(from, nonce, unheard),
             Message::Order(order) if self.orders.len() < ORDERS && !self.orders.contains(&order) => {
                 self.orders.push_back(order);
                 self.news = true;

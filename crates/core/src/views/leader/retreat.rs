@@ -1,54 +1,40 @@
-//! Partial partitions: views that keep failing though the leader reaches every role holder.
+//! Views that keep failing for no reason that the `chart` shows: a link that carries calls and no data, say.
 //!
-//! The leader cannot see the links between other nodes, so it retreats step by step toward those that it can
-//! see. The last step, every role on the leader, uses no link but those that have just carried its heartbeats.
+//! The leader then retreats step by step. The last step, every role on itself, leaves no link between roles.
 
 use crate::NodeId;
-use crate::views::{Complaint, Member};
+use crate::views::Complaint;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// After this many failures in a row, each costs the most blamed node its roles. One may be a passing fault.
 const SHUN: u32 = 2;
-const LEADERS_SITE: u32 = 4;
 const LEADER_ALONE: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Retreat {
     failures: u32,
     stalls: u32,
-    blame: BTreeMap<NodeId, u32>,
     shunned: BTreeSet<NodeId>,
     /// How often a retreat has been called off. The fault may still be there, so each try waits longer.
     returns: u32,
 }
 
 impl Retreat {
-    /// Notes a view that ended on these complaints alone.
-    pub fn fail(&mut self, complaints: &BTreeMap<NodeId, Vec<Complaint>>) {
+    /// Notes a view that ended on these complaints alone. Nobody is blamed if they are `explained` by dead links.
+    pub fn fail(&mut self, complaints: &BTreeMap<NodeId, Vec<Complaint>>, explained: bool) {
         self.failures += 1;
-        let mut stalled = false;
+        self.stalls += u32::from(complaints.values().flatten().any(|&c| c == Complaint::Stalled));
+        let mut blame: BTreeMap<NodeId, u32> = BTreeMap::new();
         for (&from, complaint) in complaints.iter().flat_map(|(from, all)| all.iter().map(move |c| (from, c)))
         {
-            match *complaint {
-                Complaint::Link(peer) => {
-                    *self.blame.entry(from).or_default() += 2;
-                    *self.blame.entry(peer).or_default() += 3;
-                }
-                Complaint::Stalled => stalled = true,
+            if let Complaint::Link(peer) = *complaint {
+                *blame.entry(from).or_default() += 2;
+                *blame.entry(peer).or_default() += 3;
             }
         }
-        self.stalls += u32::from(stalled);
-        if self.failures >= SHUN
-            && let Some((&worst, _)) = self.blame.iter().max_by_key(|&(_, blame)| blame)
-        {
-            self.shunned.insert(worst);
-            self.blame.clear();
-            // Links that fail all over are not mended one node at a time.
-            let mut others = complaints.iter().filter(|&(&from, _)| from != worst).flat_map(|(_, all)| all);
-            if others.any(|&complaint| matches!(complaint, Complaint::Link(peer) if peer != worst)) {
-                self.failures = self.failures.max(LEADERS_SITE);
-            }
+        if self.is_on() && !explained {
+            self.shunned.extend(blame.into_iter().max_by_key(|&(_, blame)| blame).map(|(worst, _)| worst));
         }
     }
 
@@ -56,12 +42,8 @@ impl Retreat {
         self.failures >= SHUN
     }
 
-    pub fn allows(&self, member: &Member, leader: &Member) -> bool {
-        match self.failures {
-            LEADER_ALONE.. => member.id == leader.id,
-            LEADERS_SITE => member.site == leader.site && !self.shunned.contains(&member.id),
-            _ => !self.shunned.contains(&member.id),
-        }
+    pub fn allows(&self, node: NodeId, leader: NodeId) -> bool {
+        if self.failures >= LEADER_ALONE { node == leader } else { !self.shunned.contains(&node) }
     }
 
     /// Hubs that keep stalling may reach fewer members than the leader does.

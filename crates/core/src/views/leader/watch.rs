@@ -8,10 +8,10 @@
 //! others, long before its time is up. That delays no verdict on a node that is really gone.
 
 use super::lag::Lag;
-use crate::views::Message;
 use crate::views::consensus::{Group, Seat, State};
 use crate::views::context::{Context, Pace};
 use crate::views::message::{Ack, Beat, Hail, Rank};
+use crate::views::{Member, Message};
 use crate::{Incarnation, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -220,6 +220,10 @@ impl Watch {
         if let Some(me) = self.peers.get_mut(&cx.io.me) {
             me.lag.note(cx.now, self.usual_delay);
         }
+    }
+
+    pub fn count_up(&self, members: &[Member]) -> usize {
+        members.iter().filter(|member| self.peers.get(&member.id).is_some_and(Peer::is_up)).count()
     }
 
     pub fn lag_of(&self, node: NodeId) -> Lag {

@@ -125,12 +125,12 @@ fn a_leader_that_hears_nobody_gives_way() {
 }
 
 #[test]
-fn two_hubs_that_cannot_talk_cost_one_of_them_its_role() {
+fn two_hubs_that_cannot_talk_cost_one_view() {
     let mut cluster = Cluster::serving(60, 3, 2);
     let view = cluster.view();
     cluster.cut_links.insert((index(view.cells[1].hub), index(view.cells[4].hub)));
     cluster.settle(ms(1000));
-    assert_eq!(cluster.views.len(), 3);
+    assert_eq!(cluster.views.len(), 2);
     assert!(cluster.view().cells.len() >= view.cells.len());
 }
 

@@ -1,0 +1,40 @@
+//! A node's part in a *sounding*: it calls the nodes that the leader names, and says which did not answer.
+//! The leader's `chart` has the purpose.
+
+use super::Message;
+use super::context::Context;
+use crate::{NodeId, Time};
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub(super) struct Sounder {
+    nonce: u64,
+    unheard: BTreeSet<NodeId>,
+    until: Time,
+    /// The leader, until it has been told.
+    owed_to: Option<NodeId>,
+}
+
+impl Sounder {
+    /// The leader asks until it has the result, so this also repeats any call or result that was lost.
+    pub fn sound(&mut self, cx: &mut Context, leader: NodeId, nonce: u64, nodes: &BTreeSet<NodeId>) {
+        if nonce != self.nonce {
+            (self.nonce, self.unheard, self.until) = (nonce, nodes.clone(), cx.now + cx.pace.sounding);
+        }
+        self.owed_to = Some(leader);
+        self.unheard.iter().for_each(|&node| cx.send(node, Message::Call(nonce)));
+    }
+
+    pub fn hear_reply(&mut self, from: NodeId, nonce: u64) {
+        if nonce == self.nonce {
+            self.unheard.remove(&from);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) -> Time {
+        if let Some(leader) = self.owed_to.take_if(|_| self.unheard.is_empty() || cx.now >= self.until) {
+            cx.send(leader, Message::Sounded { nonce: self.nonce, unheard: self.unheard.clone() });
+        }
+        if self.owed_to.is_some() { self.until } else { Time::NEVER }
+    }
+}

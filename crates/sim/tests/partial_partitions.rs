@@ -1,0 +1,128 @@
+//! Links that are dead for good, though the leader reaches everybody.
+
+use harbor_core::{Lane, NodeId};
+use harbor_sim::{Outcome, Setup, Story, ms, txn};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// Noticing a silent link, one sounding, and one view.
+const ONE_PAUSE: Duration = Duration::from_millis(3500);
+
+struct Toll {
+    views: u64,
+    /// Of any transaction that committed, and of any that did not.
+    longest_wait: Duration,
+    longest_refusal: Duration,
+    refusers: BTreeSet<NodeId>,
+}
+
+fn port(nodes: usize) -> Story {
+    Story::with(Setup::new(nodes).spread(3, 1))
+}
+
+/// All nodes write in turn, for long enough that the leader could try to improve the view.
+fn toll(story: &mut Story) -> Toll {
+    let (nodes, first, mut tickets) = (story.nodes(), story.view().id, Vec::new());
+    for number in 0..1000 {
+        tickets
+            .push(story.submit(nodes[number % nodes.len()], txn().add(&format!("berth {}", number % 97), 1)));
+        story.run_for(ms(20));
+    }
+    let views = story.view().id.0 - first.0;
+    let mut toll = Toll { views, longest_wait: ms(0), longest_refusal: ms(0), refusers: BTreeSet::new() };
+    for ticket in tickets {
+        let ended = story.wait_for(ticket);
+        let waited = ended.ended_at - ended.submitted_at;
+        if ended.outcome == Outcome::Committed {
+            toll.longest_wait = toll.longest_wait.max(waited);
+        } else {
+            toll.longest_refusal = toll.longest_refusal.max(waited);
+            toll.refusers.insert(ended.node);
+        }
+    }
+    toll
+}
+
+#[track_caller]
+fn expect_all_serve(story: &mut Story, most_views: u64, pause: Duration) {
+    let Toll { views, longest_wait, refusers, .. } = toll(story);
+    let held = views <= most_views && longest_wait < pause && refusers.is_empty();
+    assert!(
+        held,
+        "{views} views, a wait of {longest_wait:?}, refusals by {refusers:?}\n{}",
+        story.describe()
+    );
+}
+
+fn all_but(story: &Story, spared: &[NodeId]) -> Vec<NodeId> {
+    story.nodes().into_iter().filter(|id| !spared.contains(id)).collect()
+}
+
+fn cut_in_halves(story: &mut Story, between: &[NodeId]) {
+    let others = all_but(story, between);
+    let (these, those) = others.split_at(others.len() / 2);
+    story.partition(these, those);
+}
+
+#[test]
+fn two_halves_with_the_leader_between_all_serve_after_one_view_and_spread_out_again_when_it_heals() {
+    for nodes in [9, 24, 60, 150] {
+        let mut story = port(nodes);
+        let (leader, cells) = (story.leader().unwrap(), story.view().cells.len());
+        cut_in_halves(&mut story, &[leader]);
+        expect_all_serve(&mut story, 1, ONE_PAUSE);
+        story.heal();
+        assert!(
+            story.happens_within(ms(10_000), |story| story.view().cells.len() >= cells),
+            "on {nodes} nodes"
+        );
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_improve_the_view_across_a_cut_that_it_has_never_seen() {
+    let mut story = port(9);
+    let leader = story.leader().unwrap();
+    let between = [leader, all_but(&story, &[leader])[0]];
+    cut_in_halves(&mut story, &between);
+    expect_all_serve(&mut story, 1, ONE_PAUSE);
+    story.command(leader, harbor_core::views::Command::StepDown);
+    story.run_until("the other leads", |story| story.leader() == Some(between[1]));
+    let Toll { views, longest_wait, .. } = toll(&mut story);
+    assert!(views <= 1 && longest_wait < ms(1000), "{views} views, and a wait of {longest_wait:?}");
+}
+
+#[test]
+fn neither_end_of_a_dead_link_between_hubs_is_left_without_a_hub() {
+    for (a, b) in [(0, 1), (1, 2), (2, 0), (0, 4), (3, 4)] {
+        let mut story = port(24);
+        let view = story.view();
+        story.partition_one_way(&[view.cells[a].hub], &[view.cells[b].hub]);
+        expect_all_serve(&mut story, 2, ONE_PAUSE);
+    }
+}
+
+#[test]
+fn a_hub_that_reaches_only_the_leader_refuses_in_time_and_the_roles_stay_spread() {
+    let mut story = port(60);
+    let (leader, view) = (story.leader().unwrap(), story.view());
+    let hub = view.cells[1].hub;
+    let others = all_but(&story, &[leader, hub]);
+    story.partition(&[hub], &others);
+    let toll = toll(&mut story);
+    assert_eq!((toll.views, toll.refusers), (1, [hub].into()));
+    assert!(toll.longest_wait < ONE_PAUSE && toll.longest_refusal < ms(8200));
+    assert!(story.view().cells.len() >= view.cells.len());
+}
+
+#[test]
+fn a_link_that_carries_calls_but_no_data_costs_one_end_its_role() {
+    let mut story =
+        Story::with(Setup::new(60).spread(3, 1).with(|settings| settings.timing.detour_after = None));
+    let view = story.view();
+    story.hold(view.cells[0].hub, view.cells[1].hub, Lane::Data);
+    story.submit(view.cells[0].hub, txn().add("berth", 1));
+    story.run_for(ms(7000));
+    story.commit(view.cells[2].hub, txn().add("berth", 1));
+    assert_eq!(story.view().id.0, view.id.0 + 2);
+}
