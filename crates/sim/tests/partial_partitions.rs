@@ -68,19 +68,20 @@ fn cut_in_halves(story: &mut Story, between: &[NodeId]) {
 fn two_halves_with_the_leader_between_all_serve_after_one_view_and_spread_out_again_when_it_heals() {
     for nodes in [9, 24, 60, 150] {
         let mut story = port(nodes);
-        let (leader, cells) = (story.leader().unwrap(), story.view().cells.len());
+        let leader = story.leader().unwrap();
         cut_in_halves(&mut story, &[leader]);
         expect_all_serve(&mut story, 1, ONE_PAUSE);
         story.heal();
         assert!(
-            story.happens_within(ms(10_000), |story| story.view().cells.len() >= cells),
-            "on {nodes} nodes"
+            story.happens_within(ms(10_000), |story| story.view().sites.len() == 3),
+            "{}",
+            story.describe()
         );
     }
 }
 
 #[test]
-fn a_new_leader_does_not_improve_the_view_across_a_cut_that_it_has_never_seen() {
+fn a_new_leader_deals_no_role_across_a_cut_that_it_has_never_seen() {
     let mut story = port(9);
     let leader = story.leader().unwrap();
     let between = [leader, all_but(&story, &[leader])[0]];

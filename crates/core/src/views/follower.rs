@@ -19,6 +19,8 @@ const PREPARED: u16 = 3;
 const LARGE: usize = 100;
 /// Links opened at each heartbeat, the first time round. Later rounds, for nodes that restart, open one.
 const HELLOS: usize = 8;
+/// Over how many turns those who have waited for one election are spread.
+const STAGGER: u16 = 8;
 
 #[derive(Default)]
 pub(super) struct Follower {
@@ -129,22 +131,26 @@ impl Follower {
                 // Another candidate would most likely do no better. But this one may be deaf, so not for ever.
                 let wait = turn(cx.pace, self.rank).mul_f32(cx.pace.size).max(2 * cx.pace.grace);
                 let limit = *self.campaign_by.get_or_insert(self.next_campaign + 8 * wait);
-                self.hold_off((cx.now + wait).min(limit));
+                self.hold_off(cx.pace, (cx.now + wait).min(limit));
             }
-            Kind::Vote => self.hold_off(cx.now + cx.pace.patience),
+            Kind::Vote => self.hold_off(cx.pace, cx.now + cx.pace.patience),
             Kind::PreVoted if message.reject && group.is_canvassing() && !self.deferred => {
                 self.deferred = true;
                 cx.send(message.from.node(), Message::Nominate);
             }
-            Kind::PreVoted | Kind::Voted if !message.reject => self.hold_off(cx.now + cx.pace.patience),
+            Kind::PreVoted | Kind::Voted if !message.reject => {
+                self.hold_off(cx.pace, cx.now + cx.pace.patience)
+            }
             _ => {}
         }
         group.step(message);
     }
 
-    /// Gives an election that is under way the time to finish.
-    fn hold_off(&mut self, until: Time) {
-        self.next_campaign = self.next_campaign.max(until);
+    /// Gives an election that is under way the time to finish. If it fails, those who waited must not all stand at
+    /// once: with a bare majority, any two candidates split the vote.
+    fn hold_off(&mut self, pace: Pace, until: Time) {
+        self.next_campaign =
+            self.next_campaign.max(until + pace.grace * u32::from(self.rank.number % STAGGER));
     }
 
     pub fn tick(&mut self, cx: &mut Context, group: &mut Group, store: &Store, retiring: bool) -> Time {

@@ -46,6 +46,8 @@ pub enum Reason {
     Improvement,
     /// A role holder's links were much slower than most.
     HolderSlow,
+    /// Whatever ended the last view, this one is dealt around links that were found dead.
+    DeadLinks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +125,7 @@ impl Reason {
             Reason::Membership => "views: dealt to change the membership",
             Reason::Forced => "views: dealt by force",
             Reason::Improvement => "views: dealt to improve",
+            Reason::DeadLinks => "views: dealt around dead links",
         }
     }
 }

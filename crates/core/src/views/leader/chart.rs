@@ -5,7 +5,7 @@
 //! everybody.** Then any layout works, and the leader, who has heard from them all, always qualifies.
 //! `journal/partial-partitions.md` has the reasons.
 
-use super::watch::{Standing, Watch};
+use super::watch::{Peer, Watch};
 use crate::views::Message;
 use crate::views::consensus::State;
 use crate::views::context::Context;
@@ -76,7 +76,7 @@ impl Chart {
         let holders = state.deal().into_iter().flat_map(|deal| deal.holders.keys().copied());
         let suspects = self.trouble.iter().flat_map(|trouble| trouble.unfit.iter().copied());
         let answers = |node: &NodeId| {
-            watch.peers.get(node).is_some_and(|peer| peer.standing == Standing::Admitted && !peer.is_down())
+            watch.peers.get(node).is_some_and(Peer::is_up)
                 && !watch.lag_of(*node).exceeds(cx.pace.lag, cx.pace.grace)
         };
         let sample = spread.chain(holders).chain(suspects).filter(answers).chain([cx.io.me]).collect();
@@ -90,19 +90,19 @@ impl Chart {
         let asked = |sounding: &&mut Sounding| sounding.nonce == nonce && sounding.sample.contains(&from);
         self.sounding.as_mut().filter(asked).is_some_and(|sounding| {
             sounding.unheard.insert(from, unheard);
-            sounding.is_complete()
+            sounding.awaited().next().is_none()
         })
     }
 
     /// Returns whether a sounding has just ended. Trouble is looked at again after each calm spell.
     pub fn tick(&mut self, cx: &mut Context, state: &State, watch: &Watch) -> bool {
+        let is_gone = |node: &NodeId| watch.peers.get(node).is_none_or(Peer::is_down);
         let is_over = |sounding: &mut Sounding| {
-            sounding.is_complete() || cx.now - sounding.began >= 2 * cx.pace.sounding
+            sounding.awaited().all(|node| is_gone(&node)) || cx.now - sounding.began >= 2 * cx.pace.sounding
         };
         if let Some(sounding) = self.sounding.take_if(is_over) {
-            let members = state.view_members();
-            let spare = watch.count_up(members).saturating_sub(members.len() / 2 + 1);
-            let may_give_up = spare * sounding.unheard.len() / watch.count_up(members).max(1);
+            let (up, majority) = (watch.count_up(state.view_members()), state.view_members().len() / 2 + 1);
+            let may_give_up = sounding.unheard.len() * up.saturating_sub(majority) / up.max(1);
             (self.sounded, self.trouble) =
                 (Some(sounding.began), Trouble::find(&sounding.unheard, may_give_up));
             if !self.is_clear() {
@@ -124,13 +124,13 @@ impl Chart {
 impl Sounding {
     fn ask(&mut self, cx: &mut Context) {
         self.ask_at = cx.now + cx.pace.grace;
-        for &node in self.sample.iter().filter(|node| !self.unheard.contains_key(node)) {
+        for node in self.awaited() {
             cx.send(node, Message::Sound { nonce: self.nonce, nodes: self.sample.clone() });
         }
     }
 
-    fn is_complete(&self) -> bool {
-        self.unheard.len() == self.sample.len()
+    fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        self.sample.iter().copied().filter(|node| !self.unheard.contains_key(node))
     }
 }
 

@@ -89,6 +89,9 @@ impl Dealing {
         if self.chart.tick(cx, state, watch) {
             self.next_look = cx.now;
         }
+        // A new leader must first find what the last one knew.
+        let in_a_partition = state.deal().is_some_and(|deal| deal.reason == Reason::DeadLinks);
+        let is_blind = in_a_partition && !self.chart.update(cx, state, watch, Time(0));
         self.note_calm(cx, state, watch);
         let reason = self.reason(cx, state, watch);
         self.ending = reason.is_some();
@@ -106,7 +109,7 @@ impl Dealing {
             reason.filter(|&reason| group.is_idle() && self.survey_is_done(cx, reason, state, watch))?;
         // Not before the survey is done: most complaints are about a node that has died, and that cannot wait.
         let sounds = matches!(reason, Reason::Complaints | Reason::Improvement);
-        if sounds && !self.chart.update(cx, state, watch, self.survey?) {
+        if is_blind || sounds && !self.chart.update(cx, state, watch, self.survey?) {
             return None;
         }
         self.deal(cx, reason, state, watch)
@@ -211,7 +214,7 @@ impl Dealing {
         let members = next_members(cx.io.me, state, watch);
         let deal = self.draft(cx, state, &members, watch, reason)?;
         assert!(deal.fits(&members), "dealt an unsound view: {deal:?}");
-        cx.io.reached(reason.path());
+        cx.io.reached(deal.reason.path());
         if self.retreat.is_on() {
             cx.io.reached("views: dealt in retreat");
         }
@@ -269,7 +272,7 @@ impl Dealing {
             max_k: [settings.max_k, self.retreat.max_k(storing)].into_iter().flatten().min(),
             rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.pace),
             forced: state.forced,
-            reason,
+            reason: if self.chart.is_clear() { reason } else { Reason::DeadLinks },
         }))
     }
 }

@@ -184,8 +184,9 @@ impl Leader {
             node != cx.io.me && peer.is_up() && caught_up && stays
         };
         let peers = self.watch.peers.iter().filter(fit);
-        let heir = peers.min_by_key(|(_, peer)| {
-            (!self.watch.is_among_most(peer, cx.pace), !peer.rank.officer, peer.rank.number)
+        let heir = peers.min_by_key(|&(&node, peer)| {
+            let in_trouble = !self.dealing.chart.allows(node);
+            (in_trouble, !self.watch.is_among_most(peer, cx.pace), !peer.rank.officer, peer.rank.number)
         });
         let heir = heir.map(|(&node, _)| node);
         if let Some(heir) = heir.filter(|_| cx.now >= self.next_handover && group.is_idle()) {

@@ -2,7 +2,7 @@
 
 use super::harness::{Cluster, Disk, members, ms};
 use crate::NodeId;
-use crate::views::Command;
+use crate::views::{Command, Message};
 use std::time::Duration;
 
 fn full_size() -> Cluster {
@@ -122,6 +122,24 @@ fn a_leader_that_hears_nobody_gives_way() {
     cluster.cut_links.extend((1..9).map(|node| (node, 0)));
     cluster.kill(index(cluster.view().root));
     cluster.run_until(ms(3000), |cluster| cluster.is_settled(&[0]));
+}
+
+#[test]
+fn a_bare_majority_soon_mends_a_split_vote() {
+    for seed in 0..40 {
+        let mut cluster = Cluster::new(seed, &members(29, 1, 1), 29, |_| {});
+        cluster.settle(ms(1000));
+        cluster.run(ms(1000));
+        let leader = cluster.leader();
+        let mut rest = Vec::from_iter((0..29).filter(|&node| node != leader));
+        cluster.rng.shuffle(&mut rest);
+        // Two are told to stand at once, as their ranks may.
+        rest[15..].iter().chain([&leader]).for_each(|&node| cluster.kill(node));
+        cluster.run(ms(5));
+        rest[..2].iter().for_each(|&node| cluster.deliver(leader, node, &Message::TakeOver));
+        let leads = |cluster: &Cluster, node: usize| cluster.status(node).leader == Some(NodeId(node as u16));
+        cluster.run_until(ms(1000), |cluster| rest.iter().any(|&node| leads(cluster, node)));
+    }
 }
 
 #[test]

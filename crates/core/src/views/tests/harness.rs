@@ -174,6 +174,11 @@ impl Cluster {
         }
     }
 
+    pub fn deliver(&mut self, from: usize, to: usize, message: &Message) {
+        let bytes = postcard::to_stdvec(message).expect("a message can be encoded");
+        self.schedule(self.now, to, Happening::Packet(from, Incarnation(0), bytes));
+    }
+
     pub fn status(&self, node: usize) -> Status {
         self.machines[node].process.as_ref().map_or(Status::default(), |process| process.views.status())
     }
