@@ -25,6 +25,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Pacing](pacing.md) | Naps, Unix sockets, and batching more as a machine fills |
 | [Slow tours](slow-tours.md) | Why the peaked job collapsed on real machines, and three wrong guesses |
 | [Detours](detours.md) | Going round a link that stands still |
+| [Partial partitions](partial-partitions.md) | Asking who reaches whom before dealing |
 | [Hails](hails.md) | A stalled link must not end a view |
 | [Running bodies](running-bodies.md), [syncing](syncing.md), [tempers](tempers.md) | What a wake-up, a sync and an allocation cost |
 | [TLS](tls.md), [injected delay](injected-delay.md) | The links between nodes |

@@ -28,7 +28,7 @@ harbor-audit remote --cacert ca.pem quay-a:6379 quay-b:6379 quay-c:6379    # you
 | Progress | The majority commits during a minority's fault, and every node after it. In the last calm, only overload may refuse |
 | A `WATCH` loop fails at most 8 times | Counted in the last calm, for loops that meet the published conditions |
 
-Not checked here: retries of a body other than a `WATCH` loop, which a Redis client cannot see; one-way and partial partitions, which the
+Not checked here: retries of a body other than a `WATCH` loop, which a Redis client cannot see; one-way partitions, which the
 command line cannot make; expiry, scans and clocks.
 
 ## The method
@@ -39,7 +39,7 @@ clients up *before* it has anything stale to tell them, so a new client arrives 
 
 Faults come in episodes (`faults/episodes.rs`): kill, wipe, rewind, corrupt, pause, isolate or slow up to the largest minority, half the
 time role holders first; one minority's disks straight after another's; blows during recovery; killing everything; changes of
-membership; and two kinds beyond the budget.
+membership; two kinds beyond the budget; and last, three kinds of partial partition.
 
 ## Can it fail?
 The checker has a test for each anomaly. For the whole audit, we built `harbor` with each of the simulator's planted bugs, and gave it one
@@ -158,11 +158,11 @@ reported the loss. `remote` judges answers, but not how long they took or who ma
 | Rot on the largest minority, with a scrub every 2 s; 8 s later another minority is wiped; four or five times over | All kept, on 3 and 9 nodes | All kept, on 9 |
 | A restore of 600,000 keys is killed, 4 of 9 disks are wiped, all restart, and the root dies in the second try | | Every node refused until the end, and then the count of keys was right |
 
-1. **A partial partition can stop everybody for 10 s. Not fixed; now in [the promises](../docs/promises.md#4-a-node-cut-off-from-the-majority-commits-nothing).**
+1. **A partial partition can stop everybody for 10 s. [Since fixed](partial-partitions.md).**
    If two halves reach the leader but not each other, it learns which links are dead a view at a time, and a view whose links are
    silent takes up to 2.8 s to fail. Nobody committed for 4 to 9.7 s. The longest pauses came from an *improving* view, which dealt roles across the cut again.
    A cut-off node took 12 s to refuse, where we promised about 8, and a commit took 15.6 s, which the audit's 12 s would fail.
-2. **One dead link between role holders pauses everybody for 3 to 4 s. Not fixed.** Detours only put that off, until TCP gives the link up. The one that
+2. **One dead link between role holders pauses everybody for 3 to 4 s. [Partly fixed](partial-partitions.md#still-weak).** Detours only put that off, until TCP gives the link up. The one that
    loses its role may then be dealt to the very hub that it cannot reach, and is cut off though it reaches all others.
 3. **A backup begun during a view change failed at once. Fixed:** it waits a little.
 4. **A stopping node said that it could not reach a majority. Fixed.**

@@ -24,10 +24,9 @@ Officers are the role holders, and six successors to the leader. Three things ma
 voter that still trusts the leader asks it first, so one deaf node deposes nobody. A new leader needs no new view.
 
 ## Partitions that the leader cannot see
-Role holders probe the links that they use (`probes.rs`), and complain. The leader cannot tell who is at fault, so it **retreats**: the same
-roles again; then without the most blamed node; then only in its own site; at last all on itself, which uses only links that have just carried
-its heartbeats. After a calm spell it tries the full spread again, and waits twice as long each time that fails. We rejected measuring every
-link and solving for a good set of holders: that takes a connection for every pair.
+Role holders probe the links that they use (`probes.rs`), and complain. At first the leader then guessed who was at fault, a view at a time. We had rejected
+measuring links, since that takes a connection for every pair. That was a mistake: [a sample is enough](partial-partitions.md). Links that only stand still for a
+moment are met by [hails](hails.md).
 
 ## Dealing
 A deputy that takes over must become a hub, in a rack that has one. We **split that rack's cell**, since the other ways cost more: replacing its hub

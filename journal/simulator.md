@@ -103,6 +103,7 @@ beside the part's own.
 | 15 | A transaction still open after five minutes (7051286) | The rival `backoff` may sleep for 2,048 attempts' time, which between distant sites is six minutes | A minute at most |
 | 16 | `UNKNOWN` on the majority's side (8008192) | A hub's links were too slow for a turn of 2 ms, and not slow enough to cost it its role. It attached and fenced the member in turn | A member [tells its hub](slow-nodes.md#what-our-first-version-hid) that the link is slow |
 | 17 | **A forced start left out the only disk with data** (10333250) | The forcing node waited for the log of a node that had just died, and asked nobody meanwhile. By then its wait for the others had run out, so it started alone and empty. The disk was refused as foreign, and not overwritten | That wait begins only once no log is awaited |
+| 18 | `TRYAGAIN` on an untouched node, after eleven rounds of restarts had left 16 seats of 29 (21068112, at 3f15c15) | Three split votes in a row. Everybody who heard a candidate put off their own campaign until the *same* moment, which undid their ranks | They keep their distance. With only that fix the seed passes, and the worst of 40 staged split votes takes 0.7 s, not 3.7 |
 
 We checked bugs 12 and 14 by putting only those two fixes on d4bd3de: their eleven seeds then pass, and 4064372 still fails.
 
@@ -131,24 +132,29 @@ Each ran on the code of its hour, with the fixes before it. One saw a wrong answ
 | 40,000 from 9,000,000 | 16 million | None |
 | 72,000 from 10,000,000, at 9b12878 | 29 million | 2: bug 17, and one of the harness's |
 | 20,000,000..20,216,000, at 18837b7, with detours | | 2: that one of the harness's again |
-| The same, and 198,000 from 21,000,000, with the harness mended and the narrowest excuse | | 1, which is open. Two more batches of 9,000 were stopped unfinished |
+| The same, and 198,000 from 21,000,000, with the harness mended and the narrowest excuse | | 1: bug 18. Two more batches of 9,000 were stopped unfinished |
 
 To repeat one: `harbor sim --seeds 10000..60000`. It lists the rare paths that were reached.
 
 **A batch that seemed to hang** did not. Seed 6007686, at d4bd3de, draws 600 nodes, the *naive* scheduler, and 1,600 discovering bodies on
 285 objects. They commit about ten a second, after hundreds of retries each, as that rival may. It passes, in 220 simulated seconds and 330 of a processor.
 Seed 8057840 also draws 600 nodes and that scheduler; we stopped it after half an hour, and its batch of 500 is not counted above.
+Nor did the two batches from 21,144,000 and 21,189,000 hang. We ran them again at 3f15c15, and all 18,000 seeds pass. One is slow: 21152850 puts 1,200 discovering
+bodies on six hot objects and 600 nodes. They drain steadily, at ten a second, which takes 116 simulated seconds and 335 real ones. No other seed took 30 s.
 
 **The harness overstepped** in seeds 10018755, 20157709 and 20177055. It counted a newcomer against its budget only once it had seen the new view live, so
 it left one more than a minority down or not whole, and Harbor waited, as promised. A newcomer now counts as soon as it is dealt into a view. A second reader
 agreed, and found that the same 4,000 seeds draw 23,475 faults, against 23,545 before.
 
 ## Still open
-Neither gives a wrong answer, and we have widened no excuse for them.
-- **21068112, at 3f15c15.** Eleven rounds of stepping down and restarting in 3 s, on 29 nodes whose patience was drawn as half a second. An untouched node answered `Unavailable`. We have not traced it.
-- **A node may give up less than 7 s after it was cut off.** We ran 7,000 seeds with the faults skewed to long partial partitions. In three, a node gave up after 6.7 to 6.9 s on end
-  without its hub or the leader. Its patience had begun earlier, in a recovery that stood still, or without a leader. A hub that answered such a recovery's reports would mend the first.
-  But a cluster that refuses to serve would then hold its clients for longer, so we left it.
+It gives no wrong answer, and we have widened no excuse for it.
+
+**A node that is cut off while commits are paused may give up less than 7 s later.** With the faults skewed to long partial partitions, that fails 2 or 3 seeds
+in 7,000. We traced the last two. In both, a dead link between *other* nodes had stopped all commits, and 1.3 to 1.6 s later a second cut took the node's leader away. It gave up when its
+oldest transaction had waited 8 s, having been cut off for 6.4 and 7.0 s.
+
+We tried testing the cluster twice as often, which changed nothing. Counting only from the second cut would pass these seeds, but a node cannot tell that first second from
+being cut off *together with its hub*, and would then take 11 s to refuse. Of the two times, only that one is promised. So we kept it, and the promise now says from when it runs.
 
 ## A bug that it missed
 

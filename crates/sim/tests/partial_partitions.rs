@@ -22,11 +22,19 @@ fn port(nodes: usize) -> Story {
 
 /// All nodes write in turn, for long enough that the leader could try to improve the view.
 fn toll(story: &mut Story) -> Toll {
+    toll_with(story, |_| {})
+}
+
+/// The `second_fault` strikes before the first has been noticed.
+fn toll_with(story: &mut Story, second_fault: impl Fn(&mut Story)) -> Toll {
     let (nodes, first, mut tickets) = (story.nodes(), story.view().id, Vec::new());
     for number in 0..1000 {
         tickets
             .push(story.submit(nodes[number % nodes.len()], txn().add(&format!("berth {}", number % 97), 1)));
         story.run_for(ms(20));
+        if number == 100 {
+            second_fault(story);
+        }
     }
     let views = story.view().id.0 - first.0;
     let mut toll = Toll { views, longest_wait: ms(0), longest_refusal: ms(0), refusers: BTreeSet::new() };
@@ -114,6 +122,31 @@ fn a_hub_that_reaches_only_the_leader_refuses_in_time_and_the_roles_stay_spread(
     assert_eq!((toll.views, toll.refusers), (1, [hub].into()));
     assert!(toll.longest_wait < ONE_PAUSE && toll.longest_refusal < ms(8200));
     assert!(story.view().cells.len() >= view.cells.len());
+}
+
+#[test]
+fn a_view_that_never_opens_does_not_make_a_cut_off_node_hold_its_clients_longer() {
+    let mut story = port(24);
+    let (leader, view) = (story.leader().unwrap(), story.view());
+    let (hub, others) = (view.cells[1].hub, all_but(&story, &[leader, view.cells[1].hub]));
+    story.partition(&[hub], &others);
+    let Toll { views, longest_wait, longest_refusal, .. } =
+        toll_with(&mut story, |story| story.restart(view.root));
+    assert!(
+        views <= 3 && longest_wait.max(longest_refusal) < ms(8200),
+        "{views}, {longest_wait:?}, {longest_refusal:?}"
+    );
+}
+
+#[test]
+fn nobody_is_given_up_whom_a_recovery_needs() {
+    let mut story = port(5);
+    let (leader, hub) = (story.leader().unwrap(), story.view().root);
+    let others = all_but(&story, &[leader]);
+    story.partition(&others[..1], &others[1..]);
+    story.partition(&others[1..2], &others[2..]);
+    let Toll { views, longest_wait, .. } = toll_with(&mut story, |story| story.restart(hub));
+    assert!(views <= 3 && longest_wait < ms(8000), "{views} views, and a wait of {longest_wait:?}");
 }
 
 #[test]

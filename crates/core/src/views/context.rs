@@ -73,8 +73,6 @@ pub(super) struct Pace {
     pub grace: Duration,
     /// How long a link may stand still before it is taken for dead, though both its ends are well.
     pub longest_stall: Duration,
-    /// How long a node may take to reply to a call, which may first have to open a link.
-    pub sounding: Duration,
     /// A node whose round trips are longer by this much than most is on a slow link.
     pub lag: Duration,
     /// Between heartbeats to the few whose failure, or whose help, cannot wait.
@@ -94,7 +92,6 @@ impl Pace {
             patience: unit + timing.widest_rtt,
             grace: unit / 4 + timing.widest_rtt,
             longest_stall: unit * 4 + timing.widest_rtt,
-            sounding: unit + 6 * timing.widest_rtt,
             lag: unit / 4 + 2 * timing.widest_rtt,
             fast_beat: unit / 8,
             slow_beat: unit / 8 * (members as u32 / 60).clamp(2, 16),

@@ -110,7 +110,7 @@ impl Control {
             }
             Message::Hello => {}
             Message::Hail(hail) => self.receive_hail(cx, from, hail),
-            Message::Sound { nonce, nodes } => self.sounder.sound(cx, from, nonce, &nodes),
+            Message::Sound { nonce, wait, nodes } => self.sounder.sound(cx, from, nonce, wait, &nodes),
             Message::Call(nonce) => cx.send(from, Message::Reply(nonce)),
             Message::Reply(nonce) => self.sounder.hear_reply(from, nonce),
             Message::TakeOver => {

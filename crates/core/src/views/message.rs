@@ -7,6 +7,7 @@ use crate::{Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -26,9 +27,10 @@ pub(crate) enum Message {
     Dismissed(Position),
     /// Stand for election now, in my place.
     TakeOver,
-    /// Call these nodes, and tell me which do not reply.
+    /// Call these nodes, and tell me which do not reply within `wait`.
     Sound {
         nonce: u64,
+        wait: Duration,
         nodes: Arc<BTreeSet<NodeId>>,
     },
 

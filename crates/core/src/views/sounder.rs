@@ -5,6 +5,7 @@ use super::Message;
 use super::context::Context;
 use crate::{NodeId, Time};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Sounder {
@@ -17,9 +18,16 @@ pub(super) struct Sounder {
 
 impl Sounder {
     /// The leader asks until it has the result, so this also repeats any call or result that was lost.
-    pub fn sound(&mut self, cx: &mut Context, leader: NodeId, nonce: u64, nodes: &BTreeSet<NodeId>) {
+    pub fn sound(
+        &mut self,
+        cx: &mut Context,
+        leader: NodeId,
+        nonce: u64,
+        wait: Duration,
+        nodes: &BTreeSet<NodeId>,
+    ) {
         if nonce != self.nonce {
-            (self.nonce, self.unheard, self.until) = (nonce, nodes.clone(), cx.now + cx.pace.sounding);
+            (self.nonce, self.unheard, self.until) = (nonce, nodes.clone(), cx.now + wait.min(cx.pace.calm));
         }
         self.owed_to = Some(leader);
         self.unheard.iter().for_each(|&node| cx.send(node, Message::Call(nonce)));

@@ -12,6 +12,7 @@ use crate::views::context::Context;
 use crate::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Beside the role holders, one to two times this many members are sampled, or all if there are no more.
 const SAMPLE: usize = 32;
@@ -30,6 +31,8 @@ pub(super) struct Chart {
 struct Sounding {
     nonce: u64,
     began: Time,
+    /// How long each node waits for its replies.
+    wait: Duration,
     sample: Arc<Nodes>,
     ask_at: Time,
     /// By each node that has reported.
@@ -47,6 +50,10 @@ struct Trouble {
 impl Chart {
     pub fn is_clear(&self) -> bool {
         self.trouble.is_none()
+    }
+
+    pub fn is_sounding(&self) -> bool {
+        self.sounding.is_some()
     }
 
     pub fn allows(&self, node: NodeId) -> bool {
@@ -79,9 +86,12 @@ impl Chart {
             watch.peers.get(node).is_some_and(Peer::is_up)
                 && !watch.lag_of(*node).exceeds(cx.pace.lag, cx.pace.grace)
         };
-        let sample = spread.chain(holders).chain(suspects).filter(answers).chain([cx.io.me]).collect();
+        let sample: Nodes = spread.chain(holders).chain(suspects).filter(answers).chain([cx.io.me]).collect();
+        // A call may first have to open a link, and on a busy node each step of that is slow.
+        let slowest = sample.iter().filter_map(|node| watch.peers.get(node)).map(|peer| peer.slowest).max();
+        let wait = cx.pace.patience + 4 * slowest.unwrap_or_default().min(cx.pace.patience);
         let (nonce, began, unheard) = (cx.io.rng.u64(1..), cx.now, BTreeMap::new());
-        let sounding = Sounding { nonce, began, sample: Arc::new(sample), ask_at: began, unheard };
+        let sounding = Sounding { nonce, began, wait, sample: Arc::new(sample), ask_at: began, unheard };
         self.sounding.insert(sounding).ask(cx);
     }
 
@@ -98,11 +108,10 @@ impl Chart {
     pub fn tick(&mut self, cx: &mut Context, state: &State, watch: &Watch) -> bool {
         let is_gone = |node: &NodeId| watch.peers.get(node).is_none_or(Peer::is_down);
         let is_over = |sounding: &mut Sounding| {
-            sounding.awaited().all(|node| is_gone(&node)) || cx.now - sounding.began >= 2 * cx.pace.sounding
+            sounding.awaited().all(|node| is_gone(&node)) || cx.now - sounding.began >= 2 * sounding.wait
         };
         if let Some(sounding) = self.sounding.take_if(is_over) {
-            let (up, majority) = (watch.count_up(state.view_members()), state.view_members().len() / 2 + 1);
-            let may_give_up = sounding.unheard.len() * up.saturating_sub(majority) / up.max(1);
+            let may_give_up = may_give_up(state, watch, sounding.unheard.len());
             (self.sounded, self.trouble) =
                 (Some(sounding.began), Trouble::find(&sounding.unheard, may_give_up));
             if !self.is_clear() {
@@ -121,11 +130,18 @@ impl Chart {
     }
 }
 
+/// Of so many `sampled`. Half the margin over a majority is kept for nodes that are up, but not whole.
+/// After a view that never opened, nobody: recovery may need them all, and they have waited long enough.
+fn may_give_up(state: &State, watch: &Watch, sampled: usize) -> usize {
+    let (up, majority) = (watch.count_up(state.view_members()), state.view_members().len() / 2 + 1);
+    if state.is_live() { sampled * up.saturating_sub(majority) / (2 * up).max(1) } else { 0 }
+}
+
 impl Sounding {
     fn ask(&mut self, cx: &mut Context) {
         self.ask_at = cx.now + cx.pace.grace;
         for node in self.awaited() {
-            cx.send(node, Message::Sound { nonce: self.nonce, nodes: self.sample.clone() });
+            cx.send(node, Message::Sound { nonce: self.nonce, wait: self.wait, nodes: self.sample.clone() });
         }
     }
 
@@ -138,7 +154,7 @@ impl Trouble {
     /// A link is dead if *both* ends say so: a node that was merely busy is missed, but misses nobody.
     ///
     /// One node that reaches hardly anybody would leave no other fit. So those that miss over two thirds are given
-    /// up as cut off, if a majority remains.
+    /// up as cut off, if they are few enough.
     fn find(unheard: &BTreeMap<NodeId, Nodes>, may_give_up: usize) -> Option<Trouble> {
         let misses = |a: NodeId, b: NodeId| unheard.get(&a).is_some_and(|missed| missed.contains(&b));
         let parted_from = |a: NodeId| unheard[&a].iter().copied().filter(move |&b| misses(b, a));

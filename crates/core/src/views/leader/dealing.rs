@@ -101,7 +101,7 @@ impl Dealing {
             self.survey = None;
             return None;
         }
-        if self.survey.is_none_or(|since| cx.now - since > 6 * patience) {
+        if self.survey.is_none_or(|since| cx.now - since > 6 * patience && !self.chart.is_sounding()) {
             self.survey = Some(cx.now);
             watch.beat(cx, group, |_, peer| !peer.is_down());
         }

@@ -43,7 +43,7 @@ pub(super) struct Peer {
     /// A link to it has broken since its last answer.
     hinted: bool,
     /// About its slowest answer of the last few hundred.
-    slowest: Duration,
+    pub slowest: Duration,
     /// That of the last heartbeat that it answered.
     round_trip: Duration,
     lag: Lag,
