@@ -35,7 +35,7 @@ views, and the longest wait for *any* answer. A wait of 8.1 s is the promised re
 | Two halves, with the leader between | 9 | 1 | 15.7 | 3.3 |
 | Two groups of any size, the same | 9 | 1 | 15.8 | 8.1 |
 | Two groups, with another node between | 10 | 2 | 8.5 | 8.1 |
-| Three groups, with the leader between | 10 | 1 | 15.7 | 8.1 |
+| Three groups, with the leader between | 10 | 1 | 15.7 | 3.3 |
 | One link between role holders | 3 | 2 | 10.9 | 3.3 |
 | A holder that reaches only the leader | 3 | 2 | 13.0 | 8.1 |
 | No holder hears any plain member | 9 | 1 | 10.3 | 8.1 |
@@ -43,7 +43,9 @@ views, and the longest wait for *any* answer. A wait of 8.1 s is the promised re
 
 With two halves, nobody committed for 18 s of the 30, and now for 3.3.
 
-The audit now has three such episodes, made by `harbor cluster fault isolate A --from B`. AUDIT
+The audit now has three such episodes, made by `harbor cluster fault isolate A --from B`. We ran them on real processes, before and after: six clusters of 5 to 60 nodes
+at once, on a 32-core Xeon virtual machine that was busy with other work. Before, three of the six broke the audit's 12 s, with waits of 12.3 to 14.4 s. After, all kept every
+promise: no wait was over 8.1 s, and a node that reached everybody committed within 3.2 s.
 
 ## What our first version hid
 It had those figures. Then we added a second fault, a restart of a role holder or of the leader within 6 s of the cut, and waits reached 24 s.
