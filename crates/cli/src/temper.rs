@@ -2,12 +2,16 @@
 
 use harbor::Harbor;
 use rustix::process::{Pid, getpriority_process, setpriority_process};
+use rustix::thread::gettid;
+use std::sync::{Arc, Mutex};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Steps of `nice` by which a role holder goes ahead of plain members: about fifteen times their weight.
 const PRECEDENCE: i32 = 12;
+/// The same for a member that waits for a hot object.
+const HASTE: i32 = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Temper {
@@ -17,16 +21,49 @@ pub enum Temper {
     Fast,
 }
 
+/// The `nice` of this process's threads.
+struct Standing {
+    usual: i32,
+    /// What its roles earn it.
+    earned: i32,
+    /// The thread that goes ahead of that, for a hot object's sake.
+    hasty: Option<Pid>,
+}
+
 /// Only speed depends on any of this, so whatever the system refuses is done without.
 pub fn follow_roles(harbor: &Harbor) {
     let (me, usual) = (harbor.id(), getpriority_process(None).unwrap_or(0));
+    let standing = Arc::new(Mutex::new(Standing { usual, earned: usual, hasty: None }));
+    let for_haste = standing.clone();
+    harbor.watch_haste(move |in_haste| for_haste.lock().expect("no holder panics").set_haste(in_haste));
     harbor.watch_views(move |view, leads| {
         let holds_role = view.holders.contains_key(&me);
         set(if holds_role { Temper::Fast } else { Temper::Thrifty });
         // On a full machine a hub would get the share of one member, while it does the work of twenty.
         // The leader has little to do, but a view change waits for it, and so does every failure detector.
-        set_nice(if holds_role || leads { usual - PRECEDENCE } else { usual });
+        standing.lock().expect("no holder panics").set_precedence(holds_role || leads);
     });
+}
+
+impl Standing {
+    /// Linux keeps `nice` for each thread. New threads inherit it.
+    fn set_precedence(&mut self, goes_ahead: bool) {
+        self.earned = if goes_ahead { self.usual - PRECEDENCE } else { self.usual };
+        for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+            if let Some(id) = thread.file_name().to_str().and_then(|name| name.parse().ok()) {
+                let _ = setpriority_process(Pid::from_raw(id), self.earned);
+            }
+        }
+    }
+
+    fn set_haste(&mut self, in_haste: bool) {
+        if let Some(thread) = self.hasty.take() {
+            let _ = setpriority_process(Some(thread), self.earned);
+        }
+        if in_haste && self.earned == self.usual {
+            let _ = setpriority_process(Some(*self.hasty.insert(gettid())), self.usual - HASTE);
+        }
+    }
 }
 
 pub fn set(temper: Temper) {
@@ -34,13 +71,4 @@ pub fn set(temper: Temper) {
     let keep_ms = if temper == Temper::Thrifty { 0 } else { 1000 };
     // SAFETY: it stores one word, which other threads may read in either state.
     unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, keep_ms) };
-}
-
-/// Linux keeps it for each thread. New threads inherit it.
-fn set_nice(nice: i32) {
-    for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
-        if let Some(id) = thread.file_name().to_str().and_then(|name| name.parse().ok()) {
-            let _ = setpriority_process(Pid::from_raw(id), nice);
-        }
-    }
 }

@@ -7,6 +7,9 @@ use crate::post::{Message, Post};
 use crate::{Effect, Incarnation, NodeId, Settings, Time, views};
 use std::time::Duration;
 
+/// About as long as a tour admits ahead of its objects.
+const HASTE: Duration = Duration::from_millis(20);
+
 pub(crate) struct Io {
     /// Never goes back, or every timer would stand still for as long as the driver's clock had lost.
     pub now: Time,
@@ -23,6 +26,8 @@ pub(crate) struct Io {
     pub complaints: Vec<views::Complaint>,
     /// Set once a role holder has missed a message, or had one that makes no sense. It then sits out the view.
     pub halted: bool,
+    /// Until when a hot object is taken to be passing through this node.
+    pub haste_until: Time,
     next_op: u64,
 }
 
@@ -39,6 +44,7 @@ impl Io {
             post: Post::new(settings.id, incarnation),
             complaints: Vec::new(),
             halted: false,
+            haste_until: Time(0),
             next_op: 0,
             settings,
         }
@@ -67,6 +73,11 @@ impl Io {
         let message = message.into();
         let pace = if urgent { Duration::ZERO } else { message.pace(&self.settings.timing) };
         self.post.push(to, message, pace);
+    }
+
+    /// A hot object is near. It takes one step at a time, so a delay here delays all who wait for it anywhere.
+    pub fn make_haste(&mut self) {
+        self.haste_until = self.now + HASTE.max(self.settings.timing.link_pace * 8);
     }
 
     /// A peer has broken the protocol. Roles hold nothing that a new view cannot rebuild, so end this one.

@@ -370,6 +370,11 @@ impl Node {
         self.views.is_leader()
     }
 
+    /// Whether a hot object is passing through. The driver should then put quickness before thrift.
+    pub fn is_in_haste(&self) -> bool {
+        self.io.now < self.io.haste_until
+    }
+
     /// Whether it can run transactions now.
     pub fn is_serving(&self) -> bool {
         self.member.is_serving() && !self.io.halted

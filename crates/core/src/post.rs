@@ -39,11 +39,11 @@ pub enum Lane {
 }
 
 impl Packet {
-    /// Whether a line is waiting for it. Send it before the rest: whoever is woken may take this node's core.
-    pub fn goes_first(&self) -> bool {
-        let is_relay =
-            |message: &Message| matches!(message, Message::Member(custody::ToMember::Supply { .. }));
-        matches!(&self.body, Body::Data { messages, .. } if messages.last().is_some_and(is_relay))
+    /// Whether a hot object's next step waits for it: it is a relay, or orders one.
+    pub fn is_awaited(&self) -> bool {
+        use custody::ToMember::{Pass, Supply};
+        let Body::Data { messages, .. } = &self.body else { return false };
+        matches!(messages.last(), Some(Message::Member(Supply { .. } | Pass { .. })))
     }
 
     pub fn lane(&self) -> Lane {

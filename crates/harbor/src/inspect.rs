@@ -122,6 +122,15 @@ impl Harbor {
         self.shared().visit(|driver, _| driver.watch_views(watcher.clone()));
     }
 
+    /// Calls `watcher`, on the node's own thread, with `true` when a hot object is about to pass through this node,
+    /// and with `false` once it has gone. On a crowded machine, that is the time to give the thread precedence.
+    /// It replaces any earlier watcher.
+    pub fn watch_haste(&self, watcher: impl Fn(bool) + Send + Sync + 'static) {
+        let earlier = self.shared().visit(|driver, _| driver.haste_watcher.replace(Arc::new(watcher)));
+        // Only now, with the driver unlocked.
+        drop(earlier);
+    }
+
     pub fn object_id(&self, key: impl AsRef<[u8]>) -> ObjectId {
         self.shared().hasher.id(Key::plain(&key))
     }

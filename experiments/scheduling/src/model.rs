@@ -229,8 +229,9 @@ impl<'a> Model<'a> {
         let from = holders.max_by_key(distance).unwrap_or(from);
         let free = if has_readers { f64::from(read) } else { written };
         let free = if free > now - 50.0 { free + network.leaf(rng, node, true) } else { 0.0 };
-        let leaves = free.max(now + network.trunk(rng, from));
-        let flight = network.mesh(rng, from, to / CELL, claim.hot);
+        let ordered = now + network.trunk(rng, from);
+        let leaves = free.max(ordered);
+        let flight = network.mesh(rng, from, to / CELL, claim.hot || free > ordered);
         Way::Hub(self.at_cell(from, leaves) + flight)
     }
 }

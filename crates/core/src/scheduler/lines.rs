@@ -67,13 +67,6 @@ impl Lines {
         request.claims.iter().any(|claim| claim.hot)
     }
 
-    /// Of an admitted request: whatever has someone else in its line travels without waiting for a packet.
-    pub fn hurry(&self, claims: &mut [Claim]) {
-        for claim in claims {
-            claim.hot |= self.lines.get(&claim.object).is_some_and(|line| line.writers > 1);
-        }
-    }
-
     /// Of an object that is marked hot in a request that has not ended.
     pub fn spot(&mut self, object: ObjectId) -> &mut Spot {
         self.lines.get_mut(&object).and_then(|line| line.spot.as_mut()).expect("a hot object has a spot")

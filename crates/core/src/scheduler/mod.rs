@@ -148,7 +148,7 @@ impl Scheduler {
             return Offer::Admit(self.take_off_guarded(io.now, request));
         }
         if !hot || request.priority >= URGENT_PRIORITY {
-            self.take_off(io.now, &mut request);
+            self.take_off(io.now, &request);
             return Offer::Admit(request);
         }
         let parked = Parked { since: io.now, asides: 0, request };
@@ -325,19 +325,19 @@ impl Scheduler {
         self.lines.count_parked(&parked.request.claims, -1);
         let mut request = parked.request;
         request.age_us = request.age_us.saturating_add(now.0.saturating_sub(parked.since.0));
-        self.take_off(now, &mut request);
+        self.take_off(now, &request);
         request
     }
 
     /// Others will wait for it, so all its objects travel at once.
     fn take_off_guarded(&mut self, now: Time, mut request: Box<Request>) -> Box<Request> {
-        self.take_off(now, &mut request).guarded = true;
+        self.take_off(now, &request).guarded = true;
         self.guards.post(now, &request);
         request.claims.iter_mut().for_each(|claim| claim.hot = true);
         request
     }
 
-    fn take_off(&mut self, now: Time, request: &mut Request) -> &mut Flight {
+    fn take_off(&mut self, now: Time, request: &Request) -> &mut Flight {
         let lagging = self.laggards.contains(request.member);
         let (mut legs, mut undisturbed) = (Vec::new(), !lagging);
         for claim in &request.claims {
@@ -346,7 +346,6 @@ impl Scheduler {
                 legs.push(self.lines.spot(claim.object).extend(claim, Stop::of(request), &self.route));
             }
         }
-        self.lines.hurry(&mut request.claims);
         let claims = SmallVec::from_slice(&request.claims);
         let flight = Flight { claims, legs, admitted: now, undisturbed, lagging, guarded: false };
         self.flights.entry(request.ticket).insert_entry(flight).into_mut()

@@ -74,6 +74,8 @@ pub(crate) struct Driver {
     timers: Timers,
     view_noted: (ViewId, bool),
     view_watchers: Vec<ViewWatcher>,
+    haste_noted: bool,
+    pub haste_watcher: Option<HasteWatcher>,
     milestones: Milestones,
     /// When the node wants its next `poll`. Every input makes that now.
     poll_at: Time,
@@ -82,6 +84,7 @@ pub(crate) struct Driver {
     inputs: Vec<Input>,
 }
 
+type HasteWatcher = Arc<dyn Fn(bool) + Send + Sync>;
 type ViewWatcher = Arc<dyn Fn(&View, bool) + Send + Sync>;
 
 /// What a running node holds, and a stopped one has let go.
@@ -126,15 +129,22 @@ impl Shared {
         let no_loop = || Error::io("cannot start the node's loop");
         let epoll = Arc::new(Epoll::new().map_err(no_loop())?);
         let inbox = Arc::new(Inbox::new(&epoll).map_err(no_loop())?);
+        let clock = Clock::start();
         let (for_net, for_disk) = (inbox.clone(), inbox.clone());
         let world = World {
-            net: Net::new(config.clone(), config.node(id)?, incarnation, epoll.clone(), move |answer| {
-                for_net.post(Input::Resolved(answer));
-            })?,
+            net: Net::new(
+                config.clone(),
+                config.node(id)?,
+                incarnation,
+                epoll.clone(),
+                clock,
+                move |answer| {
+                    for_net.post(Input::Resolved(answer));
+                },
+            )?,
             disk: Disk::new(directory.clone(), &epoll, move |batch| for_disk.post(Input::Disk(batch))),
             wastebasket: Pool::new("harbor-free", 1),
         };
-        let clock = Clock::start();
         let driver = Driver {
             node: Node::new(clock.now(), settings, Boot { incarnation, seed, files }),
             world: Ok(world),
@@ -148,6 +158,8 @@ impl Shared {
             timers: Timers::default(),
             view_noted: (ViewId(0), false),
             view_watchers: Vec::new(),
+            haste_noted: false,
+            haste_watcher: None,
             milestones: Milestones::default(),
             poll_at: Time(0),
             pacer: Pacer::new(&timing, config.settings.fixes_paces()),
@@ -267,6 +279,7 @@ impl Driver {
         let mut effects = std::mem::take(&mut self.effects);
         self.poll_at = self.node.poll(now, &mut effects);
         self.note_view();
+        self.note_haste();
         self.milestones.note(&self.node);
         for effect in effects.drain(..) {
             let Ok(world) = &mut self.world else { break };
@@ -302,10 +315,20 @@ impl Driver {
         self.view_noted = (view.id, leads);
         if let Ok(world) = &mut self.world {
             world.net.busy = view.holders.contains_key(&self.id);
+            world.net.busy_peers = view.holders.keys().copied().collect();
         }
         for watcher in &self.view_watchers {
             let (watcher, view) = (watcher.clone(), view.clone());
             self.crew.push(Job::Call(Box::new(move || watcher(&view, leads))));
+        }
+    }
+
+    fn note_haste(&mut self) {
+        let haste = self.node.is_in_haste();
+        if std::mem::replace(&mut self.haste_noted, haste) != haste
+            && let Some(watcher) = self.haste_watcher.clone()
+        {
+            self.crew.push(Job::Call(Box::new(move || watcher(haste))));
         }
     }
 
@@ -333,7 +356,11 @@ impl Driver {
     /// When to look at the sockets again at the earliest, having last done so at `looked`.
     fn nap_after(&self, looked: Time) -> Time {
         let holds_role = self.world.as_ref().is_ok_and(|world| world.net.busy);
-        if holds_role && !self.crew.has_job() { looked + self.pacer.nap() } else { Time(0) }
+        if holds_role && !self.crew.has_job() {
+            looked + self.pacer.nap(self.node.is_in_haste())
+        } else {
+            Time(0)
+        }
     }
 
     /// When the leader must next be awake.
@@ -364,7 +391,8 @@ impl Driver {
                 Input::Disk(_) | Input::Resolved(_) => {}
             }
         }
-        self.crew.dispose((std::mem::take(&mut self.timers), std::mem::take(&mut self.view_watchers)));
+        let watchers = (std::mem::take(&mut self.view_watchers), self.haste_watcher.take());
+        self.crew.dispose((std::mem::take(&mut self.timers), watchers));
     }
 }
 

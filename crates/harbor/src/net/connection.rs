@@ -216,6 +216,8 @@ impl Net {
             return Ok(());
         }
         let elapsed = owed.filter(|_| link.same_machine).map_or(Duration::ZERO, Owed::elapsed);
+        // `now` is from the start of a batch, and would make the packet due too soon.
+        let now = if owed.is_some() { self.clock.now() } else { now };
         let due = now + self.conditions.delay(link.place, owed.is_some()).saturating_sub(elapsed);
         link.arrivals.push(packet, payload.len(), due);
         if link.arrivals.overflows() {

@@ -23,6 +23,7 @@ pub use conditions::Fault;
 pub use greeting::WIRE_VERSION;
 
 use crate::config::{Config, NodeConfig, host_of};
+use crate::driver::Clock;
 use crate::pool::Pool;
 use crate::sys::{Epoll, READABLE};
 use crate::{Error, Result, tls};
@@ -32,7 +33,7 @@ use greeting::Identity;
 use harbor_core::views::Member;
 use harbor_core::{Incarnation, Lane, NodeId, Packet, Time};
 use link::{Link, LinkId, Route, Token};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::io;
@@ -50,6 +51,7 @@ pub(crate) struct Net {
     me: Identity,
     config: Arc<Config>,
     epoll: Arc<Epoll>,
+    clock: Clock,
     /// For TCP first, and then for neighbours.
     listeners: Vec<socket2::Socket>,
     tls: Option<tls::Mutual>,
@@ -69,6 +71,8 @@ pub(crate) struct Net {
     /// Whether this node holds a role. Such a node is awake anyway, so it serves the injected delay of both
     /// directions, and spares its members a wake-up for each packet.
     pub busy: bool,
+    /// The other holders of roles. Packets to them leave at once, so that a busy sender adds nothing to the delay.
+    pub busy_peers: FxHashSet<NodeId>,
     pub events: Vec<Event>,
     pub traffic: Traffic,
     /// Why a peer last refused us or we it, until that peer greets us.
@@ -106,6 +110,7 @@ impl Net {
         node: &NodeConfig,
         incarnation: Incarnation,
         epoll: Arc<Epoll>,
+        clock: Clock,
         on_resolved: impl Fn(Resolved) + Send + Sync + 'static,
     ) -> Result<Net> {
         let place = Place { site: node.site, rack: node.rack };
@@ -130,11 +135,13 @@ impl Net {
             unflushed: Vec::new(),
             scratch: vec![0; READ_AT_ONCE],
             busy: false,
+            busy_peers: FxHashSet::default(),
             events: Vec::new(),
             traffic: Traffic::default(),
             refusal: None,
             config,
             epoll,
+            clock,
         })
     }
 
@@ -163,8 +170,10 @@ impl Net {
             self.reminders.push(Reverse((link.no_dial_before, Reminder::Dial(id))));
         }
         // On the control lane the busy end is the leader, which dialled everyone when it stood for election.
-        let delay_here =
-            if id.1 == Lane::Data { self.busy } else { !matches!(link.route, Route::Accepted(_)) };
+        let delay_here = match id.1 {
+            Lane::Data => self.busy && !self.busy_peers.contains(&to) && !packet.is_awaited(),
+            Lane::Control => !matches!(link.route, Route::Accepted(_)),
+        };
         let due = now + self.conditions.delay(link.place, delay_here);
         match link.outbox.push(packet, self.conditions.owed(delay_here), due) {
             Err(error) => self.break_link(now, id, Some(&error.to_string())),
@@ -172,7 +181,8 @@ impl Net {
             Ok(()) if due > now => self.reminders.push(Reverse((due, Reminder::Send(id)))),
             Ok(()) => {
                 self.flush_later(id);
-                if packet.goes_first() {
+                // A relay leaves before its report: whoever is woken may take this node's core.
+                if !self.busy && packet.is_awaited() {
                     self.unflushed.sort_by_key(|&other| other != id);
                 }
             }

@@ -51,10 +51,12 @@ impl End {
     fn new(config: &Config, id: u16) -> End {
         let (epoll, (answers, resolved)) = (Arc::new(Epoll::new().unwrap()), mpsc::channel());
         let (node, incarnation) = (config.node(NodeId(id)).unwrap(), Incarnation(fastrand::u64(..)));
-        let net = Net::new(Arc::new(config.clone()), node, incarnation, epoll.clone(), move |answer| {
-            drop(answers.send(answer))
-        });
-        End { net: net.unwrap(), epoll, clock: Clock::start(), resolved, heard: Vec::new() }
+        let clock = Clock::start();
+        let net =
+            Net::new(Arc::new(config.clone()), node, incarnation, epoll.clone(), clock, move |answer| {
+                drop(answers.send(answer))
+            });
+        End { net: net.unwrap(), epoll, clock, resolved, heard: Vec::new() }
     }
 
     fn peer(&self) -> NodeId {

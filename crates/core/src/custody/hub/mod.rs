@@ -238,7 +238,7 @@ impl Hub {
             return io.nonsense("a hub was told to admit a request that it did not make");
         }
         for claim in claims {
-            self.shelf.line_up(claim.object, ticket.number, claim.mode);
+            self.shelf.line_up(io, claim.object, ticket.number, claim.mode);
         }
     }
 

@@ -28,6 +28,8 @@ const SLOT_BYTES: usize = 100;
 /// How many queues are kept for reuse, and how long each may be.
 const SPARE_QUEUES: usize = 4096;
 const SPARE_ENTRIES: usize = 4;
+/// A line this long within one cell means that a hot object is about to pass through.
+const HOT_LINE: usize = 4;
 
 pub(super) struct Shelf {
     /// By which objects leave.
@@ -110,11 +112,11 @@ impl Shelf {
         std::hint::black_box(value.map(|value| (value.first().copied(), value.last().copied())));
     }
 
-    pub fn line_up(&mut self, object: ObjectId, number: u64, mode: Mode) {
+    pub fn line_up(&mut self, io: &mut Io, object: ObjectId, number: u64, mode: Mode) {
         let slot = self.slots.entry(object).or_default();
         slot.reach = slot.reach.max(Some(mode));
         slot.used = true;
-        self.append(object, Entry::Turn { number, mode });
+        self.append(io, object, Entry::Turn { number, mode });
     }
 
     pub fn give(&mut self, io: &mut Io, object: ObjectId, to: Destination, hot: bool, roster: &Roster) {
@@ -123,7 +125,9 @@ impl Shelf {
         };
         if self.lines.contains_key(&object) || slot.get().keeper(roster).is_some() {
             slot.get_mut().reach = None;
-            self.append(object, Entry::Give { to, hot });
+            // Having waited in one line, it does not also wait for a packet: such waits add up along a chain.
+            let hot = hot || self.lines.contains_key(&object);
+            self.append(io, object, Entry::Give { to, hot });
         } else {
             let parcel = slot.remove().parcel;
             self.send_away(io, object, parcel, to, hot);
@@ -135,13 +139,17 @@ impl Shelf {
             return io.nonsense("a hub was told to lend what it does not have");
         };
         slot.reach = Some(Mode::Read);
-        self.append(object, Entry::Lend { to, hot });
+        self.append(io, object, Entry::Lend { to, hot });
     }
 
-    fn append(&mut self, object: ObjectId, entry: Entry) {
+    fn append(&mut self, io: &mut Io, object: ObjectId, entry: Entry) {
         let begin =
             || Line { entries: self.spare_queues.pop().unwrap_or_default(), cleared: 0, writer: None };
-        self.lines.entry(object).or_insert_with(begin).entries.push_back(entry);
+        let line = self.lines.entry(object).or_insert_with(begin);
+        line.entries.push_back(entry);
+        if line.entries.len() >= HOT_LINE {
+            io.make_haste();
+        }
         self.stir(object);
     }
 
@@ -292,6 +300,12 @@ impl Shelf {
         } else {
             self.stir(object);
         }
+    }
+
+    /// Whether anyone is in line behind that turn.
+    pub fn is_awaited_after(&self, object: ObjectId, turn: u64) -> bool {
+        let last = self.lines.get(&object).and_then(|line| line.entries.back());
+        last.is_some_and(|last| !matches!(last, Entry::Turn { number, .. } if *number == turn))
     }
 
     pub fn has(&self, object: ObjectId) -> bool {

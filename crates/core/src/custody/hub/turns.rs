@@ -230,6 +230,8 @@ impl Turns {
     fn grant(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
         let turn = self.turns.get_mut(&number).expect("a turn that is granted is open");
         (turn.stage, turn.granted) = (Stage::Granted, io.now);
+        turn.hot |= (turn.request.wants.iter())
+            .any(|want| want.mode == Mode::Write && shelf.is_awaited_after(want.object, number));
         turn.slowness_us = roster.slowness(io, turn.seat).as_micros() as u32;
         roster.lend_turn(io.now, turn.seat);
         let (id, member) = (GrantId { turn: number, attempt: turn.attempt }, roster.id(turn.seat));

@@ -251,6 +251,9 @@ impl Member {
             since: io.now,
             supplied: io.now,
         });
+        if txn.objects().is_none() {
+            io.make_haste();
+        }
         self.grants.insert(grant.id.turn, id);
         self.proceed(io, id);
         for (object, value) in self.stray_relays.remove(&grant.id).unwrap_or_default() {
