@@ -38,8 +38,10 @@ pub(crate) struct Write {
 pub(crate) enum ToHub {
     /// From a home.
     Piece(Piece),
-    /// From a hub: how many of its cell have synced each of these rounds.
+    /// From a hub to the tellers: how many of its cell have synced each of these rounds.
     Counts(Vec<(Round, u16)>, CellState),
+    /// From a teller: the watermark, and all cells as one.
+    Sum(Round, CellState),
     /// From a member that is new to the view, or may have missed something.
     Hello(Incarnation),
     /// From a member: these rounds are synced. With none, it answers a knock.

@@ -58,7 +58,7 @@ impl Hub {
             feeds: view.cells[cell].members.iter().map(|&member| Feed::new(member)).collect(),
             slots: VecDeque::new(),
             first: None,
-            tally: Tally::new(view.cells.len(), need),
+            tally: Tally::new(view, need),
             progress: None,
             table_bytes: None,
             state: CellState::default(),
@@ -114,18 +114,11 @@ impl Hub {
 
     pub fn receive(&mut self, io: &mut Io, view: &View, from: NodeId, message: ToHub) {
         let feed = self.feeds.binary_search_by_key(&from, |feed| feed.member).ok();
+        let durable = self.tally.durable;
         match (message, feed) {
             (ToHub::Piece(piece), _) => self.add_piece(io, view, from, piece),
-            (ToHub::Counts(counts, state), _) => {
-                if let Some(cell) = view.cells.iter().position(|cell| cell.hub == from) {
-                    let before = self.tally.durable;
-                    self.tally.add(cell, &counts, state);
-                    if self.tally.durable > before {
-                        self.stuck_since = None;
-                        self.retire();
-                    }
-                }
-            }
+            (ToHub::Counts(counts, state), _) => self.tally.take_counts(io, view, from, &counts, state),
+            (ToHub::Sum(durable, cluster), _) => self.tally.take_sum(from, durable, cluster),
             (ToHub::Hello(to), feed) => {
                 // A member that this view removes has no feed, but reports and supplies fragments.
                 let sent = feed.map_or(Round(0), |feed| self.feeds[feed].sent);
@@ -148,6 +141,10 @@ impl Hub {
             }
             (ToHub::Fetch(..), _) => {}
             (ToHub::Fetched { first, shards }, _) => pass_to_homes(io, view, from, first, shards),
+        }
+        if self.tally.durable > durable {
+            self.stuck_since = None;
+            self.retire();
         }
     }
 
@@ -228,7 +225,7 @@ impl Hub {
             };
             if !std::mem::replace(&mut slot.stored[member], true) {
                 slot.count += 1;
-                // Telling wakes every hub, and a cell's answers come close together, so try to tell only once.
+                // Telling wakes other hubs, and a cell's answers come close together, so try to tell only once.
                 let wait = match slot.count {
                     count if count >= everyone => Duration::ZERO,
                     count if count >= quota && slot.told < quota => linger(io) / 4,
@@ -252,9 +249,7 @@ impl Hub {
         let counts: Vec<_> = counts.collect();
         if !counts.is_empty() || self.told != self.state {
             self.told = self.state;
-            view.cells
-                .iter()
-                .for_each(|cell| io.send_now(cell.hub, ToHub::Counts(counts.clone(), self.state)));
+            self.tally.tell(io, view, &counts, self.state);
         }
     }
 

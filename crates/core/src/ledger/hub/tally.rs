@@ -1,10 +1,17 @@
-//! The watermark. Every hub tells every hub how many of its cell have synced each round, and each adds up.
+//! The watermark. Every hub says how many of its cell have synced each round, and *tellers* add up.
+//!
+//! Among a few hubs each is its own teller. Among many that would take a packet from each to each, so a site has one,
+//! which passes the sum on.
 //!
 //! A hub counts its own cell only as it has told the others, so what one hub finds durable all will.
 
-use crate::Round;
-use crate::ledger::message::CellState;
+use crate::io::Io;
+use crate::ledger::message::{CellState, ToHub};
+use crate::views::View;
+use crate::{NodeId, Round};
 use std::collections::BTreeMap;
+
+const FEW_HUBS: usize = 9;
 
 pub(super) struct Tally {
     /// k + f.
@@ -16,15 +23,64 @@ pub(super) struct Tally {
     cells: Vec<CellState>,
     /// All cells as one.
     pub cluster: CellState,
+    /// By cell.
+    teller_of: Vec<NodeId>,
 }
 
 impl Tally {
-    pub fn new(cells: usize, need: usize) -> Tally {
-        let (cells, cluster) = (vec![CellState::default(); cells], CellState::default());
-        Tally { need, durable: Round(0), counts: BTreeMap::new(), cells, cluster }
+    pub fn new(view: &View, need: usize) -> Tally {
+        let teller_of = view.cells.iter().map(|cell| {
+            let first_in_site = view.cells.iter().find(|other| other.site == cell.site);
+            first_in_site.filter(|_| view.cells.len() > FEW_HUBS).unwrap_or(cell).hub
+        });
+        Tally {
+            need,
+            durable: Round(0),
+            counts: BTreeMap::new(),
+            cells: vec![CellState::default(); view.cells.len()],
+            cluster: CellState::default(),
+            teller_of: teller_of.collect(),
+        }
     }
 
-    pub fn add(&mut self, cell: usize, counts: &[(Round, u16)], state: CellState) {
+    pub fn tell(&self, io: &mut Io, view: &View, counts: &[(Round, u16)], state: CellState) {
+        for (_, &teller) in
+            view.cells.iter().zip(&self.teller_of).filter(|(cell, teller)| cell.hub == **teller)
+        {
+            io.send_now(teller, ToHub::Counts(counts.to_vec(), state));
+        }
+    }
+
+    /// As a teller.
+    pub fn take_counts(
+        &mut self,
+        io: &mut Io,
+        view: &View,
+        from: NodeId,
+        counts: &[(Round, u16)],
+        state: CellState,
+    ) {
+        let Some(cell) = view.cells.iter().position(|cell| cell.hub == from) else { return };
+        let before = (self.durable, self.cluster);
+        self.add(cell, counts, state);
+        if (self.durable, self.cluster) == before {
+            return;
+        }
+        for (cell, &teller) in view.cells.iter().zip(&self.teller_of) {
+            if teller == io.me && cell.hub != io.me {
+                io.send_now(cell.hub, ToHub::Sum(self.durable, self.cluster));
+            }
+        }
+    }
+
+    /// A teller may not yet know where this view's log begins, and so be behind.
+    pub fn take_sum(&mut self, from: NodeId, durable: Round, cluster: CellState) {
+        if self.teller_of.contains(&from) {
+            (self.durable, self.cluster) = (self.durable.max(durable), cluster);
+        }
+    }
+
+    fn add(&mut self, cell: usize, counts: &[(Round, u16)], state: CellState) {
         if std::mem::replace(&mut self.cells[cell], state) != state {
             self.cluster = self.cells.iter().fold(CellState::default(), |all, cell| CellState {
                 answering: all.answering.saturating_add(cell.answering),
