@@ -68,6 +68,12 @@ pub struct Value(Option<Arc<[u8]>>);
 
 impl Value {
     pub const ABSENT: Value = Value(None);
+
+    /// Brings a small value into the cache, and of a large one, enough for the processor to fetch the rest ahead.
+    pub(crate) fn warm(&self) {
+        let lines = self.iter().step_by(64).take(4).chain(self.last());
+        std::hint::black_box(lines.fold(0, |any, byte| any | byte));
+    }
 }
 
 impl From<&[u8]> for Value {

@@ -37,6 +37,8 @@ pub struct Node {
     early: Vec<(NodeId, Packet)>,
     /// From peers that learned before this node that the view is live.
     before_live: Vec<(NodeId, Message)>,
+    /// Empty. It is kept for its room.
+    to_self: Vec<Message>,
 }
 
 /// What the driver knows at a start.
@@ -78,6 +80,7 @@ impl Node {
             detours: Detours::default(),
             early: Vec::new(),
             before_live: Vec::new(),
+            to_self: Vec::new(),
         }
     }
 
@@ -118,14 +121,14 @@ impl Node {
         if !self.io.post.follows(from, sender, number) {
             self.lose_messages(from);
         }
+        self.deliver_all(from, &mut Arc::unwrap_or_clone(messages));
+    }
+
+    fn deliver_all(&mut self, from: NodeId, messages: &mut Vec<Message>) {
         if let Some(roles) = &self.roles {
-            for message in messages.iter() {
-                if let Message::Directory(message) = message {
-                    roles.warm(message);
-                }
-            }
+            messages.iter().for_each(|message| roles.warm(message));
         }
-        Arc::unwrap_or_clone(messages).into_iter().for_each(|message| self.deliver(from, message));
+        messages.drain(..).for_each(|message| self.deliver(from, message));
     }
 
     fn end_detour(&mut self, via: NodeId, sender: Incarnation, Detour { from, errand, .. }: Detour) {
@@ -252,10 +255,12 @@ impl Node {
                 views::Event::Live(cut) => self.go_live(&cut),
             }
         }
-        while let Some(message) = self.io.post.next_to_self() {
+        let mut messages = std::mem::take(&mut self.to_self);
+        while self.io.post.take_to_self(&mut messages) {
             passed = true;
-            self.deliver(self.io.me, message);
+            self.deliver_all(self.io.me, &mut messages);
         }
+        self.to_self = messages;
         // The hub may be cut off together with this node. Then no leader is heard.
         if self.ledger.take_word_from_hub() && self.views.status().leader.is_some() {
             self.member.note_contact();

@@ -10,7 +10,6 @@ use crate::table::Map;
 use crate::{Effect, Incarnation, NodeId, Time, ViewId, custody, directory, ledger, probes, views};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -108,7 +107,7 @@ pub(crate) struct Post {
     waiting: Vec<NodeId>,
     /// Peers that have been sent more than probes since [`Post::take_used`].
     used: Vec<NodeId>,
-    to_self: VecDeque<Message>,
+    to_self: Vec<Message>,
     expected: Map<NodeId, (Incarnation, u64)>,
 }
 
@@ -121,7 +120,7 @@ impl Post {
             outgoing: Map::default(),
             waiting: Vec::new(),
             used: Vec::new(),
-            to_self: VecDeque::new(),
+            to_self: Vec::new(),
             expected: Map::default(),
         }
     }
@@ -141,7 +140,7 @@ impl Post {
 
     pub fn push(&mut self, to: NodeId, message: Message, pace: Duration) {
         if to == self.me {
-            return self.to_self.push_back(message);
+            return self.to_self.push(message);
         }
         let link = self.outgoing.entry(to).or_default();
         if link.messages.is_empty() {
@@ -172,8 +171,10 @@ impl Post {
         std::mem::take(&mut self.used)
     }
 
-    pub fn next_to_self(&mut self) -> Option<Message> {
-        self.to_self.pop_front()
+    /// Swaps what this node has sent itself for an empty list, and returns whether there was anything.
+    pub fn take_to_self(&mut self, messages: &mut Vec<Message>) -> bool {
+        std::mem::swap(&mut self.to_self, messages);
+        !messages.is_empty()
     }
 
     /// The number of the packet that the peer owes next.

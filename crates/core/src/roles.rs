@@ -5,6 +5,7 @@ use crate::directory::{self, Gate, Level, Vertex};
 use crate::inspect::{HotObject, Sighting};
 use crate::io::Io;
 use crate::ledger::Ledger;
+use crate::post::Message;
 use crate::table::Map;
 use crate::views::View;
 use crate::{ObjectId, Round, Time};
@@ -33,7 +34,8 @@ impl Roles {
 
     /// The tables are far larger than the cache, and a miss costs more than all else that a message asks for.
     /// So a packet's objects are all looked at first.
-    pub fn warm(&self, message: &directory::Message) {
+    pub fn warm(&self, message: &Message) {
+        let Message::Directory(message) = message else { return };
         match (message.level(), message) {
             (Level::Hub, directory::Message::Down(_, message)) => {
                 self.hub.iter().for_each(|hub| hub.warm(message))

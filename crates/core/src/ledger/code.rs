@@ -11,6 +11,8 @@ const COLUMN: usize = 64;
 const ENCODE_STRIP: usize = 1024;
 /// Wider, because each call to the decoder has a fixed cost of about half a millisecond.
 const DECODE_STRIP: usize = 8192;
+/// Blocks vary in size from round to round, so up to this much of the buffer is kept as it is.
+const RESTING_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct Coder {
@@ -37,15 +39,17 @@ impl Coder {
     /// All `n` fragments of a block that is not replicated, end to end.
     pub fn encode(&mut self, block: &[u8], k: usize, n: usize) -> &[u8] {
         let len = fragment_len(block.len(), k);
-        self.fragments.clear();
-        self.fragments.shrink_to((2 * n * len).max(1 << 20));
-        self.fragments.extend_from_slice(block);
-        self.fragments.resize(n * len, 0);
+        if !(n * len..=RESTING_BYTES).contains(&self.fragments.len()) {
+            self.fragments.resize(n * len, 0);
+            self.fragments.shrink_to(RESTING_BYTES.max(2 * n * len));
+        }
+        self.fragments[..block.len()].copy_from_slice(block);
+        self.fragments[block.len()..k * len].fill(0);
         for start in (0..len).step_by(ENCODE_STRIP).filter(|_| n > k) {
             let width = ENCODE_STRIP.min(len - start);
             self.encode_strip(k, n, len, start, width).expect("the code supports any cluster's size");
         }
-        &self.fragments
+        &self.fragments[..n * len]
     }
 
     fn encode_strip(
@@ -60,7 +64,7 @@ impl Coder {
             Some(encoder) => encoder.reset(k, n - k, width).map(|()| encoder)?,
             none => none.insert(ReedSolomonEncoder::new(k, n - k, width)?),
         };
-        let (originals, recovery) = self.fragments.split_at_mut(k * len);
+        let (originals, recovery) = self.fragments[..n * len].split_at_mut(k * len);
         for fragment in originals.chunks(len) {
             encoder.add_original_shard(&fragment[start..][..width])?;
         }

@@ -8,6 +8,7 @@ use super::history::{History, Tag};
 use super::message::{Copied, CopyRequest};
 use super::objects::{Entry, Objects, PageSize, range_of};
 use crate::io::Io;
+use crate::table::Set;
 use crate::{Effect, NodeId, ObjectId, Round, Value};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -141,8 +142,13 @@ impl Replica {
         self.pending.push_back(block);
     }
 
-    pub fn pending(&self) -> impl Iterator<Item = ObjectId> {
-        self.pending.iter().flatten().map(|&(object, _)| object)
+    /// The objects that are written by the waiting blocks, or by `next`.
+    pub fn pending_with(&self, next: &Block) -> Set<ObjectId> {
+        let blocks = self.pending.iter().chain([next]);
+        let mut objects = Set::default();
+        objects.reserve(blocks.clone().map(Vec::len).sum());
+        objects.extend(blocks.flatten().map(|&(object, _)| object));
+        objects
     }
 
     /// Applies the waiting blocks through a round that is known to be durable.
@@ -153,7 +159,7 @@ impl Replica {
             self.lineage = self.source.1;
             // Looking first lets the cache misses overlap.
             for &(object, _) in &block {
-                std::hint::black_box(self.objects.get(object).and_then(|old| old.value.first().copied()));
+                self.objects.get(object).inspect(|old| old.value.warm());
             }
             self.replay(self.through.next(), block);
         }

@@ -3,7 +3,7 @@
 use super::conditions::Owed;
 use super::frame;
 use super::greeting::{self, Hello, MAX_GREETING};
-use super::link::{LinkId, MAX_FRAME, RESTING_CAPACITY, Route, Token};
+use super::link::{LinkId, MAX_FRAME, Route, Token, resting_capacity};
 use super::socket::Socket;
 use super::{FIRST_CONNECTION, LISTENER, Net, Reminder};
 use crate::sys::{READABLE, WRITABLE};
@@ -133,6 +133,7 @@ impl Net {
     }
 
     fn try_write(&mut self, now: Time, token: Token) -> io::Result<()> {
+        let resting_capacity = resting_capacity(self.connections.len());
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
         let (taken, mut blocked) = connection.socket.write(&connection.preamble)?;
         connection.preamble.drain(..taken);
@@ -143,7 +144,7 @@ impl Net {
         {
             let taken;
             (taken, blocked) = connection.socket.write(link.outbox.ready(now))?;
-            link.outbox.consume(taken);
+            link.outbox.consume(taken, resting_capacity);
             self.traffic.bytes_sent += taken as u64;
         }
         if std::mem::replace(&mut connection.blocked, blocked) != blocked {
@@ -179,7 +180,7 @@ impl Net {
             let used = self.parse(now, token, &backlog)?;
             backlog.drain(..used);
             if backlog.is_empty() {
-                backlog.shrink_to(RESTING_CAPACITY);
+                backlog.shrink_to(resting_capacity(self.connections.len()));
             }
         }
         self.connections.get_mut(&token).ok_or(Hangup::Quietly)?.backlog = backlog;

@@ -10,8 +10,12 @@ use std::time::Duration;
 pub(super) const MAX_FRAME: usize = 128 << 20;
 /// The most that may wait on one link in one direction. More breaks the link.
 pub(super) const MAX_QUEUE: usize = 256 << 20;
-/// An emptied buffer keeps no more room than this.
-pub(super) const RESTING_CAPACITY: usize = 256 << 10;
+
+/// How much room an emptied buffer may keep. What it gives back, the next large packet must fault in again page by
+/// page, which took a tenth of a busy hub's time. Few links have large packets, and many have small ones.
+pub(super) fn resting_capacity(connections: usize) -> usize {
+    ((64 << 20) / connections.max(1)).clamp(256 << 10, 4 << 20)
+}
 
 pub(super) type LinkId = (NodeId, Lane);
 /// Names a connection, to `epoll` too. Never reused.
@@ -98,7 +102,7 @@ impl Outbox {
         &self.bytes[self.written..self.released]
     }
 
-    pub fn consume(&mut self, count: usize) {
+    pub fn consume(&mut self, count: usize, resting_capacity: usize) {
         self.written += count;
         // Moving no more than was written keeps the cost linear, however long the backlog.
         if self.written >= self.bytes.len() - self.written {
@@ -106,7 +110,7 @@ impl Outbox {
             self.released -= std::mem::take(&mut self.written);
         }
         if self.bytes.is_empty() {
-            self.bytes.shrink_to(RESTING_CAPACITY);
+            self.bytes.shrink_to(resting_capacity);
         }
     }
 }

@@ -3,6 +3,7 @@
 use super::transport;
 use crate::tls;
 use harbor_core::NodeId;
+use rustix::buffer::spare_capacity;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
@@ -33,17 +34,14 @@ impl Socket {
     /// Reads once, and returns what is to be parsed. With no `backlog` and no TLS it stays in `scratch`,
     /// uncopied; otherwise it is added to `backlog`, and `None` is returned.
     pub fn read<'a>(&mut self, scratch: &'a mut [u8], backlog: &mut Vec<u8>) -> io::Result<Option<&'a [u8]>> {
-        let mut bytes: &[u8] = match unless_blocked(self.stream.read(scratch))? {
-            Some(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end")),
-            count => &scratch[..count.unwrap_or(0)],
-        };
-        let Some(session) = &mut self.tls else {
-            if backlog.is_empty() {
-                return Ok(Some(bytes));
-            }
-            backlog.extend_from_slice(bytes);
+        if self.tls.is_none() && !backlog.is_empty() {
+            backlog.reserve(scratch.len());
+            count_read(rustix::io::read(&self.stream, spare_capacity(backlog)).map_err(io::Error::from))?;
             return Ok(None);
-        };
+        }
+        let count = count_read(self.stream.read(scratch))?;
+        let mut bytes = &scratch[..count];
+        let Some(session) = &mut self.tls else { return Ok(Some(bytes)) };
         while !bytes.is_empty() {
             if session.read_tls(&mut bytes)? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
@@ -116,6 +114,13 @@ impl Write for Quiet<'_> {
 impl AsRawFd for Socket {
     fn as_raw_fd(&self) -> RawFd {
         self.stream.as_raw_fd()
+    }
+}
+
+fn count_read(result: io::Result<usize>) -> io::Result<usize> {
+    match unless_blocked(result)? {
+        Some(0) => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end")),
+        count => Ok(count.unwrap_or(0)),
     }
 }
 

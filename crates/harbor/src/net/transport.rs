@@ -16,6 +16,7 @@ const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(4);
 const KEEPALIVE: Duration = Duration::from_secs(60);
 /// A whole cluster may call at once.
 pub(super) const BACKLOG: i32 = 4096;
+const NEIGHBOUR_BUFFER: usize = 1 << 20;
 
 /// Starts to connect. The stream becomes writable once that has succeeded or failed.
 pub(super) fn dial(address: SocketAddr) -> io::Result<Socket> {
@@ -47,7 +48,8 @@ pub(super) fn listen_for_neighbours(address: &str) -> io::Result<Socket> {
 pub(super) fn configure(socket: &Socket) -> io::Result<()> {
     socket.set_nonblocking(true)?;
     if socket.domain()? == Domain::UNIX {
-        return Ok(());
+        // Unlike TCP's, this buffer does not grow. A large packet would need several turns of both nodes' loops.
+        return socket.set_send_buffer_size(NEIGHBOUR_BUFFER);
     }
     socket.set_tcp_nodelay(true)?;
     // Our links carry bursts far below their capacity. BBR, a common default, spreads each burst out to the

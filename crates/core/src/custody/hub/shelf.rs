@@ -109,7 +109,7 @@ impl Shelf {
     /// The value too: an object that is wanted is about to be sent.
     pub fn warm(&self, object: ObjectId) {
         let value = self.slots.get(object).and_then(|slot| Some(&slot.parcel.as_ref()?.value));
-        std::hint::black_box(value.map(|value| (value.first().copied(), value.last().copied())));
+        value.inspect(|value| value.warm());
     }
 
     pub fn line_up(&mut self, io: &mut Io, object: ObjectId, number: u64, mode: Mode) {

@@ -116,8 +116,7 @@ impl Pass {
                 return false;
             }
             self.due.pop();
-            let written = written
-                .get_or_insert_with(|| replica.pending().chain(block.iter().map(|&(id, _)| id)).collect());
+            let written = written.get_or_insert_with(|| replica.pending_with(block));
             let entry = replica.objects.get(object);
             if let Some(entry) =
                 entry.filter(|entry| entry.logged < self.target && !written.contains(&object))
