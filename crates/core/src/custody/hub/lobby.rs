@@ -18,8 +18,11 @@ use std::time::Duration;
 
 /// Where a request takes longer than this to get its objects, the window grows in proportion.
 const USUAL_TRIP: Duration = Duration::from_millis(25);
+/// That suits a cluster of so many cells. In a smaller one each hub has more of the root to itself, and can do up to
+/// so many times as much.
+const USUAL_CELLS: f32 = 24.0;
+const MOST_SHARE: f32 = 4.0;
 
-#[derive(Default)]
 pub(super) struct Lobby {
     /// Members with requests that wait, in the order in which they may each send one. So none can crowd out the
     /// others. Each has its oldest transaction first, and bounds its own queue by how many it has open.
@@ -28,6 +31,7 @@ pub(super) struct Lobby {
     places: VecDeque<Option<Time>>,
     first_number: u64,
     taken: usize,
+    share: f32,
 }
 
 struct Waiting {
@@ -36,6 +40,11 @@ struct Waiting {
 }
 
 impl Lobby {
+    pub fn new(cells: usize) -> Lobby {
+        let share = (USUAL_CELLS / cells as f32).clamp(1.0, MOST_SHARE);
+        Lobby { queues: VecDeque::new(), places: VecDeque::new(), first_number: 1, taken: 0, share }
+    }
+
     pub fn has_nobody_ahead(&self, io: &Io) -> bool {
         self.queues.is_empty() && self.has_room(io)
     }
@@ -99,7 +108,7 @@ impl Lobby {
     }
 
     fn has_room(&self, io: &Io) -> bool {
-        let stretch = trip(&io.settings.timing).div_duration_f32(USUAL_TRIP).max(1.0);
+        let stretch = (trip(&io.settings.timing).div_duration_f32(USUAL_TRIP) * self.share).max(1.0);
         self.taken < (io.settings.limits.window as f32 * stretch) as usize
     }
 }

@@ -66,7 +66,7 @@ impl Hub {
             parent: Tree(view).parent_of_hub(cell),
             gate: Gate::new(io, view, Level::Hub),
             shelf: Shelf::new(Mesh::new(view.clone()), cell),
-            lobby: Lobby::default(),
+            lobby: Lobby::new(view.cells.len()),
             turns: Turns::default(),
             roster: Roster::new(&view.cells[usize::from(cell)].members),
             rounds: Rounds::new(view.clone(), cell, first_round),
