@@ -6,7 +6,7 @@ use rustix::thread::gettid;
 use std::sync::{Arc, Mutex};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: harbor_alloc::Allocator = harbor_alloc::Allocator;
 
 /// Steps of `nice` by which a role holder goes ahead of plain members: about fifteen times their weight.
 const PRECEDENCE: i32 = 12;

@@ -18,7 +18,7 @@ use stores::{Contender, Setup, Store};
 
 /// The one that `harbor node` uses. It serves every store's clients too.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: harbor_alloc::Allocator = harbor_alloc::Allocator;
 
 /// Compares Harbor with PostgreSQL and Redis. Needs Debian's `postgresql` and `redis-server`, or their like
 #[derive(Parser)]

@@ -1,0 +1,182 @@
+//! The allocator of Harbor's programs: mimalloc, behind a stack of lately freed blocks for each small size.
+//!
+//! A role holder frees values all over a heap that is far larger than its cache. mimalloc gives each back to its own
+//! page, and hands out blocks that were freed long ago, so nearly every allocation misses the cache. The block
+//! that was freed last is still in it. `journal/tempers.md` has the measurements.
+//!
+//! ```
+//! #[global_allocator]
+//! static ALLOCATOR: harbor_alloc::Allocator = harbor_alloc::Allocator;
+//! ```
+//!
+//! Invariant: a small block always comes from mimalloc with its class's layout, so it fits any request of that class.
+
+use mimalloc::MiMalloc;
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::RefCell;
+use std::mem::MaybeUninit;
+use std::ptr::NonNull;
+
+/// Small sizes are rounded up to a multiple of this, and aligned to it.
+const STEP: usize = 16;
+const CLASSES: usize = 24;
+/// Enough for what a round's writes replace in a shard. A thread so holds back 2.4 MB at the very most.
+const DEPTH: usize = 512;
+
+pub struct Allocator;
+
+thread_local! {
+    static STACKS: RefCell<[Stack; CLASSES]> = const { RefCell::new([const { Stack::EMPTY }; CLASSES]) };
+}
+
+/// The free blocks of one class. They are listed apart, because a link inside each would be a miss of its own.
+struct Stack {
+    /// Allocated when the first block is freed.
+    blocks: Option<NonNull<Blocks>>,
+    len: usize,
+    class: Class,
+}
+
+type Blocks = [MaybeUninit<*mut u8>; DEPTH];
+
+#[derive(Clone, Copy, PartialEq)]
+struct Class(usize);
+
+// SAFETY: every block comes from mimalloc, and is either with one caller or on one thread's stack.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let class = Class::of(layout);
+        let reused = class.and_then(|class| class.with_stack(Stack::pop)).flatten();
+        // SAFETY: neither layout is empty.
+        reused.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let class = Class::of(layout);
+        if class.and_then(|class| class.with_stack(|stack| stack.push(class, block))) != Some(true) {
+            // SAFETY: it was allocated with this layout.
+            unsafe { MiMalloc.dealloc(block, class.map_or(layout, Class::layout)) }
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: neither layout is empty.
+        unsafe { MiMalloc.alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller vouches for the new size, and for the block, which is freed only once it is copied.
+        unsafe {
+            let new = Layout::from_size_align_unchecked(size, old.align());
+            match (Class::of(old), Class::of(new)) {
+                (None, None) => MiMalloc.realloc(block, old, size),
+                (before, after) if before == after => block,
+                _ => {
+                    let moved = self.alloc(new);
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(block, size.min(old.size()));
+                        self.dealloc(block, old);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+impl Class {
+    #[inline]
+    fn of(layout: Layout) -> Option<Class> {
+        let index = layout.size().wrapping_sub(1) / STEP;
+        (index < CLASSES && layout.align() <= STEP).then_some(Class(index))
+    }
+
+    #[inline]
+    fn layout(self) -> Layout {
+        // SAFETY: the alignment is a power of two, and the size is small.
+        unsafe { Layout::from_size_align_unchecked((self.0 + 1) * STEP, STEP) }
+    }
+
+    /// `None` while the thread is ending.
+    #[inline]
+    fn with_stack<T>(self, action: impl FnOnce(&mut Stack) -> T) -> Option<T> {
+        STACKS.try_with(|stacks| Some(action(stacks.try_borrow_mut().ok()?.get_mut(self.0)?))).ok()?
+    }
+}
+
+impl Stack {
+    const EMPTY: Stack = Stack { blocks: None, len: 0, class: Class(0) };
+
+    #[inline]
+    fn pop(&mut self) -> Option<*mut u8> {
+        self.len = self.len.checked_sub(1)?;
+        // SAFETY: the list is this stack's alone, and was filled up to the old length.
+        Some(unsafe { self.blocks?.as_ref().get(self.len)?.assume_init() })
+    }
+
+    /// Returns whether there was room.
+    #[inline]
+    fn push(&mut self, class: Class, block: *mut u8) -> bool {
+        if self.blocks.is_none() {
+            // SAFETY: the layout is not empty.
+            let blocks = unsafe { MiMalloc.alloc(Layout::new::<Blocks>()) };
+            (self.blocks, self.class) = (NonNull::new(blocks.cast()), class);
+        }
+        // SAFETY: the list is this stack's alone.
+        let place = self.blocks.and_then(|mut blocks| unsafe { blocks.as_mut() }.get_mut(self.len));
+        let pushed = place.map(|place| place.write(block)).is_some();
+        self.len += usize::from(pushed);
+        pushed
+    }
+}
+
+impl Drop for Stack {
+    fn drop(&mut self) {
+        // SAFETY: each came from mimalloc with that layout, and nobody else has it.
+        unsafe {
+            while let Some(block) = self.pop() {
+                MiMalloc.dealloc(block, self.class.layout());
+            }
+            if let Some(blocks) = self.blocks {
+                MiMalloc.dealloc(blocks.as_ptr().cast(), Layout::new::<Blocks>());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: Allocator = Allocator;
+
+    #[test]
+    fn the_block_that_was_freed_last_is_the_next_of_its_class() {
+        let (first, second) = (Vec::<u8>::with_capacity(100), Vec::<u8>::with_capacity(100));
+        let places = [second.as_ptr(), first.as_ptr()];
+        drop((first, second));
+        let again = [Vec::<u8>::with_capacity(97), Vec::with_capacity(112)];
+        assert_eq!([again[0].as_ptr(), again[1].as_ptr()], places);
+    }
+
+    #[test]
+    fn blocks_keep_their_contents_as_they_grow_shrink_and_pass_from_thread_to_thread() {
+        let mut blocks = vec![Vec::new(); 50 * DEPTH];
+        for round in 0..20 {
+            let resize = move || {
+                for (number, block) in blocks.iter_mut().enumerate() {
+                    assert!(block.iter().all(|&byte| byte == number as u8));
+                    let len = (number * 7 + round * number / 3) % (2 * CLASSES * STEP);
+                    assert!(std::hint::black_box(vec![0u8; len]).iter().all(|&byte| byte == 0));
+                    block.resize(len, number as u8);
+                    block.shrink_to_fit();
+                }
+                blocks
+            };
+            blocks = std::thread::spawn(resize).join().unwrap();
+        }
+    }
+}
