@@ -44,7 +44,8 @@ struct Class(usize);
 
 // SAFETY: every block comes from mimalloc, and is either with one caller or on one thread's stack.
 unsafe impl GlobalAlloc for Allocator {
-    #[inline]
+    // Inlined into every caller, the thread-local crashes rustc 1.95 in incremental builds.
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = Class::of(layout);
         let reused = class.and_then(|class| class.with_stack(Stack::pop)).flatten();
@@ -52,7 +53,7 @@ unsafe impl GlobalAlloc for Allocator {
         reused.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let class = Class::of(layout);
         if class.and_then(|class| class.with_stack(|stack| stack.push(class, block))) != Some(true) {
@@ -66,6 +67,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe { MiMalloc.alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
     }
 
+    #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
         // SAFETY: the caller vouches for the new size, and for the block, which is freed only once it is copied.
         unsafe {
@@ -87,20 +89,17 @@ unsafe impl GlobalAlloc for Allocator {
 }
 
 impl Class {
-    #[inline]
     fn of(layout: Layout) -> Option<Class> {
         let index = layout.size().wrapping_sub(1) / STEP;
         (index < CLASSES && layout.align() <= STEP).then_some(Class(index))
     }
 
-    #[inline]
     fn layout(self) -> Layout {
         // SAFETY: the alignment is a power of two, and the size is small.
         unsafe { Layout::from_size_align_unchecked((self.0 + 1) * STEP, STEP) }
     }
 
     /// `None` while the thread is ending.
-    #[inline]
     fn with_stack<T>(self, action: impl FnOnce(&mut Stack) -> T) -> Option<T> {
         STACKS.try_with(|stacks| Some(action(stacks.try_borrow_mut().ok()?.get_mut(self.0)?))).ok()?
     }
@@ -109,7 +108,6 @@ impl Class {
 impl Stack {
     const EMPTY: Stack = Stack { blocks: None, len: 0, class: Class(0) };
 
-    #[inline]
     fn pop(&mut self) -> Option<*mut u8> {
         self.len = self.len.checked_sub(1)?;
         // SAFETY: the list is this stack's alone, and was filled up to the old length.
@@ -117,7 +115,6 @@ impl Stack {
     }
 
     /// Returns whether there was room.
-    #[inline]
     fn push(&mut self, class: Class, block: *mut u8) -> bool {
         if self.blocks.is_none() {
             // SAFETY: the layout is not empty.
