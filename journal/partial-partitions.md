@@ -47,12 +47,15 @@ The audit now has three such episodes, made by `harbor cluster fault isolate A -
 at once, on a 32-core Xeon virtual machine that was busy with other work. Before, three of the six broke the audit's 12 s, with waits of 12.3 to 14.4 s. After, all kept every
 promise: no wait was over 8.1 s, and a node that reached everybody committed within 3.2 s.
 
+**At full size,** on that machine: 600 processes ran the main job at half its rate on a million objects, and two of the three sites lost each other for 12 s. One view put all roles in
+the third site, and one more spread them again. Nothing was refused, the longest wait was 4.2 s, and p99 was back at 90 ms while the cut still lasted. That is a single run.
+
 ## What our first version hid
 It had those figures. Then we added a second fault, a restart of a role holder or of the leader within 6 s of the cut, and waits reached 24 s.
 - **It gave up nodes that recovery needed.** A restarted node is up but not whole, and the leader cannot know that. Now half the margin over a majority is kept back.
 - **A view dealt for a death takes no sounding,** so it may never open. It still welcomes a cut-off node, which the next view then gave up: 8 s more. Now a view that never
   opened is followed by one that gives up nobody. The improving view after that may.
-- **A new leader knew nothing of the cut.** Such views now bear the reason `DeadLinks`, and whoever inherits one takes a sounding first.
+- **A new leader knew nothing of the cut.** Such views now bear the reason `DeadLinks`, and whoever inherits one takes a sounding before dealing.
 
 With a holder's restart, the longest wait is now 8.6 s. With the leader's it is 11.2 s, where the leader was the only node between the halves and the cluster had to start cold.
 

@@ -147,12 +147,13 @@ it left one more than a minority down or not whole, and Harbor waited, as promis
 agreed, and found that the same 4,000 seeds draw 23,475 faults, against 23,545 before.
 
 ## Still open
-It gives no wrong answer, and we have widened no excuse for it.
+With the faults skewed to long partial partitions, 5 seeds in 11,000 fail, each with a `TRYAGAIN` from a node that was cut off at the time. We traced all five. None gives a wrong answer,
+and we have widened no excuse for them.
 
-**A node that is cut off while commits are paused may give up less than 7 s later.** With the faults skewed to long partial partitions, that fails 2 or 3 seeds
-in 7,000. We traced the last two. In both, a dead link between *other* nodes had stopped all commits, and 1.3 to 1.6 s later a second cut took the node's leader away. It gave up when its
-oldest transaction had waited 8 s, having been cut off for 6.4 and 7.0 s.
+**In two, the harness miscounts.** The node had heard no leader for 8 s on end. But the leader changed meanwhile, and while nobody leads, the harness starts its count afresh.
 
+**In three, the node was cut off while commits were paused, and gave up less than 7 s later.** A dead link between *other* nodes had stopped all commits, and a second or two
+later another cut took the node's leader away. It gave up when its oldest transaction had waited 8 s, having been cut off for 5.6 to 7.0 s.
 We tried testing the cluster twice as often, which changed nothing. Counting only from the second cut would pass these seeds, but a node cannot tell that first second from
 being cut off *together with its hub*, and would then take 11 s to refuse. Of the two times, only that one is promised. So we kept it, and the promise now says from when it runs.
 

@@ -89,9 +89,6 @@ impl Dealing {
         if self.chart.tick(cx, state, watch) {
             self.next_look = cx.now;
         }
-        // A new leader must first find what the last one knew.
-        let in_a_partition = state.deal().is_some_and(|deal| deal.reason == Reason::DeadLinks);
-        let is_blind = in_a_partition && !self.chart.update(cx, state, watch, Time(0));
         self.note_calm(cx, state, watch);
         let reason = self.reason(cx, state, watch);
         self.ending = reason.is_some();
@@ -107,12 +104,19 @@ impl Dealing {
         }
         let reason =
             reason.filter(|&reason| group.is_idle() && self.survey_is_done(cx, reason, state, watch))?;
-        // Not before the survey is done: most complaints are about a node that has died, and that cannot wait.
-        let sounds = matches!(reason, Reason::Complaints | Reason::Improvement);
-        if is_blind || sounds && !self.chart.update(cx, state, watch, self.survey?) {
-            return None;
-        }
-        self.deal(cx, reason, state, watch)
+        self.knows_the_links(cx, reason, state, watch).then(|| self.deal(cx, reason, state, watch))?
+    }
+
+    /// Takes a sounding, if one is needed. Not before the survey is done: most complaints are about a node that has
+    /// died, and replacing that cannot wait.
+    fn knows_the_links(&mut self, cx: &mut Context, reason: Reason, state: &State, watch: &Watch) -> bool {
+        let since = match (reason, state.deal().map(|deal| deal.reason)) {
+            (Reason::Complaints | Reason::Improvement, _) => self.survey,
+            // Any sounding will do, but a new leader has none.
+            (_, Some(Reason::DeadLinks)) => Some(Time(0)),
+            _ => None,
+        };
+        since.is_none_or(|since| self.chart.update(cx, state, watch, since))
     }
 
     fn note_calm(&mut self, cx: &Context, state: &State, watch: &Watch) {
