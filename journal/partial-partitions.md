@@ -59,6 +59,9 @@ It had those figures. Then we added a second fault, a restart of a role holder o
 
 With a holder's restart, the longest wait is now 8.6 s. With the leader's it is 11.2 s, where the leader was the only node between the halves and the cluster had to start cold.
 
+**A long sounding was thrown away.** A reader saw that the leader renewed an old survey in the very step in which its sounding ended, which made that stale. With a role holder
+that had paused twice, the one pause of two halves took up to 7.5 s in the simulator, close to where the majority would give up. It now takes 5.5 s.
+
 ## Still weak
 - **The one pause is 3.3 s,** of which 2.8 go to noticing, unless detours carry the link until TCP breaks it. A sounding at the first doubt could save about a second,
   but would open thousands of connections whenever data queues. Not built.

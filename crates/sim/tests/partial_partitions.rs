@@ -139,6 +139,24 @@ fn a_view_that_never_opens_does_not_make_a_cut_off_node_hold_its_clients_longer(
 }
 
 #[test]
+fn a_sounding_that_outlasts_its_survey_is_not_taken_twice() {
+    let mut story = port(9);
+    let leader = story.leader().unwrap();
+    let holder = *story.view().holders.keys().find(|&&holder| holder != leader).unwrap();
+    cut_in_halves(&mut story, &[leader]);
+    // Its slowness starts the survey early, and makes the sounding long.
+    let Toll { views, longest_wait, refusers, .. } = toll_with(&mut story, |story| {
+        for pause in [360, 800] {
+            story.pause(holder);
+            story.run_for(ms(pause));
+            story.resume(holder);
+            story.run_for(ms(240));
+        }
+    });
+    assert!(views == 1 && refusers.is_empty() && longest_wait < ms(6000), "{views} views, {longest_wait:?}");
+}
+
+#[test]
 fn nobody_is_given_up_whom_a_recovery_needs() {
     let mut story = port(5);
     let (leader, hub) = (story.leader().unwrap(), story.view().root);

@@ -142,7 +142,7 @@ fn two_sites_that_cannot_reach_each_other_all_serve_through_the_third() {
     let mut story = port();
     story.partition(&nodes(20..40), &nodes(40..60));
     for node in nodes(0..60) {
-        // Until the retreat is complete, a node may refuse.
+        // Until a view is dealt around the cut, a node may refuse.
         let commits = (0..3).any(|_| {
             let ticket = story.submit(node, txn().read("berth"));
             story.wait_for(ticket).outcome == Outcome::Committed

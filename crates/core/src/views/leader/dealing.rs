@@ -86,7 +86,8 @@ impl Dealing {
     /// Returns the next view, if it is time for one and the log can take it.
     pub fn tick(&mut self, cx: &mut Context, group: &Group, watch: &mut Watch) -> Option<Entry> {
         let state = group.state();
-        if self.chart.tick(cx, state, watch) {
+        let has_sounded = self.chart.tick(cx, state, watch);
+        if has_sounded {
             self.next_look = cx.now;
         }
         self.note_calm(cx, state, watch);
@@ -98,7 +99,9 @@ impl Dealing {
             self.survey = None;
             return None;
         }
-        if self.survey.is_none_or(|since| cx.now - since > 6 * patience && !self.chart.is_sounding()) {
+        // A new survey would make the sounding stale before it had been used.
+        let may_renew = !self.chart.is_sounding() && !has_sounded;
+        if self.survey.is_none_or(|since| cx.now - since > 6 * patience && may_renew) {
             self.survey = Some(cx.now);
             watch.beat(cx, group, |_, peer| !peer.is_down());
         }
