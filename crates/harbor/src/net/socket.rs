@@ -1,5 +1,6 @@
 //! One connection that never blocks, with or without TLS.
 
+use super::greeting::MAX_GREETING;
 use super::transport;
 use crate::tls;
 use harbor_core::NodeId;
@@ -7,6 +8,9 @@ use rustix::buffer::spare_capacity;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
+
+/// The rest of a frame this long is read straight into place. A greeting is shorter, so no stranger is given the room.
+const LARGE_BACKLOG: usize = 4 * MAX_GREETING;
 
 pub(super) struct Socket {
     stream: socket2::Socket,
@@ -34,14 +38,20 @@ impl Socket {
     /// Reads once, and returns what is to be parsed. With no `backlog` and no TLS it stays in `scratch`,
     /// uncopied; otherwise it is added to `backlog`, and `None` is returned.
     pub fn read<'a>(&mut self, scratch: &'a mut [u8], backlog: &mut Vec<u8>) -> io::Result<Option<&'a [u8]>> {
-        if self.tls.is_none() && !backlog.is_empty() {
+        if self.tls.is_none() && backlog.len() >= LARGE_BACKLOG {
             backlog.reserve(scratch.len());
             count_read(rustix::io::read(&self.stream, spare_capacity(backlog)).map_err(io::Error::from))?;
             return Ok(None);
         }
         let count = count_read(self.stream.read(scratch))?;
         let mut bytes = &scratch[..count];
-        let Some(session) = &mut self.tls else { return Ok(Some(bytes)) };
+        let Some(session) = &mut self.tls else {
+            if backlog.is_empty() {
+                return Ok(Some(bytes));
+            }
+            backlog.extend_from_slice(bytes);
+            return Ok(None);
+        };
         while !bytes.is_empty() {
             if session.read_tls(&mut bytes)? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
@@ -128,5 +138,21 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
     match result {
         Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::net::UnixStream;
+
+    #[test]
+    fn a_greeting_that_trickles_in_takes_little_room() {
+        let (mut caller, stream) = UnixStream::pair().unwrap();
+        let mut socket = Socket::new(stream.into(), None, None).unwrap();
+        let (mut scratch, mut backlog) = (vec![0; 256 << 10], vec![0]);
+        caller.write_all(&[1]).unwrap();
+        assert!(socket.read(&mut scratch, &mut backlog).unwrap().is_none());
+        assert!(backlog == [0, 1] && backlog.capacity() <= MAX_GREETING);
     }
 }
