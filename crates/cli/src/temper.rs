@@ -46,9 +46,13 @@ pub fn follow_roles(harbor: &Harbor) {
 }
 
 impl Standing {
-    /// Linux keeps `nice` for each thread. New threads inherit it.
     fn set_precedence(&mut self, goes_ahead: bool) {
         self.earned = if goes_ahead { self.usual - PRECEDENCE } else { self.usual };
+        self.level_threads();
+    }
+
+    /// Linux keeps `nice` for each thread. New threads inherit it.
+    fn level_threads(&self) {
         for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
             if let Some(id) = thread.file_name().to_str().and_then(|name| name.parse().ok()) {
                 let _ = setpriority_process(Pid::from_raw(id), self.earned);
@@ -57,8 +61,11 @@ impl Standing {
     }
 
     fn set_haste(&mut self, in_haste: bool) {
-        if let Some(thread) = self.hasty.take() {
-            let _ = setpriority_process(Some(thread), self.earned);
+        match self.hasty.take() {
+            Some(thread) if thread == gettid() => _ = setpriority_process(Some(thread), self.earned),
+            // It may have ended since, and its id have gone to another process.
+            Some(_) => self.level_threads(),
+            None => {}
         }
         if in_haste && self.earned == self.usual {
             let _ = setpriority_process(Some(*self.hasty.insert(gettid())), self.usual - HASTE);
