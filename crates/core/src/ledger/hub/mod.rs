@@ -32,7 +32,7 @@ pub(super) struct Hub {
     table_bytes: Option<u64>,
     state: CellState,
     told: CellState,
-    /// When to tell the other hubs what has changed.
+    /// When to tell the tellers what has changed.
     tell_at: Time,
     check_at: Time,
     /// Since when the watermark has stood still with a round waiting.
@@ -118,7 +118,7 @@ impl Hub {
         match (message, feed) {
             (ToHub::Piece(piece), _) => self.add_piece(io, view, from, piece),
             (ToHub::Counts(counts, state), _) => self.tally.take_counts(io, view, from, &counts, state),
-            (ToHub::Sum(durable, cluster), _) => self.tally.take_sum(from, durable, cluster),
+            (ToHub::Sum(durable, cluster), _) => self.tally.take_sum(io, view, from, durable, cluster),
             (ToHub::Hello(to), feed) => {
                 // A member that this view removes has no feed, but reports and supplies fragments.
                 let sent = feed.map_or(Round(0), |feed| self.feeds[feed].sent);

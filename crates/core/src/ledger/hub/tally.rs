@@ -3,7 +3,7 @@
 //! Among a few hubs each is its own teller. Among many that would take a packet from each to each, so a site has one,
 //! which passes the sum on.
 //!
-//! A hub counts its own cell only as it has told the others, so what one hub finds durable all will.
+//! A hub counts its own cell only as it has told the tellers, and tells them all alike, so what one finds durable all will.
 
 use crate::io::Io;
 use crate::ledger::message::{CellState, ToHub};
@@ -18,7 +18,7 @@ pub(super) struct Tally {
     pub need: usize,
     /// Every round through this one has that many acknowledgements.
     pub durable: Round,
-    /// For later rounds, by cell.
+    /// For later rounds, by cell. Only a teller has these, and the cells' states.
     counts: BTreeMap<Round, Vec<u16>>,
     cells: Vec<CellState>,
     /// All cells as one.
@@ -74,8 +74,8 @@ impl Tally {
     }
 
     /// A teller may not yet know where this view's log begins, and so be behind.
-    pub fn take_sum(&mut self, from: NodeId, durable: Round, cluster: CellState) {
-        if self.teller_of.contains(&from) {
+    pub fn take_sum(&mut self, io: &Io, view: &View, from: NodeId, durable: Round, cluster: CellState) {
+        if view.cells.iter().zip(&self.teller_of).any(|(cell, &teller)| cell.hub == io.me && teller == from) {
             (self.durable, self.cluster) = (self.durable.max(durable), cluster);
         }
     }
