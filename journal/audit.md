@@ -179,3 +179,14 @@ owes next; any other copy is dropped, and a real gap still ends the view. What a
 | The ledger's three cells are pinned to five nodes each | Yes: that is the layout that they had. With every role holder a hub, those stories are not run; random runs and the audit are |
 | A lone transaction on 9 nodes may take 12 hops, not 6 | **No**, but it is no fault test. It records a real cost of the new layout |
 | The sizes of cells that dealing must give | Yes: the old cases remain, with the size set, and the new layout has its own |
+
+## A reading of hails, soundings, the lobby and tellers
+| Changed test | As strict? |
+|---|---|
+| Two hubs that cannot talk: two views in all, not three | Stricter |
+| The story of a view change's backlog, and a third of the random runs, narrow the hub's window in place of the member's | Yes. No assertion changed, and this window binds at all times |
+| The two unit tests of the member's backlog went with it | **Not quite.** Four stories test the lobby, but nothing replaces the bound of 3 s on holding back. A blocked window lets in a windowful every 200 ms |
+| The audit ends with three partial partitions | More is covered, and each seed keeps its earlier episodes in their order. In two halves only the leader must commit; that all others do is left to a story |
+
+The reading found no wrong answer, and three faults, all fixed: [a sounding that was thrown away](partial-partitions.md#what-our-first-version-hid); 256 KiB reserved for each
+of 2,048 strangers that sent a greeting slowly; and a `nice` set by the id of a thread that might have ended.

@@ -33,7 +33,7 @@ Real time is respected too. A transaction is acknowledged after every hub has cl
 later gets a later one.
 
 ## What it costs
-Every hub sends to every hub in every round: 576 packets at 24 hubs, and as many again for fragments and for counts.
+Every hub sends to every hub in every round: 576 packets at 24 hubs, and as many again for fragments. Counts go only to one *teller* in each site.
 That is what rules out very small cells (see [hubs](hubs.md)). The watermark waits for the slowest hub, but it did
 under the clocks too.
 
