@@ -23,6 +23,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Peers](peers.md), [small clusters](small-clusters.md) | Nine nodes against PostgreSQL and Redis |
 | [Three copies](three-copies.md) | What the first promise costs, measured |
 | [Pacing](pacing.md) | Naps, Unix sockets, and batching more as a machine fills |
+| [Overload](overload.md) | A window at each hub, and when to refuse |
 | [Slow tours](slow-tours.md) | Why the peaked job collapsed on real machines, and three wrong guesses |
 | [Detours](detours.md) | Going round a link that stands still |
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before dealing |

@@ -49,17 +49,8 @@ No run gave a wrong answer, and none refused a transaction of another node.
 | blackout | a third | serving 3.5 s after the restart | met (10 s) |
 
 ## Overload
-`overload.toml` offers 400,000 a second for 20 s. Once it is refusing steadily, Harbor commits about 210,000 a second. Over the whole surge it committed 155,000, which is
-**74%** of that (the target is 90). Before refusals begin a backlog of 8 s builds up, and in this run it also caused two view changes, whose complaints we have not traced. p99 was normal two seconds
-after the surge. The largest node reached 652 MB. The code before this sustained 168,000, averaged 149,000, and changed no view.
-
-Knowing when to refuse took three tries:
-1. *Even the quickest commit of the last half second took a second.* Any stall looks like that, and refusals followed stalls.
-2. *The quickest commits keep getting slower.* That fired three times in a run whose waits reached 49 s. While the scheduler
-   parks most transactions, the few that want nothing hot are as quick as ever.
-3. **A member's queue is long, and has grown in six half seconds in a row, while it commits.** It then keeps open only what it
-   commits in 0.4 s. With three half seconds, the start of a run on a busy machine set it off. The price of six is a backlog of 5 s
-   before the first refusal, and that memory.
+`overload.toml` offers 400,000 a second for 20 s. Harbor commits 168,000 to 187,000 a second through it, which is 91 to 95% of its best five seconds (the target is 90). It changes no view,
+its largest node stays under 290 MB, and p99 is normal a second after the surge. Before hubs had [a window](overload.md) it sustained 210,000 on a quicker day, but kept only 74% of that.
 
 ## How long to batch
 The main job on 1 million objects, 5 measured seconds, one run each, on the idle Xeon. Differences of a tenth may be noise.

@@ -34,7 +34,7 @@ for instance to put a firewall between two nodes on one machine.
 | A shorter time slice for role holders, or for members | No change |
 | Members under `SCHED_IDLE` | 15% less processor time, but the longest wait went from 155 to 624 ms |
 | Real-time priority for role holders (24 machines) | p99 135 against 118 ms. We think that it starves the network's own processes |
-| Link-time optimization of the whole program | About 10%, within the noise, for a build three times as long |
+| Link-time optimization of the whole program | About 10%, within the noise, for a build three times as long. [One unit a crate](peers.md#what-a-hub-spends) later gained as much |
 | Flushing through a second, clean file, so that no inode is written | A sync is no quicker (20 against 23 ms). Without any flush it takes 8 ms: the flush is the cost |
 
 ## No one pace is right

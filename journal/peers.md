@@ -50,6 +50,30 @@ thread, and at the peak all seven hubs' threads are full. It was 4.7 times with 
 change, and what is left to try. The ratio also depends on the machine. On a Xeon with a quicker disk, PostgreSQL did 29,700 a second and nine
 hubs 159,000, in one run each.
 
+## What a hub spends
+We went back for the rest, on a 32-core Xeon whose host was busy and uneven. In turn, three times ([data](../results/peers-hubs.csv)), peak commits a second:
+
+| Harbor before | Harbor after | PostgreSQL | After, over PostgreSQL |
+|--:|--:|--:|--:|
+| 105,600 | 121,900 | 18,900 | 6.5 |
+| 112,100 | 148,900 | 20,100 | 7.4 |
+| 82,000 | 125,400 | 17,100 | 7.4 |
+
+So Harbor gained a third, and **still misses**: on this machine the ratio went from about 5.5 to 7.4. We could not repeat the EPYC's runs.
+
+The noise was larger than any one change. So we ran two clusters at the same time, on 16 cores each with their files in memory, and swapped their places. That compares code, and is no figure for Harbor.
+
+| Change | Gain, mean of 8 pairs |
+|---|--:|
+| Links keep their buffers, where they shrank them after each large packet and faulted them in again; large packets are read in place | 6% |
+| [Allocating the block that was freed last](tempers.md#the-block-that-was-freed-last) | 15% |
+| One unit of code generation for each of `harbor` and `harbor-core` | 12% |
+| Instead of that, optimizing the whole program at once. It took 6 minutes to build, against 3 | 12% |
+
+With their files on the disk, `keep = false`, `relay = false` and nine hubs made no difference. Before the new allocator, the busiest hub's thread went like this: its own lines and turns 17%, the kernel 15%, allocation 14%,
+copying 11%, routing messages 11%, encoding them 8%, and 6% each for its site's vertex and its deputy's table. Nothing is large. Ten times needs the idle cores, so a second thread for a node's sockets and
+encoding. We did not build that: it would cost a lone transaction two wake-ups a hop, unless it were used only under load.
+
 ## How it is measured
 
 Each transaction reads 2 to 8 of a million objects (64 to 192 bytes; 1% of them draw 40% of the writes) and writes each back with its count

@@ -34,7 +34,7 @@ The burst also made ordinary objects look congested, and the scheduler parked th
 | Serve before the cut commits | It would save 50 ms, and complicate the argument for safety. Not built |
 | Replay the backlog at a fixed multiple of its rate of arrival | Too fast for a full machine and needlessly slow for an idle one. Not built |
 | A window alone | It could fill with transactions that wait for one hot object, and hold up all others. Not built |
-| **A window, oldest first, and for each transaction a time at which it goes anyway** | `custody/member/backlog.rs` |
+| **A window, oldest first, and for each transaction a time at which it goes anyway** | Built. [A window at the hub](overload.md) has since replaced it |
 
 The window is each member's share of 8,192: at 600 nodes 14, about twice what it usually has under way. A cluster that serves first come,
 first served, and has anything to spare, makes nobody wait longer than the oldest. The times guarantee that much even if the window is blocked, and end all holding back within 3 s.
@@ -62,5 +62,5 @@ was so after the hub, but after the root it stayed near 450 ms until 5 s had pas
 With 40 ms between sites, the full rate is too much even before any fault: a fifth of it was refused.
 
 ## The price
-A node that was itself paused, and wakes to a new view, sends its own backlog through the same window, though it is alone in having one. The paused
+This went with the members' windows. A node that was itself paused, and wakes to a new view, sends its own backlog through the same window, though it is alone in having one. The paused
 root committed again 2.0 s after it woke, where it had taken 0.3 s.
