@@ -190,3 +190,43 @@ owes next; any other copy is dropped, and a real gap still ends the view. What a
 
 The reading found no wrong answer, and three faults, all fixed: [a sounding that was thrown away](partial-partitions.md#what-our-first-version-hid); 256 KiB reserved for each
 of 2,048 strangers that sent a greeting slowly; and a `nice` set by the id of a thread that might have ended.
+
+## The fourth audit
+One who wrote none of the code ran the audit again after those changes, on a 32-core Xeon virtual machine, with up to six clusters side by side and at times
+a build. Every seed was fresh, and none was run twice. **No run had a wrong answer.** Of 23 that came to a verdict, with 3.8 million acknowledged transactions, one failed, on time.
+
+Tellers need more than 9 hubs, and **the default plan never has them**: even 120 nodes get 5 to 7, since the audit makes one rack a site. So some runs gave
+`--harbor` a script that adds racks or a setting to `cluster up`.
+
+| `harbor-audit local` | Seeds on `5711650` | On `ea3071f` | Longest wait |
+|---|---|---|---|
+| The default plan: 3, 5, 9, 24 and 60 nodes | 116081 | 626919 | 8.4 s |
+| 120 nodes; every kind of episode, shared between two runs | 203088, 203089 | | 8.1 s |
+| The same in 12 racks, with tellers | 307244, 307245 | 1005739, 1005740 | 8.4 s |
+| The default plan on 24 nodes with `cell_size = 2`, with tellers | 203090 | 1005741 | 8.2 s |
+| 600 nodes in 24 racks; `--episodes minority` | | 1219561 | 1.7 s |
+| 9 nodes and 800 clients; all but the last with `cell_size = 9`, so that one hub's lobby fills | **506765 failed** | 728906, 728907, 728908 | **13.3 s**; 11.5 s |
+
+Two longer runs of 600 nodes (917001, 1115760) met our limit of three minutes, and **have no verdict**. After each episode the audit commits on every node in turn, which there takes over 30 s.
+
+**Partial partitions with a second fault.** A throwaway script harmed 5 to 36 nodes under `harbor-audit remote`, in 40 episodes: random dead links; the leader cut from role holders; one hub cut from
+half the hubs; cuts between sites that come and go; and such a cut with a hub killed or paused, or the leader killed. No node that ran took over 8.7 s to answer, and none with all its links said `UNKNOWN`.
+Commits paused for 4.6 s at most, but once for 14.1 s, which the script failed (5 nodes, seed 307244). It had killed the only node between two pairs, so there was no majority, and refusing was right.
+
+**Overload and hot keys,** by `harbor bench`. All nine runs verified, no node died unbidden, and no node that was spared left a transaction unanswered.
+
+| Load | Nodes | Faults | Most retries |
+|---|---|---|--:|
+| 400,000 a second, of which half or more are refused | 24, 120, 600 | Hub, root and leader killed or paused; on 24 and 120, the largest minority is then wiped | 2 |
+| The same | 120 | Two sites lose each other for 12 s. Commits paused for 3 s | 1 |
+| Ten hot keys, and storms on one of them | 24, 120 twice | Hub, root, site, leader and the key's holder killed or paused during a storm; then the largest minority is wiped | 1 |
+| The same, and 100 bodies a second that discover those keys | 9, 120 | The same | 7 |
+
+1. **Under 800 clients a script committed after 13.3 s, where the audit allows 12. Not fixed.** The run was `--nodes 9 --seed 506765 --clients 800 --episodes
+   minority,flurry,partition,blackout,minority,relay,halves,dead-link`. Scripts that declare no keys wait 3 to 6 s under that load even between faults. Then, just after a view for dead links,
+   commits fell from 1,500 a second to about 100, for 5 s. A neighbouring cluster was mending 59 disks in those same seconds, so we suspect the machine, but have not shown it.
+   In that run, too, a cut-off node refused a script after 12.8 s, of which nearly 5 had passed before the cut. The promises bound neither wait.
+2. **A few bodies that discover hot keys hold up all who want those keys. Not fixed.** On 120 nodes the declared transactions on the ten keys waited about 0.1 s at most in a calm second. With the 100 discovering bodies a
+   second, they waited up to 7.7 s with no fault at all, and up to 32 s in the run with faults, when the machine was busier. The counters point to guards and the pin token. The bound on retries held.
+
+Not covered this time: more than one host, and so detours and hails; one-way cuts; power loss; TLS; backups; and changes of membership or blackouts at 600 nodes.
