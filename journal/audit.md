@@ -217,7 +217,7 @@ Commits paused for 4.6 s at most, but once for 14.1 s, which the script failed (
 
 | Load | Nodes | Faults | Most retries |
 |---|---|---|--:|
-| 400,000 a second, of which half or more are refused | 24, 120, 600 | Hub, root and leader killed or paused; on 24 and 120, the largest minority is then wiped | 2 |
+| 400,000 a second, of which 40% or more are refused | 24, 120, 600 | Hub, root and leader killed or paused; on 24 and 120, the largest minority is then wiped | 2 |
 | The same | 120 | Two sites lose each other for 12 s. Commits paused for 3 s | 1 |
 | Ten hot keys, and storms on one of them | 24, 120 twice | Hub, root, site, leader and the key's holder killed or paused during a storm; then the largest minority is wiped | 1 |
 | The same, and 100 bodies a second that discover those keys | 9, 120 | The same | 7 |
