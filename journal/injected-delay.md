@@ -14,11 +14,14 @@ largest single cost of a node.
 ## Which end waits
 If each sender held its own packets, a member would wake once to make a packet and again to send it. So a node with a
 role, which is awake anyway, serves both directions, and the member just marks its packet as still owing the delay.
+Between two role holders the receiver serves it, and so does a member that is told to relay. A hub that naps, or is in the middle of
+a batch, would otherwise hold the packet for longer than was asked ([haste](haste.md)).
 The sender decides packet by packet, so two ends that disagree about the view never serve it twice, or not at all.
 
 Our first version started the owed delay when the hub *read* the packet. A hub that was busy for 0.3 ms then added 0.1 ms
 more, and another wake-up, where a real network would have overlapped the two. Now the mark carries the time of sending,
-and on the same machine the delay runs from then.
+and on the same machine the delay runs from then. For a while we added what was left of it to the time at which the hub's batch
+had begun, so a packet could be due early by as long as that batch had run. It now reads the clock.
 
 A link's packets leave in the order in which they came, whatever jitter each drew.
 

@@ -18,9 +18,10 @@ shards' pieces into one *bundle* for each member. A member so gets one packet, m
 answer, however many shards there are. If a write is under way, the bundles that arrive meanwhile share the next.
 
 Because a bundle holds every shard, a round has a single count of acknowledgements, and cannot be durable for one shard
-and not for another. Hubs tell each other their counts, and each works out the watermark for itself.
+and not for another. Hubs tell each other their counts, and each works out the watermark for itself; among many hubs,
+[one in each site](scaling.md#tellers) does.
 
-Telling costs 576 packets at 24 hubs, so a hub cannot do it at each acknowledgement. It tells at once when its cell
+Telling wakes other hubs, so a hub cannot do it at each acknowledgement. It tells at once when its cell
 is complete. At its proportional share of k + f it waits a twelfth of the round pace for the rest, and below that a third.
 At first it told at both points, which doubled the packets.
 

@@ -1,6 +1,26 @@
 # The main job on 24 machines
 
-**Outcome.** 600 nodes hold the full 150,000 transactions a second of both main jobs. We aimed at a p99 of 50 ms, and **missed**. Here are all our runs of the whole 60 s, best first. All verified.
+**Outcome.** 600 nodes hold the flat job's 150,000 transactions a second, and the peaked job's only where the machines are quick. We aimed at a p99 of 50 ms, and **missed**.
+Which machines we are given matters more than any recent change. Every run verified.
+
+## The latest runs
+With [hails](hails.md), [haste](haste.md) and [the hubs' window](overload.md), no run had a view change that no fault asked for. Before them, four long runs in ten did.
+
+| | p50, ms | p99, ms | Refused |
+|---|--:|--:|--:|
+| **A slow set,** the whole 60 s: `shift-change` | 57, 56, 62 | 111, 102, 201 | 0 |
+| `shift-peak` | 109, 577, 606 | 4,202; never; never | 0.6%, 20%, 15% |
+| 10 s of `shift-peak`, in turn: the code before, and now | | never | 26% and 15%; 6% and 2% |
+| **A quicker set,** in its best minutes, 6 s on 1 million objects: `shift-change` | 37, 37, 37 | 53, 55, 53 | 0 |
+| `shift-peak`, with haste and without | 39 to 43 | 87, 114, 117, 138, 252 | 0 |
+
+Ten minutes later that quicker set gave `shift-change` 71 to 99 ms. Shorter paces were worse on it, and sending to far sites first, or acknowledging at once, changed nothing that we could see.
+
+On the slow set, storms took 0.28, 0.46 and **0.51 s**, with the other stream's p99 at **98 ms**. In `role-fails` the longest waits were 0.60 s for the hub, **1.11 s** for the root and 0.79 s for the leader. In `holder-fails` they were
+under 0.3 s at each fault, but **1.34 s** in a stall that began before the last. Nothing was refused in these.
+
+## Earlier runs
+All our runs of the whole 60 s before that, best first, on two other sets. The rest of this entry is from then.
 
 | | p50, ms | p99, ms | A usual second's p99 | View changes | Refused |
 |---|--:|--:|--:|--:|--:|
@@ -16,7 +36,7 @@
 | | 116 | never | never | 1 | 5.5% |
 
 What decides a whole run is [how often links stand still](detours.md), and whether that ends a view. No fault of ours asked for those view changes. The flat job is over one in seconds;
-the peaked job [has little speed to spare](slow-tours.md#what-is-left), and twice took 20 s or more.
+the peaked job [has little speed to spare](slow-tours.md#what-was-left), and twice took 20 s or more.
 
 The machines are virtual, with 4 AMD EPYC cores and 25 nodes each, in 3 sites 4 ms apart. Their network is a tunnel that runs on those same cores, and takes
 about one of them. We had two sets of 24. The second had faster cores and more stalls; it gave the 613 ms and the 5.5%, with tracing built in. On one set, the same run's p50 moved between 43 and 56 ms within
@@ -45,7 +65,7 @@ Most of the difference is waiting for a pace, and the paces are long because the
 2. **The scheduler fed on its own delay.** After any stall, news of ended turns was late, all 50,000 lukewarm objects seemed to have lines, and parking them saturated the root.
    `fifo` held the rate where the sweep did not. [The scheduler](scheduler.md) now passes most requests uncounted.
 3. **The root's cache misses,** a quarter of its time. A vertex now looks at all of a packet's objects before it handles any. Together with huge pages, the root went from 4.2 to under 2 µs a
-   request. It is no longer the limit: it took 0.47 of a core at 300,000 a second, so we did not split it.
+   request. It is no longer the limit: it took 0.47 of a core at 300,000 a second, so we did not split it. On slower machines [it is the limit again](scaling.md).
 4. **Acknowledgements.** Hubs all dial each other as a view begins, so many pairs had a connection for each direction, and every packet drew a bare TCP acknowledgement. Now
    the higher id waits a moment before it dials. In one pair of runs p50 went from 68 to 54 ms.
 5. **Wake-ups.** [Naps, Unix sockets and a longer pace to members](pacing.md).
@@ -72,11 +92,10 @@ Runs of 8 s, one at each rate. The steps between rates were coarse.
 |--:|---|---|---|---|
 | 6 | 45,000; 51 ms at 67,500 | 90,000: 85 ms | 120,000 | Hubs, at 0.8 of a core |
 | 12 | 105,000 | 195,000: 64 ms | not tried | Hubs were at 0.7 |
-| 24 | not found: 57 ms at 99,000 | 225,000: 249 ms | not tried | Packets between hubs, we think |
+| 24 | not found: 57 ms at 99,000 | 225,000: 249 ms | not tried | Not known |
 | 48 | not found: 83 ms at 75,000 | 225,000: 114 ms | 300,000: 1% refused | Two view changes in that run, and a backlog that did not drain; the busiest node was at 0.74 of a core |
 
-Capacity doubles from 6 machines to 12, and then hardly grows; we did **not** reach 500,000 on 48. Every round crosses every link between hubs three times, so a hub's packets grow with the number of
-hubs, and the chance that some link stalls grows with its square. Beyond two dozen hubs, rounds need a level of their own for each site, and the root needs slicing. We built neither.
+Capacity doubles from 6 machines to 12, and then hardly grows; we did **not** reach 500,000 on 48. We blamed the packets between hubs, which grow with their number. [Later runs](scaling.md) point at the root instead.
 
 `thousand.toml` on 30 machines met its target of 1.25 times the figures at 600 nodes, in one run of 15 s: a p99 of 76 ms against our best 68, and 1.02 times the messages and 1.01 times the hops.
 

@@ -1,7 +1,23 @@
 # 600 nodes on one machine
 
-The target is the main job at its full rate with a p99 of 100 ms, on 32 cores and one disk. **We hold the rate and just miss the
-latency: p99 is 110 to 112 ms.** The peaked job meets its 500 ms.
+The target is the main job at its full rate with a p99 of 100 ms, on 32 cores and one disk. **We hold the rate and miss the latency** in whole runs. The peaked job meets its 500 ms
+only while the machine is at its best.
+
+## The latest runs
+With [haste](haste.md), [the hubs' window](overload.md) and a cheaper allocator, on the Xeon. Its host slowed just as the whole runs began: the flat job went from 25 cores to 28, at longer paces, on the same program.
+
+| | While the host was quick | Once it had slowed |
+|---|---|---|
+| shift-change | 6 s on 1 million objects: p99 93 ms | The same: 151 ms. The whole run: 183 ms |
+| shift-peak | 6 s: 137 and 144 ms | The whole run: 132 to 166 ms for 32 s. Then it fell behind for good, and **refused 10%** |
+| holder-fails and role-fails at full rate | not run | Behind from the start, and refusing. So was the earlier code, which committed 119,000 of holder-fails' main stream a second against 150,000 |
+| holder-fails at 90,000 a second | not run | No view change or refusal. 0.18 s at the kill, 0.41 s at the pause, 0.25 s at the holder's; **1.3 s** in a stall of the ledger two seconds after the pause |
+| role-fails at 90,000 a second | not run | None refused. Hub 0.84 s, root **1.27 s**, leader 0.36 s; 1.26 s in a stall far from any fault |
+
+When a cell is saturated, its window is shared equally among its members. So holder-fails' two busy nodes got 250 transactions a second of their 4,000, where the earlier code served them in full and refused others.
+
+## Earlier runs
+The rest of this entry is from before those changes, on a quicker day, when whole runs had a p99 of 110 to 112 ms.
 
 We had two kinds of 32-core virtual machine, each with one virtio disk. The figures here are from the **Xeon**. The **EPYC** is slower: it holds the flat job with a p99 of
 167 ms, and the peaked one at 90,000 a second but not at 150,000 ([the baseline](baseline.md)). Every run verified, on a fresh seed.

@@ -23,7 +23,7 @@ just used. So the cost was cold caches, and the cure is fewer wake-ups, not fast
 | and naps of 1.2 ms | 137 | 8.5 | 95 / 124 |
 
 A nap is a seventh of the link pace, so a machine that is not crowded takes none. It adds half its length to each pass through a hub,
-which a hot object feels: its step from cell to cell took 2.1 ms, not 1.7.
+which a hot object feels: its step from cell to cell took 2.1 ms, not 1.7. So naps are shorter [where one is passing](haste.md).
 
 A Unix socket is found by its node's address, and is trusted only if it belongs to the same user. `local_sockets = false` turns them off,
 for instance to put a firewall between two nodes on one machine.

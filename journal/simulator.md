@@ -146,6 +146,8 @@ bodies on six hot objects and 600 nodes. They drain steadily, at ten a second, w
 it left one more than a minority down or not whole, and Harbor waited, as promised. A newcomer now counts as soon as it is dealt into a view. A second reader
 agreed, and found that the same 4,000 seeds draw 23,475 faults, against 23,545 before.
 
+**The last campaign,** at ea3071f, with hails, soundings, the hubs' window and tellers: seeds 31,000,000 to 31,192,000. All 192,000 pass.
+
 ## Still open
 With the faults skewed to long partial partitions, 5 seeds in 11,000 fail, each with a `TRYAGAIN` from a node that was cut off at the time. We traced all five. None gives a wrong answer,
 and we have widened no excuse for them.

@@ -63,7 +63,9 @@ together, and form just the long line that the next toured request then meets.
 Those 22 ms were members that had their grant and waited for a core. That happens to one turn in a thousand or fewer. But once most transactions hang together, the
 longest chain picks out just those. So spare processor time mattered more than any rule.
 
-## What is left
+## What was left
+[Haste](haste.md) has since shortened the lap, and [a window at each hub](overload.md#what-it-does-not-cure) holds the backlog back. The bad state remains.
+
 A lap takes 100 ms or more, since the hottest object makes 24 steps between cells and some 130 relays in it. That, and the ledger, is the p99 of
 150 to 240 ms. The 50 ms that we aimed for would need a lap of 10 ms. After a stall the tour has little speed to spare, and takes seconds to catch up. After a view change on 24 machines it fell back into the bad
 state in two runs of three, for 20 s or more, and refused work. A new root knows of no hot object, and meets the whole backlog at once; that is where we would look next.

@@ -1,0 +1,41 @@
+# What stops Harbor at 48 machines
+
+**Outcome.** We aimed at 500,000 a second on 48 machines, and **missed**: our best run committed 292,000 and refused the rest of 300,000. We had blamed the packets between hubs. The queue
+is in the directory's tree, at the root or on its three links. The root is **not yet split**.
+
+All runs: 960 nodes on 48 virtual machines of 4 EPYC cores, 4 s of warm-up and 8 measured, verified ([data](../results/scaling-attempts.csv)). Their hosts had other tenants, who took up to a sixth
+of some machines, so equal runs differ widely.
+
+## What we tried
+| Offered a second | Change | Committed | Root, cores | Hubs, cores each |
+|--:|---|--:|--:|--:|
+| 300,000 | Tellers (below) | 292,000 | 0.68 | 0.41 |
+| 300,000 | The same, ten minutes later | 178,000 | 0.67 | 0.37 |
+| 300,000 | Root and sites ahead of all other processes, and reading in smaller pieces | 272,000 | 0.77 | 0.37 |
+| 400,000 | Rounds of 30 ms and hubs sending every 12, for about half the packets between hubs | 212,000 | 0.75 | 0.39 |
+| 500,000 | The same | 192,000 | 0.67 | 0.42 |
+| 400,000 | `fifo`, so that the root counts nothing | 177,000 | 0.65 | 0.43 |
+| 360,000 | [A window](overload.md) four times as large (4 s measured) | 26,000 | 0.87 | 0.33 |
+
+Fewer packets did not help, and nor did a scheduler that does nothing. Objects still travelled in 10 to 20 ms. But from a hub to the root and back took 66 to 87 ms, alike from all three sites, where 9 is usual.
+The root never showed a whole core. It shares four with a hub, twenty members and the network's tunnel, so we think that 0.7 is all that it can get.
+
+## Tellers
+Each hub used to tell every other how many of its members had synced a round. Among more than nine hubs it now tells one *teller* in each site, which passes the sum on. That is 93 packets
+a round for 552 at 24 hubs, and 189 for 2,256 at 48, at the price of one hop inside a site.
+
+We expected a quarter fewer packets between hubs, and a shorter wait. On 24 machines we got 3.9 packets a commit for 4.0, and a p99 of 55 ms for 53: nothing. Objects on the move had been riding with those counts,
+and now take packets of their own. We kept tellers because the counts no longer grow with the square of the hubs, and that is a guess about larger clusters than we have run.
+
+## Not built
+**Routing between hubs by way of a grid.** With 7 × 7 hubs each would have 12 links, not 47. But packets merge only if they wait at the corner, and on paper that costs as much as doubling the paces. We tried that
+above.
+
+**A sliced root.** Slicing the arrows by object is easy, since each line needs only its own slice's order. But all slices must agree on one order, and whoever decides it must not touch each request, or it keeps most of the
+root's cost. So:
+1. A site sends each batch of requests straight to the slices, and only the batch's number to the root, which orders batches.
+2. The few requests that the scheduler counts go to the root as now, which is then one more source of batches.
+3. Each site merges the slices' orders by batch, so that hubs see what they see today.
+
+The catch is [the bound on retries](discovery.md). Guards and the pin token rely on the root's seeing *every* request, so while one stands the sites would have to go back to the old way. And the sites, at 0.4 to
+0.5 of a core, would be the next limit.
