@@ -8,11 +8,15 @@ With [haste](haste.md), [the hubs' window](overload.md) and a cheaper allocator,
 
 | | While the host was quick | Once it had slowed |
 |---|---|---|
-| shift-change | 6 s on 1 million objects: p99 93 ms | The same: 151 ms. The whole run: 183 ms |
-| shift-peak | 6 s: 137 and 144 ms | The whole run: 132 to 166 ms for 32 s. Then it fell behind for good, and **refused 10%** |
+| shift-change | 6 s on 1 million objects: p99 93 ms | The same: 151 ms. Whole runs: 183 and 164 ms |
+| shift-peak | 6 s: 137 and 144 ms | The whole run: 132 to 166 ms for 32 s. Then it fell behind for good, and **refused 10%**. A second run **refused 24%** |
 | holder-fails and role-fails at full rate | not run | Behind from the start, and refusing. So was the earlier code, which committed 119,000 of holder-fails' main stream a second against 150,000 |
+| holder-fails at full rate, 15 minutes later | not run | Held, with no view change or refusal. Under 0.28 s at the kill and at the holder's pause; **1.24 s** in a stall of the ledger that began before the other pause |
 | holder-fails at 90,000 a second | not run | No view change or refusal. 0.18 s at the kill, 0.41 s at the pause, 0.25 s at the holder's; **1.3 s** in a stall of the ledger two seconds after the pause |
 | role-fails at 90,000 a second | not run | None refused. Hub 0.84 s, root **1.27 s**, leader 0.36 s; 1.26 s in a stall far from any fault |
+
+**That stall is no accident of the host.** In three runs of holder-fails it came 5 to 9 s after the killed node returned. A lone writer beside the last of them waited 0.37 s for one sync just then,
+and never over 0.25 s in the next four minutes, so the disk is involved. Our guess, not yet tested: the returning node [hurries a checkpoint](ledger.md#believing-a-disk), and when that ends all 600 members let go of their old segments at once.
 
 When a cell is saturated, its window is shared equally among its members. So holder-fails' two busy nodes got 250 transactions a second of their 4,000, where the earlier code served them in full and refused others.
 
