@@ -71,7 +71,7 @@ pub(crate) struct Net {
     /// Whether this node holds a role. Such a node is awake anyway, so it serves the injected delay of both
     /// directions, and spares its members a wake-up for each packet.
     pub busy: bool,
-    /// The other holders of roles. Packets to them leave at once, so that a busy sender adds nothing to the delay.
+    /// The holders of roles. Packets to them leave at once, so that a busy sender adds nothing to the delay.
     pub busy_peers: FxHashSet<NodeId>,
     pub events: Vec<Event>,
     pub traffic: Traffic,

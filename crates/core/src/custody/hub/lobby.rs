@@ -103,7 +103,10 @@ impl Lobby {
 
     /// When the next place expires, if anybody waits for it.
     pub fn next_expiry(&self, io: &Io) -> Time {
-        let oldest = self.places.iter().flatten().next().filter(|_| !self.queues.is_empty());
+        if self.queues.is_empty() {
+            return Time::NEVER;
+        }
+        let oldest = self.places.iter().flatten().next();
         oldest.map_or(Time::NEVER, |&since| since + longest_stay(&io.settings.timing))
     }
 

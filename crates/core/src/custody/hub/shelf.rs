@@ -123,11 +123,11 @@ impl Shelf {
         let MapEntry::Occupied(mut slot) = self.slots.entry(object) else {
             return io.nonsense("a hub was told to give what it does not have");
         };
-        if self.lines.contains_key(&object) || slot.get().keeper(roster).is_some() {
+        let has_line = self.lines.contains_key(&object);
+        if has_line || slot.get().keeper(roster).is_some() {
             slot.get_mut().reach = None;
             // Having waited in one line, it does not also wait for a packet: such waits add up along a chain.
-            let hot = hot || self.lines.contains_key(&object);
-            self.append(io, object, Entry::Give { to, hot });
+            self.append(io, object, Entry::Give { to, hot: hot || has_line });
         } else {
             let parcel = slot.remove().parcel;
             self.send_away(io, object, parcel, to, hot);

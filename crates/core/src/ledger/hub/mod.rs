@@ -58,7 +58,7 @@ impl Hub {
             feeds: view.cells[cell].members.iter().map(|&member| Feed::new(member)).collect(),
             slots: VecDeque::new(),
             first: None,
-            tally: Tally::new(view, need),
+            tally: Tally::new(view, &view.cells[cell], need),
             progress: None,
             table_bytes: None,
             state: CellState::default(),
@@ -118,7 +118,7 @@ impl Hub {
         match (message, feed) {
             (ToHub::Piece(piece), _) => self.add_piece(io, view, from, piece),
             (ToHub::Counts(counts, state), _) => self.tally.take_counts(io, view, from, &counts, state),
-            (ToHub::Sum(durable, cluster), _) => self.tally.take_sum(io, view, from, durable, cluster),
+            (ToHub::Sum(durable, cluster), _) => self.tally.take_sum(from, durable, cluster),
             (ToHub::Hello(to), feed) => {
                 // A member that this view removes has no feed, but reports and supplies fragments.
                 let sent = feed.map_or(Round(0), |feed| self.feeds[feed].sent);
@@ -160,7 +160,7 @@ impl Hub {
             self.check(io, view);
         }
         if io.now >= self.tell_at {
-            self.tell(io, view);
+            self.tell(io);
         }
         self.check_at.min(self.tell_at)
     }
@@ -238,7 +238,7 @@ impl Hub {
         self.plan_check(io);
     }
 
-    fn tell(&mut self, io: &mut Io, view: &View) {
+    fn tell(&mut self, io: &mut Io) {
         self.tell_at = Time::NEVER;
         let rounds = (self.first.unwrap_or_default().0..).map(Round).zip(&mut self.slots);
         let news = rounds.filter(|(round, slot)| *round > self.tally.durable && slot.count > slot.told);
@@ -249,7 +249,7 @@ impl Hub {
         let counts: Vec<_> = counts.collect();
         if !counts.is_empty() || self.told != self.state {
             self.told = self.state;
-            self.tally.tell(io, view, &counts, self.state);
+            self.tally.tell(io, &counts, self.state);
         }
     }
 

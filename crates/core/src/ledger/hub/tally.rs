@@ -7,7 +7,7 @@
 
 use crate::io::Io;
 use crate::ledger::message::{CellState, ToHub};
-use crate::views::View;
+use crate::views::{Cell, View};
 use crate::{NodeId, Round};
 use std::collections::BTreeMap;
 
@@ -23,30 +23,35 @@ pub(super) struct Tally {
     cells: Vec<CellState>,
     /// All cells as one.
     pub cluster: CellState,
-    /// By cell.
-    teller_of: Vec<NodeId>,
+    tellers: Vec<NodeId>,
+    own_teller: NodeId,
+    /// The other hubs whose teller this one is.
+    listeners: Vec<NodeId>,
 }
 
 impl Tally {
-    pub fn new(view: &View, need: usize) -> Tally {
-        let teller_of = view.cells.iter().map(|cell| {
+    pub fn new(view: &View, own: &Cell, need: usize) -> Tally {
+        let teller_of = |cell: &Cell| {
             let first_in_site = view.cells.iter().find(|other| other.site == cell.site);
             first_in_site.filter(|_| view.cells.len() > FEW_HUBS).unwrap_or(cell).hub
-        });
+        };
+        let hubs = |chosen: &dyn Fn(&Cell) -> bool| {
+            view.cells.iter().filter(|cell| chosen(cell)).map(|cell| cell.hub).collect()
+        };
         Tally {
             need,
             durable: Round(0),
             counts: BTreeMap::new(),
             cells: vec![CellState::default(); view.cells.len()],
             cluster: CellState::default(),
-            teller_of: teller_of.collect(),
+            tellers: hubs(&|cell| teller_of(cell) == cell.hub),
+            own_teller: teller_of(own),
+            listeners: hubs(&|cell| teller_of(cell) == own.hub && cell.hub != own.hub),
         }
     }
 
-    pub fn tell(&self, io: &mut Io, view: &View, counts: &[(Round, u16)], state: CellState) {
-        for (_, &teller) in
-            view.cells.iter().zip(&self.teller_of).filter(|(cell, teller)| cell.hub == **teller)
-        {
+    pub fn tell(&self, io: &mut Io, counts: &[(Round, u16)], state: CellState) {
+        for &teller in &self.tellers {
             io.send_now(teller, ToHub::Counts(counts.to_vec(), state));
         }
     }
@@ -66,16 +71,14 @@ impl Tally {
         if (self.durable, self.cluster) == before {
             return;
         }
-        for (cell, &teller) in view.cells.iter().zip(&self.teller_of) {
-            if teller == io.me && cell.hub != io.me {
-                io.send_now(cell.hub, ToHub::Sum(self.durable, self.cluster));
-            }
+        for &hub in &self.listeners {
+            io.send_now(hub, ToHub::Sum(self.durable, self.cluster));
         }
     }
 
     /// A teller may not yet know where this view's log begins, and so be behind.
-    pub fn take_sum(&mut self, io: &Io, view: &View, from: NodeId, durable: Round, cluster: CellState) {
-        if view.cells.iter().zip(&self.teller_of).any(|(cell, &teller)| cell.hub == io.me && teller == from) {
+    pub fn take_sum(&mut self, from: NodeId, durable: Round, cluster: CellState) {
+        if from == self.own_teller {
             (self.durable, self.cluster) = (self.durable.max(durable), cluster);
         }
     }
