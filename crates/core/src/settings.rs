@@ -23,6 +23,8 @@ pub struct Settings {
     pub keep: bool,
     /// Whether members hand a contended object straight to each other.
     pub relay: bool,
+    /// Whether the root guards a body that keeps losing. Without that, it has only the pin token.
+    pub guards: bool,
     /// Remove a member once it has been down this long.
     pub evict_after: Option<Duration>,
     /// Writes that add data are refused while any home's shards hold more than this many bytes.
@@ -47,6 +49,7 @@ impl Settings {
             max_k: None,
             keep: true,
             relay: true,
+            guards: true,
             evict_after: None,
             memory_limit: None,
             scrub_every: Duration::from_hours(24),

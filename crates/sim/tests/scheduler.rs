@@ -5,7 +5,7 @@ mod cast;
 use cast::{cell, port};
 use harbor_core::client::{Failure, MAX_RETRIES};
 use harbor_core::{NodeId, Time};
-use harbor_sim::{Outcome, Story, Ticket, ms, named, txn};
+use harbor_sim::{Outcome, Setup, Story, Ticket, ms, named, txn};
 use std::time::Duration;
 
 /// Every node asks for the berth this many times, each with a stack of its own.
@@ -21,8 +21,12 @@ fn is_pinned(story: &Story, name: &str) -> bool {
     story.node(story.view().root).unwrap().sighting(named(name)).pinned
 }
 
-/// Keeps a crowd writing to the tide until `until` holds. No guard is posted against a crowd, so a slow reader
-/// of it keeps losing.
+/// With no guards, a slow reader of a busy object keeps losing until it has the token.
+fn unguarded_port() -> Setup {
+    port().with(|settings| settings.guards = false)
+}
+
+/// Keeps a crowd writing to the tide until `until` holds.
 fn churn(story: &mut Story, until: impl Fn(&Story) -> bool) -> Vec<Ticket> {
     let writers = [1, 3, 4, 5].map(|index| cell::<3>(story, index).1).concat();
     churn_from(story, &writers, until)
@@ -116,7 +120,7 @@ fn trap_8_a_parked_request_whose_object_has_left_climbs() {
 
 #[test]
 fn a_body_that_keeps_losing_takes_the_pin_token_and_commits_within_the_bound() {
-    let mut story = Story::with(port());
+    let mut story = Story::with(unguarded_port());
     let (_, [alice]) = cell(&story, 0);
     let chase = story.submit(alice, chaser());
     let writes = churn(&mut story, |story| story.outcome(chase).is_some());
@@ -128,7 +132,7 @@ fn a_body_that_keeps_losing_takes_the_pin_token_and_commits_within_the_bound() {
 
 #[test]
 fn trap_11_the_pins_and_the_token_of_a_fenced_holder_are_released() {
-    let mut story = Story::with(port());
+    let mut story = Story::with(unguarded_port());
     let ((_, [alice]), (_, [carol])) = (cell(&story, 0), cell(&story, 2));
     story.submit(alice, chaser());
     let mut writes = churn(&mut story, |story| is_pinned(story, "tide"));
@@ -261,4 +265,76 @@ fn a_body_commits_within_the_bound_against_one_writer_that_never_pauses() {
     assert!(story.expect_commit(chase).trace.retries <= MAX_RETRIES);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);
+}
+
+/// A chaser runs against writers of the tide. It may lose two runs before it asks for guards, and one as it does.
+fn expect_guards_to_hold(mut story: Story, chaser_at: NodeId, writers: &[NodeId]) {
+    let chase = story.submit(chaser_at, chaser());
+    let writes = churn_from(&mut story, writers, |story| story.outcome(chase).is_some());
+    assert_eq!(story.expect_commit(chase).trace.retries, 3);
+    writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
+    story.expect("tide", 1_000_000 + writes.len() as i64);
+}
+
+#[test]
+fn a_guard_holds_against_a_crowd() {
+    let story = Story::with(port());
+    let ((_, [alice]), crowd) = (cell(&story, 0), [1, 3, 4, 5].map(|index| cell::<3>(&story, index).1));
+    expect_guards_to_hold(story, alice, &crowd.concat());
+}
+
+#[test]
+fn a_guard_holds_against_writers_whom_their_hub_could_admit_by_itself() {
+    let story = Story::with(port());
+    let (_, [alice, bob, carol]) = cell(&story, 0);
+    expect_guards_to_hold(story, alice, &[bob, carol]);
+}
+
+#[test]
+fn those_who_waited_for_the_token_are_served_on_a_tour() {
+    let mut story = Story::with(unguarded_port());
+    let (_, [alice]) = cell(&story, 0);
+    story.submit(alice, chaser());
+    churn(&mut story, |story| is_pinned(story, "tide"));
+    let (nodes, mut order) = (story.nodes(), Vec::new());
+    let mut tickets = Vec::new();
+    for number in 0..480 {
+        let node = nodes[number * 37 % nodes.len()];
+        tickets.push((node, story.submit(node, txn().add("tide", 1))));
+        story.run_for(ms(1) / 10);
+    }
+    assert!(is_pinned(&story, "tide"));
+    for (node, ticket) in tickets {
+        order.push((story.expect_commit(ticket).body.saw("tide"), node));
+    }
+    order.sort();
+    let moves = order.windows(2).filter(|pair| pair[0].1 != pair[1].1).count();
+    assert!(moves < 150, "{moves} moves for 60 members");
+}
+
+#[test]
+fn guards_that_overlap_without_end_do_not_starve_a_writer() {
+    let mut story = Story::with(port());
+    let (nodes, start, mut write) = (story.nodes(), story.now(), None);
+    // Each reads the chart, and loses runs over a tide of its own until it is a ward.
+    let reader = |number: usize| {
+        let start = txn().read("chart").discover().read(&format!("tide {number}"));
+        (0..20).fold(start, |body, link| body.work(ms(2)).read(&format!("link {number}.{link}")))
+    };
+    for number in 0.. {
+        let latest = number / 50;
+        if number % 50 == 0 {
+            story.submit(nodes[latest % 59], reader(latest));
+        }
+        story.submit(nodes[59], txn().add(&format!("tide {latest}"), 1));
+        if number == 500 {
+            write = Some(story.submit(nodes[59], txn().add("chart", 1)));
+        }
+        if story.happens_within(ms(1), |story| write.is_some_and(|write| story.outcome(write).is_some())) {
+            break;
+        }
+        assert!(story.now() - start < ms(5000), "the writer starves");
+    }
+    let waited = story.expect_commit(write.unwrap()).trace.directory;
+    assert!(waited > ms(900), "the guards left a gap after {waited:?}");
 }

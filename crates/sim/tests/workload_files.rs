@@ -74,3 +74,37 @@ fn the_census_finds_everything_after_faults_that_last() {
         run(&format!("{{ at_s = 1, do = '{action}', target = '{target}' }}"));
     }
 }
+
+#[test]
+fn a_few_bodies_that_discover_hot_objects_do_not_hold_up_those_who_declare_them() {
+    let file = r#"
+        name = "test"
+        nodes = 60
+        objects = 20_000
+        value_bytes = [16, 64]
+        warmup_s = 0.2
+        duration_s = 3
+        network = { sites = 3, racks_per_site = 2, rtt_ms = { rack = 0.2, site = 0.5, wide = 4 }, jitter = 0.1 }
+
+        [[stream]]
+        name = "hot"
+        rate = 1500
+        writes = [1, 4]
+        reads = [0, 2]
+        pick = [{ share = 0.5, range = [0, 10], zipf = 1.2 }, { share = 0.5, range = [10, 20_000] }]
+
+        [[stream]]
+        name = "chase"
+        rate = 100
+        writes = [2, 3]
+        access = "discovered"
+        pick = [{ share = 0.3, range = [0, 10] }, { share = 0.7, range = [10, 20_000] }]
+        "#;
+    let workload = Workload::parse(file).unwrap();
+    let report = simulate(&workload, setup_for(&workload, 1), &mut |_| {});
+    assert!(report.verified, "{report}");
+    for stream in report.streams.values() {
+        assert_eq!(stream.committed, stream.offered, "{report}");
+        assert!(stream.latency_ms.max.is_some_and(|longest| longest < 500.0), "{report}");
+    }
+}

@@ -2,7 +2,7 @@
 
 pub mod directory {
     use harbor_core::client::{Mode, TxnId};
-    use harbor_core::{NodeId, ObjectId, Time};
+    use harbor_core::{NodeId, ObjectId};
 
     pub type CellId = u16;
 
@@ -27,12 +27,6 @@ pub mod directory {
         #[allow(dead_code, reason = "only the directory reads it")]
         pub pin: Option<Ticket>,
         pub guarded: Option<TxnId>,
-    }
-
-    impl Request {
-        pub fn born(&self, now: Time) -> i64 {
-            now.0 as i64 - self.age_us as i64
-        }
     }
 
     #[derive(Clone, Copy)]

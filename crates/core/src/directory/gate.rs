@@ -1,21 +1,27 @@
 //! What every vertex, a hub too, does with a request: send it up, hold it, admit it or refuse it.
+//!
+//! Only the root has guards and the token. The vertices on the way to a ward merely stop admitting anyone for its
+//! objects, so that those requests climb to the root. No other vertex covers them for writing.
 
+use super::guards::{Guards, Owner, Posting, Rank};
+use super::token::Token;
 use super::{Claim, Level, Request, Ticket};
-use crate::ObjectId;
+use crate::client::Mode;
 use crate::io::Io;
-use crate::scheduler::{Offer, Scheduler};
-use crate::table::Set;
+use crate::scheduler::{Offer, Scheduler, URGENT_PRIORITY};
+use crate::table::Map;
 use crate::views::View;
-use std::collections::VecDeque;
+use crate::{ObjectId, Time, settings};
+use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 pub(crate) struct Gate {
     level: Level,
     pub scheduler: Scheduler,
-    /// Objects that only the holder of the pin token may be admitted for.
-    pinned: Set<ObjectId>,
-    blocked: VecDeque<Box<Request>>,
-    /// They have waited out one holder of the token, so they do not park, or the next could overtake them.
-    unblocked: VecDeque<Box<Request>>,
+    guards: Guards,
+    token: Token,
+    /// Below the root: the objects that it guards for turns in this subtree, and for how many.
+    reserved: Map<ObjectId, u32>,
 }
 
 pub(crate) enum Decision {
@@ -30,9 +36,9 @@ impl Gate {
         Gate {
             level,
             scheduler: Scheduler::new(io, level, view.cells.iter().map(|cell| cell.site).collect()),
-            pinned: Set::default(),
-            blocked: VecDeque::new(),
-            unblocked: VecDeque::new(),
+            guards: Guards::new(&io.settings.timing),
+            token: Token::default(),
+            reserved: Map::default(),
         }
     }
 
@@ -40,67 +46,137 @@ impl Gate {
     pub fn arrive(
         &mut self,
         io: &mut Io,
-        request: Box<Request>,
+        mut request: Box<Request>,
         covers: impl Fn(&Claim) -> bool,
     ) -> Option<Decision> {
-        let seeks_root = self.level != Level::Root && self.scheduler.needs_root(&request);
-        if seeks_root || request.pin.is_some() || !request.claims.iter().all(covers) {
-            return Some(Decision::Climb(request));
+        if self.level != Level::Root {
+            // Only the root knows what is hot everywhere, so only it can keep a laggard from hot objects.
+            if request.wants_guards() || self.scheduler.lags(&request) || !self.may_admit(&request, covers) {
+                return Some(Decision::Climb(request));
+            }
+        } else if request.pin.is_some() {
+            return self.token.ask(io.now, request).map(|request| self.admit(io.now, request, None));
+        } else if self.guards.is_ward(&request) {
+            // Others wait for it, so it must not wait for a tour.
+            request.priority = URGENT_PRIORITY;
+        } else if request.guarded.is_some() && !self.allows_guards(io, &request) {
+            request.guarded = None;
         }
-        let request = self.unless_pinned(io, request)?;
+        let request = self.unless_guarded(io, request)?;
         match self.scheduler.offer(io, request) {
-            Offer::Admit(request) => Some(Decision::Admit(request, Some(self.level))),
-            Offer::Uncounted(request) => Some(Decision::Admit(request, None)),
+            Offer::Admit(request) => Some(self.admit(io.now, request, Some(self.level))),
+            Offer::Uncounted(request) => Some(self.admit(io.now, request, None)),
             Offer::Parked => None,
-            Offer::Refuse(ticket) => Some(Decision::Refuse(ticket)),
+            Offer::Refuse(ticket) => {
+                self.token.note_decided(ticket);
+                Some(Decision::Refuse(ticket))
+            }
         }
     }
 
     /// The next held request whose time has come. Carry out each decision before asking for another.
     pub fn release(&mut self, io: &mut Io, covers: impl Fn(&Claim) -> bool) -> Option<Decision> {
-        while let Some(request) = self.scheduler.next_unguarded(io.now) {
+        // They go to the scheduler again. Admitted as they came, they would make one long line of long moves.
+        while let Some(request) = self.guards.next_released(io.now) {
             if let Some(decision) = self.arrive(io, request, &covers) {
                 return Some(decision);
             }
         }
-        loop {
-            let (request, counted_by) = match self.unblocked.pop_front() {
-                Some(request) => (request, None),
-                None => (self.scheduler.sweep(io)?, Some(self.level)),
-            };
+        while let Some(request) = self.scheduler.sweep(io) {
             let ticket = request.ticket;
             // While it was held it claimed nothing, so its objects may have left the subtree.
-            if !request.claims.iter().all(&covers) {
+            if !self.may_admit(&request, &covers) {
                 io.reached("directory: a held request climbs");
                 self.scheduler.withdraw(io.now, ticket);
                 return Some(Decision::Climb(request));
             }
-            match self.unless_pinned(io, request) {
-                Some(request) => return Some(Decision::Admit(request, counted_by)),
+            match self.unless_guarded(io, request) {
+                Some(request) => return Some(self.admit(io.now, request, Some(self.level))),
                 None => self.scheduler.withdraw(io.now, ticket),
+            }
+        }
+        let request = self.token.next_holder()?;
+        if self.token.has_queue() {
+            io.reached("directory: the pin token passes down its queue");
+        }
+        Some(self.admit(io.now, request, None))
+    }
+
+    /// A turn that this vertex counted is over. `body` is how long the member took.
+    pub fn done(&mut self, now: Time, ticket: Ticket, body: Duration) {
+        self.scheduler.done(now, ticket, body);
+        self.guards.turn_ended(ticket);
+    }
+
+    /// A transaction has no more use for the token. Returns its request, if that still queued.
+    pub fn unpin(&mut self, pin: Ticket) -> Option<Ticket> {
+        if self.token.release(pin) {
+            self.guards.lift(Owner::Token);
+        }
+        self.token.withdraw(pin).map(|request| request.ticket)
+    }
+
+    /// Guards that are gone. Tell the vertices on the way to their turn, after any admission that was decided.
+    pub fn next_lifted(&mut self) -> Option<Posting> {
+        self.guards.next_lifted()
+    }
+
+    pub fn reserve(&mut self, claims: &[Claim]) {
+        claims.iter().for_each(|claim| *self.reserved.entry(claim.object).or_default() += 1);
+    }
+
+    pub fn unreserve(&mut self, claims: &[Claim]) {
+        for claim in claims {
+            if let Entry::Occupied(mut turns) = self.reserved.entry(claim.object) {
+                *turns.get_mut() -= 1;
+                if *turns.get() == 0 {
+                    turns.remove();
+                }
             }
         }
     }
 
-    fn unless_pinned(&mut self, io: &mut Io, request: Box<Request>) -> Option<Box<Request>> {
-        if self.pinned.is_empty() || !request.claims.iter().any(|claim| self.is_pinned(claim.object)) {
-            return Some(request);
-        }
-        io.reached("directory: a request waits for a pin");
-        self.blocked.push_back(request);
-        None
-    }
-
-    pub fn pin(&mut self, claims: &[Claim]) {
-        self.pinned.extend(claims.iter().map(|claim| claim.object));
-    }
-
-    pub fn unpin(&mut self) {
-        self.pinned.clear();
-        self.unblocked.append(&mut self.blocked);
+    pub fn is_wanted(&self, object: ObjectId) -> bool {
+        self.guards.is_guarded(object) || self.scheduler.is_wanted(object)
     }
 
     pub fn is_pinned(&self, object: ObjectId) -> bool {
-        self.pinned.contains(&object)
+        self.guards.is_pinned(object)
+    }
+
+    /// The rivals would not count a ward's turn, and a laggard would hold others up for too long.
+    fn allows_guards(&self, io: &Io, request: &Request) -> bool {
+        io.settings.guards
+            && io.settings.scheduler == settings::Scheduler::Sweep
+            && !self.scheduler.lags(request)
+    }
+
+    fn may_admit(&self, request: &Request, covers: impl Fn(&Claim) -> bool) -> bool {
+        let is_reserved =
+            |claim: &Claim| claim.mode == Mode::Write && self.reserved.contains_key(&claim.object);
+        request.claims.iter().all(covers)
+            && (self.reserved.is_empty() || !request.claims.iter().any(is_reserved))
+    }
+
+    fn unless_guarded(&mut self, io: &mut Io, request: Box<Request>) -> Option<Box<Request>> {
+        let Some((object, rank)) = self.guards.obstacle(io.now, &request) else { return Some(request) };
+        if rank == Rank::Token {
+            io.reached("directory: a request waits for a pin");
+            self.token.note_delayed(request.ticket);
+        } else {
+            io.reached("scheduler: a writer waits for a guard");
+        }
+        self.guards.wait(io.now, object, request);
+        None
+    }
+
+    fn admit(&mut self, now: Time, mut request: Box<Request>, counted_by: Option<Level>) -> Decision {
+        self.token.note_decided(request.ticket);
+        if request.wants_guards() {
+            self.guards.post(now, &request);
+            // Others will wait for it, so all its objects travel at once.
+            request.claims.iter_mut().for_each(|claim| claim.hot = true);
+        }
+        Decision::Admit(request, counted_by)
     }
 }

@@ -9,6 +9,7 @@
 
 mod arrows;
 mod gate;
+mod guards;
 mod token;
 mod tree;
 mod vertex;
@@ -50,6 +51,10 @@ pub(crate) struct Request {
 }
 
 impl Request {
+    pub fn wants_guards(&self) -> bool {
+        self.pin.is_some() || self.guarded.is_some()
+    }
+
     /// When its transaction was submitted, roughly, by this node's clock.
     pub fn born(&self, now: Time) -> i64 {
         (now.0 as i64).saturating_sub_unsigned(self.age_us)
@@ -83,18 +88,18 @@ pub(crate) enum Up {
     },
     /// The hub would like to be rid of this idle object. The root may ignore it.
     Evict(ObjectId),
-    /// Climbs to the root and comes back down, so that it follows every request that pinned.
+    /// The transaction has no more use for the pin token. This follows all its requests.
     Unpin(Ticket),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Down {
-    /// `counted_by` is the vertex that wants to hear `Done`.
+    /// `counted_by` is the vertex that wants to hear `Done`. If `guarded`, writers of these objects must climb to the root.
     Admit {
         ticket: Ticket,
         claims: Box<[Claim]>,
         counted_by: Option<Level>,
-        pins: bool,
+        guarded: bool,
     },
     Refuse(Ticket),
     /// The request is parked, or otherwise made to wait. Meanwhile it takes no room in its hub's window.
@@ -111,7 +116,11 @@ pub(crate) enum Down {
         to: Ticket,
         hot: bool,
     },
-    Unpin,
+    /// The root no longer guards these for that turn.
+    Unguard {
+        ticket: Ticket,
+        claims: Box<[Claim]>,
+    },
     /// From the root straight to a home: no arrow names this object, so send it from the shard.
     Fetch {
         object: ObjectId,

@@ -1,10 +1,13 @@
 //! The root's one pin token: the last resort of a body that discovers its objects.
 //!
-//! Nobody is admitted for an object that the holder has touched, so the holder cannot meet a conflict; and
-//! nobody is in line behind it, so it may hold objects while it waits for more, and still not deadlock.
+//! Its holder is a ward that outranks everyone, and whose guards last until it gives the token back. So nobody
+//! can write what it has read, and it cannot lose.
+//!
+//! Invariant: whoever has waited for one holder is admitted before there is another.
 
 use super::{Request, Ticket};
 use crate::Time;
+use crate::table::Set;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -12,12 +15,14 @@ pub(super) struct Token {
     holder: Option<Ticket>,
     /// Oldest transaction first.
     queue: BTreeMap<(i64, Ticket), Box<Request>>,
+    /// Requests that the last holder has held up.
+    delayed: Set<Ticket>,
 }
 
 impl Token {
-    /// Returns the request if its transaction now holds the token, and queues it otherwise.
-    pub fn ask(&mut self, now: Time, pin: Ticket, request: Box<Request>) -> Option<Box<Request>> {
-        if *self.holder.get_or_insert(pin) == pin {
+    /// Returns the request if its transaction holds the token, and queues it otherwise.
+    pub fn ask(&mut self, now: Time, request: Box<Request>) -> Option<Box<Request>> {
+        if self.holder == request.pin {
             return Some(request);
         }
         self.queue.insert((request.born(now), request.ticket), request);
@@ -35,10 +40,27 @@ impl Token {
         self.queue.remove(&key)
     }
 
-    /// Hands the free token on.
+    /// Hands the token on, if it is free.
     pub fn next_holder(&mut self) -> Option<Box<Request>> {
+        if self.holder.is_some() || !self.delayed.is_empty() {
+            return None;
+        }
         let (_, request) = self.queue.pop_first()?;
         self.holder = request.pin;
         Some(request)
+    }
+
+    pub fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn note_delayed(&mut self, ticket: Ticket) {
+        self.delayed.insert(ticket);
+    }
+
+    pub fn note_decided(&mut self, ticket: Ticket) {
+        if !self.delayed.is_empty() {
+            self.delayed.remove(&ticket);
+        }
     }
 }

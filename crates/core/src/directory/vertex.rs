@@ -1,10 +1,8 @@
 //! A site or the root: arrows and a scheduler. It never sees a value, and holds nothing durable.
 
 use super::arrows::{Arrows, Child, Lender};
-use super::token::Token;
-use super::{
-    CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Message, Request, Ticket, Tree, Up,
-};
+use super::guards::Posting;
+use super::{CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Message, Ticket, Tree, Up};
 use crate::client::Mode;
 use crate::io::Io;
 use crate::views::View;
@@ -22,9 +20,6 @@ pub(crate) struct Vertex {
     toward: Vec<Option<Child>>,
     arrows: Arrows,
     pub gate: Gate,
-    /// The child through which the token's holder has pinned.
-    pinned_toward: Option<Child>,
-    token: Token,
     returns: u64,
 }
 
@@ -49,8 +44,6 @@ impl Vertex {
             toward,
             arrows: Arrows::default(),
             gate: Gate::new(io, view, level),
-            pinned_toward: None,
-            token: Token::default(),
             returns: 0,
         })
     }
@@ -85,6 +78,9 @@ impl Vertex {
         while let Some(decision) = self.gate.release(io, |claim| is_root || self.arrows.covers(claim)) {
             self.carry_out(io, decision);
         }
+        while let Some(Posting { ticket, claims }) = self.gate.next_lifted() {
+            self.tell(io, ticket, Down::Unguard { ticket, claims });
+        }
         self.gate.scheduler.next_look()
     }
 
@@ -99,19 +95,26 @@ impl Vertex {
                 }
             }
             (Up::Done { ticket, counted_by, body_us }, _) if counted_by == self.level => {
-                self.gate.scheduler.done(io.now, ticket, Duration::from_micros(body_us.into()));
+                self.gate.done(io.now, ticket, Duration::from_micros(body_us.into()));
             }
             (message, Some(parent)) => parent.send_up(io, message),
             (Up::Evict(object), None) => self.send_home(io, object),
-            (Up::Unpin(pin), None) => self.take_back_token(io, pin),
+            (Up::Unpin(pin), None) => {
+                if let Some(ticket) = self.gate.unpin(pin) {
+                    self.tell(io, ticket, Down::Refuse(ticket));
+                }
+            }
             (Up::Done { .. }, None) => {}
         }
     }
 
     fn going_down(&mut self, io: &mut Io, message: Down) {
         match message {
-            Down::Admit { ticket, claims, counted_by, pins } => {
-                self.admit(io, ticket, claims, counted_by, pins)
+            Down::Admit { ticket, claims, counted_by, guarded } => {
+                if guarded {
+                    self.gate.reserve(&claims);
+                }
+                self.admit(io, ticket, claims, counted_by, guarded)
             }
             Down::Refuse(ticket) | Down::Held(ticket) => self.tell(io, ticket, message),
             Down::Give { object, to, hot } => {
@@ -123,7 +126,10 @@ impl Vertex {
                 Some(child) => self.send(io, child, message),
                 None => io.nonsense("a vertex was told to lend what it does not have"),
             },
-            Down::Unpin => self.unpin(io),
+            Down::Unguard { ticket, ref claims } => {
+                self.gate.unreserve(claims);
+                self.tell(io, ticket, message);
+            }
             Down::Fetch { .. } | Down::Expect { .. } => io.nonsense("a vertex was taken for a home"),
         }
     }
@@ -131,17 +137,12 @@ impl Vertex {
     fn carry_out(&mut self, io: &mut Io, decision: Decision) {
         match (decision, self.parent) {
             (Decision::Admit(request, counted_by), _) => {
-                self.admit(io, request.ticket, request.claims.into(), counted_by, false);
+                let guarded = request.wants_guards();
+                self.admit(io, request.ticket, request.claims.into(), counted_by, guarded);
             }
             (Decision::Refuse(ticket), _) => self.tell(io, ticket, Down::Refuse(ticket)),
             (Decision::Climb(request), Some(parent)) => parent.send_up(io, Up::Request(request)),
-            (Decision::Climb(request), None) => {
-                let pin =
-                    request.pin.expect("the root covers everything, so only pinning makes a request climb");
-                if let Some(request) = self.token.ask(io.now, pin, request) {
-                    self.admit_holder(io, *request);
-                }
-            }
+            (Decision::Climb(_), None) => unreachable!("the root covers everything"),
         }
     }
 
@@ -151,7 +152,7 @@ impl Vertex {
         ticket: Ticket,
         claims: Box<[Claim]>,
         counted_by: Option<Level>,
-        pins: bool,
+        guarded: bool,
     ) {
         let Some(toward) = self.child_toward(io, ticket) else { return };
         for &Claim { object, mode, hot } in &claims {
@@ -176,11 +177,7 @@ impl Vertex {
                 self.home_of(object).send_down(io, Down::Fetch { object, to: ticket });
             }
         }
-        if pins {
-            self.gate.pin(&claims);
-            self.pinned_toward = Some(toward);
-        }
-        self.send(io, toward, Down::Admit { ticket, claims, counted_by, pins });
+        self.send(io, toward, Down::Admit { ticket, claims, counted_by, guarded });
     }
 
     /// Sends a message toward the hub that made this request.
@@ -190,34 +187,9 @@ impl Vertex {
         }
     }
 
-    fn admit_holder(&mut self, io: &mut Io, request: Request) {
-        self.admit(io, request.ticket, request.claims.into(), None, true);
-    }
-
-    fn take_back_token(&mut self, io: &mut Io, pin: Ticket) {
-        if self.token.release(pin) {
-            self.unpin(io);
-            if let Some(request) = self.token.next_holder() {
-                io.reached("directory: the pin token passes down its queue");
-                self.admit_holder(io, *request);
-            }
-        } else if let Some(request) = self.token.withdraw(pin) {
-            self.tell(io, request.ticket, Down::Refuse(request.ticket));
-        }
-    }
-
-    /// Those who waited are admitted before anything else, the token's next holder included.
-    fn unpin(&mut self, io: &mut Io) {
-        if let Some(child) = self.pinned_toward.take() {
-            self.send(io, child, Down::Unpin);
-        }
-        self.gate.unpin();
-        self.tick(io);
-    }
-
     /// Drops every arrow for an idle object: "no arrow" at the root means "at home".
     fn send_home(&mut self, io: &mut Io, object: ObjectId) {
-        if self.gate.is_pinned(object) || self.gate.scheduler.is_wanted(object) {
+        if self.gate.is_wanted(object) {
             return;
         }
         let holders = self.arrows.give_up(object);

@@ -16,8 +16,6 @@ const LONG_LINE: u32 = 3;
 const VERY_LONG_LINE: u32 = 30;
 /// An object whose requests come closer together than this cannot keep up in arrival order.
 const BUSY_GAP: Duration = Duration::from_millis(12);
-/// This many parked on one object are a crowd.
-const CROWD: u32 = 8;
 
 /// Invariant: an entry lasts exactly as long as a request is in its line, or is parked and has it marked hot.
 pub(super) struct Lines {
@@ -84,10 +82,6 @@ impl Lines {
                 spot.parked_writers = spot.parked_writers.strict_add_signed(change);
             }
         }
-    }
-
-    pub fn is_crowded(&self, claims: &[Claim]) -> bool {
-        claims.iter().filter_map(|claim| self.find_spot(claim.object)).any(|spot| spot.parked >= CROWD)
     }
 
     /// Whether the claim would wait in a line that has stood still for `long`, or is about to.

@@ -13,14 +13,12 @@
 //! | [`tour`] | parked requests, in the order in which they will go |
 //! | [`exile`] | the evidence that one object holds the common tour up |
 //! | [`laggards`] | members on slow links, and their hot requests between visits |
-//! | [`guards`] | objects that are kept from younger writers, for a body that has lost before |
 //! | [`route`] | the distances between members |
 //! | [`turnaround`] | how long an undisturbed request takes |
 //!
 //! Nothing here affects safety: any order of admission is a correct one.
 
 mod exile;
-mod guards;
 mod laggards;
 mod lines;
 mod repeats;
@@ -37,7 +35,6 @@ use crate::io::Io;
 use crate::table::Map;
 use crate::{ObjectId, Time, settings};
 use exile::Blame;
-use guards::Guards;
 use laggards::Laggards;
 use lines::Lines;
 use repeats::Repeats;
@@ -50,7 +47,7 @@ use tour::{Parked, Tour};
 use turnaround::Turnaround;
 
 /// A body that has lost this many runs to conflicts no longer parks: each lap would cost it another.
-const URGENT_PRIORITY: u8 = 4;
+pub(crate) const URGENT_PRIORITY: u8 = 4;
 /// Up to this many in flight, every request is counted. That costs little, and measures the turnaround.
 const ALWAYS_COUNTED: usize = 128;
 /// A line that has stood still for this many turnarounds is stuck.
@@ -70,7 +67,6 @@ pub(crate) struct Scheduler {
     /// Hot requests that wait for a stuck line to move, or they would take their hot objects into it.
     set_aside: Map<ObjectId, Vec<Parked>>,
     laggards: Laggards,
-    guards: Guards,
     blame: Blame,
     /// No tour can go on before this, unless a window opens.
     next_look: Time,
@@ -85,7 +81,6 @@ struct Flight {
     admitted: Time,
     undisturbed: bool,
     lagging: bool,
-    guarded: bool,
 }
 
 pub(crate) enum Offer {
@@ -118,7 +113,6 @@ impl Scheduler {
             tours: VecDeque::new(),
             set_aside: Map::default(),
             laggards: Laggards::default(),
-            guards: Guards::default(),
             blame: Blame::default(),
             next_look: Time::NEVER,
             route: Route::new(sites, timing.widest_rtt),
@@ -126,7 +120,7 @@ impl Scheduler {
         }
     }
 
-    pub fn offer(&mut self, io: &mut Io, request: Box<Request>) -> Offer {
+    pub fn offer(&mut self, io: &mut Io, mut request: Box<Request>) -> Offer {
         if io.settings.scheduler != settings::Scheduler::Sweep {
             return Offer::Uncounted(request);
         }
@@ -134,19 +128,11 @@ impl Scheduler {
         for parked in self.laggards.note(request.member, lag) {
             self.join_tour(io.now, parked);
         }
-        let Some(mut request) = self.guards.pass(io.now, request) else {
-            io.reached("scheduler: a writer waits for a guard");
-            return Offer::Parked;
-        };
         if lag.is_none() && !self.is_worth_counting(&request) {
             request.claims.iter_mut().for_each(|claim| claim.hot = false);
             return Offer::Uncounted(request);
         }
         let hot = self.lines.mark_hot(io.now, &mut request, &self.turnaround);
-        // A guard would stop a crowd for several round trips, where a tour serves it many times as fast.
-        if request.guarded.is_some() && lag.is_none() && !self.lines.is_crowded(&request.claims) {
-            return Offer::Admit(self.take_off_guarded(io.now, request));
-        }
         if !hot || request.priority >= URGENT_PRIORITY {
             self.take_off(io.now, &request);
             return Offer::Admit(request);
@@ -206,11 +192,6 @@ impl Scheduler {
         None
     }
 
-    /// The next request that waited for a guard. Offer it again.
-    pub fn next_unguarded(&mut self, now: Time) -> Option<Box<Request>> {
-        self.guards.next_released(now)
-    }
-
     /// When [`Scheduler::sweep`] next needs a call, if nothing else happens.
     pub fn next_look(&self) -> Time {
         self.next_look
@@ -220,9 +201,7 @@ impl Scheduler {
     pub fn done(&mut self, now: Time, ticket: Ticket, body: Duration) {
         let Some(flight) = self.flights.remove(&ticket) else { return };
         let took = now - flight.admitted;
-        if flight.guarded {
-            self.guards.lift(ticket, &flight.claims);
-        } else if flight.undisturbed {
+        if flight.undisturbed {
             self.turnaround.sample(now, took, body);
         }
         for &leg in &flight.legs {
@@ -242,9 +221,8 @@ impl Scheduler {
         self.lines.knows(object)
     }
 
-    /// Only the root knows what is hot everywhere, so only it can guard objects, or keep a laggard from them.
-    pub fn needs_root(&self, request: &Request) -> bool {
-        request.guarded.is_some() || self.lag_of(request).is_some()
+    pub fn lags(&self, request: &Request) -> bool {
+        self.lag_of(request).is_some()
     }
 
     fn is_worth_counting(&mut self, request: &Request) -> bool {
@@ -329,17 +307,9 @@ impl Scheduler {
         request
     }
 
-    /// Others will wait for it, so all its objects travel at once.
-    fn take_off_guarded(&mut self, now: Time, mut request: Box<Request>) -> Box<Request> {
-        self.take_off(now, &request).guarded = true;
-        self.guards.post(now, &request);
-        request.claims.iter_mut().for_each(|claim| claim.hot = true);
-        request
-    }
-
-    fn take_off(&mut self, now: Time, request: &Request) -> &mut Flight {
+    fn take_off(&mut self, now: Time, request: &Request) {
         let lagging = self.laggards.contains(request.member);
-        let (mut legs, mut undisturbed) = (Vec::new(), !lagging);
+        let (mut legs, mut undisturbed) = (Vec::new(), !lagging && request.guarded.is_none());
         for claim in &request.claims {
             undisturbed &= !self.lines.join(now, claim, lagging);
             if claim.hot {
@@ -347,8 +317,7 @@ impl Scheduler {
             }
         }
         let claims = SmallVec::from_slice(&request.claims);
-        let flight = Flight { claims, legs, admitted: now, undisturbed, lagging, guarded: false };
-        self.flights.entry(request.ticket).insert_entry(flight).into_mut()
+        self.flights.insert(request.ticket, Flight { claims, legs, admitted: now, undisturbed, lagging });
     }
 
     fn land(&mut self, now: Time, flight: &Flight) {

@@ -63,6 +63,8 @@ pub(super) fn draw(seed: u64, rng: &mut Rng) -> (Setup, Severity) {
     if seed.is_multiple_of(4) {
         settings.scrub_every = settings.timing.suspect_after * 10;
     }
+    // Guards leave little work for the pin token.
+    settings.guards = !seed.is_multiple_of(5);
     (setup, severity)
 }
 

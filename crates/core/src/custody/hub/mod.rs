@@ -124,9 +124,9 @@ impl Hub {
 
     pub fn going_down(&mut self, io: &mut Io, message: Down) {
         match message {
-            Down::Admit { ticket, claims, counted_by, pins } => {
-                if pins {
-                    self.gate.pin(&claims);
+            Down::Admit { ticket, claims, counted_by, guarded } => {
+                if guarded {
+                    self.gate.reserve(&claims);
                 }
                 self.admit(io, ticket, &claims, counted_by);
             }
@@ -134,10 +134,7 @@ impl Hub {
             Down::Held(ticket) => self.lobby.leave(ticket.number),
             Down::Give { object, to, hot } => self.shelf.give(io, object, to, hot, &self.roster),
             Down::Lend { object, to, hot } => self.shelf.lend(io, object, to, hot),
-            Down::Unpin => {
-                self.gate.unpin();
-                self.release_held(io);
-            }
+            Down::Unguard { claims, .. } => self.gate.unreserve(&claims),
             Down::Fetch { object, to } => self.doorstep.fetch(object, to),
             Down::Expect { object, number } => self.doorstep.expect(object, number),
         }
@@ -181,8 +178,8 @@ impl Hub {
         if !request.wants.is_sorted_by(|a, b| a.object < b.object) {
             return self.fence(io, seat);
         }
-        // The window may be full of those who wait for the token's holder.
-        if request.pins || self.lobby.has_nobody_ahead(io) {
+        // Others wait for a ward, and its guards end if the news of its last turn gets ahead of this request.
+        if request.pins || request.guarded || self.lobby.has_nobody_ahead(io) {
             self.let_in(io, seat, request);
         } else {
             io.reached("hub: a request waits in the lobby");
@@ -192,7 +189,7 @@ impl Hub {
 
     fn let_in(&mut self, io: &mut Io, seat: Seat, request: Request) {
         let ticket = Ticket { cell: self.cell, number: self.lobby.enter(io.now) };
-        // Everyone who wants what the token's holder has touched is waiting for it.
+        // Everyone who would write what the token's holder has touched is waiting for it.
         let hot = request.pins;
         let claims = request.wants.iter().map(|want| Claim { object: want.object, mode: want.mode, hot });
         let climbing = Box::new(directory::Request {

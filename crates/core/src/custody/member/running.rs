@@ -19,9 +19,6 @@ use crate::scheduler::rivals::{self, AfterConflict};
 use crate::{ObjectId, Value};
 use std::time::Duration;
 
-/// From this retry on, a body that strays waits a random time first, so that a herd spreads out.
-const DELAYED_FROM: u8 = 3;
-
 impl Member {
     pub fn body_stepped(&mut self, io: &mut Io, run_id: RunId, step: Step) {
         let id = run_id.txn;
@@ -110,29 +107,24 @@ impl Member {
                     txn.optimistic = false;
                     self.run_body(io, id);
                 }
-                AfterConflict::Wait(delay) => self.sleep(io, id, delay).want_all_as(Mode::Read),
+                AfterConflict::Wait(delay) => self.sleep(io, id, delay),
             }
-        } else if !txn.strayed || txn.pins || txn.trace.retries < DELAYED_FROM {
+        } else if !txn.strayed || txn.pins || txn.trace.retries < PINNED_FROM {
             self.run_body(io, id);
-        } else if txn.trace.retries < PINNED_FROM {
-            let window =
-                (io.settings.timing.widest_rtt + io.settings.timing.link_pace) * txn.trace.retries.into();
-            let delay = window.mul_f64(io.rng.f64());
-            self.sleep(io, id, delay);
         } else {
             io.reached("member: a body resorts to the pin token");
-            let txn = self.sleep(io, id, Duration::ZERO);
             txn.pins = true;
-            txn.want_all_as(Mode::Write);
+            self.let_go(io, id);
+            self.proceed(io, id);
         }
     }
 
-    fn sleep(&mut self, io: &mut Io, id: TxnId, delay: Duration) -> &mut Txn {
+    fn sleep(&mut self, io: &mut Io, id: TxnId, delay: Duration) {
         self.let_go(io, id);
         self.sleepers.insert((io.now + delay, id));
         let txn = self.txn(id);
         txn.hold = Hold::Asleep;
-        txn
+        txn.want_all_as(Mode::Read);
     }
 
     fn confirm(&mut self, io: &mut Io, id: TxnId) {

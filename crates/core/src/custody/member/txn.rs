@@ -142,9 +142,6 @@ impl Txn {
         });
         self.wants = tidy(self.declared.iter().copied().chain(read).chain(more).collect());
         self.strayed = true;
-        if self.pins {
-            self.want_all_as(Mode::Write);
-        }
     }
 
     pub fn ask(&mut self, now: Time) -> Request {
@@ -162,7 +159,7 @@ impl Txn {
             retries: self.trace.retries,
             allowance,
             pins: self.pins,
-            guarded: self.strayed && self.conflicts >= GUARDED_FROM && !self.optimistic,
+            guarded: self.strayed && self.conflicts >= GUARDED_FROM && !self.optimistic && !self.pins,
             age_us: now.0.saturating_sub(self.submitted.0),
         }
     }
