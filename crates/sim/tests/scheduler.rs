@@ -251,7 +251,7 @@ fn a_body_that_has_lost_twice_is_guarded_and_needs_no_token() {
         writes.push(story.submit([bob, dave, carol, dave][writes.len() % 4], txn().add("tide", 1)));
     }
     assert!((2..=4).contains(&story.expect_commit(chase).trace.retries));
-    assert!(story.reached("scheduler: a writer waits for a guard") > 0);
+    assert!(story.reached("directory: a writer waits for a guard") > 0);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }
@@ -316,10 +316,11 @@ fn those_who_waited_for_the_token_are_served_on_a_tour() {
 fn guards_that_overlap_without_end_do_not_starve_a_writer() {
     let mut story = Story::with(port());
     let (nodes, start, mut write) = (story.nodes(), story.now(), None);
-    // Each reads the chart, and loses runs over a tide of its own until it is a ward.
+    // Each loses runs over a tide of its own, and is a ward by the time that it comes to the chart.
     let reader = |number: usize| {
-        let start = txn().read("chart").discover().read(&format!("tide {number}"));
-        (0..20).fold(start, |body, link| body.work(ms(2)).read(&format!("link {number}.{link}")))
+        let link = |link| if link == 8 { "chart".into() } else { format!("link {number}.{link}") };
+        let start = txn().discover().read(&format!("tide {number}"));
+        (0..30).map(link).fold(start, |body, link| body.work(ms(2)).read(&link))
     };
     for number in 0.. {
         let latest = number / 50;
@@ -337,4 +338,21 @@ fn guards_that_overlap_without_end_do_not_starve_a_writer() {
     }
     let waited = story.expect_commit(write.unwrap()).trace.directory;
     assert!(waited > ms(900), "the guards left a gap after {waited:?}");
+}
+
+#[test]
+fn wards_that_come_and_go_on_two_objects_let_a_writer_of_both_through() {
+    let mut story = Story::with(port());
+    let (nodes, mut writes) = (story.nodes(), Vec::new());
+    let chaser = |number: usize| {
+        let start = txn().discover().add(["east", "west"][number % 2], 1);
+        (0..6).fold(start, |body, link| body.add(&format!("link {number}.{link}"), 1))
+    };
+    for number in 0..200 {
+        story.submit(nodes[number * 37 % 60], chaser(number));
+        writes.push(story.submit(nodes[number * 23 % 60], txn().add("east", 1).add("west", 1)));
+        story.run_for(ms(10));
+    }
+    let wait = usual_wait(&mut story, writes.into_iter());
+    assert!(wait < ms(500), "the writers wait {wait:?}");
 }

@@ -1,9 +1,10 @@
 //! What every vertex, a hub too, does with a request: send it up, hold it, admit it or refuse it.
 //!
-//! Only the root has guards and the token. The vertices on the way to a ward merely stop admitting anyone for its
+//! Only the root has guards, precedence and the token. The vertices on the way to a ward merely stop admitting anyone for its
 //! objects, so that those requests climb to the root. No other vertex covers them for writing.
 
 use super::guards::{Guards, Owner, Posting, Rank};
+use super::precedence::Precedence;
 use super::token::Token;
 use super::{Claim, Level, Request, Ticket};
 use crate::client::Mode;
@@ -19,6 +20,7 @@ pub(crate) struct Gate {
     level: Level,
     pub scheduler: Scheduler,
     guards: Guards,
+    precedence: Precedence,
     token: Token,
     /// Below the root: the objects that it guards for turns in this subtree, and for how many.
     reserved: Map<ObjectId, u32>,
@@ -37,6 +39,7 @@ impl Gate {
             level,
             scheduler: Scheduler::new(io, level, view.cells.iter().map(|cell| cell.site).collect()),
             guards: Guards::new(&io.settings.timing),
+            precedence: Precedence::default(),
             token: Token::default(),
             reserved: Map::default(),
         }
@@ -68,7 +71,7 @@ impl Gate {
             Offer::Uncounted(request) => Some(self.admit(io.now, request, None)),
             Offer::Parked => None,
             Offer::Refuse(ticket) => {
-                self.token.note_decided(ticket);
+                self.note_decided(ticket);
                 Some(Decision::Refuse(ticket))
             }
         }
@@ -76,25 +79,44 @@ impl Gate {
 
     /// The next held request whose time has come. Carry out each decision before asking for another.
     pub fn release(&mut self, io: &mut Io, covers: impl Fn(&Claim) -> bool) -> Option<Decision> {
-        // They go to the scheduler again. Admitted as they came, they would make one long line of long moves.
-        while let Some(request) = self.guards.next_released(io.now) {
-            if let Some(decision) = self.arrive(io, request, &covers) {
-                return Some(decision);
+        // Those who waited go to the scheduler again. Admitted as they came, they would make one long line of long moves.
+        loop {
+            let released =
+                self.guards.next_released(io.now).or_else(|| self.precedence.next_released(io.now));
+            let decision = match released {
+                Some(request) => self.arrive(io, request, &covers),
+                None => match self.scheduler.sweep(io) {
+                    Some(request) => self.unpark(io, request, &covers),
+                    None => return self.pass_token(io),
+                },
+            };
+            if decision.is_some() {
+                return decision;
             }
         }
-        while let Some(request) = self.scheduler.sweep(io) {
-            let ticket = request.ticket;
-            // While it was held it claimed nothing, so its objects may have left the subtree.
-            if !self.may_admit(&request, &covers) {
-                io.reached("directory: a held request climbs");
-                self.scheduler.withdraw(io.now, ticket);
-                return Some(Decision::Climb(request));
-            }
-            match self.unless_guarded(io, request) {
-                Some(request) => return Some(self.admit(io.now, request, Some(self.level))),
-                None => self.scheduler.withdraw(io.now, ticket),
-            }
+    }
+
+    fn unpark(
+        &mut self,
+        io: &mut Io,
+        request: Box<Request>,
+        covers: impl Fn(&Claim) -> bool,
+    ) -> Option<Decision> {
+        let ticket = request.ticket;
+        // While it was parked it claimed nothing, so its objects may have left the subtree.
+        if !self.may_admit(&request, covers) {
+            io.reached("directory: a held request climbs");
+            self.scheduler.withdraw(io.now, ticket);
+            return Some(Decision::Climb(request));
         }
+        let Some(request) = self.unless_guarded(io, request) else {
+            self.scheduler.withdraw(io.now, ticket);
+            return None;
+        };
+        Some(self.admit(io.now, request, Some(self.level)))
+    }
+
+    fn pass_token(&mut self, io: &mut Io) -> Option<Decision> {
         let request = self.token.next_holder()?;
         if self.token.has_queue() {
             io.reached("directory: the pin token passes down its queue");
@@ -159,19 +181,30 @@ impl Gate {
     }
 
     fn unless_guarded(&mut self, io: &mut Io, request: Box<Request>) -> Option<Box<Request>> {
-        let Some((object, rank)) = self.guards.obstacle(io.now, &request) else { return Some(request) };
+        let Some((object, rank)) = self.guards.obstacle(io.now, &request) else {
+            let would_be_ward = request.guarded.is_some() && !self.guards.is_ward(&request);
+            return if would_be_ward { self.precedence.pass(io.now, request) } else { Some(request) };
+        };
+        if !self.guards.is_ward(&request) {
+            self.precedence.note_delayed(io.now, &request);
+        }
         if rank == Rank::Token {
             io.reached("directory: a request waits for a pin");
             self.token.note_delayed(request.ticket);
         } else {
-            io.reached("scheduler: a writer waits for a guard");
+            io.reached("directory: a writer waits for a guard");
         }
         self.guards.wait(io.now, object, request);
         None
     }
 
+    fn note_decided(&mut self, ticket: Ticket) {
+        self.precedence.note_decided(ticket);
+        self.token.note_decided(ticket);
+    }
+
     fn admit(&mut self, now: Time, mut request: Box<Request>, counted_by: Option<Level>) -> Decision {
-        self.token.note_decided(request.ticket);
+        self.note_decided(request.ticket);
         if request.wants_guards() {
             self.guards.post(now, &request);
             // Others will wait for it, so all its objects travel at once.

@@ -7,7 +7,7 @@
 //! Invariant: a request waits only for a ward of higher rank, and claims nothing meanwhile. So guards cannot
 //! deadlock. Rank is by age, with a fixed head start for wards, so only so many can ever outrank a request.
 
-use super::{Claim, Request, Ticket};
+use super::{Claim, Request, Seniority, Ticket};
 use crate::client::{Mode, TxnId};
 use crate::settings::Timing;
 use crate::table::Map;
@@ -24,8 +24,8 @@ pub(super) struct Guards {
     /// By each ward's latest request, whose end is the ward's.
     latest: Map<Ticket, Owner>,
     objects: Map<ObjectId, Guarded>,
-    /// A guard that they waited for is gone. Oldest first.
-    released: BTreeMap<(i64, Ticket), Box<Request>>,
+    /// A guard that they waited for is gone.
+    released: BTreeMap<Seniority, Box<Request>>,
     /// Guards that are gone, of which the vertices below have yet to hear.
     lifted: VecDeque<Posting>,
 }
@@ -54,15 +54,13 @@ pub(crate) struct Posting {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
     Token,
-    /// The ticket breaks ties.
-    Born(i64, Ticket),
+    Aged(Seniority),
 }
 
 #[derive(Default)]
 struct Guarded {
     by: SmallVec<[(Rank, Mode); 1]>,
-    /// With when each was born.
-    waiting: Vec<(i64, Box<Request>)>,
+    waiting: Vec<(Seniority, Box<Request>)>,
 }
 
 impl Guards {
@@ -82,8 +80,7 @@ impl Guards {
         if self.objects.is_empty() {
             return None;
         }
-        let rank =
-            self.ward_of(request).map_or(Rank::Born(request.born(now), request.ticket), |ward| ward.rank);
+        let rank = self.ward_of(request).map_or(Rank::Aged(request.seniority(now)), |ward| ward.rank);
         request.claims.iter().find_map(|claim| {
             // A reader harms no ward. But if it is to be a ward itself, it would lose to one that writes.
             let clashes =
@@ -103,7 +100,7 @@ impl Guards {
             self.latest.insert(request.ticket, owner);
         }
         let guarded = self.objects.get_mut(&object).expect("a request waits only for what is guarded");
-        guarded.waiting.push((request.born(now), request));
+        guarded.waiting.push((request.seniority(now), request));
     }
 
     /// Guards the objects of a request that is being admitted, in place of those of its transaction's last.
@@ -113,7 +110,8 @@ impl Guards {
             (Some(ward), _) => ward.rank,
             (None, Owner::Token) => Rank::Token,
             (None, Owner::Txn(..)) => {
-                Rank::Born(request.born(now).saturating_sub(self.head_start_us), request.ticket)
+                let own = request.seniority(now);
+                Rank::Aged(Seniority { born: own.born.saturating_sub(self.head_start_us), ..own })
             }
         };
         for claim in &request.claims {
@@ -142,8 +140,7 @@ impl Guards {
             guarded.by.swap_remove(place.expect("a ward has a guard on each of its objects"));
             // Unless it has just posted the same again.
             if !guarded.by.contains(&(rank, claim.mode)) {
-                let waiting = guarded.waiting.drain(..);
-                self.released.extend(waiting.map(|(born, request)| ((born, request.ticket), request)));
+                self.released.extend(guarded.waiting.drain(..));
             }
             if guarded.by.is_empty() {
                 self.objects.remove(&claim.object);
@@ -158,9 +155,7 @@ impl Guards {
 
     /// It may yet meet another guard.
     pub fn next_released(&mut self, now: Time) -> Option<Box<Request>> {
-        let ((born, _), mut request) = self.released.pop_first()?;
-        request.age_us = now.0.saturating_add_signed(born.saturating_neg());
-        Some(request)
+        self.released.pop_first().map(|(seniority, request)| request.aged(seniority, now))
     }
 
     pub fn is_ward(&self, request: &Request) -> bool {

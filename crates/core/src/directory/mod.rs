@@ -10,6 +10,7 @@
 mod arrows;
 mod gate;
 mod guards;
+mod precedence;
 mod token;
 mod tree;
 mod vertex;
@@ -55,10 +56,23 @@ impl Request {
         self.pin.is_some() || self.guarded.is_some()
     }
 
-    /// When its transaction was submitted, roughly, by this node's clock.
-    pub fn born(&self, now: Time) -> i64 {
-        (now.0 as i64).saturating_sub_unsigned(self.age_us)
+    fn seniority(&self, now: Time) -> Seniority {
+        Seniority { born: (now.0 as i64).saturating_sub_unsigned(self.age_us), ticket: self.ticket }
     }
+
+    /// Brings its age up to date, after a wait.
+    fn aged(mut self: Box<Self>, seniority: Seniority, now: Time) -> Box<Self> {
+        self.age_us = now.0.saturating_add_signed(seniority.born.saturating_neg());
+        self
+    }
+}
+
+/// Orders requests, the oldest transaction's first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Seniority {
+    /// When it was submitted, roughly, by this node's clock.
+    born: i64,
+    ticket: Ticket,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

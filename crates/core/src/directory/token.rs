@@ -5,7 +5,7 @@
 //!
 //! Invariant: whoever has waited for one holder is admitted before there is another.
 
-use super::{Request, Ticket};
+use super::{Request, Seniority, Ticket};
 use crate::Time;
 use crate::table::Set;
 use std::collections::BTreeMap;
@@ -13,8 +13,7 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(super) struct Token {
     holder: Option<Ticket>,
-    /// Oldest transaction first.
-    queue: BTreeMap<(i64, Ticket), Box<Request>>,
+    queue: BTreeMap<Seniority, Box<Request>>,
     /// Requests that the last holder has held up.
     delayed: Set<Ticket>,
 }
@@ -25,7 +24,7 @@ impl Token {
         if self.holder == request.pin {
             return Some(request);
         }
-        self.queue.insert((request.born(now), request.ticket), request);
+        self.queue.insert(request.seniority(now), request);
         None
     }
 

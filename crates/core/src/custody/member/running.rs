@@ -38,6 +38,7 @@ impl Member {
         let ran = txn.lap(io.now);
         txn.trace.body += ran;
         if !needed.iter().all(|&want| txn.has(want)) {
+            io.reached("member: a body asks for more objects");
             self.let_go(io, id);
             let txn = self.txn(id);
             txn.want_more(needed.into_iter());
