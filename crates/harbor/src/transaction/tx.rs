@@ -75,15 +75,26 @@ impl Tx {
         Ok(existed)
     }
 
+    /// Whether using this key would need no trip.
+    pub fn has_at_hand(&self, key: impl AsRef<[u8]>) -> bool {
+        let id = self.shared.hasher.id(Key::plain(&key));
+        self.slots.binary_search_by_key(&id, |slot| slot.id).is_ok()
+    }
+
     /// Discovers several keys in one trip. They count as read.
     pub fn prefetch<K: AsRef<[u8]>>(&mut self, keys: impl IntoIterator<Item = K>, mode: Mode) -> Result<()> {
-        let keys: Vec<_> =
-            keys.into_iter().map(|key| (self.shared.hasher.id(Key::plain(&key)), key)).collect();
-        let missing: Vec<_> = keys.iter().filter(|(id, _)| self.mark_read(*id).is_none()).collect();
+        self.prefetch_each(keys.into_iter().map(|key| (key, mode)))
+    }
+
+    /// The same, with a mode for each key.
+    pub fn prefetch_each<K: AsRef<[u8]>>(&mut self, keys: impl IntoIterator<Item = (K, Mode)>) -> Result<()> {
+        let want = |(key, mode)| (Want { object: self.shared.hasher.id(Key::plain(&key)), mode }, key);
+        let keys: Vec<(Want, K)> = keys.into_iter().map(want).collect();
+        let missing: Vec<_> = keys.iter().filter(|(want, _)| self.mark_read(want.object).is_none()).collect();
         if !missing.is_empty() {
-            let wants = missing.iter().map(|&&(object, _)| Want { object, mode }).collect();
+            let wants = missing.iter().map(|(want, _)| *want).collect();
             self.discover(wants, missing.iter().map(|(_, key)| key.as_ref()))?;
-            missing.iter().for_each(|(id, _)| _ = self.mark_read(*id));
+            missing.iter().for_each(|(want, _)| _ = self.mark_read(want.object));
         }
         Ok(())
     }

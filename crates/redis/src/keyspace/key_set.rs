@@ -36,6 +36,10 @@ impl KeySet {
         self.0.contains_key(key)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], Mode)> {
+        self.0.iter().map(|(key, &mode)| (&key[..], mode))
+    }
+
     pub fn in_mode(&self, mode: Mode) -> impl Iterator<Item = &[u8]> {
         self.0.iter().filter(move |(_, wanted)| **wanted == mode).map(|(key, _)| &key[..])
     }

@@ -131,8 +131,17 @@ impl<'a> Keyspace<'a> {
     }
 
     /// Gets keys that were not declared, in one trip.
-    pub fn prefetch<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>, mode: Mode) -> harbor::Result<()> {
-        self.tx.prefetch(keys, mode)
+    pub fn prefetch<'k>(&mut self, keys: impl Iterator<Item = (&'k [u8], Mode)>) -> harbor::Result<()> {
+        self.tx.prefetch_each(keys)
+    }
+
+    pub fn has_at_hand(&self, key: &[u8]) -> bool {
+        self.tx.has_at_hand(key)
+    }
+
+    /// Makes a key look missing without fetching it. The `attempt` that this is part of must fail.
+    pub fn pretend_missing(&mut self, key: &[u8]) {
+        self.top().insert(key.to_vec(), None);
     }
 
     pub fn after(&self, span: Duration) -> i64 {

@@ -2,6 +2,7 @@
 
 use super::convert;
 use super::guard::Guard;
+use super::rehearsal::Rehearsal;
 use crate::commands::{Command, Handler, Request};
 use crate::error::{Outcome, settle};
 use crate::keyspace::Keyspace;
@@ -12,6 +13,7 @@ use std::cell::RefCell;
 
 pub struct Caller<'a, 'tx> {
     pub keyspace: RefCell<&'a mut Keyspace<'tx>>,
+    pub rehearsal: RefCell<&'a mut Rehearsal>,
     pub read_only: bool,
 }
 
@@ -33,7 +35,9 @@ impl Caller<'_, '_> {
         guard.check()?;
         let outcome = convert::to_args(args).and_then(|args| self.admit(args)).and_then(|request| {
             let mut keyspace = self.keyspace.borrow_mut();
-            guard.excuse(|| keyspace.prefetch(request.keys(), request.mode()))?;
+            if !self.rehearsal.borrow_mut().stands_in(&mut keyspace, guard, &request)? {
+                guard.excuse(|| keyspace.prefetch(request.keys().map(|key| (key, request.mode()))))?;
+            }
             request.run(&mut keyspace)
         });
         settle(outcome).map_err(|error| guard.stop(error.into()))

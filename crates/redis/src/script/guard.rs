@@ -4,7 +4,7 @@
 use crate::error::Error;
 use crate::limits;
 use std::cell::{Cell, RefCell};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 pub const OUT_OF_TIME: &str = "ERR the script ran past its time limit of 1 s, and changed nothing";
 pub const OUT_OF_MEMORY: &str = "ERR the script ran past its memory limit of 64 MiB, and changed nothing";
@@ -23,6 +23,11 @@ impl Default for Guard {
 impl Guard {
     pub fn restart(&self) {
         self.deadline.set(Instant::now() + limits::SCRIPT_TIME);
+    }
+
+    /// Leaves the script no more than `span` from now.
+    pub fn cut_short(&self, span: Duration) {
+        self.deadline.set(self.deadline.get().min(Instant::now() + span));
     }
 
     /// Fails from the moment the script must stop.

@@ -8,6 +8,7 @@ mod cjson;
 mod convert;
 mod guard;
 mod pattern;
+mod rehearsal;
 mod sandbox;
 
 use crate::commands::{Request, args::integer};
@@ -17,6 +18,7 @@ use crate::limits;
 use crate::resp::{Arg, Reply};
 use caller::Caller;
 use harbor::Mode;
+use rehearsal::Rehearsal;
 use sandbox::Sandbox;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
@@ -42,8 +44,8 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     }
     let never_writes = memchr::memmem::find(sandbox::header(&source), b"no-writes").is_some();
     let read_only = keyspace.read_only || never_writes || command.ends_with(b"_ro");
-    let outcome = keyspace.attempt(|keyspace| {
-        let caller = Caller { keyspace: keyspace.into(), read_only };
+    let outcome = Rehearsal::around(keyspace, |keyspace, rehearsal| {
+        let caller = Caller { keyspace: keyspace.into(), rehearsal: rehearsal.into(), read_only };
         Sandbox::with(|sandbox| sandbox.run(&source, keys, arguments, &caller))
     });
     // A script that fails is remembered all the same.

@@ -115,3 +115,48 @@ fn a_node_serves_others_while_a_script_spins() {
         assert!(served > 3, "only {served} commands were served in the script's second");
     });
 }
+
+/// The reply to a script that declares no keys, and how many trips it made for them.
+fn undeclared(cluster: &Cluster, script: &str) -> (String, u64) {
+    let trips = || cluster.nodes[0].counters().rare.get("member: a body asks for more objects").copied();
+    let mut client = cluster.client(0);
+    let digest = client.call(&["SCRIPT", "LOAD", script]);
+    let before = trips().unwrap_or(0);
+    let reply = client.call(&["EVALSHA", digest.trim_matches('"'), "0"]);
+    (reply, trips().unwrap_or(0) - before)
+}
+
+#[test]
+fn undeclared_keys_that_do_not_depend_on_each_other_come_in_one_trip() {
+    let cluster = Cluster::start(1);
+    let script = "local sum = 0 for i = 1, 10 do redis.call('get', 'n' .. i) sum = sum + redis.call('incr', 'n' .. i) end \
+                  return sum";
+    // A thread that is preempted may run out of time to rehearse.
+    let fewest = (1..=5).map(|round| {
+        let (reply, trips) = undeclared(&cluster, script);
+        assert_eq!(reply, format!(":{}", 10 * round));
+        trips
+    });
+    assert_eq!(fewest.min(), Some(1));
+}
+
+#[test]
+fn nothing_comes_of_a_rehearsal_that_guesses_wrongly() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    client.ask("MSET a b b c c d d e e found");
+    let if_missing = [
+        "redis.call('set', 'wrong', 1) return 'wrong'",
+        "redis.call('del', 'b') error('wrong')",
+        "while true do end",
+        "local text = 'x' while true do text = text .. text end",
+        "for i = 1, 1e9 do pcall(redis.call, 'incr', 'wrong' .. i) end",
+    ];
+    for wrong in if_missing {
+        let script = format!(
+            "local key = 'a' for _ = 1, 5 do key = redis.call('get', key) if not key then {wrong} end end return key"
+        );
+        assert_eq!(undeclared(&cluster, &script).0, r#""found""#, "{wrong}");
+    }
+    assert_eq!(client.ask("DBSIZE"), ":5");
+}
