@@ -1,7 +1,7 @@
 //! What every vertex, a hub too, does with a request: send it up, hold it, admit it or refuse it.
 //!
-//! Only the root has guards, precedence and the token. The vertices on the way to a ward merely stop admitting anyone for its
-//! objects, so that those requests climb to the root. No other vertex covers them for writing.
+//! Only the root has guards, precedence and the token. The vertices on the way to a ward merely stop admitting
+//! writers of its objects, who then climb to the root. No other vertex covers those objects for writing.
 
 use super::guards::{Guards, Owner, Posting, Rank};
 use super::precedence::Precedence;
@@ -79,7 +79,7 @@ impl Gate {
 
     /// The next held request whose time has come. Carry out each decision before asking for another.
     pub fn release(&mut self, io: &mut Io, covers: impl Fn(&Claim) -> bool) -> Option<Decision> {
-        // Those who waited go to the scheduler again. Admitted as they came, they would make one long line of long moves.
+        // Those who waited may park. Admitted as they came, they would make one long line of long moves.
         loop {
             let released =
                 self.guards.next_released(io.now).or_else(|| self.precedence.next_released(io.now));
@@ -94,34 +94,6 @@ impl Gate {
                 return decision;
             }
         }
-    }
-
-    fn unpark(
-        &mut self,
-        io: &mut Io,
-        request: Box<Request>,
-        covers: impl Fn(&Claim) -> bool,
-    ) -> Option<Decision> {
-        let ticket = request.ticket;
-        // While it was parked it claimed nothing, so its objects may have left the subtree.
-        if !self.may_admit(&request, covers) {
-            io.reached("directory: a held request climbs");
-            self.scheduler.withdraw(io.now, ticket);
-            return Some(Decision::Climb(request));
-        }
-        let Some(request) = self.unless_guarded(io, request) else {
-            self.scheduler.withdraw(io.now, ticket);
-            return None;
-        };
-        Some(self.admit(io.now, request, Some(self.level)))
-    }
-
-    fn pass_token(&mut self, io: &mut Io) -> Option<Decision> {
-        let request = self.token.next_holder()?;
-        if self.token.has_queue() {
-            io.reached("directory: the pin token passes down its queue");
-        }
-        Some(self.admit(io.now, request, None))
     }
 
     /// A turn that this vertex counted is over. `body` is how long the member took.
@@ -164,6 +136,34 @@ impl Gate {
 
     pub fn is_pinned(&self, object: ObjectId) -> bool {
         self.guards.is_pinned(object)
+    }
+
+    fn unpark(
+        &mut self,
+        io: &mut Io,
+        request: Box<Request>,
+        covers: impl Fn(&Claim) -> bool,
+    ) -> Option<Decision> {
+        let ticket = request.ticket;
+        // While it was parked it claimed nothing, so its objects may have left the subtree.
+        if !self.may_admit(&request, covers) {
+            io.reached("directory: a held request climbs");
+            self.scheduler.withdraw(io.now, ticket);
+            return Some(Decision::Climb(request));
+        }
+        let Some(request) = self.unless_guarded(io, request) else {
+            self.scheduler.withdraw(io.now, ticket);
+            return None;
+        };
+        Some(self.admit(io.now, request, Some(self.level)))
+    }
+
+    fn pass_token(&mut self, io: &mut Io) -> Option<Decision> {
+        let request = self.token.next_holder()?;
+        if self.token.has_queue() {
+            io.reached("directory: the pin token passes down its queue");
+        }
+        Some(self.admit(io.now, request, None))
     }
 
     /// The rivals would not count a ward's turn, and a laggard would hold others up for too long.
