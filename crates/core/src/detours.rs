@@ -13,6 +13,7 @@ use crate::views::{Member, View};
 use crate::{Effect, NodeId, Packet, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// After this many packets in quick succession, a peer's silence means something.
@@ -43,7 +44,7 @@ pub(crate) enum Errand {
     },
     Copy {
         number: u64,
-        messages: Batch,
+        messages: Arc<Batch>,
     },
 }
 
@@ -61,7 +62,7 @@ struct Pulse {
 /// What a peer has been sent lately.
 #[derive(Default)]
 struct Trail {
-    packets: VecDeque<(Time, u64, Batch)>,
+    packets: VecDeque<(Time, u64, Arc<Batch>)>,
     /// By which way it wants copies, and until when.
     copying: Option<(NodeId, Time)>,
 }
@@ -82,7 +83,7 @@ impl Detours {
         self.heard.entry(from).or_default().asks = 0;
     }
 
-    pub fn note_sent(&mut self, io: &mut Io, to: NodeId, number: u64, messages: &Batch) {
+    pub fn note_sent(&mut self, io: &mut Io, to: NodeId, number: u64, messages: &Arc<Batch>) {
         let trail = self.sent.entry(to).or_default();
         trail.packets.push_back((io.now, number, messages.clone()));
         if let Some((via, _)) = trail.copying {

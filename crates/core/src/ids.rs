@@ -1,5 +1,6 @@
 //! The small values that every part speaks in.
 
+use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops, sync::Arc, time::Duration};
 
@@ -69,10 +70,16 @@ pub struct Value(Option<Arc<[u8]>>);
 impl Value {
     pub const ABSENT: Value = Value(None);
 
-    /// Brings a small value into the cache, and of a large one, enough for the processor to fetch the rest ahead.
+    /// Starts to fetch a small value with its counts, and enough of a large one for the processor to go on by itself.
     pub(crate) fn warm(&self) {
-        let lines = self.iter().step_by(64).take(4).chain(self.last());
-        std::hint::black_box(lines.fold(0, |any, byte| any | byte));
+        if let Some(bytes) = &self.0 {
+            let last = bytes.len() - 1;
+            for offset in
+                [size_of::<[usize; 2]>().wrapping_neg(), 48.min(last), 112.min(last), 176.min(last), last]
+            {
+                prefetch_index(bytes, offset);
+            }
+        }
     }
 }
 

@@ -21,6 +21,7 @@ mod scheduler;
 pub mod settings;
 mod table;
 pub mod views;
+pub mod wire;
 
 pub use ids::{Incarnation, NodeId, ObjectId, Round, Time, Value, ViewId};
 pub use node::{Boot, Effect, Node};

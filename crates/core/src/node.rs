@@ -20,6 +20,8 @@ use std::time::Duration;
 /// Any more are dropped, which shows as a gap.
 const EARLY_PACKETS: usize = 4096;
 const MESSAGES_BEFORE_LIVE: usize = 1 << 20;
+/// A role holder reads so many messages ahead, and has their objects fetched into the cache side by side.
+const READ_AHEAD: usize = 24;
 
 /// Give it any number of inputs, then call [`Node::poll`] and carry out the effects.
 /// Equal inputs give equal effects.
@@ -37,8 +39,9 @@ pub struct Node {
     early: Vec<(NodeId, Packet)>,
     /// From peers that learned before this node that the view is live.
     before_live: Vec<(NodeId, Message)>,
-    /// Empty. It is kept for its room.
+    /// Both are empty, and kept for their room.
     to_self: Vec<Message>,
+    ahead: Vec<Message>,
 }
 
 /// What the driver knows at a start.
@@ -81,6 +84,7 @@ impl Node {
             early: Vec::new(),
             before_live: Vec::new(),
             to_self: Vec::new(),
+            ahead: Vec::new(),
         }
     }
 
@@ -117,18 +121,31 @@ impl Node {
         }
     }
 
-    fn unpack(&mut self, from: NodeId, sender: Incarnation, number: u64, messages: Batch) {
+    fn unpack(&mut self, from: NodeId, sender: Incarnation, number: u64, messages: Arc<Batch>) {
         if !self.io.post.follows(from, sender, number) {
             self.lose_messages(from);
         }
-        self.deliver_all(from, &mut Arc::unwrap_or_clone(messages));
+        let mut reader = Arc::unwrap_or_clone(messages).read();
+        self.deliver_all(from, &mut reader);
+        if reader.is_garbled {
+            self.io.counters.nonsense += 1;
+            self.lose_messages(from);
+        }
     }
 
-    fn deliver_all(&mut self, from: NodeId, messages: &mut Vec<Message>) {
-        if let Some(roles) = &self.roles {
-            messages.iter().for_each(|message| roles.warm(message));
+    fn deliver_all(&mut self, from: NodeId, mut messages: impl Iterator<Item = Message>) {
+        let mut ahead = std::mem::take(&mut self.ahead);
+        while let Some(roles) = self.roles.as_ref().filter(|roles| !roles.is_empty()) {
+            ahead.extend(messages.by_ref().take(READ_AHEAD).inspect(|message| roles.warm(message)));
+            ahead.iter().for_each(|message| roles.warm_further(message));
+            let was_all = ahead.len() < READ_AHEAD;
+            ahead.drain(..).for_each(|message| self.deliver(from, message));
+            if was_all {
+                break;
+            }
         }
-        messages.drain(..).for_each(|message| self.deliver(from, message));
+        self.ahead = ahead;
+        messages.for_each(|message| self.deliver(from, message));
     }
 
     fn end_detour(&mut self, via: NodeId, sender: Incarnation, Detour { from, errand, .. }: Detour) {
@@ -258,7 +275,7 @@ impl Node {
         let mut messages = std::mem::take(&mut self.to_self);
         while self.io.post.take_to_self(&mut messages) {
             passed = true;
-            self.deliver_all(self.io.me, &mut messages);
+            self.deliver_all(self.io.me, messages.drain(..));
         }
         self.to_self = messages;
         // The hub may be cut off together with this node. Then no leader is heard.

@@ -1,7 +1,7 @@
 //! The roles that a live view deals to this node. They hold nothing that outlasts the view.
 
 use crate::custody::hub::Hub;
-use crate::directory::{self, Gate, Level, Vertex};
+use crate::directory::{self, Down, Gate, Level, Up, Vertex};
 use crate::inspect::{HotObject, Sighting};
 use crate::io::Io;
 use crate::ledger::Ledger;
@@ -32,17 +32,39 @@ impl Roles {
         self.hub.is_none() && self.site.is_none() && self.root.is_none()
     }
 
-    /// The tables are far larger than the cache, and a miss costs more than all else that a message asks for.
-    /// So a packet's objects are all looked at first.
+    /// Starts to fetch what a message will need. The tables are far larger than the cache.
     pub fn warm(&self, message: &Message) {
-        let Message::Directory(message) = message else { return };
-        match (message.level(), message) {
-            (Level::Hub, directory::Message::Down(_, message)) => {
-                self.hub.iter().for_each(|hub| hub.warm(message))
+        match (message, &self.hub) {
+            (Message::Directory(directory::Message::Down(Level::Hub, order)), Some(hub)) => {
+                hub.warm_order(order)
             }
-            (Level::Hub, directory::Message::Up(..)) => {}
-            (Level::Site, _) => self.site.iter().for_each(|site| site.warm(message)),
-            (Level::Root, _) => self.root.iter().for_each(|root| root.warm(message)),
+            (Message::Directory(message), _) => {
+                self.vertex(message.level()).iter().for_each(|v| v.warm(message))
+            }
+            (Message::Hub(message), Some(hub)) => hub.warm(message),
+            _ => {}
+        }
+    }
+
+    /// The same for what can be found only once that has come.
+    pub fn warm_further(&self, message: &Message) {
+        match (message, &self.hub) {
+            (
+                Message::Directory(directory::Message::Down(Level::Hub, Down::Give { object, .. })),
+                Some(hub),
+            ) => hub.warm_value(*object),
+            (Message::Directory(directory::Message::Up(level, Up::Done { ticket, .. })), _) => {
+                self.vertex(*level).iter().for_each(|vertex| vertex.gate.scheduler.warm_flight(*ticket))
+            }
+            _ => {}
+        }
+    }
+
+    fn vertex(&self, level: Level) -> Option<&Vertex> {
+        match level {
+            Level::Hub => None,
+            Level::Site => self.site.as_deref(),
+            Level::Root => self.root.as_deref(),
         }
     }
 

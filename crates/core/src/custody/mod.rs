@@ -146,6 +146,12 @@ pub(crate) struct Report {
     record: Option<Record>,
 }
 
+impl Report {
+    fn written(&self) -> impl Iterator<Item = ObjectId> {
+        self.record.iter().flat_map(|record| &record.writes).map(|&(object, _)| object)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Record {
     /// Rises through a member's incarnation, across sessions and views.

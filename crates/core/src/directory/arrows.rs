@@ -5,7 +5,6 @@ use crate::ObjectId;
 use crate::client::Mode;
 use crate::table::{Map, Table};
 use smallvec::{SmallVec, smallvec};
-use std::collections::hash_map::Entry;
 
 /// An index into a vertex's children.
 pub(super) type Child = u16;
@@ -52,12 +51,9 @@ impl Arrows {
 
     /// Adds `child` to the holders.
     pub fn turn_for_read(&mut self, object: ObjectId, child: Child) -> Lender {
-        let arrow = match self.table.entry(object) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(Arrow { child, exclusive: false, has_copies: false });
-                return Lender::Outside;
-            }
+        let Some(arrow) = self.table.get_mut(object) else {
+            self.table.insert(object, Arrow { child, exclusive: false, has_copies: false });
+            return Lender::Outside;
         };
         if arrow.child == child || (arrow.has_copies && self.copies[&object].contains(&child)) {
             return Lender::Nobody;

@@ -58,7 +58,10 @@ impl Vertex {
     pub fn warm(&self, message: &Message) {
         match message {
             // A site looks no further than a request's first object that it lacks.
-            Message::Up(Level::Root, Up::Request(request)) => self.warm_claims(&request.claims),
+            Message::Up(Level::Root, Up::Request(request)) => {
+                self.warm_claims(&request.claims);
+                self.gate.scheduler.warm(&request.claims);
+            }
             Message::Up(_, Up::Request(request)) => {
                 self.warm_claims(&request.claims[..request.claims.len().min(2)])
             }
@@ -76,6 +79,9 @@ impl Vertex {
     pub fn tick(&mut self, io: &mut Io) -> Time {
         let is_root = self.parent.is_none();
         while let Some(decision) = self.gate.release(io, |claim| is_root || self.arrows.covers(claim)) {
+            if let Decision::Admit(request, _) = &decision {
+                self.warm_claims(&request.claims);
+            }
             self.carry_out(io, decision);
         }
         while let Some(Posting { ticket, claims }) = self.gate.next_lifted() {

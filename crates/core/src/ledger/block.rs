@@ -15,7 +15,8 @@ pub(super) fn weight(value: &Value) -> usize {
 
 pub(super) fn encode(block: &[(ObjectId, Value)]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(block.iter().map(|(_, value)| weight(value)).sum());
-    for (object, value) in block {
+    for (place, (object, value)) in block.iter().enumerate() {
+        block.get(place + 8).inspect(|(_, upcoming)| upcoming.warm());
         bytes.extend_from_slice(&object.0.to_le_bytes());
         put_len(&mut bytes, value.len());
         bytes.extend_from_slice(value);

@@ -1,17 +1,19 @@
 //! One shard's objects in memory.
 
 use super::block::weight;
-use crate::table::Map;
+use crate::table::ObjectMap;
 use crate::{ObjectId, Round, Value};
 use std::ops::RangeInclusive;
 
 pub(super) const PARTS: usize = 256;
+/// About as many steps as a fetch from memory takes.
+const AHEAD: usize = 6;
 
 /// Like [`crate::table::Table`] it grows one part at a time, and so never stalls the node. Here the parts
 /// are ranges of ids, so that one id is a cursor that stays good on any node and for any number of shards.
 pub(super) struct Objects {
     shards: u64,
-    parts: Vec<Map<ObjectId, Entry>>,
+    parts: Vec<ObjectMap<Entry>>,
     len: u64,
     bytes: u64,
 }
@@ -47,7 +49,7 @@ impl Objects {
     pub fn new(shards: usize) -> Objects {
         Objects {
             shards: shards as u64,
-            parts: (0..PARTS).map(|_| Map::default()).collect(),
+            parts: (0..PARTS).map(|_| ObjectMap::default()).collect(),
             len: 0,
             bytes: 0,
         }
@@ -64,10 +66,17 @@ impl Objects {
     }
 
     pub fn get(&self, object: ObjectId) -> Option<&Entry> {
-        self.parts[self.part_of(object)].get(&object)
+        self.parts[self.part_of(object)].get(object)
     }
 
-    pub fn part(&self, part: usize) -> &Map<ObjectId, Entry> {
+    /// For one who works through many objects, and can say which is so many steps off. Starts to fetch the entry
+    /// of one, and the value of a nearer one, so that no step waits for memory.
+    pub fn warm_ahead(&self, upcoming: impl Fn(usize) -> Option<ObjectId>) {
+        upcoming(2 * AHEAD).inspect(|&object| self.parts[self.part_of(object)].warm(object));
+        upcoming(AHEAD).and_then(|object| self.get(object)).inspect(|entry| entry.value.warm());
+    }
+
+    pub fn part(&self, part: usize) -> &ObjectMap<Entry> {
         &self.parts[part]
     }
 
@@ -77,11 +86,7 @@ impl Objects {
             return self.insert(object, entry);
         }
         let part = self.part_of(object);
-        let part = &mut self.parts[part];
-        let old = part.remove(&object);
-        if part.len() < part.capacity() / 8 {
-            part.shrink_to(2 * part.len());
-        }
+        let old = self.parts[part].remove(object);
         self.forget(object, old)
     }
 
@@ -103,7 +108,7 @@ impl Objects {
         let (mut page, mut bytes) = (Vec::new(), 0);
         for part in self.part_of(*range.start())..=self.part_of(*range.end()) {
             let found = self.parts[part].iter().filter(|(object, _)| range.contains(object));
-            let mut found: Vec<_> = found.map(|(&object, entry)| (object, entry)).collect();
+            let mut found: Vec<_> = found.collect();
             let room = size.objects.max(1) - page.len();
             if found.len() > room {
                 found.select_nth_unstable_by_key(room, |&(object, _)| object);

@@ -157,17 +157,15 @@ impl Replica {
             && let Some(block) = self.pending.pop_front()
         {
             self.lineage = self.source.1;
-            // Looking first lets the cache misses overlap.
-            for &(object, _) in &block {
-                self.objects.get(object).inspect(|old| old.value.warm());
-            }
             self.replay(self.through.next(), block);
         }
     }
 
-    pub fn replay(&mut self, round: Round, block: impl IntoIterator<Item = (ObjectId, Value)>) {
+    pub fn replay(&mut self, round: Round, block: Block) {
         self.through = round;
-        for (object, value) in block {
+        let mut writes = block.into_iter();
+        while let Some((object, value)) = writes.next() {
+            self.objects.warm_ahead(|steps| writes.as_slice().get(steps).map(|&(object, _)| object));
             let old = self.objects.write(object, Entry { value, logged: round });
             for snapshot in self.snapshots.values_mut() {
                 if snapshot.round < round && snapshot.before.get(object).is_none() {

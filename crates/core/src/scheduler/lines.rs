@@ -5,9 +5,8 @@ use super::spot::Spot;
 use super::turnaround::Turnaround;
 use crate::client::Mode;
 use crate::directory::{Claim, Request};
-use crate::table::Map;
+use crate::table::ObjectMap;
 use crate::{ObjectId, Time};
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 /// A line of this many turns is congested.
@@ -19,7 +18,7 @@ const BUSY_GAP: Duration = Duration::from_millis(12);
 
 /// Invariant: an entry lasts exactly as long as a request is in its line, or is parked and has it marked hot.
 pub(super) struct Lines {
-    lines: Map<ObjectId, Line>,
+    lines: ObjectMap<Line>,
     busy_gap: Duration,
 }
 
@@ -38,7 +37,11 @@ struct Line {
 impl Lines {
     /// `widest_rtt` is what the dearest move costs.
     pub fn new(widest_rtt: Duration) -> Lines {
-        Lines { lines: Map::default(), busy_gap: BUSY_GAP.max(widest_rtt * 8 / 3) }
+        Lines { lines: ObjectMap::default(), busy_gap: BUSY_GAP.max(widest_rtt * 8 / 3) }
+    }
+
+    pub fn warm(&self, claims: &[Claim]) {
+        claims.iter().for_each(|claim| self.lines.warm(claim.object));
     }
 
     /// Marks the claims whose objects need a tour, and returns whether there are any.
@@ -54,7 +57,7 @@ impl Lines {
         // A line formed within one turnaround. Where that is long, a few more requests must confirm it.
         let first_gap = (busy_gap * 6 / 5).min(turnaround.get());
         for claim in &mut request.claims {
-            let line = self.lines.get_mut(&claim.object).filter(|line| line.is_congested(claim.mode));
+            let line = self.lines.get_mut(claim.object).filter(|line| line.is_congested(claim.mode));
             claim.hot = line.is_some_and(|line| {
                 let turns = line.turns(claim.mode);
                 let fresh = || Box::new(Spot::new(now, stop, first_gap, turnaround.get()));
@@ -67,11 +70,11 @@ impl Lines {
 
     /// Of an object that is marked hot in a request that has not ended.
     pub fn spot(&mut self, object: ObjectId) -> &mut Spot {
-        self.lines.get_mut(&object).and_then(|line| line.spot.as_mut()).expect("a hot object has a spot")
+        self.lines.get_mut(object).and_then(|line| line.spot.as_mut()).expect("a hot object has a spot")
     }
 
     pub fn find_spot(&self, object: ObjectId) -> Option<&Spot> {
-        self.lines.get(&object)?.spot.as_deref()
+        self.lines.get(object)?.spot.as_deref()
     }
 
     pub fn count_parked(&mut self, claims: &[Claim], change: i32) {
@@ -87,13 +90,13 @@ impl Lines {
     /// Whether the claim would wait in a line that has stood still for `long`, or is about to.
     pub fn is_stuck(&self, now: Time, claim: &Claim, long: Duration) -> bool {
         self.lines
-            .get(&claim.object)
+            .get(claim.object)
             .is_some_and(|line| line.turns(claim.mode) > 0 && (line.lagging > 0 || now - line.moved > long))
     }
 
     /// Returns whether anyone is ahead.
     pub fn join(&mut self, now: Time, claim: &Claim, lagging: bool) -> bool {
-        let line = self.lines.entry(claim.object).or_default();
+        let line = self.lines.get_or_insert_with(claim.object, Line::default);
         if line.writers + line.readers == 0 {
             line.moved = now;
         }
@@ -104,27 +107,24 @@ impl Lines {
     }
 
     pub fn leave(&mut self, now: Time, claim: &Claim, lagging: bool) {
-        let Entry::Occupied(mut entry) = self.lines.entry(claim.object) else {
-            unreachable!("a line lasts as long as anyone is in it");
-        };
-        let line = entry.get_mut();
+        let line = self.lines.get_mut(claim.object).expect("a line lasts as long as anyone is in it");
         *line.count(claim.mode) -= 1;
         line.lagging -= u32::from(lagging);
         line.moved = now;
         if line.writers + line.readers + line.parked() == 0 {
-            entry.remove();
+            self.lines.remove(claim.object);
         }
     }
 
     /// Counting one request makes those behind it count too. With late news, that would spread to all.
     pub fn is_busy(&self, object: ObjectId, turnaround: &Turnaround) -> bool {
-        self.lines.get(&object).is_some_and(|line| {
+        self.lines.get(object).is_some_and(|line| {
             line.spot.is_some() || line.writers + line.readers >= turnaround.lateness() as u32
         })
     }
 
     pub fn knows(&self, object: ObjectId) -> bool {
-        self.lines.contains_key(&object)
+        self.lines.contains(object)
     }
 }
 

@@ -217,6 +217,16 @@ impl Scheduler {
         }
     }
 
+    /// Starts to fetch what an offer of these will need.
+    pub fn warm(&self, claims: &[Claim]) {
+        self.lines.warm(claims);
+    }
+
+    /// The same for [`Scheduler::done`].
+    pub fn warm_flight(&self, ticket: Ticket) {
+        self.flights.get(&ticket).inspect(|flight| self.warm(&flight.claims));
+    }
+
     pub fn is_wanted(&self, object: ObjectId) -> bool {
         self.lines.knows(object)
     }
@@ -266,6 +276,7 @@ impl Scheduler {
 
     fn judge(&mut self, io: &mut Io, tour: &Tour) -> Verdict {
         let (next, turnaround) = (tour.peek().expect("a tour has something parked"), self.turnaround.get());
+        self.warm(&next.request.claims);
         if tour.exile.is_some() {
             return self.obstacle(io.now, next, tour.exile);
         }

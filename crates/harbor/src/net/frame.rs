@@ -24,7 +24,7 @@ pub(crate) enum BadFrame {
 pub(crate) fn encode(out: &mut Vec<u8>, value: &impl Serialize, limit: usize) -> Result<(), BadFrame> {
     let start = out.len();
     out.extend_from_slice(&[0; HEADER]);
-    postcard::serialize_with_flavor(value, Append(out)).expect("our own types can be serialized");
+    harbor_core::wire::append(out, value);
     let (header, payload) = out[start..].split_at_mut(HEADER);
     if payload.len() > limit {
         return Err(BadFrame::TooLong(payload.len()));
@@ -52,29 +52,6 @@ fn checksum(payload: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new_with_initial(!(payload.len() as u32));
     hasher.update(payload);
     hasher.finalize().to_le_bytes()
-}
-
-/// Serializes straight into a link's queue, with no copy between.
-struct Append<'a>(&'a mut Vec<u8>);
-
-impl postcard::ser_flavors::Flavor for Append<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
 }
 
 #[cfg(test)]

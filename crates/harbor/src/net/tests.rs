@@ -40,7 +40,8 @@ fn both_kinds() -> [Config; 2] {
 
 /// Packets are opaque, so this spells one out: sender, `Body::Data`, view, number, no messages.
 fn packet(number: u64) -> Packet {
-    postcard::from_bytes(&postcard::to_stdvec(&(Incarnation(number), 1u8, 1u64, 0u64, 0u8)).unwrap()).unwrap()
+    postcard::from_bytes(&postcard::to_stdvec(&(Incarnation(number), 1u8, 1u64, 0u64, [0u8; 2])).unwrap())
+        .unwrap()
 }
 
 fn number(packet: &Packet) -> u64 {

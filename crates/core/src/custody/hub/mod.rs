@@ -114,12 +114,28 @@ impl Hub {
         }
     }
 
-    pub fn warm(&self, message: &Down) {
+    /// Starts to fetch what a message will need.
+    pub fn warm(&self, message: &ToHub) {
+        match message {
+            ToHub::Move { object, .. } => self.shelf.warm(*object),
+            ToHub::Request(request) => {
+                request.wants.iter().take(1).for_each(|want| self.shelf.warm(want.object))
+            }
+            ToHub::Report(report) => report.written().for_each(|object| self.shelf.warm(object)),
+            _ => {}
+        }
+    }
+
+    pub fn warm_order(&self, message: &Down) {
         match message {
             Down::Admit { claims, .. } => claims.iter().for_each(|claim| self.shelf.warm(claim.object)),
             Down::Give { object, .. } => self.shelf.warm(*object),
             _ => {}
         }
+    }
+
+    pub fn warm_value(&self, object: ObjectId) {
+        self.shelf.warm_value(object);
     }
 
     pub fn going_down(&mut self, io: &mut Io, message: Down) {

@@ -15,14 +15,14 @@ impl Hub {
         if let Some(record) = &report.record {
             self.roster.outcome(seat).receive(record.number, record.settled_below);
         }
-        let writes = report.record.iter().flat_map(|record| &record.writes).map(|&(object, _)| object);
+        report.written().for_each(|object| self.shelf.warm_value(object));
         let entitled = match report.grant {
-            None => writes.clone().all(|object| self.shelf.is_kept_for_writing(object, seat, &self.roster)),
+            None => report.written().all(|object| self.shelf.is_kept_for_writing(object, seat, &self.roster)),
             Some(grant) => match self.turns.granted(grant, seat) {
                 Some(turn) => {
                     let held = Duration::from_micros(report.held_us);
                     self.roster.note_lag(seat, (io.now - turn.granted).saturating_sub(held));
-                    writes.clone().all(|object| turn.mode_of(object) == Some(Mode::Write))
+                    report.written().all(|object| turn.mode_of(object) == Some(Mode::Write))
                 }
                 None => {
                     // Even if nobody has written since: the member has been told that it is void.

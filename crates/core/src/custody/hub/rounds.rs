@@ -122,6 +122,7 @@ impl Rounds {
             self.undurable.push_back((self.open, seat, outcome));
         }
         for (cell, writes) in self.view.cells.iter().zip(&mut self.writes) {
+            writes.iter().for_each(|write| write.value.warm());
             let writes = std::mem::replace(writes, Vec::with_capacity(writes.len()));
             io.send_now(cell.hub, ledger::Message::Closed { round: self.open, writes });
         }

@@ -16,7 +16,7 @@ use crate::directory::{CellId, Claim, Destination, Ticket};
 use crate::inspect::Sighting;
 use crate::io::Io;
 use crate::planted::Bug;
-use crate::table::{Map, Table};
+use crate::table::{Map, ObjectMap, Table};
 use crate::{ObjectId, Value};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry as MapEntry;
@@ -37,7 +37,7 @@ pub(super) struct Shelf {
     cell: CellId,
     slots: Table<Slot>,
     /// Only those that are not empty.
-    lines: Map<ObjectId, Line>,
+    lines: ObjectMap<Line>,
     /// The queues of lines that have ended. Nearly every turn begins a line on each of its objects.
     spare_queues: Vec<VecDeque<Entry>>,
     /// By object and turn. Objects travel by other links than admissions, so they may come first.
@@ -94,7 +94,7 @@ impl Shelf {
             mesh,
             cell,
             slots: Table::default(),
-            lines: Map::default(),
+            lines: ObjectMap::default(),
             spare_queues: Vec::new(),
             arrivals: Map::default(),
             stirred: VecDeque::new(),
@@ -106,30 +106,33 @@ impl Shelf {
         self.slots.get(claim.object).is_some_and(|slot| slot.reach >= Some(claim.mode))
     }
 
-    /// The value too: an object that is wanted is about to be sent.
     pub fn warm(&self, object: ObjectId) {
-        let value = self.slots.get(object).and_then(|slot| Some(&slot.parcel.as_ref()?.value));
-        value.inspect(|value| value.warm());
+        self.slots.warm(object);
+        self.lines.warm(object);
+    }
+
+    pub fn warm_value(&self, object: ObjectId) {
+        self.slots.get(object).and_then(|slot| slot.parcel.as_ref()).inspect(|parcel| parcel.value.warm());
     }
 
     pub fn line_up(&mut self, io: &mut Io, object: ObjectId, number: u64, mode: Mode) {
-        let slot = self.slots.entry(object).or_default();
+        let slot = self.slots.get_or_insert_with(object, Slot::default);
         slot.reach = slot.reach.max(Some(mode));
         slot.used = true;
         self.append(io, object, Entry::Turn { number, mode });
     }
 
     pub fn give(&mut self, io: &mut Io, object: ObjectId, to: Destination, hot: bool, roster: &Roster) {
-        let MapEntry::Occupied(mut slot) = self.slots.entry(object) else {
+        let Some(slot) = self.slots.get_mut(object) else {
             return io.nonsense("a hub was told to give what it does not have");
         };
-        let has_line = self.lines.contains_key(&object);
-        if has_line || slot.get().keeper(roster).is_some() {
-            slot.get_mut().reach = None;
+        let has_line = self.lines.contains(object);
+        if has_line || slot.keeper(roster).is_some() {
+            slot.reach = None;
             // Having waited in one line, it does not also wait for a packet: such waits add up along a chain.
             self.append(io, object, Entry::Give { to, hot: hot || has_line });
         } else {
-            let parcel = slot.remove().parcel;
+            let parcel = self.slots.remove(object).and_then(|slot| slot.parcel);
             self.send_away(io, object, parcel, to, hot);
         }
     }
@@ -145,7 +148,7 @@ impl Shelf {
     fn append(&mut self, io: &mut Io, object: ObjectId, entry: Entry) {
         let begin =
             || Line { entries: self.spare_queues.pop().unwrap_or_default(), cleared: 0, writer: None };
-        let line = self.lines.entry(object).or_insert_with(begin);
+        let line = self.lines.get_or_insert_with(object, begin);
         line.entries.push_back(entry);
         if line.entries.len() >= HOT_LINE {
             io.make_haste();
@@ -154,7 +157,7 @@ impl Shelf {
     }
 
     fn end_line(&mut self, object: ObjectId) {
-        let Line { entries, .. } = self.lines.remove(&object).expect("a line ends once");
+        let Line { entries, .. } = self.lines.remove(object).expect("a line ends once");
         if self.spare_queues.len() < SPARE_QUEUES && entries.capacity() <= SPARE_ENTRIES {
             self.spare_queues.push(entries);
         }
@@ -164,7 +167,7 @@ impl Shelf {
         // Most objects have no copies and are awaited, so there is nothing to gather.
         let is_head = |line: &Line| matches!(line.entries[0], Entry::Turn { number, .. } if number == turn);
         if is_sole(&parcel)
-            && self.lines.get(&object).is_some_and(is_head)
+            && self.lines.get(object).is_some_and(is_head)
             && let Some(slot) = self.slots.get_mut(object).filter(|slot| slot.parcel.is_none())
         {
             self.value_bytes += slot.parcel.insert(parcel).value.len();
@@ -191,7 +194,7 @@ impl Shelf {
 
     fn advance(&mut self, io: &mut Io, object: ObjectId, roster: &mut Roster) -> Option<Cleared> {
         loop {
-            let line = self.lines.get(&object)?;
+            let line = self.lines.get(object)?;
             let next = *line.entries.get(line.cleared)?;
             let ahead = line.cleared.checked_sub(1).map(|index| line.entries[index]);
             let may_go = match (ahead, next) {
@@ -202,7 +205,7 @@ impl Shelf {
             if !may_go {
                 return None;
             }
-            let line = self.lines.get_mut(&object)?;
+            let line = self.lines.get_mut(object)?;
             if let Entry::Turn { number, mode } = next {
                 line.cleared += 1;
                 let after = if mode == Mode::Write { line.writer.replace(number) } else { line.writer };
@@ -246,8 +249,8 @@ impl Shelf {
     }
 
     fn obey(&mut self, io: &mut Io, object: ObjectId, order: Entry) {
-        let MapEntry::Occupied(mut slot) = self.slots.entry(object) else { return };
-        match (order, &mut slot.get_mut().parcel) {
+        let Some(slot) = self.slots.get_mut(object) else { return };
+        match (order, &mut slot.parcel) {
             (Entry::Lend { to, hot }, Some(parcel)) => {
                 parcel.lent = parcel.lent.iter().copied().chain([to.cell]).collect();
                 let copy = Parcel { copy_of: Some(to.cell), lent: Box::default(), ..parcel.clone() };
@@ -255,10 +258,10 @@ impl Shelf {
             }
             (Entry::Give { to, hot }, parcel) => {
                 let parcel = parcel.take();
-                slot.get_mut().last_user = None;
-                slot.get_mut().kept = None;
-                if !self.lines.contains_key(&object) {
-                    slot.remove();
+                slot.last_user = None;
+                slot.kept = None;
+                if !self.lines.contains(object) {
+                    self.slots.remove(object);
                 }
                 self.send_away(io, object, parcel, to, hot);
             }
@@ -289,7 +292,7 @@ impl Shelf {
     }
 
     pub fn leave_line(&mut self, object: ObjectId, turn: u64) {
-        let line = self.lines.get_mut(&object).expect("a turn is in line until it leaves");
+        let line = self.lines.get_mut(object).expect("a turn is in line until it leaves");
         let mut cleared = line.entries.iter().take(line.cleared);
         let place = cleared.position(|entry| matches!(entry, Entry::Turn { number, .. } if *number == turn));
         line.entries.remove(place.expect("only a cleared turn ends"));
@@ -304,7 +307,7 @@ impl Shelf {
 
     /// Whether anyone is in line behind that turn.
     pub fn is_awaited_after(&self, object: ObjectId, turn: u64) -> bool {
-        let last = self.lines.get(&object).and_then(|line| line.entries.back());
+        let last = self.lines.get(object).and_then(|line| line.entries.back());
         last.is_some_and(|last| !matches!(last, Entry::Turn { number, .. } if *number == turn))
     }
 
@@ -343,8 +346,7 @@ impl Shelf {
         slot.kept = None;
         let again = slot.last_user.replace(seat) == Some(seat);
         let value = &slot.parcel.as_ref()?.value;
-        let keeps =
-            (again || habit) && value.len() <= MAX_KEPT_BYTES && !self.lines.contains_key(&want.object);
+        let keeps = (again || habit) && value.len() <= MAX_KEPT_BYTES && !self.lines.contains(want.object);
         keeps.then(|| {
             slot.kept = Some((want.mode, roster.session(seat)));
             value.clone()
@@ -374,7 +376,7 @@ impl Shelf {
     /// The objects in one part of the table that nobody has used since the last call for that part.
     pub fn take_idle(&mut self, part: usize, roster: &Roster) -> Vec<ObjectId> {
         let slots = self.slots.part_mut(part).iter_mut();
-        let idle = slots.filter_map(|(&object, slot)| {
+        let idle = slots.filter_map(|(object, slot)| {
             (!std::mem::take(&mut slot.used) && slot.keeper(roster).is_none()).then_some(object)
         });
         idle.collect()
@@ -388,12 +390,12 @@ impl Shelf {
     }
 
     pub fn writable(&self) -> impl Iterator<Item = ObjectId> {
-        let slots = self.slots.parts().iter().flatten();
-        slots.filter(|(_, slot)| slot.parcel.as_ref().is_some_and(is_sole)).map(|(&object, _)| object)
+        let slots = self.slots.iter();
+        slots.filter(|(_, slot)| slot.parcel.as_ref().is_some_and(is_sole)).map(|(object, _)| object)
     }
 
     pub fn turns_in_line(&self, object: ObjectId) -> impl Iterator<Item = u64> {
-        self.lines.get(&object).into_iter().flat_map(|line| &line.entries).filter_map(|entry| match entry {
+        self.lines.get(object).into_iter().flat_map(|line| &line.entries).filter_map(|entry| match entry {
             Entry::Turn { number, .. } => Some(*number),
             Entry::Give { .. } | Entry::Lend { .. } => None,
         })

@@ -203,6 +203,8 @@ impl Turns {
     /// Grants a turn that is ready, if its objects fit on the link to its member.
     pub fn offer(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
         let turn = self.turns.get_mut(&number).expect("a turn that is ready is open");
+        turn.request.wants.iter().for_each(|want| shelf.warm(want.object));
+        turn.request.wants.iter().for_each(|want| shelf.warm_value(want.object));
         turn.bytes = turn.request.wants.iter().map(|want| shelf.value(want.object).len()).sum();
         let window = self.windows.entry(turn.seat).or_default();
         if turn.bytes > MAX_READ_BYTES {

@@ -107,7 +107,7 @@ impl Pass {
                 }
                 let part = replica.objects.part(self.next_part);
                 self.due
-                    .extend(part.iter().filter(|(_, entry)| entry.logged < self.target).map(|(&id, _)| id));
+                    .extend(part.iter().filter(|(_, entry)| entry.logged < self.target).map(|(id, _)| id));
                 skipped += part.len() - self.due.len();
                 self.next_part += 1;
                 continue;
@@ -116,6 +116,7 @@ impl Pass {
                 return false;
             }
             self.due.pop();
+            replica.objects.warm_ahead(|steps| self.due.iter().nth_back(steps).copied());
             let written = written.get_or_insert_with(|| replica.pending_with(block));
             let entry = replica.objects.get(object);
             if let Some(entry) =

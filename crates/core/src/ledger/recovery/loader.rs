@@ -210,7 +210,7 @@ impl Loader {
                     let writes = block.extract_if(.., |(object, _)| object.shard(shards) == shard);
                     match round.0.checked_sub(plan.durable.next().0) {
                         Some(index) => tail[index as usize].extend(writes),
-                        None => replicas.own(shard, shards).replay(round, writes),
+                        None => replicas.own(shard, shards).replay(round, writes.collect()),
                     }
                 }
             }

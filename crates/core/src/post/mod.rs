@@ -3,6 +3,10 @@
 //! Invariant: parts see a peer's messages of the current view in order, and are told of a gap before
 //! anything that follows it. This holds whatever the driver loses, so long as it does not reorder.
 
+mod batch;
+
+pub(crate) use batch::Batch;
+
 use crate::detours::Detour;
 use crate::inspect::Counters;
 use crate::settings::Timing;
@@ -23,12 +27,17 @@ pub struct Packet {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Control(views::Message),
-    Data { view: ViewId, number: u64, messages: Batch },
-    Detour { view: ViewId, detour: Detour },
+    /// The messages are shared, so that the sender can keep them at no cost, in case it must take a detour.
+    Data {
+        view: ViewId,
+        number: u64,
+        messages: Arc<Batch>,
+    },
+    Detour {
+        view: ViewId,
+        detour: Detour,
+    },
 }
-
-/// Shared, so that a sender can keep it at no cost, in case it must take a detour.
-pub(crate) type Batch = Arc<Vec<Message>>;
 
 /// Each lane between two nodes is a connection of its own, so that a backlog of data delays no heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,9 +49,7 @@ pub enum Lane {
 impl Packet {
     /// Whether a hot object's next step waits for it: it is a relay, or orders one.
     pub fn is_awaited(&self) -> bool {
-        use custody::ToMember::{Pass, Supply};
-        let Body::Data { messages, .. } = &self.body else { return false };
-        matches!(messages.last(), Some(Message::Member(Supply { .. } | Pass { .. })))
+        matches!(&self.body, Body::Data { messages, .. } if messages.is_awaited)
     }
 
     pub fn lane(&self) -> Lane {
@@ -85,12 +92,10 @@ impl Message {
     }
 }
 
-/// A link's next packet is likely to be as long as its last, but a burst should not hold on to memory.
-const RESERVED_MESSAGES: usize = 1024;
-
 #[derive(Default)]
 struct Outgoing {
-    messages: Vec<Message>,
+    messages: Batch,
+    count: u64,
     /// That of the most pressing message.
     pace_us: u64,
     used: bool,
@@ -143,7 +148,7 @@ impl Post {
             return self.to_self.push(message);
         }
         let link = self.outgoing.entry(to).or_default();
-        if link.messages.is_empty() {
+        if link.count == 0 {
             self.waiting.push(to);
             link.pace_us = u64::MAX;
         }
@@ -152,6 +157,7 @@ impl Post {
             self.used.push(to);
         }
         link.messages.push(message);
+        link.count += 1;
         link.pace_us = link.pace_us.min(pace.as_micros() as u64);
     }
 
@@ -203,12 +209,10 @@ impl Post {
                 wake = wake.min(due);
                 return true;
             }
-            let room = link.messages.len();
-            let messages =
-                std::mem::replace(&mut link.messages, Vec::with_capacity(room.min(RESERVED_MESSAGES)));
             counters.packets_sent += 1;
-            counters.messages_sent += messages.len() as u64;
-            let body = Body::Data { view: self.view, number: link.sent, messages: messages.into() };
+            counters.messages_sent += std::mem::take(&mut link.count);
+            let body =
+                Body::Data { view: self.view, number: link.sent, messages: link.messages.take().into() };
             effects.push(Effect::Send(to, Packet { sender: self.incarnation, body }));
             (link.sent, link.last_sent) = (link.sent + 1, now);
             false

@@ -1,0 +1,66 @@
+//! Hash tables whose iteration order depends only on what was done to them, so that a seed replays.
+
+mod object_map;
+
+pub(crate) use object_map::ObjectMap;
+
+use crate::ObjectId;
+
+pub(crate) type Map<K, V> = rustc_hash::FxHashMap<K, V>;
+pub(crate) type Set<K> = rustc_hash::FxHashSet<K>;
+
+const PARTS: usize = 256;
+
+/// A table of millions of objects. It grows one part at a time, so that it never stalls the node.
+pub(crate) struct Table<V> {
+    parts: Box<[ObjectMap<V>; PARTS]>,
+}
+
+impl<V> Default for Table<V> {
+    fn default() -> Self {
+        Table { parts: Box::new(std::array::from_fn(|_| ObjectMap::default())) }
+    }
+}
+
+impl<V> Table<V> {
+    fn part_of(object: ObjectId) -> usize {
+        object.0 as usize % PARTS
+    }
+
+    pub fn warm(&self, object: ObjectId) {
+        self.parts[Self::part_of(object)].warm(object);
+    }
+
+    pub fn get(&self, object: ObjectId) -> Option<&V> {
+        self.parts[Self::part_of(object)].get(object)
+    }
+
+    pub fn get_mut(&mut self, object: ObjectId) -> Option<&mut V> {
+        self.parts[Self::part_of(object)].get_mut(object)
+    }
+
+    pub fn get_or_insert_with(&mut self, object: ObjectId, value: impl FnOnce() -> V) -> &mut V {
+        self.parts[Self::part_of(object)].get_or_insert_with(object, value)
+    }
+
+    pub fn insert(&mut self, object: ObjectId, value: V) -> Option<V> {
+        self.parts[Self::part_of(object)].insert(object, value)
+    }
+
+    pub fn remove(&mut self, object: ObjectId) -> Option<V> {
+        self.parts[Self::part_of(object)].remove(object)
+    }
+
+    /// The count of parts wraps around.
+    pub fn part_mut(&mut self, part: usize) -> &mut ObjectMap<V> {
+        &mut self.parts[part % PARTS]
+    }
+
+    pub fn len(&self) -> usize {
+        self.parts.iter().map(ObjectMap::len).sum()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ObjectId, &V)> {
+        self.parts.iter().flat_map(ObjectMap::iter)
+    }
+}
