@@ -5,6 +5,9 @@
 
 mod model;
 mod network;
+#[allow(dead_code, reason = "the scheduler needs only some of it")]
+#[path = "../../../crates/core/src/table/object_map.rs"]
+mod object_map;
 #[allow(dead_code, reason = "the model uses only what the root does")]
 #[path = "../../../crates/core/src/scheduler/mod.rs"]
 mod scheduler;
