@@ -17,6 +17,7 @@ machines="--wake 0.15 --noise 0.12 --pace 3"
         run 80-ms flat peak --wide 80 --span 5000
         run slow-member peak --slow-member 50
         run machines flat peak zipf80 zipf99 storm peak-storm overload $machines
+        run machines-no-leaps peak zipf80 storm $machines --no-leaps
         run stall-300-ms flat peak $machines --stall 300 --span 4000
         run stall-1-s flat peak $machines --stall 1000 --span 5000
         run view-change-1-s flat peak $machines --stall 1000 --stalled view --span 5000

@@ -14,6 +14,7 @@ pub enum Bug {
     AcceptRevokedRecord,
     AcknowledgeBeforeDurable,
     RerunWithoutSettling,
+    SkipRecanting,
     // Directory
     WriteDespiteCopies,
 }

@@ -38,4 +38,5 @@ caught! {
     acknowledging_before_durable: AcknowledgeBeforeDurable,
     rerunning_without_settling: RerunWithoutSettling,
     writing_despite_copies: WriteDespiteCopies,
+    letting_a_heralded_turn_fall_in_silence: SkipRecanting,
 }

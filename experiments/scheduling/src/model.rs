@@ -13,6 +13,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
+/// How many cells ahead an object may leap.
+const REACH: usize = 3;
+
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Stalled {
     /// Every hub and member, but not the root.
@@ -184,9 +187,9 @@ impl<'a> Model<'a> {
         let Txn { due, node, body, .. } = self.txns[id];
         let (hot, cell) = (request.claims.iter().any(|claim| claim.hot), node / CELL);
         let mut at_hub = self.now() + self.network.trunk(&mut self.rng, cell);
-        let mut relayed = 0f64;
+        let (mut relayed, leaps) = (0f64, self.network.leaps() && self.scheduler.wants_leaps(request));
         for claim in &request.claims {
-            match self.bring(claim, node) {
+            match self.bring(claim, node, leaps && claim.hot) {
                 Way::Hub(time) => at_hub = at_hub.max(time),
                 Way::Relay(time) => relayed = relayed.max(time),
             }
@@ -212,7 +215,7 @@ impl<'a> Model<'a> {
     }
 
     /// When an object gets to a member's hub, or by relay to the member itself.
-    fn bring(&mut self, claim: &Claim, to: usize) -> Way {
+    fn bring(&mut self, claim: &Claim, to: usize, leaps: bool) -> Way {
         let (now, network, rng) = (self.now(), &self.network, &mut self.rng);
         let Object { node, written, read, copies } = self.objects[index_of(claim.object)];
         let (node, written, from) = (usize::from(node), f64::from(written), usize::from(node) / CELL);
@@ -222,6 +225,10 @@ impl<'a> Model<'a> {
         }
         if from == to / CELL && !network.no_relay && !has_readers && written > now {
             return Way::Relay(written + network.leaf(rng, node.max(to), true));
+        }
+        let cells_ahead = (to / CELL + NODES / CELL - from) % (NODES / CELL);
+        if leaps && (1..=REACH).contains(&cells_ahead) && !has_readers && written > now {
+            return Way::Relay(written + network.mesh(rng, from, to / CELL, true));
         }
         // A writer waits for the farthest copy.
         let holders = (0..NODES / CELL).filter(|cell| has_readers && copies >> cell & 1 == 1).chain([from]);

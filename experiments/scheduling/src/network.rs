@@ -25,6 +25,8 @@ pub struct Network {
     slow_member: f64,
     #[arg(long)]
     pub no_relay: bool,
+    #[arg(long)]
+    no_leaps: bool,
 }
 
 const SLOW_MEMBER: usize = 310;
@@ -34,6 +36,10 @@ impl Network {
         let tail = if rng.u8(..100) == 0 { 10.0 } else { 1.0 };
         let noise = if self.noise > 0.0 { -(1.0 - rng.f64()).ln() * self.noise * tail } else { 0.0 };
         flight + self.wake + noise + rng.f64() * pace
+    }
+
+    pub fn leaps(&self) -> bool {
+        !self.no_relay && !self.no_leaps
     }
 
     fn pace_unless(&self, hot: bool) -> f64 {

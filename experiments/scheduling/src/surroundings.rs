@@ -52,7 +52,7 @@ pub mod io {
 }
 
 pub mod table {
-    pub use crate::object_map::ObjectMap;
+    pub(crate) use crate::object_map::ObjectMap;
 
     pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
     pub type Set<K> = rustc_hash::FxHashSet<K>;

@@ -41,6 +41,17 @@ pub(crate) enum ToHub {
         to: Destination,
         parcel: Parcel,
     },
+    /// From another hub: this object will leap to the member that has this turn, ahead of its `Move`.
+    Herald {
+        object: ObjectId,
+        turn: u64,
+        era: u64,
+    },
+    /// From another hub: no herald of an earlier era is to be trusted.
+    Recant {
+        #[serde(deserialize_with = "crate::ids::counter")]
+        era: u64,
+    },
     /// From another hub: so much more of what it was sent by `Move` has arrived.
     Landed {
         bytes: usize,

@@ -6,7 +6,7 @@
 use super::guards::{Guards, Owner, Posting, Rank};
 use super::precedence::Precedence;
 use super::token::Token;
-use super::{Claim, Level, Request, Ticket};
+use super::{Admission, Claim, Level, Request, Ticket};
 use crate::client::Mode;
 use crate::io::Io;
 use crate::scheduler::{Offer, Scheduler, URGENT_PRIORITY};
@@ -27,8 +27,7 @@ pub(crate) struct Gate {
 }
 
 pub(crate) enum Decision {
-    /// With the level whose scheduler counts it until it is done, if any does.
-    Admit(Box<Request>, Option<Level>),
+    Admit(Admission),
     Climb(Box<Request>),
     Refuse(Ticket),
 }
@@ -205,11 +204,19 @@ impl Gate {
 
     fn admit(&mut self, now: Time, mut request: Box<Request>, counted_by: Option<Level>) -> Decision {
         self.note_decided(request.ticket);
-        if request.wants_guards() {
+        let taker = self.scheduler.wants_leaps(&request).then_some(request.member);
+        let guarded = request.wants_guards();
+        if guarded {
             self.guards.post(now, &request);
             // Others will wait for it, so all its objects travel at once.
             request.claims.iter_mut().for_each(|claim| claim.hot = true);
         }
-        Decision::Admit(request, counted_by)
+        Decision::Admit(Admission {
+            ticket: request.ticket,
+            claims: request.claims,
+            counted_by,
+            guarded,
+            taker,
+        })
     }
 }

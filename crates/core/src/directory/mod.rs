@@ -107,22 +107,29 @@ pub(crate) enum Up {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Admission {
+    pub ticket: Ticket,
+    pub claims: Vec<Claim>,
+    /// The vertex that wants to hear `Done`.
+    pub counted_by: Option<Level>,
+    /// Whether writers of these objects must climb to the root.
+    pub guarded: bool,
+    /// Its member, if the hot objects are to leap there.
+    pub taker: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Down {
-    /// `counted_by` is the vertex that wants to hear `Done`. If `guarded`, writers of these objects must climb to the root.
-    Admit {
-        ticket: Ticket,
-        claims: Box<[Claim]>,
-        counted_by: Option<Level>,
-        guarded: bool,
-    },
+    Admit(Admission),
     Refuse(Ticket),
     /// The request is parked, or otherwise made to wait. Meanwhile it takes no room in its hub's window.
     Held(Ticket),
-    /// Give up the object, and every copy of it.
+    /// Give up the object, and every copy of it. Its value may leap ahead to `taker`.
     Give {
         object: ObjectId,
         to: Destination,
         hot: bool,
+        taker: Option<NodeId>,
     },
     /// Send a read-only copy.
     Lend {

@@ -2,7 +2,9 @@
 
 use super::arrows::{Arrows, Child, Lender};
 use super::guards::Posting;
-use super::{CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Message, Ticket, Tree, Up};
+use super::{
+    Admission, CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Message, Ticket, Tree, Up,
+};
 use crate::client::Mode;
 use crate::io::Io;
 use crate::views::View;
@@ -65,7 +67,7 @@ impl Vertex {
             Message::Up(_, Up::Request(request)) => {
                 self.warm_claims(&request.claims[..request.claims.len().min(2)])
             }
-            Message::Down(_, Down::Admit { claims, .. }) => self.warm_claims(claims),
+            Message::Down(_, Down::Admit(admission)) => self.warm_claims(&admission.claims),
             Message::Down(_, Down::Give { object, .. }) => self.arrows.warm(*object),
             _ => {}
         }
@@ -79,8 +81,8 @@ impl Vertex {
     pub fn tick(&mut self, io: &mut Io) -> Time {
         let is_root = self.parent.is_none();
         while let Some(decision) = self.gate.release(io, |claim| is_root || self.arrows.covers(claim)) {
-            if let Decision::Admit(request, _) = &decision {
-                self.warm_claims(&request.claims);
+            if let Decision::Admit(admission) = &decision {
+                self.warm_claims(&admission.claims);
             }
             self.carry_out(io, decision);
         }
@@ -116,16 +118,16 @@ impl Vertex {
 
     fn going_down(&mut self, io: &mut Io, message: Down) {
         match message {
-            Down::Admit { ticket, claims, counted_by, guarded } => {
-                if guarded {
-                    self.gate.reserve(&claims);
+            Down::Admit(admission) => {
+                if admission.guarded {
+                    self.gate.reserve(&admission.claims);
                 }
-                self.admit(io, ticket, claims, counted_by, guarded)
+                self.admit(io, admission)
             }
             Down::Refuse(ticket) | Down::Held(ticket) => self.tell(io, ticket, message),
-            Down::Give { object, to, hot } => {
+            Down::Give { object, to, hot, taker } => {
                 for child in self.arrows.give_up(object) {
-                    self.send(io, child, Down::Give { object, to, hot });
+                    self.send(io, child, Down::Give { object, to, hot, taker });
                 }
             }
             Down::Lend { object, .. } => match self.arrows.lend(object) {
@@ -142,31 +144,23 @@ impl Vertex {
 
     fn carry_out(&mut self, io: &mut Io, decision: Decision) {
         match (decision, self.parent) {
-            (Decision::Admit(request, counted_by), _) => {
-                let guarded = request.wants_guards();
-                self.admit(io, request.ticket, request.claims.into(), counted_by, guarded);
-            }
+            (Decision::Admit(admission), _) => self.admit(io, admission),
             (Decision::Refuse(ticket), _) => self.tell(io, ticket, Down::Refuse(ticket)),
             (Decision::Climb(request), Some(parent)) => parent.send_up(io, Up::Request(request)),
             (Decision::Climb(_), None) => unreachable!("the root covers everything"),
         }
     }
 
-    fn admit(
-        &mut self,
-        io: &mut Io,
-        ticket: Ticket,
-        claims: Box<[Claim]>,
-        counted_by: Option<Level>,
-        guarded: bool,
-    ) {
+    fn admit(&mut self, io: &mut Io, admission: Admission) {
+        let ticket = admission.ticket;
         let Some(toward) = self.child_toward(io, ticket) else { return };
-        for &Claim { object, mode, hot } in &claims {
+        for &Claim { object, mode, hot } in &admission.claims {
             let was_outside = match mode {
                 Mode::Write => {
                     let holders = self.arrows.turn_for_write(object, toward);
+                    let (to, taker) = (Destination::Turn(ticket), admission.taker.filter(|_| hot));
                     for &child in holders.iter().filter(|&&child| child != toward) {
-                        self.send(io, child, Down::Give { object, to: Destination::Turn(ticket), hot });
+                        self.send(io, child, Down::Give { object, to, hot, taker });
                     }
                     holders.is_empty()
                 }
@@ -183,7 +177,7 @@ impl Vertex {
                 self.home_of(object).send_down(io, Down::Fetch { object, to: ticket });
             }
         }
-        self.send(io, toward, Down::Admit { ticket, claims, counted_by, guarded });
+        self.send(io, toward, Down::Admit(admission));
     }
 
     /// Sends a message toward the hub that made this request.
@@ -205,7 +199,11 @@ impl Vertex {
         self.returns += 1;
         self.home_of(object).send_down(io, Down::Expect { object, number: self.returns });
         for child in holders {
-            self.send(io, child, Down::Give { object, to: Destination::Home(self.returns), hot: false });
+            self.send(
+                io,
+                child,
+                Down::Give { object, to: Destination::Home(self.returns), hot: false, taker: None },
+            );
         }
     }
 

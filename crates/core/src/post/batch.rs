@@ -18,7 +18,7 @@ pub(crate) struct Batch {
     packed: ByteBuf,
     /// Each with the length that `packed` had when it was sent.
     whole: SmallVec<[(usize, crate::ledger::Message); 1]>,
-    /// Whether a hot object's next step waits for its last message, which is a relay or orders one.
+    /// Whether a hot object's next step waits for it: it has a relay, or orders one.
     #[serde(skip)]
     pub is_awaited: bool,
 }
@@ -34,7 +34,7 @@ pub(crate) struct Reader {
 impl Batch {
     pub fn push(&mut self, message: Message) {
         use crate::custody::ToMember::{Pass, Supply};
-        self.is_awaited = matches!(message, Message::Member(Supply { .. } | Pass { .. }));
+        self.is_awaited |= matches!(message, Message::Member(Pass { .. } | Supply { .. }));
         match message {
             Message::Ledger(message) => self.whole.push((self.packed.len(), message)),
             _ => crate::wire::append(&mut self.packed, &message),

@@ -47,7 +47,7 @@ pub enum Lane {
 }
 
 impl Packet {
-    /// Whether a hot object's next step waits for it: it is a relay, or orders one.
+    /// Whether a hot object's next step waits for it.
     pub fn is_awaited(&self) -> bool {
         matches!(&self.body, Body::Data { messages, .. } if messages.is_awaited)
     }

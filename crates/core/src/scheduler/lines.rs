@@ -52,8 +52,7 @@ impl Lines {
     pub fn mark_hot(&mut self, now: Time, request: &mut Request, turnaround: &Turnaround) -> bool {
         // A line holds those who are done until the news is here. Late news must not make everything look hot.
         let very_long = (VERY_LONG_LINE as f32 * turnaround.lateness()) as u32;
-        // Where every move is slow, as on a full machine, fewer requests a second are too many.
-        let (stop, busy_gap) = (Stop::of(request), self.busy_gap.max(turnaround.get() * 3 / 5));
+        let (stop, busy_gap) = (Stop::of(request), self.busy_gap(turnaround));
         // A line formed within one turnaround. Where that is long, a few more requests must confirm it.
         let first_gap = (busy_gap * 6 / 5).min(turnaround.get());
         for claim in &mut request.claims {
@@ -66,6 +65,16 @@ impl Lines {
             });
         }
         request.claims.iter().any(|claim| claim.hot)
+    }
+
+    /// Where every move is slow, as on a full machine, fewer requests a second are too many.
+    fn busy_gap(&self, turnaround: &Turnaround) -> Duration {
+        self.busy_gap.max(turnaround.get() * 3 / 5)
+    }
+
+    /// The others on a tour have time to spare, and a leap would only cost them packets.
+    pub fn is_among_hottest(&self, object: ObjectId, turnaround: &Turnaround) -> bool {
+        self.find_spot(object).is_some_and(|spot| spot.gap() < self.busy_gap(turnaround) / 2)
     }
 
     /// Of an object that is marked hot in a request that has not ended.

@@ -227,6 +227,12 @@ impl Scheduler {
         self.flights.get(&ticket).inspect(|flight| self.warm(&flight.claims));
     }
 
+    /// Whether its hot objects should come straight from the member before. Only a first try takes relays.
+    pub fn wants_leaps(&self, request: &Request) -> bool {
+        let mut hot = request.claims.iter().filter(|claim| claim.hot && claim.mode == Mode::Write);
+        request.priority == 0 && hot.any(|claim| self.lines.is_among_hottest(claim.object, &self.turnaround))
+    }
+
     pub fn is_wanted(&self, object: ObjectId) -> bool {
         self.lines.knows(object)
     }

@@ -8,14 +8,14 @@ use crate::{ObjectId, Time};
 use std::time::Duration;
 
 /// How long a request should take in a full line, in turnarounds.
-const LEAD: f32 = 1.5;
+const LEAD: f32 = 1.2;
 /// An exile's line is shorter than the others, so that a request which they share does not hold them up.
-const EXILES_LEAD: f32 = 1.2;
-const SLOW_EXILES_LEAD: f32 = 0.9;
+const EXILES_LEAD: f32 = 1.0;
+const SLOW_EXILES_LEAD: f32 = 0.8;
 /// How much of the way to a smaller size a window goes, for each window's worth of late legs.
 const SINK: f32 = 0.5;
 /// In hops. On the common tour, a hub needs to hear of its turns while the object is still a cell away.
-const LEAST_WINDOW: f32 = 48.0;
+const LEAST_WINDOW: f32 = 24.0;
 /// A backlog is refused more once it has this many requests, and would take this long to serve.
 const BACKLOG: u32 = 512;
 const OVERLOAD: Duration = Duration::from_secs(2);
@@ -62,6 +62,10 @@ impl Spot {
     /// Returns the usual time between two requests.
     pub fn note_request(&mut self, now: Time) -> Duration {
         self.gap = (self.gap * 15 + (now - std::mem::replace(&mut self.asked, now))) / 16;
+        self.gap
+    }
+
+    pub fn gap(&self) -> Duration {
         self.gap
     }
 

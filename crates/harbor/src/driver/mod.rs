@@ -356,11 +356,7 @@ impl Driver {
     /// When to look at the sockets again at the earliest, having last done so at `looked`.
     fn nap_after(&self, looked: Time) -> Time {
         let holds_role = self.world.as_ref().is_ok_and(|world| world.net.busy);
-        if holds_role && !self.crew.has_job() {
-            looked + self.pacer.nap(self.node.is_in_haste())
-        } else {
-            Time(0)
-        }
+        if holds_role && !self.crew.has_job() { looked + self.pacer.nap() } else { Time(0) }
     }
 
     /// When the leader must next be awake.

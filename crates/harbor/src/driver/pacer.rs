@@ -17,8 +17,6 @@ const COMFORTABLE: f64 = 0.82;
 const FULL: f64 = 0.97;
 const MOST_STRETCH: f64 = 4.0;
 const NAPS_IN_A_PACE: u32 = 7;
-/// With no nap at all, the wake-ups cost a hot object more than they save it.
-const HASTY_NAP: Duration = Duration::from_micros(100);
 
 pub(super) struct Pacer {
     /// `None` if there are no paces, or the operator has set them.
@@ -45,9 +43,8 @@ impl Pacer {
     ///
     /// On a crowded machine each wake-up finds the caches cold, and costs more than the packet that caused it.
     /// Unchecked, a hub would have thousands a second.
-    pub fn nap(&self, in_haste: bool) -> Duration {
-        let nap = self.link_pace / NAPS_IN_A_PACE;
-        if in_haste { nap.min(HASTY_NAP) } else { nap }
+    pub fn nap(&self) -> Duration {
+        self.link_pace / NAPS_IN_A_PACE
     }
 
     /// Returns new paces, now and then.

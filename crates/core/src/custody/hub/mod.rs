@@ -5,6 +5,7 @@
 //! | [`shelf`] | the objects that are here, and each one's line |
 //! | [`lobby`] | requests that wait for room in the window of those under way |
 //! | [`turns`] | each request, from when it is let in until its record is accepted |
+//! | [`leaps`] | which relays from other cells may be trusted |
 //! | [`roster`] | the members: sessions, outcomes, and who has fallen silent |
 //! | [`rounds`] | the open round's writes, and the acknowledgements that wait for the watermark |
 //! | [`doorstep`] | as a home: objects that leave the shard, or come back to it |
@@ -15,6 +16,7 @@ mod doorstep;
 mod eviction;
 mod freight;
 mod gathering;
+mod leaps;
 mod lobby;
 mod reports;
 mod roster;
@@ -22,9 +24,9 @@ mod rounds;
 mod shelf;
 mod turns;
 
-use super::{Request, ToHub, ToMember};
+use super::{Parcel, Request, ToHub, ToMember};
 use crate::directory::{
-    self, CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Ticket, Tree, Up,
+    self, Admission, CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Ticket, Tree, Up,
 };
 use crate::inspect::{HotObject, Sighting};
 use crate::io::Io;
@@ -35,10 +37,11 @@ use crate::{NodeId, ObjectId, Round, Time};
 use doorstep::Doorstep;
 use eviction::Eviction;
 use freight::Mesh;
+use leaps::Leaps;
 use lobby::Lobby;
 use roster::{Roster, Seat};
 use rounds::Rounds;
-use shelf::Shelf;
+use shelf::{Shelf, Step};
 use std::sync::Arc;
 use std::time::Duration;
 use turns::Turns;
@@ -67,7 +70,7 @@ impl Hub {
             gate: Gate::new(io, view, Level::Hub),
             shelf: Shelf::new(Mesh::new(view.clone()), cell),
             lobby: Lobby::new(view.cells.len()),
-            turns: Turns::default(),
+            turns: Turns::new(Leaps::new(view.clone(), cell)),
             roster: Roster::new(&view.cells[usize::from(cell)].members),
             rounds: Rounds::new(view.clone(), cell, first_round),
             doorstep: Doorstep::new(view.clone()),
@@ -77,19 +80,27 @@ impl Hub {
     }
 
     pub fn receive(&mut self, io: &mut Io, from: NodeId, message: ToHub) {
-        if let ToHub::Move { object, to, parcel } = message {
-            self.shelf.mesh.note_arrival(io, from, &parcel);
-            return match to {
-                Destination::Turn(ticket) => {
-                    self.turns.note_arrival(io.now, ticket.number);
-                    self.shelf.arrive(object, ticket.number, parcel);
-                }
-                Destination::Home(number) => self.doorstep.arrive(object, number, parcel),
-            };
+        match message {
+            ToHub::Move { object, to, parcel } => self.take_parcel(io, from, object, to, parcel),
+            ToHub::Herald { object, turn, era } => self.shelf.expect(object, turn, era),
+            ToHub::Recant { era } => self.turns.recant(io, era, &mut self.roster),
+            ToHub::Landed { bytes } => self.shelf.mesh.take_receipt(io, from, bytes),
+            _ => self.hear_member(io, from, message),
         }
-        if let ToHub::Landed { bytes } = message {
-            return self.shelf.mesh.take_receipt(io, from, bytes);
+    }
+
+    fn take_parcel(&mut self, io: &mut Io, from: NodeId, object: ObjectId, to: Destination, parcel: Parcel) {
+        self.shelf.mesh.note_arrival(io, from, &parcel);
+        match to {
+            Destination::Turn(ticket) => {
+                self.shelf.arrive(object, ticket.number, parcel);
+                self.turns.note_arrival(io, ticket.number, object, &self.shelf, &self.roster);
+            }
+            Destination::Home(number) => self.doorstep.arrive(object, number, parcel),
         }
+    }
+
+    fn hear_member(&mut self, io: &mut Io, from: NodeId, message: ToHub) {
         let Some(seat) = self.roster.hear(io.now, from) else { return };
         if let ToHub::Attach { incarnation, attempt } = message {
             self.fence(io, seat);
@@ -110,7 +121,7 @@ impl Hub {
             ToHub::Slow { round_trip_us } => {
                 self.roster.set_lag(seat, Duration::from_micros(round_trip_us.into()))
             }
-            ToHub::Pong | ToHub::Attach { .. } | ToHub::Move { .. } | ToHub::Landed { .. } => {}
+            _ => {}
         }
     }
 
@@ -128,7 +139,7 @@ impl Hub {
 
     pub fn warm_order(&self, message: &Down) {
         match message {
-            Down::Admit { claims, .. } => claims.iter().for_each(|claim| self.shelf.warm(claim.object)),
+            Down::Admit(admission) => admission.claims.iter().for_each(|claim| self.shelf.warm(claim.object)),
             Down::Give { object, .. } => self.shelf.warm(*object),
             _ => {}
         }
@@ -140,15 +151,17 @@ impl Hub {
 
     pub fn going_down(&mut self, io: &mut Io, message: Down) {
         match message {
-            Down::Admit { ticket, claims, counted_by, guarded } => {
-                if guarded {
-                    self.gate.reserve(&claims);
+            Down::Admit(admission) => {
+                if admission.guarded {
+                    self.gate.reserve(&admission.claims);
                 }
-                self.admit(io, ticket, &claims, counted_by);
+                self.admit(io, admission);
             }
             Down::Refuse(ticket) => self.refuse(io, ticket),
             Down::Held(ticket) => self.lobby.leave(ticket.number),
-            Down::Give { object, to, hot } => self.shelf.give(io, object, to, hot, &self.roster),
+            Down::Give { object, to, hot, taker } => {
+                self.shelf.give(io, object, to, hot, taker, &self.roster)
+            }
             Down::Lend { object, to, hot } => self.shelf.lend(io, object, to, hot),
             Down::Unguard { claims, .. } => self.gate.unreserve(&claims),
             Down::Fetch { object, to } => self.doorstep.fetch(object, to),
@@ -233,9 +246,7 @@ impl Hub {
 
     fn carry_out(&mut self, io: &mut Io, decision: Decision) {
         match decision {
-            Decision::Admit(request, counted_by) => {
-                self.admit(io, request.ticket, &request.claims, counted_by)
-            }
+            Decision::Admit(admission) => self.admit(io, admission),
             Decision::Climb(request) => self.parent.send_up(io, Up::Request(request)),
             Decision::Refuse(ticket) => self.refuse(io, ticket),
         }
@@ -246,12 +257,12 @@ impl Hub {
         self.turns.refuse(io, ticket.number, &self.roster);
     }
 
-    fn admit(&mut self, io: &mut Io, ticket: Ticket, claims: &[Claim], counted_by: Option<Level>) {
-        if !self.turns.admit(io.now, ticket.number, claims, counted_by) {
+    fn admit(&mut self, io: &mut Io, Admission { ticket, claims, counted_by, .. }: Admission) {
+        if !self.turns.admit(io.now, ticket.number, &claims, counted_by) {
             return io.nonsense("a hub was told to admit a request that it did not make");
         }
         for claim in claims {
-            self.shelf.line_up(io, claim.object, ticket.number, claim.mode);
+            self.shelf.line_up(claim.object, ticket.number, claim.mode);
         }
     }
 
@@ -262,8 +273,11 @@ impl Hub {
         }
         loop {
             self.release_held(io);
-            while let Some(cleared) = self.shelf.next_cleared(io, &mut self.roster) {
-                self.turns.clear(cleared);
+            while let Some(step) = self.shelf.next_step(io, &mut self.roster) {
+                match step {
+                    Step::Cleared { turn, object, after } => self.turns.clear(turn, object, after),
+                    Step::Leap { from, leap } => self.turns.plan_leap(io, from, leap, &self.roster),
+                }
             }
             if let Some(number) = self.turns.next_stirred() {
                 self.advance_turn(io, number);

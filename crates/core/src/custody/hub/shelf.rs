@@ -2,13 +2,14 @@
 //!
 //! A line holds what the directory sent down, in that order: turns of this cell's members, and orders to give
 //! or lend. A turn is *cleared* on an object once only turns that can hand it on are ahead: readers run side
-//! by side, and anyone may follow a writer by relay.
+//! by side, and anyone may follow a writer by relay, even a writer in another cell.
 //!
-//! Invariant: a writer is cleared only when this hub has the original and no copy exists. An object that a
+//! Invariant: a writer is cleared only when no copy exists, and the original is here or is heralded. An object that a
 //! member keeps is recalled before anything in its line may conflict with that.
 
 use super::freight::Mesh;
 use super::gathering::Gathering;
+use super::leaps::{Era, Leap};
 use super::roster::{Roster, Seat};
 use crate::client::{Mode, Want};
 use crate::custody::Parcel;
@@ -17,19 +18,19 @@ use crate::inspect::Sighting;
 use crate::io::Io;
 use crate::planted::Bug;
 use crate::table::{Map, ObjectMap, Table};
-use crate::{ObjectId, Value};
+use crate::{NodeId, ObjectId, Value};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry as MapEntry;
 
 /// Larger objects rest at the hub, so that a member stays small.
 const MAX_KEPT_BYTES: usize = 16 << 10;
+/// Larger objects do not leap, since nobody would know how much is on its way to a member.
+const MAX_LEAPING_BYTES: usize = 4 << 10;
 /// What a slot costs beyond its value, roughly.
 const SLOT_BYTES: usize = 100;
 /// How many queues are kept for reuse, and how long each may be.
 const SPARE_QUEUES: usize = 4096;
 const SPARE_ENTRIES: usize = 4;
-/// A line this long within one cell means that a hot object is about to pass through.
-const HOT_LINE: usize = 4;
 
 pub(super) struct Shelf {
     /// By which objects leave.
@@ -42,6 +43,8 @@ pub(super) struct Shelf {
     spare_queues: Vec<VecDeque<Entry>>,
     /// By object and turn. Objects travel by other links than admissions, so they may come first.
     arrivals: Map<(ObjectId, u64), Gathering>,
+    /// The same for heralds, until their turn is at the head of its line or their object is here.
+    heralds: Map<(ObjectId, u64), Era>,
     /// Lines that may be able to move.
     stirred: VecDeque<ObjectId>,
     value_bytes: usize,
@@ -70,15 +73,21 @@ struct Line {
 #[derive(Clone, Copy)]
 enum Entry {
     Turn { number: u64, mode: Mode },
-    Give { to: Destination, hot: bool },
+    Give { to: Destination, hot: bool, taker: Option<NodeId> },
     Lend { to: Ticket, hot: bool },
 }
 
-pub(super) struct Cleared {
-    pub turn: u64,
-    pub object: ObjectId,
-    /// The unfinished turn whose write it must see.
-    pub after: Option<u64>,
+pub(super) enum Step {
+    /// `after` is the unfinished turn whose write it must see.
+    Cleared { turn: u64, object: ObjectId, after: Option<Ahead> },
+    /// That turn is the last here before the object leaves.
+    Leap { from: u64, leap: Leap },
+}
+
+pub(super) enum Ahead {
+    Turn(u64),
+    /// In another cell, by a herald of that era.
+    Afar(Era),
 }
 
 impl Slot {
@@ -97,6 +106,7 @@ impl Shelf {
             lines: ObjectMap::default(),
             spare_queues: Vec::new(),
             arrivals: Map::default(),
+            heralds: Map::default(),
             stirred: VecDeque::new(),
             value_bytes: 0,
         }
@@ -115,14 +125,22 @@ impl Shelf {
         self.slots.get(object).and_then(|slot| slot.parcel.as_ref()).inspect(|parcel| parcel.value.warm());
     }
 
-    pub fn line_up(&mut self, io: &mut Io, object: ObjectId, number: u64, mode: Mode) {
+    pub fn line_up(&mut self, object: ObjectId, number: u64, mode: Mode) {
         let slot = self.slots.get_or_insert_with(object, Slot::default);
         slot.reach = slot.reach.max(Some(mode));
         slot.used = true;
-        self.append(io, object, Entry::Turn { number, mode });
+        self.append(object, Entry::Turn { number, mode });
     }
 
-    pub fn give(&mut self, io: &mut Io, object: ObjectId, to: Destination, hot: bool, roster: &Roster) {
+    pub fn give(
+        &mut self,
+        io: &mut Io,
+        object: ObjectId,
+        to: Destination,
+        hot: bool,
+        taker: Option<NodeId>,
+        roster: &Roster,
+    ) {
         let Some(slot) = self.slots.get_mut(object) else {
             return io.nonsense("a hub was told to give what it does not have");
         };
@@ -130,7 +148,7 @@ impl Shelf {
         if has_line || slot.keeper(roster).is_some() {
             slot.reach = None;
             // Having waited in one line, it does not also wait for a packet: such waits add up along a chain.
-            self.append(io, object, Entry::Give { to, hot: hot || has_line });
+            self.append(object, Entry::Give { to, hot: hot || has_line, taker });
         } else {
             let parcel = self.slots.remove(object).and_then(|slot| slot.parcel);
             self.send_away(io, object, parcel, to, hot);
@@ -142,17 +160,13 @@ impl Shelf {
             return io.nonsense("a hub was told to lend what it does not have");
         };
         slot.reach = Some(Mode::Read);
-        self.append(io, object, Entry::Lend { to, hot });
+        self.append(object, Entry::Lend { to, hot });
     }
 
-    fn append(&mut self, io: &mut Io, object: ObjectId, entry: Entry) {
+    fn append(&mut self, object: ObjectId, entry: Entry) {
         let begin =
             || Line { entries: self.spare_queues.pop().unwrap_or_default(), cleared: 0, writer: None };
-        let line = self.lines.get_or_insert_with(object, begin);
-        line.entries.push_back(entry);
-        if line.entries.len() >= HOT_LINE {
-            io.make_haste();
-        }
+        self.lines.get_or_insert_with(object, begin).entries.push_back(entry);
         self.stir(object);
     }
 
@@ -163,7 +177,15 @@ impl Shelf {
         }
     }
 
+    pub fn expect(&mut self, object: ObjectId, turn: u64, era: Era) {
+        self.heralds.insert((object, turn), era);
+        self.stir(object);
+    }
+
     pub fn arrive(&mut self, object: ObjectId, turn: u64, parcel: Parcel) {
+        if !self.heralds.is_empty() {
+            self.heralds.remove(&(object, turn));
+        }
         // Most objects have no copies and are awaited, so there is nothing to gather.
         let is_head = |line: &Line| matches!(line.entries[0], Entry::Turn { number, .. } if number == turn);
         if is_sole(&parcel)
@@ -181,35 +203,38 @@ impl Shelf {
         self.stirred.push_back(object);
     }
 
-    /// Moves the stirred lines along, and returns as soon as a turn is cleared on one.
-    pub fn next_cleared(&mut self, io: &mut Io, roster: &mut Roster) -> Option<Cleared> {
+    /// Moves the stirred lines along, and returns as soon as that concerns a turn.
+    pub fn next_step(&mut self, io: &mut Io, roster: &mut Roster) -> Option<Step> {
         while let Some(&object) = self.stirred.front() {
-            if let Some(cleared) = self.advance(io, object, roster) {
-                return Some(cleared);
+            if let Some(step) = self.advance(io, object, roster) {
+                return Some(step);
             }
             self.stirred.pop_front();
         }
         None
     }
 
-    fn advance(&mut self, io: &mut Io, object: ObjectId, roster: &mut Roster) -> Option<Cleared> {
+    fn advance(&mut self, io: &mut Io, object: ObjectId, roster: &mut Roster) -> Option<Step> {
         loop {
             let line = self.lines.get(object)?;
             let next = *line.entries.get(line.cleared)?;
             let ahead = line.cleared.checked_sub(1).map(|index| line.entries[index]);
             let may_go = match (ahead, next) {
                 (None, _) => self.prepare_head(io, object, next, roster),
+                (Some(Entry::Turn { number, mode: Mode::Write }), Entry::Give { taker: Some(_), .. }) => {
+                    return self.take_leap(object).map(|leap| Step::Leap { from: number, leap });
+                }
                 (Some(Entry::Turn { mode: ahead, .. }), Entry::Turn { mode, .. }) => ahead >= mode,
                 _ => false,
             };
             if !may_go {
-                return None;
+                return self.clear_on_herald(object);
             }
             let line = self.lines.get_mut(object)?;
             if let Entry::Turn { number, mode } = next {
                 line.cleared += 1;
                 let after = if mode == Mode::Write { line.writer.replace(number) } else { line.writer };
-                return Some(Cleared { turn: number, object, after });
+                return Some(Step::Cleared { turn: number, object, after: after.map(Ahead::Turn) });
             }
             line.entries.pop_front();
             if line.entries.is_empty() {
@@ -217,6 +242,28 @@ impl Shelf {
             }
             self.obey(io, object, next);
         }
+    }
+
+    /// A writer at the head of its line need not wait for an object whose value will leap to it.
+    fn clear_on_herald(&mut self, object: ObjectId) -> Option<Step> {
+        if self.heralds.is_empty() || self.has(object) {
+            return None;
+        }
+        let line = self.lines.get_mut(object).filter(|line| line.cleared == 0)?;
+        let Entry::Turn { number, mode: Mode::Write } = line.entries[0] else { return None };
+        let era = self.heralds.remove(&(object, number))?;
+        (line.cleared, line.writer) = (1, Some(number));
+        Some(Step::Cleared { turn: number, object, after: Some(Ahead::Afar(era)) })
+    }
+
+    /// Of the order that follows the cleared turns. Each order leaps once at most.
+    fn take_leap(&mut self, object: ObjectId) -> Option<Leap> {
+        let is_small = self.size(object) <= MAX_LEAPING_BYTES;
+        let line = self.lines.get_mut(object)?;
+        let Entry::Give { to: Destination::Turn(to), taker, .. } = &mut line.entries[line.cleared] else {
+            return None;
+        };
+        taker.take().filter(|_| is_small).map(|taker| Leap { object, to: *to, taker })
     }
 
     /// Gets the object ready for the entry at the head of its line. Returns whether it is.
@@ -256,7 +303,7 @@ impl Shelf {
                 let copy = Parcel { copy_of: Some(to.cell), lent: Box::default(), ..parcel.clone() };
                 self.mesh.send(io, object, copy, Destination::Turn(to), hot);
             }
-            (Entry::Give { to, hot }, parcel) => {
+            (Entry::Give { to, hot, .. }, parcel) => {
                 let parcel = parcel.take();
                 slot.last_user = None;
                 slot.kept = None;
@@ -315,7 +362,12 @@ impl Shelf {
         self.slots.get(object).is_some_and(|slot| slot.parcel.is_some())
     }
 
-    /// Of an object that a turn is cleared on.
+    /// Zero for one that is only heralded.
+    pub fn size(&self, object: ObjectId) -> usize {
+        self.slots.get(object).and_then(|slot| slot.parcel.as_ref()).map_or(0, |parcel| parcel.value.len())
+    }
+
+    /// Of an object that a turn is cleared on, with nobody ahead.
     pub fn value(&self, object: ObjectId) -> &Value {
         &self.slots.get(object).and_then(|slot| slot.parcel.as_ref()).expect("a cleared object is here").value
     }

@@ -1,15 +1,11 @@
 //! Each request of this cell, from its arrival until its turn is over.
-//!
-//! A turn may be granted while the writers ahead of it still run. Their members are told to *pass* each
-//! object straight to its member, which saves the way through the hub. That is only a hint: the hub accepts
-//! records in line order, and supplies whatever was not passed.
-//!
-//! Invariant: a grant that may have been fed by a turn that is dropped is void, and so are those that it may
-//! have fed. Each is granted afresh under a new id, so no body ever mixes values from before and after.
+
+mod relays;
 
 use super::freight::Window;
+use super::leaps::{Era, Leap, Leaps};
 use super::roster::{Roster, Seat};
-use super::shelf::{Cleared, Shelf};
+use super::shelf::{Ahead, Shelf};
 use crate::client::{Failure, MAX_READ_BYTES, Mode};
 use crate::custody::{Allowance, Grant, GrantId, Record, Report, Request, ToMember};
 use crate::directory::{Claim, Level};
@@ -21,13 +17,11 @@ use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// How long a relay has to show its effect, before the hub assumes that it was lost.
-const RELAY_GRACE: Duration = Duration::from_millis(5);
 /// A turn this light never waits for room, or one slow body with large objects would hold up all of its member's.
 const LIGHT_BYTES: usize = 4 << 10;
 
-#[derive(Default)]
 pub(super) struct Turns {
+    leaps: Leaps,
     turns: Map<u64, Turn>,
     /// Turns that may be able to take their next step.
     stirred: VecDeque<u64>,
@@ -51,10 +45,16 @@ pub(super) struct Turn {
     uncleared: Option<usize>,
     /// Unfinished turns whose writes it must see.
     after: SmallVec<[(ObjectId, u64); 1]>,
+    /// Objects that are heralded, and have yet to come.
+    awaited: SmallVec<[ObjectId; 1]>,
     /// Turns that have this one in `after`.
     followers: SmallVec<[u64; 1]>,
-    /// The `Pass` orders given under the current grant, in order.
-    passes: SmallVec<[(ObjectId, GrantId); 1]>,
+    /// The `Pass` orders given under the current grant, in order. A leap has no grant in this cell.
+    passes: SmallVec<[(ObjectId, Option<GrantId>); 1]>,
+    /// To be ordered once it is granted.
+    leaps: Vec<Leap>,
+    /// When another hub was last told to count on the current grant.
+    heralded: Option<Era>,
     attempt: u32,
     /// The size of its objects, as of the current grant.
     bytes: usize,
@@ -70,7 +70,7 @@ pub(super) struct Turn {
 enum Stage {
     Waiting,
     Granted,
-    /// Held until the turns in `after` are accepted.
+    /// Held until the turns ahead are accepted.
     Reported(Report),
     /// It runs empty. It must still wait for its objects and their copies, or the next writer never gets them.
     Dropped,
@@ -89,6 +89,10 @@ impl Turn {
         wants.binary_search_by_key(&object, |want| want.object).ok().map(|index| wants[index].mode)
     }
 
+    fn is_first(&self) -> bool {
+        self.after.is_empty() && self.awaited.is_empty()
+    }
+
     fn is_out(&self) -> bool {
         matches!(self.stage, Stage::Granted | Stage::Reported(_))
     }
@@ -100,6 +104,19 @@ impl Turn {
 }
 
 impl Turns {
+    pub fn new(leaps: Leaps) -> Turns {
+        Turns {
+            leaps,
+            turns: Map::default(),
+            stirred: VecDeque::new(),
+            postponed: Vec::new(),
+            windows: Map::default(),
+            deadlines: BTreeSet::new(),
+            relays: VecDeque::new(),
+            confirming: VecDeque::new(),
+        }
+    }
+
     pub fn open(&mut self, number: u64, seat: Seat, request: Request) {
         let turn = Turn {
             seat,
@@ -108,8 +125,11 @@ impl Turns {
             stage: Stage::Waiting,
             uncleared: None,
             after: SmallVec::new(),
+            awaited: SmallVec::new(),
             followers: SmallVec::new(),
             passes: SmallVec::new(),
+            leaps: Vec::new(),
+            heralded: None,
             attempt: 0,
             bytes: 0,
             deadline: None,
@@ -147,21 +167,22 @@ impl Turns {
         }
     }
 
-    pub fn note_arrival(&mut self, now: Time, number: u64) {
-        if let Some(turn) = self.turns.get_mut(&number) {
-            turn.last_arrival = now;
-        }
-    }
-
-    pub fn clear(&mut self, cleared: Cleared) {
-        if let Some(ahead) = cleared.after {
-            self.get(ahead).followers.push(cleared.turn);
-        }
-        let turn = self.get(cleared.turn);
-        turn.after.extend(cleared.after.map(|ahead| (cleared.object, ahead)));
+    pub fn clear(&mut self, number: u64, object: ObjectId, after: Option<Ahead>) {
+        let turn = self.turns.get_mut(&number).expect("a turn that is in line is open");
         turn.uncleared = turn.uncleared.map(|lines| lines - 1);
         if turn.uncleared == Some(0) {
-            self.stirred.push_back(cleared.turn);
+            self.stirred.push_back(number);
+        }
+        match after {
+            Some(Ahead::Turn(ahead)) => {
+                turn.after.push((object, ahead));
+                self.get(ahead).followers.push(number);
+            }
+            Some(Ahead::Afar(era)) => {
+                turn.awaited.push(object);
+                turn.attempt += u32::from(era != self.leaps.era());
+            }
+            None => {}
         }
     }
 
@@ -185,11 +206,12 @@ impl Turns {
             Stage::Waiting => {
                 let can_pass = |&(_, ahead): &(ObjectId, u64)| {
                     let ahead = &self.turns[&ahead];
-                    ahead.is_out() && turn.takes_relays() && (io.settings.relay || ahead.seat == turn.seat)
+                    ahead.is_out() && (io.settings.relay || ahead.seat == turn.seat)
                 };
-                if turn.after.iter().all(can_pass) { Next::Grant } else { Next::Wait }
+                let is_ready = turn.is_first() || turn.takes_relays() && turn.after.iter().all(can_pass);
+                if is_ready { Next::Grant } else { Next::Wait }
             }
-            _ if !turn.after.is_empty() => Next::Wait,
+            _ if !turn.is_first() => Next::Wait,
             Stage::Granted => Next::Wait,
             Stage::Reported(Report { record: Some(record), .. }) if record.confirms => {
                 let next = Next::Confirm(turn.seat, record.clone());
@@ -205,7 +227,7 @@ impl Turns {
         let turn = self.turns.get_mut(&number).expect("a turn that is ready is open");
         turn.request.wants.iter().for_each(|want| shelf.warm(want.object));
         turn.request.wants.iter().for_each(|want| shelf.warm_value(want.object));
-        turn.bytes = turn.request.wants.iter().map(|want| shelf.value(want.object).len()).sum();
+        turn.bytes = turn.request.wants.iter().map(|want| shelf.size(want.object)).sum();
         let window = self.windows.entry(turn.seat).or_default();
         if turn.bytes > MAX_READ_BYTES {
             io.send(roster.id(turn.seat), ToMember::Refused(turn.request.ask, Failure::TooLarge));
@@ -237,8 +259,9 @@ impl Turns {
         turn.slowness_us = roster.slowness(io, turn.seat).as_micros() as u32;
         roster.lend_turn(io.now, turn.seat);
         let (id, member) = (GrantId { turn: number, attempt: turn.attempt }, roster.id(turn.seat));
-        let at_hand =
-            turn.request.wants.iter().filter(|want| turn.after.iter().all(|ahead| ahead.0 != want.object));
+        let at_hand = (turn.request.wants.iter()).filter(|want| {
+            turn.after.iter().all(|ahead| ahead.0 != want.object) && !turn.awaited.contains(&want.object)
+        });
         let arrived = turn.last_arrival.max(turn.admitted);
         let grant = Grant {
             ask: turn.request.ask,
@@ -251,20 +274,21 @@ impl Turns {
         io.counters.object_hops += if member == io.me { 0 } else { grant.objects.len() as u64 };
         io.send_if(turn.hot, member, ToMember::Grant(Box::new(grant)));
         self.stirred.extend(&turn.followers);
-        let (after, hot) = (turn.after.clone(), turn.hot);
+        let (after, leaps, hot) = (turn.after.clone(), std::mem::take(&mut turn.leaps), turn.hot);
         for &(object, ahead_number) in &after {
             let ahead = self.get(ahead_number);
-            ahead.passes.push((object, id));
+            ahead.passes.push((object, Some(id)));
             let from = GrantId { turn: ahead_number, attempt: ahead.attempt };
             io.send_if(hot, roster.id(ahead.seat), ToMember::Pass { from, object, member, to: id });
         }
+        leaps.into_iter().for_each(|leap| self.plan_leap(io, number, leap, roster));
         self.start_deadline(io, number);
     }
 
     /// Time spent waiting for objects does not count, so the clock starts only when nobody is ahead.
     fn start_deadline(&mut self, io: &Io, number: u64) {
         let Some(turn) = self.turns.get_mut(&number) else { return };
-        if matches!(turn.stage, Stage::Granted) && turn.after.is_empty() && turn.deadline.is_none() {
+        if matches!(turn.stage, Stage::Granted) && turn.is_first() && turn.deadline.is_none() {
             let timing = &io.settings.timing;
             let allowed = match turn.request.allowance {
                 Allowance::Short => timing.turn_deadline,
@@ -316,50 +340,6 @@ impl Turns {
         }
     }
 
-    /// Lets the followers of a closed turn go on, of which the first `passed` have had their relay sent.
-    pub fn hand_on(
-        &mut self,
-        io: &mut Io,
-        number: u64,
-        turn: &Turn,
-        passed: u32,
-        shelf: &Shelf,
-        roster: &Roster,
-    ) {
-        for (index, &(object, to)) in turn.passes.iter().enumerate() {
-            if index >= passed as usize {
-                self.supply(io, to, object, shelf, roster);
-            } else if self.turns.get(&to.turn).is_some_and(|follower| follower.seat != turn.seat) {
-                self.relays.push_back((io.now + RELAY_GRACE, to, object));
-            }
-        }
-        for &follower in &turn.followers {
-            self.get(follower).after.retain(|&mut (_, ahead)| ahead != number);
-            self.start_deadline(io, follower);
-            self.stirred.push_back(follower);
-        }
-    }
-
-    /// Returns when it next needs a call.
-    pub fn supply_late(&mut self, io: &mut Io, shelf: &Shelf, roster: &Roster) -> Time {
-        while let Some(&(due, to, object)) = self.relays.front() {
-            if due > io.now && self.turns.contains_key(&to.turn) {
-                return due;
-            }
-            self.relays.pop_front();
-            self.supply(io, to, object, shelf, roster);
-        }
-        Time::NEVER
-    }
-
-    fn supply(&self, io: &mut Io, to: GrantId, object: ObjectId, shelf: &Shelf, roster: &Roster) {
-        if let Some(turn) = self.turns.get(&to.turn).and_then(|turn| self.granted(to, turn.seat)) {
-            let member = roster.id(turn.seat);
-            io.counters.object_hops += u64::from(member != io.me);
-            io.send_if(turn.hot, member, ToMember::Supply { to, object, value: shelf.value(object).clone() });
-        }
-    }
-
     /// A member that has been probed is left for the roster to judge: it may be silent, not slow.
     pub fn revoke_overdue(&mut self, io: &mut Io, roster: &mut Roster) {
         let overdue: Vec<u64> =
@@ -382,26 +362,6 @@ impl Turns {
         }
     }
 
-    fn drop_turn(&mut self, io: &mut Io, number: u64, roster: &mut Roster) {
-        let mut void = vec![number];
-        while let Some(next) = void.pop() {
-            self.stop_deadline(next);
-            let turn = self.get(next);
-            if turn.is_out() {
-                (turn.stage, turn.attempt) = (Stage::Waiting, turn.attempt + 1);
-                turn.passes.clear();
-                void.extend(&turn.followers);
-                let (seat, bytes) = (turn.seat, turn.bytes);
-                self.take_back(seat, bytes, roster);
-                if next != number {
-                    io.reached("hub: a relayed turn falls with the one before");
-                }
-            }
-        }
-        self.get(number).stage = Stage::Dropped;
-        self.stirred.push_back(number);
-    }
-
     fn get(&mut self, number: u64) -> &mut Turn {
         self.turns.get_mut(&number).expect("a turn that is referred to is open")
     }
@@ -411,7 +371,7 @@ impl Turns {
 impl Turns {
     pub fn waiter(&self, now: Time, number: u64, object: ObjectId, roster: &Roster) -> Option<Waiter> {
         let turn = self.turns.get(&number)?;
-        let running = turn.is_out() && turn.after.is_empty();
+        let running = turn.is_out() && turn.is_first();
         Some(Waiter {
             node: roster.id(turn.seat),
             mode: turn.mode_of(object)?,
