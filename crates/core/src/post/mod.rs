@@ -52,6 +52,14 @@ impl Packet {
         matches!(&self.body, Body::Data { messages, .. } if messages.is_awaited)
     }
 
+    /// Whether all its messages can be read. A node finds that out as it goes, so only a fuzzer needs to ask.
+    pub fn is_legible(&self) -> bool {
+        let Body::Data { messages, .. } = &self.body else { return true };
+        let mut reader = Batch::clone(messages).read();
+        reader.by_ref().for_each(drop);
+        !reader.is_garbled
+    }
+
     pub fn lane(&self) -> Lane {
         match self.body {
             Body::Control(_) => Lane::Control,

@@ -38,12 +38,14 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
                 continue;
             }
             let honest = postcard::to_stdvec(&packet).expect("a packet can be written");
-            // A lost packet would soon end the view, so it is mangled again until it decodes.
+            // A lost packet would soon end the view, so it is mangled again until it decodes, nearly always.
             let lie = (0..8).find_map(|_| {
                 let mut bytes = honest.clone();
                 mangle(rng, &mut bytes, &previous);
                 tally.inputs += 1;
-                postcard::from_bytes::<Packet>(&bytes).ok()
+                postcard::from_bytes::<Packet>(&bytes)
+                    .ok()
+                    .filter(|lie| lie.is_legible() || rng.u8(..50) == 0)
             });
             tally.accepted += u64::from(lie.is_some());
             cluster.deliver(from, to, lie.unwrap_or(packet));
