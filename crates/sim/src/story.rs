@@ -187,6 +187,8 @@ pub struct Txn {
     /// Values are padded to this size.
     bytes: usize,
     seen: BTreeMap<ObjectId, i64>,
+    /// By all its runs.
+    pub revealed: Vec<i64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -195,6 +197,8 @@ enum Action {
     Add(ObjectId, i64),
     Set(ObjectId, i64),
     Work(Duration),
+    Compare(ObjectId, ObjectId),
+    Reveal(ObjectId),
 }
 
 pub fn txn() -> Txn {
@@ -218,6 +222,16 @@ impl Txn {
     /// Writes without reading. Setting an object to 0 deletes it.
     pub fn set(self, name: &str, value: i64) -> Txn {
         self.then(Action::Set(named(name), value))
+    }
+
+    /// Panics unless it found the same in both, which it has read. That checks runs that are thrown away too.
+    pub fn find_equal(self, one: &str, other: &str) -> Txn {
+        self.then(Action::Compare(named(one), named(other)))
+    }
+
+    /// Waits until what it has read is confirmed, and then shows the outside world what it found in the object.
+    pub fn reveal(self, name: &str) -> Txn {
+        self.then(Action::Reveal(named(name)))
     }
 
     pub fn work(self, span: Duration) -> Txn {
@@ -256,7 +270,7 @@ impl Body for Txn {
         let want = |action: &Action| match *action {
             Action::Read(object) => Some(Want { object, mode: Mode::Read }),
             Action::Add(object, _) | Action::Set(object, _) => Some(Want { object, mode: Mode::Write }),
-            Action::Work(_) => None,
+            Action::Work(_) | Action::Compare(..) | Action::Reveal(_) => None,
         };
         declaring.iter().filter_map(want).collect()
     }
@@ -272,6 +286,13 @@ impl Body for Txn {
                 }
                 Action::Set(object, value) => _ = writes.insert(object, value),
                 Action::Work(span) => tx.work(span),
+                Action::Reveal(object) => {
+                    tx.confirm()?;
+                    self.revealed.push(self.seen[&object]);
+                }
+                Action::Compare(one, other) => {
+                    assert_eq!(self.seen[&one], self.seen[&other], "a body sees an inconsistent state")
+                }
             }
         }
         for (object, number) in writes {
