@@ -47,6 +47,10 @@ impl Batch {
         std::mem::replace(self, Batch { packed, ..Batch::default() })
     }
 
+    pub fn packed_mut(&mut self) -> &mut Vec<u8> {
+        &mut self.packed
+    }
+
     pub fn read(self) -> Reader {
         Reader { packed: self.packed, read: 0, whole: self.whole.into_iter().peekable(), is_garbled: false }
     }

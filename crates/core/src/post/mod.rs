@@ -60,6 +60,12 @@ impl Packet {
         !reader.is_garbled
     }
 
+    /// Its packed messages, if it has any, for a fuzzer to mangle.
+    pub fn packed_mut(&mut self) -> Option<&mut Vec<u8>> {
+        let Body::Data { messages, .. } = &mut self.body else { return None };
+        Some(Arc::make_mut(messages).packed_mut()).filter(|packed| !packed.is_empty())
+    }
+
     pub fn lane(&self) -> Lane {
         match self.body {
             Body::Control(_) => Lane::Control,

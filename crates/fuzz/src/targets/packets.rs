@@ -37,19 +37,26 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
                 cluster.deliver(from, to, packet);
                 continue;
             }
-            let honest = postcard::to_stdvec(&packet).expect("a packet can be written");
             // A lost packet would soon end the view, so it is mangled again until it decodes, nearly always.
             let lie = (0..8).find_map(|_| {
-                let mut bytes = honest.clone();
-                mangle(rng, &mut bytes, &previous);
                 tally.inputs += 1;
-                postcard::from_bytes::<Packet>(&bytes)
-                    .ok()
-                    .filter(|lie| lie.is_legible() || rng.u8(..50) == 0)
+                distort(rng, &packet, &previous).filter(|lie| lie.is_legible() || rng.u8(..50) == 0)
             });
             tally.accepted += u64::from(lie.is_some());
+            previous = postcard::to_stdvec(&packet).expect("a packet can be written");
             cluster.deliver(from, to, lie.unwrap_or(packet));
-            previous = honest;
         }
     }
+}
+
+/// Packed messages are preceded by their length, so from outside hardly a number in them could be made huge.
+fn distort(rng: &mut Rng, honest: &Packet, other: &[u8]) -> Option<Packet> {
+    let mut lie = honest.clone();
+    if let Some(packed) = lie.packed_mut().filter(|_| rng.u8(..4) > 0) {
+        mangle(rng, packed, other);
+        return Some(lie);
+    }
+    let mut bytes = postcard::to_stdvec(honest).expect("a packet can be written");
+    mangle(rng, &mut bytes, other);
+    postcard::from_bytes(&bytes).ok()
 }
