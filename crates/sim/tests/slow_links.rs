@@ -1,7 +1,7 @@
 //! A minority whose links turn very slow, but never fall silent. The majority must not wait for it.
 
 use harbor_core::NodeId;
-use harbor_sim::{Setup, Story, ms, txn};
+use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
 use std::time::Duration;
 
 /// The longest that a quick node waits for a commit, while all nodes contend for a few objects.
@@ -106,4 +106,59 @@ fn a_minority_that_stays_slow_costs_one_view_and_soon_holds_nobody_up_for_long()
     let wait = longest_wait(&mut story, &slow, ms(30_000));
     assert!(wait < BEARABLE, "{wait:?}");
     assert_eq!(story.view().id.0, view.0 + 1);
+}
+
+#[test]
+fn k_falls_if_no_round_could_be_durable_without_a_slow_member() {
+    let mut story = Story::with(Setup::new(9).spread(3, 1).with(|settings| settings.cell_size = Some(9)));
+    let (slow, hub) = (story.plain_members()[..4].to_vec(), story.view().cells[0].hub);
+    slow.iter().for_each(|&id| story.slow(id, ms(150)));
+    story.run_for(ms(3000));
+    let ledger = story.commit(hub, txn().add("berth", 1)).trace.ledger;
+    assert!(ledger < ms(100), "{ledger:?}");
+}
+
+/// Reads and writes a few keys, most of which many others want too.
+fn contended(rng: &mut fastrand::Rng) -> Txn {
+    let reads = rng.usize(0..4);
+    (0..reads + rng.usize(usize::from(reads == 0)..3)).fold(txn(), |body, step| {
+        let keys = [0..3, 3..40, 3..40, 40..10_000][rng.usize(0..4)].clone();
+        let key = format!("key {}", rng.u32(keys));
+        if step < reads { body.read(&key) } else { body.add(&key, 1) }
+    })
+}
+
+#[test]
+fn slow_members_with_many_clients_do_not_jam_the_lines() {
+    for cell_size in [9, 3] {
+        let setup = Setup::new(9).spread(3, 1).with(|settings| settings.cell_size = Some(cell_size));
+        let mut story = Story::with(Setup { thorough: false, ..setup });
+        let (nodes, mut rng) = (story.nodes(), fastrand::Rng::with_seed(1));
+        let mut slow = nodes.clone();
+        slow.sort_by_key(|&id| story.roles(id).len());
+        slow.truncate(4);
+        // Each of 800 clients looks every 20 ms whether it has had its answer, and then asks again.
+        let (mut clients, mut tickets) = ([None; 800], Vec::new());
+        for step in 0..1000 {
+            if step == 50 {
+                slow.iter().for_each(|&id| story.slow(id, ms(155)));
+            }
+            for (number, open) in clients.iter_mut().enumerate() {
+                if open.is_none_or(|ticket| story.outcome(ticket).is_some()) {
+                    tickets.push(*open.insert(story.submit(nodes[number % 9], contended(&mut rng))));
+                }
+            }
+            story.run_for(ms(20));
+        }
+        for ticket in tickets {
+            let ended = story.wait_for(ticket);
+            let wait = ended.ended_at - ended.submitted_at;
+            assert!(wait < ms(10_000), "{wait:?} in cells of {cell_size}");
+            assert!(ended.outcome == Outcome::Committed || slow.contains(&ended.node));
+        }
+
+        slow.iter().for_each(|&id| story.slow(id, Duration::ZERO));
+        story.run_for(ms(2000));
+        slow.iter().for_each(|&id| _ = story.commit(id, txn().add("key 0", 1)));
+    }
 }

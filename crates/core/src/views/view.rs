@@ -36,7 +36,7 @@ pub enum Reason {
     ColdStart,
     /// A role holder fell silent, restarted, or stepped down.
     HolderLost,
-    /// Fewer than k + f members answered.
+    /// Fewer than k + f members answered, or answered quickly.
     TooFewForK,
     /// Role holders lost touch with each other, or the ledger stood still.
     Complaints,

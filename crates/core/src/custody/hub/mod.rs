@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`shelf`] | the objects that are here, and each one's line |
 //! | [`lobby`] | requests that wait for room in the window of those under way |
+//! | [`curfew`] | when to refuse members on slow links, whose turns jam the lines |
 //! | [`turns`] | each request, from when it is let in until its record is accepted |
 //! | [`leaps`] | which relays from other cells may be trusted |
 //! | [`roster`] | the members: sessions, outcomes, and who has fallen silent |
@@ -12,6 +13,7 @@
 //! | [`eviction`] | which idle objects to send home |
 //! | [`freight`] | how many bytes of objects are on their way over each link |
 
+mod curfew;
 mod doorstep;
 mod eviction;
 mod freight;
@@ -25,6 +27,7 @@ mod shelf;
 mod turns;
 
 use super::{Parcel, Request, ToHub, ToMember};
+use crate::client::Failure;
 use crate::directory::{
     self, Admission, CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Ticket, Tree, Up,
 };
@@ -34,6 +37,7 @@ use crate::ledger::Ledger;
 use crate::planted::Bug;
 use crate::views::View;
 use crate::{NodeId, ObjectId, Round, Time};
+use curfew::Curfew;
 use doorstep::Doorstep;
 use eviction::Eviction;
 use freight::Mesh;
@@ -52,6 +56,7 @@ pub(crate) struct Hub {
     pub gate: Gate,
     shelf: Shelf,
     lobby: Lobby,
+    curfew: Curfew,
     turns: Turns,
     roster: Roster,
     rounds: Rounds,
@@ -70,6 +75,7 @@ impl Hub {
             gate: Gate::new(io, view, Level::Hub),
             shelf: Shelf::new(Mesh::new(view.clone()), cell),
             lobby: Lobby::new(view.cells.len()),
+            curfew: Curfew::default(),
             turns: Turns::new(Leaps::new(view.clone(), cell)),
             roster: Roster::new(&view.cells[usize::from(cell)].members),
             rounds: Rounds::new(view.clone(), cell, first_round),
@@ -119,7 +125,7 @@ impl Hub {
                 }
             }
             ToHub::Slow { round_trip_us } => {
-                self.roster.set_lag(seat, Duration::from_micros(round_trip_us.into()))
+                self.roster.set_lag(io, seat, Duration::from_micros(round_trip_us.into()))
             }
             _ => {}
         }
@@ -207,6 +213,10 @@ impl Hub {
         if !request.wants.is_sorted_by(|a, b| a.object < b.object) {
             return self.fence(io, seat);
         }
+        if self.roster.is_slow(seat) && self.curfew.bars(io, seat, &request) {
+            io.reached("hub: a slow member is under curfew");
+            return io.send(self.roster.id(seat), ToMember::Refused(request.ask, Failure::Overloaded));
+        }
         // Others wait for a ward, and its guards end if the news of its last turn gets ahead of this request.
         if request.pins || request.guarded || self.lobby.has_nobody_ahead(io) {
             self.let_in(io, seat, request);
@@ -231,7 +241,7 @@ impl Hub {
             lag_us: self.roster.lag_us(seat),
             pin: request.pins.then(|| self.roster.pin(io.now, seat, request.ask.txn, ticket)),
         });
-        self.turns.open(ticket.number, seat, request);
+        self.turns.open(io.now, ticket.number, seat, request);
         match self.gate.arrive(io, climbing, |claim| self.shelf.covers(claim)) {
             Some(decision) => self.carry_out(io, decision),
             None => self.lobby.leave(ticket.number),

@@ -21,7 +21,7 @@ impl Hub {
             Some(grant) => match self.turns.granted(grant, seat) {
                 Some(turn) => {
                     let held = Duration::from_micros(report.held_us);
-                    self.roster.note_lag(seat, (io.now - turn.granted).saturating_sub(held));
+                    self.roster.note_lag(io, seat, (io.now - turn.granted).saturating_sub(held));
                     report.written().all(|object| turn.mode_of(object) == Some(Mode::Write))
                 }
                 None => {
@@ -70,6 +70,8 @@ impl Hub {
         let (turn, report) = self.turns.close(number, &mut self.roster);
         self.lobby.leave(number);
         let (passed, body_us) = report.as_ref().map_or((0, 0), |report| (report.passed, report.body_us));
+        let own = turn.slowness() + Duration::from_micros(body_us.into());
+        self.curfew.note_wait(io, (io.now - turn.admitted).saturating_sub(own));
         let record = report.and_then(|report| report.record);
         let committed = record.is_some();
         if let Some(record) = record {

@@ -15,6 +15,8 @@ use std::time::Duration;
 /// A member that was fenced for silence gets twice as long the next time, or a slow link would never get a
 /// turn. That is forgotten after this many turn deadlines without a fencing.
 const FORGIVE_AFTER: u32 = 100;
+/// A member is slow once all its round trips have been long for so many turn deadlines.
+const STEADY: u32 = 4;
 const MAX_DOUBLINGS: u32 = 5;
 
 /// A member's place in the roster.
@@ -45,6 +47,9 @@ struct Member {
     last_silence: Time,
     /// The last two round trips from a grant to its report, less the time for which the member held the turn.
     lags: [Duration; 2],
+    /// Since when every round trip has been long, and whether that has lasted.
+    lagging_since: Option<Time>,
+    is_slow: bool,
 }
 
 #[derive(Default)]
@@ -156,9 +161,16 @@ impl Roster {
         self.at_mut(seat).debts.turns -= 1;
     }
 
-    pub fn note_lag(&mut self, seat: Seat, lag: Duration) {
-        let lags = &mut self.at_mut(seat).lags;
-        *lags = [lag, lags[0]];
+    pub fn note_lag(&mut self, io: &Io, seat: Seat, lag: Duration) {
+        let (member, deadline) = (self.at_mut(seat), io.settings.timing.turn_deadline);
+        member.lags = [lag, member.lags[0]];
+        member.lagging_since = (lag > deadline / 2).then(|| member.lagging_since.unwrap_or(io.now));
+        member.is_slow = member.lagging_since.is_some_and(|since| io.now - since >= deadline * STEADY);
+    }
+
+    /// A stall makes many round trips long at once, and is not enough.
+    pub fn is_slow(&self, seat: Seat) -> bool {
+        self.at(seat).is_slow
     }
 
     /// One slow round trip is chance.
@@ -168,7 +180,8 @@ impl Roster {
     }
 
     /// The member has found its link slow when it attached. That is known before any turn could show it.
-    pub fn set_lag(&mut self, seat: Seat, lag: Duration) {
+    pub fn set_lag(&mut self, io: &Io, seat: Seat, lag: Duration) {
+        self.note_lag(io, seat, lag);
         self.at_mut(seat).lags = [lag; 2];
     }
 

@@ -163,6 +163,8 @@ impl Dealing {
             Some(Reason::Complaints)
         } else if self.has_a_slow_holder(cx, deal, watch) {
             Some(Reason::HolderSlow)
+        } else if deal.k > 1 && self.count_quick(cx, members, watch) < deal.k + (members.len() - 1) / 2 {
+            Some(Reason::TooFewForK)
         } else if self.membership_is_due(cx, state, watch) {
             Some(Reason::Membership)
         } else {
@@ -170,13 +172,22 @@ impl Dealing {
         }
     }
 
-    /// A leader that lags itself leaves this to its heir. In a retreat or a partition, there may be no quicker node.
     fn has_a_slow_holder(&self, cx: &Context, deal: &Deal, watch: &Watch) -> bool {
-        let span = 2 * self.patience(cx.pace);
-        !watch.lag_of(cx.io.me).exceeds(cx.pace.lag, Duration::ZERO)
+        deal.holders.keys().any(|&holder| self.is_slow(cx, holder, watch))
+    }
+
+    /// If a round cannot be durable without a slow member, every commit is as slow.
+    fn count_quick(&self, cx: &Context, members: &[Member], watch: &Watch) -> usize {
+        let is_up = |member: &Member| watch.peers.get(&member.id).is_some_and(Peer::is_up);
+        members.iter().filter(|member| is_up(member) && !self.is_slow(cx, member.id, watch)).count()
+    }
+
+    /// A leader that lags itself leaves this to its heir. In a retreat or a partition, there may be no quicker node.
+    fn is_slow(&self, cx: &Context, node: NodeId, watch: &Watch) -> bool {
+        watch.lag_of(node).exceeds(cx.pace.lag, 2 * self.patience(cx.pace))
+            && !watch.lag_of(cx.io.me).exceeds(cx.pace.lag, Duration::ZERO)
             && !self.retreat.is_on()
             && self.chart.is_clear()
-            && deal.holders.keys().any(|&holder| watch.lag_of(holder).exceeds(cx.pace.lag, span))
     }
 
     /// Nodes that are added together should join in one view, so the first to be ready wait a little.

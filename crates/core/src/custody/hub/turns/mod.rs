@@ -2,6 +2,7 @@
 
 mod relays;
 
+use super::curfew;
 use super::freight::Window;
 use super::leaps::{Era, Leap, Leaps};
 use super::roster::{Roster, Seat};
@@ -60,7 +61,8 @@ pub(super) struct Turn {
     bytes: usize,
     deadline: Option<Time>,
     hot: bool,
-    admitted: Time,
+    opened: Time,
+    pub admitted: Time,
     pub granted: Time,
     /// What its member's link adds to its deadline.
     slowness_us: u32,
@@ -93,6 +95,19 @@ impl Turn {
         self.after.is_empty() && self.awaited.is_empty()
     }
 
+    /// What its member's link added to its deadline.
+    pub fn slowness(&self) -> Duration {
+        Duration::from_micros(self.slowness_us.into())
+    }
+
+    fn refusal(&self, io: &mut Io, roster: &Roster) -> Option<Failure> {
+        if roster.is_slow(self.seat) && curfew::is_too_late(io, &self.request, self.opened, self.admitted) {
+            io.reached("hub: a slow member's turn has waited too long");
+            return Some(Failure::Overloaded);
+        }
+        (self.bytes > MAX_READ_BYTES).then_some(Failure::TooLarge)
+    }
+
     fn is_out(&self) -> bool {
         matches!(self.stage, Stage::Granted | Stage::Reported(_))
     }
@@ -117,7 +132,7 @@ impl Turns {
         }
     }
 
-    pub fn open(&mut self, number: u64, seat: Seat, request: Request) {
+    pub fn open(&mut self, now: Time, number: u64, seat: Seat, request: Request) {
         let turn = Turn {
             seat,
             request,
@@ -134,6 +149,7 @@ impl Turns {
             bytes: 0,
             deadline: None,
             hot: false,
+            opened: now,
             admitted: Time(0),
             granted: Time(0),
             slowness_us: 0,
@@ -229,8 +245,8 @@ impl Turns {
         turn.request.wants.iter().for_each(|want| shelf.warm_value(want.object));
         turn.bytes = turn.request.wants.iter().map(|want| shelf.size(want.object)).sum();
         let window = self.windows.entry(turn.seat).or_default();
-        if turn.bytes > MAX_READ_BYTES {
-            io.send(roster.id(turn.seat), ToMember::Refused(turn.request.ask, Failure::TooLarge));
+        if let Some(failure) = turn.refusal(io, roster) {
+            io.send(roster.id(turn.seat), ToMember::Refused(turn.request.ask, failure));
             self.drop_turn(io, number, roster);
         } else if window.has_room() || turn.bytes <= LIGHT_BYTES {
             window.fill(turn.bytes);
