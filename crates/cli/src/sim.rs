@@ -4,7 +4,7 @@ use crate::changes::{SettingFlags, WorkloadFlags, departures};
 use anyhow::{Context, bail, ensure};
 use harbor_sim::Setup;
 use harbor_sim::experiment::{self, Progress};
-use harbor_sim::random::{Campaign, Failed, Passed};
+use harbor_sim::random::{Campaign, Failed, Passed, Skew};
 use harbor_workload::{Report, Workload};
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use rayon::prelude::*;
@@ -19,6 +19,9 @@ pub struct Args {
     /// Half-open [default: 1..2 with a file, 0..1000 without]
     #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
     seeds: Option<Range<u64>>,
+    /// Skew the random faults to long, overlapping partial partitions
+    #[arg(long, conflicts_with = "file")]
+    long_partitions: bool,
     /// Also write the report here. Several seeds of a file give a list of reports
     #[arg(long, value_name = "OUT")]
     json: Option<PathBuf>,
@@ -85,7 +88,8 @@ fn run_random(args: &Args) -> anyhow::Result<()> {
         }
         bar.inc(1);
     };
-    let campaign = Campaign::run(seeds.clone(), |setup| args.adjust(setup), watch);
+    let skew = if args.long_partitions { Skew::Partitions } else { Skew::None };
+    let campaign = Campaign::run(seeds.clone(), skew, |setup| args.adjust(setup), watch);
     bar.finish_and_clear();
     print!("{campaign}");
     args.write_json(&campaign)?;

@@ -2,18 +2,18 @@
 //! Run with `--nocapture` to see which seed caught it, and how.
 
 use harbor_core::planted::Bug;
-use harbor_sim::random;
+use harbor_sim::random::{self, Skew};
 use rayon::prelude::*;
 
 /// Far more than any bug needs, so that a change that shuffles the seeds' fates does not fail the test.
 const MOST_SEEDS: u64 = 20_000;
 
 fn is_caught(bug: Bug) {
-    let hunt = |seed| random::run(seed, |setup| setup.settings.planted = Some(bug)).err();
+    let hunt = |seed| random::run(seed, Skew::None, |setup| setup.settings.planted = Some(bug)).err();
     let failed = (0..MOST_SEEDS).par_bridge().find_map_any(hunt);
     let failed = failed.unwrap_or_else(|| panic!("{MOST_SEEDS} seeds did not catch {bug:?}"));
     println!("{bug:?}: {failed}");
-    assert!(random::run(failed.seed, |_| {}).is_ok(), "seed {} fails without {bug:?} too", failed.seed);
+    assert!(random::run(failed.seed, Skew::None, |_| {}).is_ok(), "seed {} fails without {bug:?} too", failed.seed);
 }
 
 macro_rules! caught {

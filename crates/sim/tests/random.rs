@@ -1,14 +1,14 @@
 //! Random clusters, traffic and faults. `harbor sim --seeds A..B` runs the same, and any number of them.
 
-use harbor_sim::random::{self, Campaign};
+use harbor_sim::random::{self, Campaign, Skew};
 
 #[test]
 fn one_seed_gives_one_run() {
     let mut fingerprints = std::collections::BTreeSet::new();
     for seed in 0..30 {
-        let first = random::run(seed, |_| {});
+        let first = random::run(seed, Skew::None, |_| {});
         // Another thread has other addresses, and other keys for any randomly seeded hash table.
-        let second = std::thread::spawn(move || random::run(seed, |_| {})).join().unwrap();
+        let second = std::thread::spawn(move || random::run(seed, Skew::None, |_| {})).join().unwrap();
         assert_eq!(first, second);
         fingerprints.insert(first.unwrap_or_else(|failed| panic!("{failed}")).fingerprint);
     }
@@ -17,9 +17,19 @@ fn one_seed_gives_one_run() {
 
 #[test]
 fn every_promise_holds_under_random_faults() {
+    all_pass(2000, Skew::None);
+}
+
+#[test]
+fn every_promise_holds_under_long_partial_partitions() {
+    all_pass(400, Skew::Partitions);
+}
+
+/// Outside CI, a machine of under 16 cores runs its share of the seeds.
+fn all_pass(most: u64, skew: Skew) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
-    let seeds = if std::env::var_os("CI").is_some() { 2000 } else { (125 * cores).min(2000) };
-    let campaign = Campaign::run(0..seeds, |_| {}, |_| {});
+    let seeds = if std::env::var_os("CI").is_some() { most } else { most * cores.min(16) / 16 };
+    let campaign = Campaign::run(0..seeds, skew, |_| {}, |_| {});
     println!("{campaign}");
     assert!(campaign.failed.is_empty(), "{} of {seeds} seeds failed", campaign.failed.len());
 }

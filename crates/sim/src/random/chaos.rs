@@ -4,7 +4,7 @@
 
 use super::dice::Dice;
 use super::membership::{Membership, Nodes};
-use super::plan::Severity;
+use super::plan::{Severity, Skew};
 use super::stranded::Stranded;
 use crate::{Body, CutId, DiskTrouble, Files, Setup, World, ms};
 use fastrand::Rng;
@@ -17,6 +17,7 @@ use std::time::Duration;
 pub(super) struct Chaos {
     rng: Rng,
     severity: Severity,
+    skew: Skew,
     timing: Timing,
     pub kinds: Vec<Kind>,
     evicts: bool,
@@ -90,7 +91,7 @@ impl Kind {
 }
 
 impl Chaos {
-    pub fn new(setup: &Setup, severity: Severity, mut rng: Rng) -> Chaos {
+    pub fn new(setup: &Setup, severity: Severity, skew: Skew, mut rng: Rng) -> Chaos {
         let evicts = setup.settings.evict_after.is_some();
         let allowed: Vec<_> = match severity {
             // An eviction that nobody asked for could shrink the budget under faults that it allowed.
@@ -100,10 +101,16 @@ impl Chaos {
             Severity::Rough => Kind::ALL.into(),
         };
         let count = rng.scale(1..=allowed.len() as u64) as usize;
+        let mut kinds = rng.some(&allowed, count);
+        if skew == Skew::Partitions {
+            kinds.truncate(1);
+            kinds.extend([Kind::Partial; 5].into_iter().chain([Kind::OneWay, Kind::BrokenLink]));
+        }
         Chaos {
-            kinds: rng.some(&allowed, count),
+            kinds,
             rng,
             severity,
+            skew,
             evicts,
             timing: setup.settings.timing.clone(),
             membership: Membership::new(setup.settings.members.iter().map(|member| member.id).collect()),
@@ -174,10 +181,7 @@ impl Chaos {
     fn inflict(&mut self, world: &mut World<impl Body>, kind: Kind, nodes: Vec<NodeId>) {
         self.touched.extend(&nodes);
         self.emptied.extend(nodes.iter().filter(|_| kind.loses_data()));
-        let longest =
-            if self.rng.one_in(10) { 2 * self.timing.give_up_after } else { 5 * self.timing.suspect_after };
-        let shortest = if self.rng.bool() { self.timing.suspect_after } else { ms(1) };
-        let lasts = self.rng.span(shortest..=longest);
+        let lasts = self.draw_length(kind);
         let undo = match kind {
             Kind::Isolate | Kind::OneWay | Kind::Partial => {
                 Some(Undo::Mend(self.partition(world, kind, &nodes, lasts)))
@@ -199,6 +203,16 @@ impl Chaos {
         } else {
             self.active.push(Active { until, nodes, undo });
         }
+    }
+
+    fn draw_length(&mut self, kind: Kind) -> Duration {
+        let Timing { give_up_after, suspect_after, .. } = self.timing;
+        if self.skew == Skew::Partitions && matches!(kind, Kind::Partial | Kind::OneWay) {
+            return self.rng.span(give_up_after / 2..=2 * give_up_after);
+        }
+        let longest = if self.rng.one_in(10) { 2 * give_up_after } else { 5 * suspect_after };
+        let shortest = if self.rng.bool() { suspect_after } else { ms(1) };
+        self.rng.span(shortest..=longest)
     }
 
     fn inflict_on(&mut self, world: &mut World<impl Body>, kind: Kind, id: NodeId) -> Option<Undo> {

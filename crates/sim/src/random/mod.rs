@@ -21,7 +21,7 @@ mod traffic;
 mod trial;
 
 pub use chaos::Kind;
-pub use plan::Severity;
+pub use plan::{Severity, Skew};
 
 use crate::Setup;
 use rayon::prelude::*;
@@ -50,6 +50,7 @@ pub struct Passed {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Failed {
     pub seed: u64,
+    pub skew: Skew,
     /// The place in the source that noticed.
     pub place: String,
     pub message: String,
@@ -73,16 +74,16 @@ pub struct Campaign {
 }
 
 /// Runs one seed. `adjust` may change what was drawn, to plant a bug or to ask for a trace.
-pub fn run(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Result<Passed, Failed> {
+pub fn run(seed: u64, skew: Skew, adjust: impl FnOnce(&mut Setup)) -> Result<Passed, Failed> {
     let adjust = |setup: &mut Setup| {
         adjust(setup);
         // A trace ends with the panic's backtrace.
         QUIET.set(!setup.trace);
     };
     let mut trial = None;
-    catch_panic(|| trial.insert(Trial::new(seed, adjust)).run()).map_err(|(place, message)| {
+    catch_panic(|| trial.insert(Trial::new(seed, skew, adjust)).run()).map_err(|(place, message)| {
         let circumstances = trial.map_or("at the start".to_owned(), |trial| trial.describe());
-        Failed { seed, place, message, circumstances }
+        Failed { seed, skew, place, message, circumstances }
     })
 }
 
@@ -90,12 +91,13 @@ impl Campaign {
     /// Runs these seeds on all of rayon's threads, and shows each result to `watch` as it comes.
     pub fn run(
         seeds: Range<u64>,
+        skew: Skew,
         adjust: impl Fn(&mut Setup) + Sync,
         watch: impl Fn(&Result<Passed, Failed>) + Sync,
     ) -> Campaign {
         let campaign = Mutex::new(Campaign::default());
         seeds.par_bridge().for_each(|seed| {
-            let result = run(seed, &adjust);
+            let result = run(seed, skew, &adjust);
             watch(&result);
             campaign.lock().expect("adding never panics").add(result);
         });
@@ -153,9 +155,10 @@ impl fmt::Display for Campaign {
 
 impl fmt::Display for Failed {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Failed { seed, place, message, circumstances } = self;
+        let Failed { seed, skew, place, message, circumstances } = self;
         writeln!(f, "seed {seed} failed {circumstances}\n{place}: {}", message.trim_end())?;
-        write!(f, "To see every step: harbor sim --seeds {seed}..{} --trace", seed + 1)
+        let flag = if *skew == Skew::Partitions { " --long-partitions" } else { "" };
+        write!(f, "To see every step: harbor sim --seeds {seed}..{}{flag} --trace", seed + 1)
     }
 }
 

@@ -21,7 +21,16 @@ pub enum Severity {
     Beyond,
 }
 
-pub(super) fn draw(seed: u64, rng: &mut Rng) -> (Setup, Severity) {
+/// Which faults a campaign favours. A seed names a run only together with this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub enum Skew {
+    None,
+    /// Partial partitions that overlap, and last about as long as a node waits before it refuses. A majority
+    /// always stays, so every refusal is judged.
+    Partitions,
+}
+
+pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     let nodes = match rng.u32(..1000) {
         0 => 600,
         1..100 => rng.usize(21..=60),
@@ -29,7 +38,10 @@ pub(super) fn draw(seed: u64, rng: &mut Rng) -> (Setup, Severity) {
         350..930 => rng.usize(3..=7),
         _ => rng.usize(1..=2),
     };
+    // Fewer cannot spare two nodes, and so not two cuts at once.
+    let nodes = if skew == Skew::Partitions { nodes.clamp(5, 60) } else { nodes };
     let severity = match rng.u32(..100) {
+        _ if skew == Skew::Partitions => Severity::Minority,
         0..10 => Severity::Calm,
         10..50 => Severity::Minority,
         50..54 if nodes > 1 => Severity::Beyond,
@@ -54,7 +66,7 @@ pub(super) fn draw(seed: u64, rng: &mut Rng) -> (Setup, Severity) {
         settings.scheduler =
             rng.pick(&[Scheduler::Fifo, Scheduler::Naive, Scheduler::Backoff, Scheduler::Window]);
     }
-    if severity == Severity::Minority && rng.one_in(12) {
+    if severity == Severity::Minority && skew == Skew::None && rng.one_in(12) {
         settings.evict_after = Some(settings.timing.suspect_after * rng.u32(3..10));
     }
     if seed.is_multiple_of(3) {

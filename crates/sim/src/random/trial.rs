@@ -4,7 +4,7 @@ use super::Passed;
 use super::chaos::Chaos;
 use super::dice::Dice;
 use super::judge::Judge;
-use super::plan::{self, Severity};
+use super::plan::{self, Severity, Skew};
 use super::snapshots::Snapshots;
 use super::traffic::Traffic;
 use crate::clients::{Clients, Job};
@@ -39,12 +39,12 @@ enum Lookout {
 }
 
 impl Trial {
-    pub fn new(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Trial {
+    pub fn new(seed: u64, skew: Skew, adjust: impl FnOnce(&mut Setup)) -> Trial {
         let mut rng = Rng::with_seed(crate::object_id(seed).0);
-        let (mut setup, severity) = plan::draw(seed, &mut rng);
+        let (mut setup, severity) = plan::draw(seed, skew, &mut rng);
         adjust(&mut setup);
         let traffic = Traffic::draw(&setup, rng.fork());
-        let chaos = Chaos::new(&setup, severity, rng.fork());
+        let chaos = Chaos::new(&setup, severity, skew, rng.fork());
         if setup.trace {
             eprintln!("{severity:?} {:?}\n{setup:?}\n{:?}", chaos.kinds, traffic.workload);
         }
