@@ -13,7 +13,11 @@ fn is_caught(bug: Bug) {
     let failed = (0..MOST_SEEDS).par_bridge().find_map_any(hunt);
     let failed = failed.unwrap_or_else(|| panic!("{MOST_SEEDS} seeds did not catch {bug:?}"));
     println!("{bug:?}: {failed}");
-    assert!(random::run(failed.seed, Skew::None, |_| {}).is_ok(), "seed {} fails without {bug:?} too", failed.seed);
+    assert!(
+        random::run(failed.seed, Skew::None, |_| {}).is_ok(),
+        "seed {} fails without {bug:?} too",
+        failed.seed
+    );
 }
 
 macro_rules! caught {

@@ -185,7 +185,7 @@ impl Keeper {
         if let Some((link, cut)) = self.link.as_ref().zip(self.cut.as_ref()) {
             self.supplier.tick(io, link.hub, &cut.history, &self.store);
         }
-        self.audit(io).min(self.scrub(io)).min(self.speak(io, replicas))
+        self.audit(io).min(self.scrub(io)).min(self.store.shrink(io)).min(self.speak(io, replicas))
     }
 
     /// Recovery and mending have more urgent uses for the disk.

@@ -130,3 +130,22 @@ fn a_restarted_member_vouches_for_nothing_that_it_has_not_read_back() {
     power_cycle(&mut story);
     expect_filled(&mut story, 1000);
 }
+
+/// Members that share a disk would otherwise stall it, by all removing many files in the same round.
+#[test]
+fn space_is_given_back_a_segment_at_a_time() {
+    let mut story = Story::with(small_log(Setup::new(3)).with(|settings| settings.timing.round_pace = ms(5)));
+    let (hub, member) = story.hub_and_member();
+    let ships: Vec<_> = (0..100).map(|number| format!("ship{number}")).collect();
+    ships.iter().for_each(|ship| _ = story.commit(hub, txn().set(ship, 1).padded_to(20_000)));
+    let full = status(&story, member).disk_bytes;
+    story.submit(hub, ships.iter().fold(txn(), |txn, ship| txn.set(ship, 0)));
+    let mut sizes = vec![full];
+    for _ in 0..30_000 {
+        story.run_for(ms(1));
+        sizes.push(status(&story, member).disk_bytes);
+    }
+    let largest_step = sizes.windows(2).map(|pair| pair[0].saturating_sub(pair[1])).max().unwrap();
+    assert!(largest_step < full / 20, "{largest_step} of {full} bytes went at once");
+    assert!(sizes[sizes.len() - 1] < full / 4);
+}

@@ -12,7 +12,7 @@ use super::history::{History, Horizon, Progress, Span, Tag};
 use crate::disk::{ALIGN, File, Op, OpId};
 use crate::io::Io;
 use crate::planted::Bug;
-use crate::{Effect, Round};
+use crate::{Effect, Round, Time};
 use intake::Intake;
 use record::{Entry, Key, Label, Listing, OtherVersion};
 use scrub::Scrub;
@@ -235,6 +235,11 @@ impl Store {
             self.trim(io);
         }
         keys
+    }
+
+    /// Gives back the space that the log no longer needs. Returns when to call again.
+    pub fn shrink(&mut self, io: &mut Io) -> Time {
+        self.segments.tick(io)
     }
 
     pub fn forget_damaged(&mut self, io: &mut Io, damaged: &BTreeSet<Key>) {

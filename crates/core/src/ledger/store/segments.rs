@@ -1,10 +1,13 @@
 //! The files that hold records: which to write next, and which to reuse or remove.
 //!
 //! Overwriting a file is about twice as fast as growing one, so segments are allocated ahead and recycled.
+//! Removing one can hold up the whole disk while its blocks are discarded, so a surplus goes slowly.
 
-use crate::disk::{File, Op};
+use crate::Time;
+use crate::disk::{ALIGN, File, Op};
 use crate::io::Io;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Segments {
@@ -14,6 +17,8 @@ pub(super) struct Segments {
     /// How full the current segment gets before the next is made ready. All members fill theirs in step, so
     /// this is random: those that share a disk would otherwise all write their zeros at the same moment.
     prepare_at: Option<u64>,
+    /// When the next surplus segment is due to go.
+    remove_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -79,16 +84,39 @@ impl Segments {
         }
     }
 
-    /// Removes free segments that are oversized, or more than the log is likely to fill again soon.
+    /// Call it when segments may have become free. Oversized ones go at once, and a surplus by [`Segments::tick`].
     pub fn shed(&mut self, io: &mut Io) {
-        let free = self.free();
-        let spare = ((self.files.len() - free.len()) / 2).max(3);
-        for (index, segment) in free.into_iter().rev().enumerate() {
-            if index >= spare || self.file(segment).len > 2 * io.settings.limits.segment_bytes {
-                self.files.remove(&segment);
-                io.disk(File::Segment(segment), Op::Remove);
+        for segment in self.free() {
+            if self.file(segment).len > 2 * io.settings.limits.segment_bytes {
+                self.remove(io, segment);
             }
         }
+        if self.remove_at.is_none() && self.surplus().is_some() {
+            self.remove_at = Some(io.now + removal_pause(io));
+        }
+    }
+
+    /// Removes one segment, if it is time and the log has not grown back into it. Returns when to call again.
+    pub fn tick(&mut self, io: &mut Io) -> Time {
+        if self.remove_at.take_if(|&mut at| at <= io.now).is_some()
+            && let Some(segment) = self.surplus()
+        {
+            self.remove(io, segment);
+            self.shed(io);
+        }
+        self.remove_at.unwrap_or(Time::NEVER)
+    }
+
+    /// The oldest free segment, if more are free than the log is likely to fill again soon.
+    fn surplus(&self) -> Option<u32> {
+        let free = self.free();
+        let spare = ((self.files.len() - free.len()) / 2).max(3);
+        (free.len() > spare).then(|| free[0])
+    }
+
+    fn remove(&mut self, io: &mut Io, segment: u32) {
+        self.files.remove(&segment);
+        io.disk(File::Segment(segment), Op::Remove);
     }
 
     fn allocate(&mut self, io: &mut Io, segment: u32) {
@@ -121,4 +149,11 @@ impl Segments {
     fn file(&mut self, segment: u32) -> &mut Segment {
         self.files.get_mut(&segment).expect("a segment in use is not removed")
     }
+}
+
+/// Space is given back at about half a page a round, since the pace of rounds reflects how many nodes share the disk.
+/// Random, because they all trim in the same round.
+fn removal_pause(io: &mut Io) -> Duration {
+    let pages = io.settings.limits.segment_bytes as f64 / ALIGN as f64;
+    io.settings.timing.round_pace.mul_f64(4.0 * pages * io.rng.f64())
 }
