@@ -8,10 +8,10 @@ use crate::inspect::{Counters, HotObject, Sighting, Status};
 use crate::io::Io;
 use crate::ledger::{self, Cut, Ledger, Page, Scan, ScanId};
 use crate::post::{Batch, Body, Message};
-use crate::probes::Probes;
+use crate::probes::{self, Probes};
 use crate::roles::Roles;
 use crate::settings::Timing;
-use crate::views::{self, Command, Complaint, Member, View, Views};
+use crate::views::{self, Command, Complaint, Member, Reason, View, Views};
 use crate::{Incarnation, Lane, NodeId, ObjectId, Packet, Settings, Time};
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -278,10 +278,7 @@ impl Node {
             self.deliver_all(self.io.me, messages.drain(..));
         }
         self.to_self = messages;
-        // The hub may be cut off together with this node. Then no leader is heard.
-        if self.ledger.take_word_from_hub() && self.views.status().leader.is_some() {
-            self.member.note_contact();
-        }
+        passed |= self.keep_in_touch();
         let view = self.io.post.view();
         if let Some(cut) = self.ledger.take_cut() {
             passed = true;
@@ -294,12 +291,35 @@ impl Node {
         passed
     }
 
+    /// Tells the member whom this node still hears. Returns whether that took a probe.
+    fn keep_in_touch(&mut self) -> bool {
+        let patience = &mut self.member.patience;
+        // A recovery of much data, or a run of views that fail, may outlast any patience. But the hub may be cut off
+        // together with this node, and then no leader is heard.
+        if self.ledger.take_word_from_hub() && self.views.status().leader.is_some() {
+            patience.note_progress();
+        }
+        if self.views.take_word_from_leader() {
+            patience.hear_leader();
+        }
+        let hub = if patience.take_probe() { self.own_hub() } else { None };
+        hub.inspect(|&hub| self.io.send(hub, probes::Message::Probe)).is_some()
+    }
+
+    fn own_hub(&self) -> Option<NodeId> {
+        let view = self.view.as_ref()?;
+        Some(view.cells[view.cell_of(self.io.me)?].hub)
+    }
+
     fn enter(&mut self, view: Arc<View>) {
         self.io.post.enter(view.id);
         self.io.complaints.clear();
         self.before_live.clear();
         (self.probes, self.detours) = Default::default();
         self.member.leave_view();
+        if view.reason == Reason::DeadLinks {
+            self.member.patience.discount_hub(self.io.settings.timing.give_up_after);
+        }
         if let Some(roles) = self.roles.take().filter(|roles| !roles.is_empty()) {
             self.io.effects.push(Effect::Discard(Box::new(roles)));
         }
@@ -320,8 +340,8 @@ impl Node {
             return self.io.nonsense("a cut does not belong to its view");
         }
         self.roles = Some(Roles::new(&self.io, view, cut.first_round));
-        if let Some(cell) = view.cell_of(self.io.me) {
-            self.member.join(&self.io, view.cells[cell].hub);
+        if let Some(hub) = self.own_hub() {
+            self.member.join(&self.io, hub);
         }
         for (from, message) in std::mem::take(&mut self.before_live) {
             self.deliver(from, message);
@@ -329,6 +349,9 @@ impl Node {
     }
 
     fn deliver(&mut self, from: NodeId, message: Message) {
+        if matches!(message, Message::Probe(probes::Message::Echo)) && self.own_hub() == Some(from) {
+            self.member.patience.hear_hub();
+        }
         let io = &mut self.io;
         match (message, &mut self.roles) {
             (Message::Probe(message), _) => self.probes.receive(io, from, message),

@@ -139,6 +139,25 @@ fn a_view_that_never_opens_does_not_make_a_cut_off_node_hold_its_clients_longer(
 }
 
 #[test]
+fn a_node_that_is_cut_off_while_commits_are_paused_counts_from_its_own_cut() {
+    for loses_leader in [true, false] {
+        let mut story = Story::with(Setup::new(60).spread(3, 1).with(|s| s.timing.detour_after = None));
+        let (leader, view) = (story.leader().unwrap(), story.view());
+        let is_plain = |id: &&NodeId| **id != leader && !view.holders.contains_key(id);
+        let member = *view.cells[2].members.iter().find(is_plain).unwrap();
+        story.partition(&[view.cells[0].hub], &[view.cells[1].hub]);
+        let ticket = story.submit(member, txn().add("berth", 1));
+        story.run_for(ms(2000));
+        let lost = if loses_leader { vec![leader] } else { all_but(&story, &[leader, member]) };
+        story.partition(&[member], &lost);
+        let cut_at = story.now();
+        let ended = story.wait_for(ticket);
+        assert_ne!(ended.outcome, Outcome::Committed);
+        assert!((ms(7000)..ms(8200)).contains(&(ended.ended_at - cut_at)), "{:?}", ended.ended_at - cut_at);
+    }
+}
+
+#[test]
 fn a_sounding_that_outlasts_its_survey_is_not_taken_twice() {
     let mut story = port(9);
     let leader = story.leader().unwrap();

@@ -34,6 +34,8 @@ pub(super) struct Control {
     strangers: Map<NodeId, Member>,
     /// Set whenever the state may have changed. Whoever acts on it clears it.
     pub changed: bool,
+    /// Set by word from a leader that has a majority, be it this node. Cleared in the same way.
+    pub heard_leader: bool,
 }
 
 impl Control {
@@ -50,6 +52,7 @@ impl Control {
             verdict: None,
             strangers: Map::default(),
             changed: false,
+            heard_leader: false,
         }
     }
 
@@ -98,6 +101,7 @@ impl Control {
             }
             Message::Beat(beat) if beat.leader.id == from && beat.from.node() == from => {
                 self.remember(&beat.leader);
+                self.heard_leader |= beat.backed;
                 self.admission.hear_beat(cx, &mut self.follower, beat);
                 self.follower.prepare_to_lead(cx, &self.admission.log().state);
             }
@@ -269,6 +273,7 @@ impl Control {
             (None, _) => cx.now + cx.pace.slow_beat,
         };
         self.pump(cx, store);
+        self.heard_leader |= self.leader.as_ref().is_some_and(|(_, leader)| leader.is_backed());
         let leader = self.leader(cx.io.me, cx.now);
         wake = wake.min(self.errands.tick(cx, &self.admission.log().state, leader));
         wake = wake.min(self.sounder.tick(cx));

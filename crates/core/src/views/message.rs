@@ -83,6 +83,8 @@ pub(crate) struct Beat {
     pub at: Position,
     pub commit: u64,
     pub rank: Rank,
+    /// Whether a majority still answers the leader promptly. One that is cut off takes a while to give up.
+    pub backed: bool,
     /// On the leader's clock. It comes back in the answer.
     pub sent_us: u64,
 }

@@ -221,6 +221,11 @@ impl Views {
         true
     }
 
+    /// Whether, since the last call, it has heard a leader that has a majority.
+    pub fn take_word_from_leader(&mut self) -> bool {
+        std::mem::take(&mut self.control.heard_leader)
+    }
+
     pub fn next_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }

@@ -7,12 +7,14 @@
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`kept`] | the objects that it may use without asking |
 //! | [`intake`] | whether to accept more work |
+//! | [`patience`] | when to take itself for cut off, and give up |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
 //! hub, or after a view change the log, has said that its record never will be.
 
 mod intake;
 mod kept;
+mod patience;
 mod running;
 mod session;
 mod txn;
@@ -26,6 +28,7 @@ use crate::table::Map;
 use crate::{Effect, NodeId, ObjectId, Time, Value};
 use intake::Intake;
 use kept::Kept;
+use patience::Patience;
 use session::{Session, Stage};
 use std::collections::BTreeSet;
 use txn::{Hold, Txn};
@@ -40,6 +43,7 @@ pub(crate) struct Member {
     session: Session,
     kept: Kept,
     intake: Intake,
+    pub patience: Patience,
     /// Whose grant each of the hub's turns is.
     grants: Map<u64, TxnId>,
     /// Relays that came before their grant, or after its end. The hub makes up for any that are dropped.
@@ -57,7 +61,7 @@ impl Member {
         if declared.len() > MAX_OBJECTS {
             return Err(Failure::TooLarge);
         }
-        if self.session.is_cut_off() {
+        if self.patience.has_run_out() {
             return Err(Failure::Unavailable);
         }
         if !self.intake.has_room(self.txns.len(), io.settings.limits.open_txns) {
@@ -78,12 +82,6 @@ impl Member {
 
     pub fn join(&mut self, io: &Io, hub: NodeId) {
         self.session.join(io, hub);
-    }
-
-    /// This node is with the majority, though nothing commits. A recovery of much data, or a run of views that
-    /// fail, may outlast any patience.
-    pub fn note_contact(&mut self) {
-        self.session.note_progress();
     }
 
     pub fn link_broken(&mut self, io: &mut Io, peer: NodeId) {
@@ -124,7 +122,7 @@ impl Member {
             ToMember::Keep(object, mode, value) => self.kept.insert(io, &self.session, object, mode, value),
             ToMember::Recall(object) => self.kept.give_back(io, &self.session, object),
             ToMember::Committed(outcome) => {
-                self.session.note_progress();
+                self.patience.note_progress();
                 self.acknowledge(io, &outcome);
             }
             ToMember::MemoryFull(full) => self.memory_full = full,
@@ -151,9 +149,9 @@ impl Member {
 
     /// Looks for overrun bodies and a stalled cluster. It goes early if the node is awake anyway.
     fn patrol(&mut self, io: &mut Io) -> Time {
-        if self.txns.is_empty() && !self.session.is_cut_off() {
+        if self.txns.is_empty() && !self.patience.has_run_out() {
             self.last_patrol = None;
-            self.session.note_progress();
+            self.patience.note_progress();
             return Time::NEVER;
         }
         let interval = io.settings.timing.turn_deadline / 2;
@@ -169,7 +167,10 @@ impl Member {
             io.reached("member: overload narrows the intake");
         }
         self.stop_overrun_bodies(io);
-        if self.session.has_stalled(io, elapsed) {
+        if self.patience.wait(elapsed, io.settings.timing.give_up_after) {
+            self.session.test_cluster(io);
+        }
+        if self.patience.has_run_out() {
             for id in self.open_txns() {
                 let in_doubt = self.txns[&id].may_have_written();
                 self.fail(io, id, if in_doubt { Failure::Unknown } else { Failure::Unavailable });
@@ -193,6 +194,9 @@ impl Member {
     fn attached(&mut self, io: &mut Io, attempt: u32, accepted: &Outcome, durable: &Outcome) {
         if !self.session.confirm(io, attempt, accepted.incarnation) {
             return;
+        }
+        if self.patience.has_run_out() {
+            self.patience.note_progress();
         }
         if self.session.stage() == Stage::Serving {
             self.acknowledge(io, durable);
@@ -294,7 +298,7 @@ impl Member {
 /// Looking, without touching.
 impl Member {
     pub fn is_serving(&self) -> bool {
-        self.session.stage() == Stage::Serving && !self.session.is_cut_off()
+        self.session.stage() == Stage::Serving && !self.patience.has_run_out()
     }
 
     pub fn open_count(&self) -> usize {

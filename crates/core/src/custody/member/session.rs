@@ -26,9 +26,6 @@ pub(super) struct Session {
     unsettled: BTreeMap<u64, TxnId>,
     /// The view in which those were made.
     recorded_in: ViewId,
-    /// How long transactions have been open with no sign that the cluster commits anything.
-    stalled: Duration,
-    cut_off: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -47,10 +44,6 @@ impl Session {
 
     pub fn stage(&self) -> Stage {
         self.stage
-    }
-
-    pub fn is_cut_off(&self) -> bool {
-        self.cut_off
     }
 
     pub fn send(&self, io: &mut Io, urgent: bool, message: ToHub) {
@@ -98,9 +91,6 @@ impl Session {
         }
         self.retry = None;
         self.report_slowness(io);
-        if self.cut_off {
-            self.note_progress();
-        }
         if self.unsettled.is_empty() || self.recorded_in == io.post.view() {
             self.settled(io);
         } else {
@@ -146,28 +136,15 @@ impl Session {
         taken.map(|(_, txn)| txn).collect()
     }
 
-    /// The cluster has made something durable, or nobody is waiting for it to.
-    pub fn note_progress(&mut self) {
-        (self.stalled, self.cut_off) = (Duration::ZERO, false);
-    }
-
-    /// Returns whether to give up on every open transaction. Those may just be waiting in a long line, so it
-    /// is an empty record, which waits for nothing but the ledger, that tests the cluster.
-    pub fn has_stalled(&mut self, io: &mut Io, elapsed: Duration) -> bool {
-        let limit = io.settings.timing.give_up_after;
-        let eighths = |stalled: Duration| (stalled * 8).div_duration_f64(limit) as u64;
-        let before = self.stalled;
-        self.stalled += elapsed;
-        if eighths(self.stalled) > eighths(before) {
-            if self.stage == Stage::Serving {
-                let record = Some(self.record(None, Vec::new(), false));
-                self.send(io, true, ToHub::Report(Box::new(Report { record, ..Report::default() })));
-            } else if self.stage == Stage::Settling {
-                // If the link has lost something, the hub sees the gap.
-                self.send(io, true, ToHub::Pong);
-            }
+    /// Open transactions may just be waiting in a long line, so it is an empty record, which waits for nothing but
+    /// the ledger, that tests the cluster.
+    pub fn test_cluster(&mut self, io: &mut Io) {
+        if self.stage == Stage::Serving {
+            let record = Some(self.record(None, Vec::new(), false));
+            self.send(io, true, ToHub::Report(Box::new(Report { record, ..Report::default() })));
+        } else if self.stage == Stage::Settling {
+            // If the link has lost something, the hub sees the gap.
+            self.send(io, true, ToHub::Pong);
         }
-        self.cut_off |= self.stalled >= limit;
-        self.stalled >= limit
     }
 }

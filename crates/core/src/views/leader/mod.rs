@@ -18,6 +18,7 @@ use crate::{Incarnation, NodeId, Time, ViewId};
 use dealing::Dealing;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 use watch::{Peer, Standing, Watch};
 
 const ORDERS: usize = 1024;
@@ -144,9 +145,10 @@ impl Leader {
             let standing = if retiring { Standing::Retiring } else { Standing::Admitted };
             me.hear(cx.now, (cx.io.incarnation, group.seat()), standing);
         }
+        self.watch.backed = self.hears_majority(cx, group, cx.pace.grace);
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
-        let answers = |seat: Seat, peer: &Peer| peer.may_hold(seat) && peer.silent_for(cx.now) < 2 * patience;
-        if !self.has_majority(&group.state().seating, answers) || store.busy_for(cx.now) > cx.pace.calm {
+        let has_majority = self.watch.backed || self.hears_majority(cx, group, 2 * patience);
+        if !has_majority || store.busy_for(cx.now) > cx.pace.calm {
             cx.io.reached("views: a leader gave up");
             group.step_down();
             return cx.now;
@@ -169,6 +171,15 @@ impl Leader {
         // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
         let span = (2 * cx.pace.patience).max(4 * cx.pace.slow_beat);
         cx.now >= self.stays_until && self.watch.lag_of(cx.io.me).exceeds(cx.pace.lag, span)
+    }
+
+    pub fn is_backed(&self) -> bool {
+        self.watch.backed
+    }
+
+    fn hears_majority(&self, cx: &Context, group: &Group, within: Duration) -> bool {
+        let answers = |seat: Seat, peer: &Peer| peer.may_hold(seat) && peer.silent_for(cx.now) < within;
+        self.has_majority(&group.state().seating, answers)
     }
 
     fn has_majority(&self, seating: &Seating, counts: impl Fn(Seat, &Peer) -> bool) -> bool {

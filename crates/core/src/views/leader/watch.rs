@@ -25,6 +25,8 @@ const WAYS: usize = 3;
 pub(super) struct Watch {
     /// Everybody who is a member, is about to be one, or still has a seat. The leader too.
     pub peers: BTreeMap<NodeId, Peer>,
+    /// Whether a majority answered promptly, at the last look.
+    pub backed: bool,
     usual_delay: Duration,
     next_fast_beat: Time,
     next_slow_beat: Time,
@@ -290,13 +292,13 @@ impl Watch {
 
     pub fn beat_one(&mut self, cx: &mut Context, group: &Group, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            send_beat(cx, group, node, peer);
+            send_beat(cx, group, node, peer, self.backed);
         }
     }
 
     pub fn beat(&mut self, cx: &mut Context, group: &Group, chosen: impl Fn(NodeId, &Peer) -> bool) {
         for (&node, peer) in self.peers.iter_mut().filter(|(node, peer)| chosen(**node, peer)) {
-            send_beat(cx, group, node, peer);
+            send_beat(cx, group, node, peer, self.backed);
         }
     }
 }
@@ -312,7 +314,7 @@ fn holds_role(state: &State, node: NodeId) -> bool {
     state.deal().is_some_and(|deal| deal.holders.contains_key(&node))
 }
 
-fn send_beat(cx: &mut Context, group: &Group, node: NodeId, peer: &mut Peer) {
+fn send_beat(cx: &mut Context, group: &Group, node: NodeId, peer: &mut Peer, backed: bool) {
     if node == cx.io.me {
         return;
     }
@@ -328,6 +330,7 @@ fn send_beat(cx: &mut Context, group: &Group, node: NodeId, peer: &mut Peer) {
         at: group.at(),
         commit: to.map_or(0, |seat| group.commit_for(seat)),
         rank: peer.rank,
+        backed,
         sent_us: cx.now.0,
     };
     cx.send(node, Message::Beat(beat));
