@@ -1,5 +1,8 @@
 //! Who a partial partition really cuts off. No member has a second way to hub or leader, so a node that reaches no
 //! leader, or not its hub, for about `give_up_after` on end may give up, until it is back. No other may.
+//!
+//! A node also lacks them while nobody leads, or while one of them is cut off itself. But that alone is no excuse,
+//! since the cluster must soon mend it. So partial partitions must account for at least half of the spell.
 
 use crate::world::{Body, World};
 use harbor_core::{NodeId, Time};
@@ -12,10 +15,20 @@ pub(super) struct Stranded {
     patience: Duration,
     /// How long a node that is no longer cut off may take to find that out.
     time_to_return: Duration,
+    /// To have both for less than this ends no spell: the node looks for its hub only so often.
+    glimpse: Duration,
     cuts: Vec<Cut>,
-    /// Since when each node has lacked its hub or the leader, without a break.
-    lacking: BTreeMap<NodeId, Time>,
+    looked: Time,
+    spells: BTreeMap<NodeId, Spell>,
     excused: BTreeMap<NodeId, RangeInclusive<Time>>,
+}
+
+/// A time in which a node has lacked its hub or a leader.
+struct Spell {
+    since: Time,
+    until: Time,
+    /// For how much of it a partial partition parted it from one of them.
+    parted: Duration,
 }
 
 struct Cut {
@@ -29,8 +42,10 @@ impl Stranded {
         Stranded {
             patience: give_up_after * 7 / 8,
             time_to_return: give_up_after / 4,
+            glimpse: give_up_after / 32,
             cuts: Vec::new(),
-            lacking: BTreeMap::new(),
+            looked: Time(0),
+            spells: BTreeMap::new(),
             excused: BTreeMap::new(),
         }
     }
@@ -47,22 +62,28 @@ impl Stranded {
     pub fn look(&mut self, world: &World<impl Body>) {
         let now = world.now();
         self.cuts.retain(|cut| cut.until > now);
+        let elapsed = now - std::mem::replace(&mut self.looked, now);
         if self.cuts.is_empty() {
-            return self.lacking.clear();
+            return self.spells.clear();
         }
         let leader = world.leader();
         for id in world.nodes() {
             let hub = world.view().and_then(|view| Some(view.cells[view.cell_of(id)?].hub));
-            let parts_from = |needed: Option<NodeId>| {
-                let mut cuts = self.cuts.iter().filter(|cut| cut.far.contains(&id));
-                cuts.any(|cut| needed.is_some_and(|needed| cut.near.contains(&needed)))
-            };
-            if !parts_from(leader) && !parts_from(hub) {
-                self.lacking.remove(&id);
+            let mut needed = leader.into_iter().chain(hub);
+            if leader.is_some() && needed.clone().all(|needed| world.are_linked(id, needed)) {
+                self.spells.retain(|&node, spell| node != id || now - spell.until < self.glimpse);
                 continue;
             }
-            let from = *self.lacking.entry(id).or_insert(now) + self.patience;
-            if now >= from {
+            let spell =
+                self.spells.entry(id).or_insert(Spell { since: now, until: now, parted: Duration::ZERO });
+            let parts_from =
+                |needed| self.cuts.iter().any(|cut| cut.far.contains(&id) && cut.near.contains(&needed));
+            if needed.any(parts_from) {
+                spell.parted += elapsed.min(now - spell.since);
+            }
+            spell.until = now;
+            let from = spell.since + self.patience;
+            if now >= from && 2 * spell.parted >= now - spell.since {
                 self.excused.insert(id, from..=now + self.time_to_return);
             }
         }

@@ -39,6 +39,11 @@ impl<B: Body> World<B> {
         self.is_up(id) && !self.is_paused(id)
     }
 
+    /// Whether no partition lies between the two, in either direction.
+    pub fn are_linked(&self, a: NodeId, b: NodeId) -> bool {
+        !self.network.is_cut(a, b) && !self.network.is_cut(b, a)
+    }
+
     /// When its process started, or never if it is down.
     pub fn started_at(&self, id: NodeId) -> Time {
         self.machine(id).process.as_ref().map_or(Time::NEVER, |process| process.started_at)

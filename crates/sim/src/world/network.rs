@@ -280,9 +280,12 @@ impl<P: Debug> Network<P> {
     }
 
     fn is_blocked(&self, ends: Ends) -> bool {
+        self.hosts[usize::from(ends.to.0)].state == HostState::Dark || self.is_cut(ends.from, ends.to)
+    }
+
+    pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
         let has = |side: &[bool], node: NodeId| side.get(usize::from(node.0)) == Some(&true);
-        self.hosts[usize::from(ends.to.0)].state == HostState::Dark
-            || self.cuts.iter().any(|cut| has(&cut.from, ends.from) && has(&cut.to, ends.to))
+        self.cuts.iter().any(|cut| has(&cut.from, from) && has(&cut.to, to))
     }
 }
 
