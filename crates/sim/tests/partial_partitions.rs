@@ -187,6 +187,22 @@ fn nobody_is_given_up_whom_a_recovery_needs() {
 }
 
 #[test]
+fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
+    let mut story = port(9);
+    let (leader, root) = (story.leader().unwrap(), story.view().root);
+    let others = all_but(&story, &[leader, root]);
+    story.commit(root, txn().add("berth", 1));
+    // Four nodes have failed, the leader among them. But the wiped ones keep it in office, and cannot open a view.
+    story.partition(&[leader], &others[..2]);
+    for node in [root, others[2], others[3]] {
+        story.wipe(node);
+        story.start(node);
+    }
+    let Toll { longest_wait, refusers, .. } = toll(&mut story);
+    assert!(refusers.is_empty() && longest_wait < ms(5000), "{refusers:?} refused; {longest_wait:?}");
+}
+
+#[test]
 fn a_link_that_carries_calls_but_no_data_costs_one_end_its_role() {
     let mut story =
         Story::with(Setup::new(60).spread(3, 1).with(|settings| settings.timing.detour_after = None));

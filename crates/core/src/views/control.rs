@@ -23,7 +23,8 @@ pub(super) struct Control {
     sounder: Sounder,
     /// With the term that it leads.
     leader: Option<(u64, Leader)>,
-    /// Where every link is slow, each leader finds itself so. One that gave way for that will not soon again.
+    /// Where every link is slow, or members are really gone, each leader finds itself ill placed. One that gave way
+    /// for that will not soon again.
     stays_until: Time,
     /// Only while there is no leader.
     convener: Option<Convener>,
@@ -233,7 +234,7 @@ impl Control {
     fn follow_raft(&mut self, cx: &mut Context) {
         let group = self.admission.group().filter(|group| group.is_leader());
         if self.leader.as_ref().map(|(term, _)| *term) != group.as_ref().map(|group| group.term()) {
-            if self.leader.as_ref().is_some_and(|(_, leader)| leader.is_too_slow(cx)) {
+            if self.leader.as_ref().is_some_and(|(_, leader)| leader.is_ill_placed(cx)) {
                 self.stays_until = cx.now + 4 * cx.pace.calm;
             }
             let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));

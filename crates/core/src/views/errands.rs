@@ -31,7 +31,7 @@ impl Errands {
 
     pub fn go_live(&mut self) {
         self.cut = None;
-        self.complaints.retain(|&complaint| complaint != Complaint::Stalled);
+        self.complaints.retain(Complaint::outlasts_recovery);
     }
 
     pub fn propose_cut(&mut self, view: ViewId, mut cut: Cut) {

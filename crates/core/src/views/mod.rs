@@ -70,6 +70,15 @@ pub(crate) enum Complaint {
     Link(NodeId),
     /// The ledger gets nowhere, for instance because fewer than k + f members answer.
     Stalled,
+    /// Recovery must wait for members that have not reported. Another view would not help, but another leader may.
+    Absentees,
+}
+
+impl Complaint {
+    /// Any other, if it was made during a recovery, is void once the view is live.
+    fn outlasts_recovery(&self) -> bool {
+        matches!(self, Complaint::Link(_))
+    }
 }
 
 /// An operator's word. It is passed on to the leader; watch [`Status`] for its effect, and repeat it if it has

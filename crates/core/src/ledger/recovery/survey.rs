@@ -56,20 +56,17 @@ impl Survey {
             (*over, self.changed) = (true, true);
         }
         if self.complain_at.is_some_and(|at| io.now >= at) {
-            io.reached("ledger: a majority cannot reach its hubs");
-            io.complaints.push(Complaint::Stalled);
-            self.complain_at = Some(Time::NEVER);
+            self.complain(io, view);
         }
         // Role holders have the newest tables and watermarks. If one is dead, the view is over anyway.
         let changed = std::mem::take(&mut self.changed);
         if !changed || !view.holders.keys().all(|holder| self.reports.contains_key(holder)) {
             return None;
         }
-        // A majority agreed on this view. If it does not report, other hubs may be within its reach.
-        if self.missing(&view.members) > view.f() && !view.forced {
+        let verdict = self.judge(io, view);
+        if verdict.is_err() && self.missing(&view.members) > 0 && !view.forced {
             self.complain_at.get_or_insert(io.now + io.settings.timing.suspect_after * 5);
         }
-        let verdict = self.judge(io, view);
         self.trouble = verdict.as_ref().err().filter(|_| !view.forced).cloned();
         let timing = &io.settings.timing;
         let (plan, grace) = match (verdict, &view.previous) {
@@ -90,6 +87,18 @@ impl Survey {
             io.reached("ledger: a forced start");
         }
         (over || everyone).then_some(plan)
+    }
+
+    fn complain(&mut self, io: &mut Io, view: &View) {
+        self.complain_at = Some(Time::NEVER);
+        // A majority agreed on this view. If it does not report, other hubs may be within its reach.
+        if self.missing(&view.members) > view.f() {
+            io.reached("ledger: a majority cannot reach its hubs");
+            io.complaints.push(Complaint::Stalled);
+        } else {
+            io.reached("ledger: a recovery waits for absentees");
+            io.complaints.push(Complaint::Absentees);
+        }
     }
 
     /// A plan that certainly loses nothing, or why there is none.

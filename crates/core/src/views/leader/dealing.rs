@@ -51,7 +51,7 @@ impl Dealing {
         }
         if state.is_live() && self.live_since.is_none() {
             self.live_since = Some(now);
-            self.complaints.values_mut().for_each(|all| all.retain(|&c| c != Complaint::Stalled));
+            self.complaints.values_mut().for_each(|all| all.retain(Complaint::outlasts_recovery));
             self.complaints.retain(|_, all| !all.is_empty());
         }
     }
@@ -63,6 +63,10 @@ impl Dealing {
                 all.push(complaint);
             }
         }
+    }
+
+    pub fn waits_for_absentees(&self) -> bool {
+        self.live_since.is_none() && self.complaints.values().flatten().any(|&c| c == Complaint::Absentees)
     }
 
     pub fn is_surveying(&self) -> bool {
@@ -152,14 +156,18 @@ impl Dealing {
             peer.is_down() || restarted || peer.standing == Standing::Retiring && up > 0
         };
         let had_its_chance = cx.now - self.entered >= self.retreat.time_to_recover(cx.pace.patience);
-        let mut complaints = self.complaints.values().flatten();
+        let ends_view = |complaint: &Complaint| match complaint {
+            Complaint::Link(_) => true,
+            Complaint::Stalled => had_its_chance,
+            Complaint::Absentees => false,
+        };
         if holders(state, watch).any(lost) {
             Some(Reason::HolderLost)
         } else if deal.k > 1 && up < deal.k + (members.len() - 1) / 2 {
             Some(Reason::TooFewForK)
         } else if state.forced && !deal.forced {
             Some(Reason::Forced)
-        } else if complaints.any(|&complaint| complaint != Complaint::Stalled || had_its_chance) {
+        } else if self.complaints.values().flatten().any(ends_view) {
             Some(Reason::Complaints)
         } else if self.has_a_slow_holder(cx, deal, watch) {
             Some(Reason::HolderSlow)

@@ -33,7 +33,7 @@ pub(super) struct Leader {
     news: bool,
     next_decision: Time,
     next_handover: Time,
-    /// Until then it leads even if it lags.
+    /// Until then it leads even if it is ill placed.
     stays_until: Time,
 }
 
@@ -154,7 +154,10 @@ impl Leader {
             return cx.now;
         }
         let state = group.state();
-        if retiring || self.is_too_slow(cx) || state.leaving.contains(&cx.io.me) || !state.is_member(cx.io.me)
+        if retiring
+            || self.is_ill_placed(cx)
+            || state.leaving.contains(&cx.io.me)
+            || !state.is_member(cx.io.me)
         {
             self.hand_over(cx, group);
         }
@@ -166,11 +169,13 @@ impl Leader {
         self.next_decision
     }
 
-    /// Whether it should give way to a node with quicker links.
-    pub fn is_too_slow(&self, cx: &Context) -> bool {
+    /// Whether it should give way to a node whose links may be quicker, or reach members that recovery waits for.
+    pub fn is_ill_placed(&self, cx: &Context) -> bool {
         // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
         let span = (2 * cx.pace.patience).max(4 * cx.pace.slow_beat);
-        cx.now >= self.stays_until && self.watch.lag_of(cx.io.me).exceeds(cx.pace.lag, span)
+        let lags = self.watch.lag_of(cx.io.me).exceeds(cx.pace.lag, span);
+        let misses_some = self.dealing.waits_for_absentees() && self.watch.peers.values().any(Peer::is_down);
+        cx.now >= self.stays_until && (lags || misses_some)
     }
 
     pub fn is_backed(&self) -> bool {
