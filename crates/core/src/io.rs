@@ -26,6 +26,8 @@ pub(crate) struct Io {
     pub complaints: Vec<views::Complaint>,
     /// Set once a role holder has missed a message, or had one that makes no sense. It then sits out the view.
     pub halted: bool,
+    /// The next view has been proposed. It is a hint: that view may never be committed.
+    pub view_is_ending: bool,
     /// Until when a hot object is taken to be passing through this node.
     pub haste_until: Time,
     next_op: u64,
@@ -44,6 +46,7 @@ impl Io {
             post: Post::new(settings.id, incarnation),
             complaints: Vec::new(),
             halted: false,
+            view_is_ending: false,
             haste_until: Time(0),
             next_op: 0,
             settings,

@@ -195,6 +195,7 @@ impl Views {
                     break wake;
                 }
             };
+            io.view_is_ending = self.control.admission.log().proposes_view();
         }
         self.clock.set_alarm(self.quiet_until)
     }

@@ -22,6 +22,10 @@ const USUAL_TRIP: Duration = Duration::from_millis(25);
 /// so many times as much.
 const USUAL_CELLS: f32 = 24.0;
 const MOST_SHARE: f32 = 4.0;
+/// A new view begins with the backlog of its stall, and with every object at its home. A whole window of that at once
+/// would hold the oldest transactions up behind the younger, so it opens from this part, over so many trips.
+const FIRST_PART: f32 = 0.125;
+const OPENING_TRIPS: u32 = 16;
 
 pub(super) struct Lobby {
     /// Members with requests that wait, in the order in which they may each send one. So none can crowd out the
@@ -32,6 +36,7 @@ pub(super) struct Lobby {
     first_number: u64,
     taken: usize,
     share: f32,
+    opened: Time,
 }
 
 struct Waiting {
@@ -40,9 +45,16 @@ struct Waiting {
 }
 
 impl Lobby {
-    pub fn new(cells: usize) -> Lobby {
+    pub fn new(now: Time, cells: usize) -> Lobby {
         let share = (USUAL_CELLS / cells as f32).clamp(1.0, MOST_SHARE);
-        Lobby { queues: VecDeque::new(), places: VecDeque::new(), first_number: 1, taken: 0, share }
+        Lobby {
+            queues: VecDeque::new(),
+            places: VecDeque::new(),
+            first_number: 1,
+            taken: 0,
+            share,
+            opened: now,
+        }
     }
 
     pub fn has_nobody_ahead(&self, io: &Io) -> bool {
@@ -112,7 +124,9 @@ impl Lobby {
 
     fn has_room(&self, io: &Io) -> bool {
         let stretch = (trip(&io.settings.timing).div_duration_f32(USUAL_TRIP) * self.share).max(1.0);
-        self.taken < (io.settings.limits.window as f32 * stretch) as usize
+        let opening = (io.now - self.opened).div_duration_f32(trip(&io.settings.timing) * OPENING_TRIPS);
+        let part = (FIRST_PART + opening).min(1.0);
+        self.taken < (io.settings.limits.window as f32 * stretch * part).ceil() as usize
     }
 }
 

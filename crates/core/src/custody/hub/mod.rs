@@ -74,7 +74,7 @@ impl Hub {
             parent: Tree(view).parent_of_hub(cell),
             gate: Gate::new(io, view, Level::Hub),
             shelf: Shelf::new(Mesh::new(view.clone()), cell),
-            lobby: Lobby::new(view.cells.len()),
+            lobby: Lobby::new(io.now, view.cells.len()),
             curfew: Curfew::default(),
             turns: Turns::new(Leaps::new(view.clone(), cell)),
             roster: Roster::new(&view.cells[usize::from(cell)].members),

@@ -106,7 +106,8 @@ impl Rounds {
     pub fn tick(&mut self, io: &mut Io, ledger: &Ledger, roster: &Roster) -> Time {
         let waited_for = self.wanted || !self.seats.is_empty() || ledger.wants_round();
         let in_flight = self.open.0.saturating_sub(ledger.watermark().0 + 1);
-        if !waited_for || in_flight >= io.settings.limits.rounds_in_flight {
+        // A round that the end of the view catches on its way must be rebuilt and logged again, while all wait.
+        if !waited_for || io.view_is_ending || in_flight >= io.settings.limits.rounds_in_flight {
             return Time::NEVER;
         }
         if io.now < self.next_close && !self.is_full() {

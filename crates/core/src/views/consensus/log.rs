@@ -66,6 +66,12 @@ impl Log {
         self.records.push_back(record);
     }
 
+    /// Whether a new view has been proposed, and is not yet known to be committed.
+    pub fn proposes_view(&self) -> bool {
+        let pending = self.record(self.end().index).filter(|_| self.applied < self.end().index);
+        pending.is_some_and(|record| matches!(postcard::from_bytes(&record.data), Ok(Entry::View { .. })))
+    }
+
     /// Applies one more record, and returns whether there was one.
     pub fn apply_next(&mut self) -> bool {
         let Some(record) = self.record(self.applied + 1) else { return false };
