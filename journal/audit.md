@@ -222,11 +222,25 @@ Commits paused for 4.6 s at most, but once for 14.1 s, which the script failed (
 | Ten hot keys, and storms on one of them | 24, 120 twice | Hub, root, site, leader and the key's holder killed or paused during a storm; then the largest minority is wiped | 1 |
 | The same, and 100 bodies a second that discover those keys | 9, 120 | The same | 7 |
 
-1. **Under 800 clients a script committed after 13.3 s, where the audit allows 12. Not fixed.** The run was `--nodes 9 --seed 506765 --clients 800 --episodes
+1. **Under 800 clients a script committed after 13.3 s, where the audit allows 12.** [Since fixed](#after-the-fourth-audit). The run was `--nodes 9 --seed 506765 --clients 800 --episodes
    minority,flurry,partition,blackout,minority,relay,halves,dead-link`. Scripts that declare no keys wait 3 to 6 s under that load even between faults. Then, just after a view for dead links,
    commits fell from 1,500 a second to about 100, for 5 s. A neighbouring cluster was mending 59 disks in those same seconds, so we suspect the machine, but have not shown it.
    In that run, too, a cut-off node refused a script after 12.8 s, of which nearly 5 had passed before the cut. The promises bound neither wait.
-2. **A few bodies that discover hot keys hold up all who want those keys. Not fixed.** On 120 nodes the declared transactions on the ten keys waited about 0.1 s at most in a calm second. With the 100 discovering bodies a
+2. **A few bodies that discover hot keys hold up all who want those keys.** [Since eased](#after-the-fourth-audit). On 120 nodes the declared transactions on the ten keys waited about 0.1 s at most in a calm second. With the 100 discovering bodies a
    second, they waited up to 7.7 s with no fault at all, and up to 32 s in the run with faults, when the machine was busier. The counters point to guards and the pin token. The bound on retries held.
 
 Not covered this time: more than one host, and so detours and hails; one-way cuts; power loss; TLS; backups; and changes of membership or blackouts at 600 nodes.
+
+### After the fourth audit
+Both findings had [one cause](discovery.md#hot-keys). The second is only eased: after a storm, on real processes, some requests still wait 6 to 10 s. The author of the fixes ran the first finding's command again, unchanged, up to three side by side.
+
+| Seed | Before | With new guards and rehearsals | Also with [curfews](slow-nodes.md#many-clients-on-slow-members) |
+|---|---|---|---|
+| 506765 | **13.3 s** | 8.5 s | 8.9 s |
+| 490393 | | 8.6 s | |
+| 867139 | **37.7 s** | **24.7 s** | 8.4 s |
+| 286001, 158897 | | | 8.5 s, 9.5 s |
+
+So a fresh seed found a third fault, an old one: four slow members jammed everybody's lines. No run had a wrong answer.
+
+The pin token's two stories now run with guards turned off, since a guard beats their crowd and they would never reach the token. Their workloads and assertions are unchanged. So that random runs still reach it, every fifth seed has no guards.

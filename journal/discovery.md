@@ -1,8 +1,9 @@
 # Discovery: bodies that find their objects as they run
 
 **Decision.** A body that wants one more object hands its turn back and asks for the larger set. If what it has read changed
-meanwhile, it starts over inside the new turn. After two such losses the root **guards** what it has read against younger
-writers. At its sixth retry it takes the one **pin token**, under which it cannot lose.
+meanwhile, it starts over inside the new turn. After two such losses it is a **ward**: the root **guards** what it has read against
+writers. At its sixth retry it takes the one **pin token**, under which it cannot lose. A Redis script is first *rehearsed*, so that
+most fetch all their keys in one trip.
 
 ## The problem
 
@@ -21,9 +22,10 @@ between its two turns, and priority did nothing about that, so the seventh attem
 
 ## Guards
 
-While a guarded body's turn lasts, the root holds back younger transactions that would write its objects. The body's next request
+While a guarded body's turn lasts, the root holds back transactions that would write its objects. The body's next request
 leaves its hub before the news that the turn is over, so the guards pass from turn to turn without a gap, and need no timer.
-Those who wait claim nothing, and wait only for someone older. That is the Greedy manager's rule, with waiting in place of aborts.
+Those who wait claim nothing, and wait only for someone of higher rank, which goes by age. That is the Greedy manager's rule, with waiting in place of aborts.
+The figures in this section are of our first guards, which [failed where they were needed most](#hot-keys).
 
 ![Discovery with and without guards](../results/plots/discovery.svg)
 
@@ -44,8 +46,63 @@ target of one a commit is missed: a body that waits for a guard has given up its
 On 48 real processes (a 32-core Xeon virtual machine, 8 s at full rate) there were 0.30 retries a commit and 4 at most, with p99
 122 ms. The token was never used.
 
-No guard is posted on an object with a crowd parked on it: that would stop a tour for several round trips, for one transaction.
-Guards are also only the root's, so a writer that a site or hub can admit by itself gets past. Neither matters to the bound.
+## Hot keys
+
+[The fourth audit](audit.md#the-fourth-audit) found that 100 bodies a second on ten hot keys held up all who declared those keys, for seconds. The simulator showed the same
+(*hot* below). There were two causes, and each fed the other.
+
+- **Guards stood down just where they were needed.** None was posted against a crowd, lest it stop a tour. A guard barred only the younger, and a crowd that has queued is
+  older. And a writer whom its own hub or site could admit never came by the root, so in a cluster with one hub guards did nearly nothing. So every body that met a hot key ended at the token.
+- **The token broke the tour.** Those who had waited for one holder were all admitted at once, as they had come, so that the next holder could not overtake them. That is a line of hundreds of long moves (in a story,
+  479 for 480 requests). The next holder stood at its end, with its pins down, while the next hundreds gathered. On real processes the token passed three times a second.
+
+| Option | Verdict |
+|---|---|
+| Keep the turn while fetching one more object, and give it up after a time-out | Not built. From one hot key to another it would nearly always deadlock, since the second line holds those who wait for the first |
+| Put a body at the head of a line | Not built. The directory knows where a line ends, and not where its object is |
+| Let the tour stand still at a guard | Not built. Every hot object would wait for every ward |
+| Several tokens | That is what wards are, once they have ranks |
+| **Guards that hold, and one way to wait** | Chosen |
+
+Now a body waits for its lap like anyone, and its guards go up when it is admitted. Its further requests skip the lobby and the tour. The vertices below send writers of its objects up to the root. A ward ranks as if it
+were a second older than it is. The token's holder is merely a ward that outranks all. Whoever has waited goes back to the scheduler, and the token rests until they have been admitted.
+
+Simulated, seed 1, as p50 / p99 in ms. [*Hot*](../experiments/discovery/hot.toml) is the audit's load on 120 nodes, with no fault, for 7 s. *Six times* has 600 such bodies a second, for 5 s.
+
+| | Hot: declared | discovering | Six times: declared | discovering |
+|---|--:|--:|--:|--:|
+| With no such bodies | 27 / 214 | | | |
+| Before | 539 / 3,509 | 444 / 8,023 | 1,192 / never | 1,590 / 21,497 |
+| The token mended, and no guards at all | 29 / 141 | 28 / 742 | | |
+| Guards that hold | 28 / 106 | 28 / 186 | 373 / 3,706 | 174 / 6,441 |
+| And no random delay from the third retry | 28 / 97 | 29 / 153 | 171 / 2,335 | 116 / 4,983 |
+| And *precedence* | 27 / 100 | 28 / 211 | 45 / 1,021 | 33 / 2,627 |
+| The present code, in which hot objects also leap between cells | 25 / 69 | 26 / 112 | 41 / 630 | 31 / 2,064 |
+
+- **Precedence** we had not foreseen. A writer of two hot objects needs both unguarded at once, and wards took turns on them until its age had beaten their head start. Now no younger body becomes a ward on what a delayed request would write.
+- **The head start** matters only near overload. With none, declared p50 at six times was 995 ms; with 0.4, 1 and 3 s, it was 608, 320 and 131, but at 3 s the p99 rose by half. (These had guards from the first loss on a hot object.)
+- **Guards from the first loss** help those bodies (p99 123 ms against 186), but cost `chase.toml`'s declared stream half again in p99 (31 ms against 20), as they did before. From the first stray, on hot objects only, they made the overloaded cases far worse.
+- `chase.toml` itself went from 32 / 109 to 32 / 103 ms, and its declared stream from 16 / 20 to 16 / 19.
+- We cannot explain why the declared p99 is *lower* with these bodies than without. The storms end sooner, too.
+
+**Real processes gain less.** On 120 of them (a 32-core Xeon virtual machine, busy with other work), old and new in turn, the declared stream went from 1,545 / 10,170 to 186 / 5,337 ms, and in another run 85 / 3,362. Until a storm upsets it, the longest wait is about
+0.5 s, where it was over 3. But **after a storm some requests still waited 6 to 10 s.** With the audit's faults, the longest wait fell from 32 s to 6. The token is all but unused, so the cause is another. Hops are slower there, and so are wards. We suspect that each guard
+on the stormed object sends its whole crowd back to the scheduler, where it loses its place in the lap, and have not shown it. The simulator has the like with 30 ms between sites (254 / 2,596 ms).
+
+## Rehearsing a script
+
+Most scripts that declare no keys do not chase values: their keys come from `ARGV`. Fetching those one by one costs a lap and a retry for each hot one. So at its first key that is not at hand, a script runs on as if such keys
+were missing. All that comes of that is the list of keys, which are fetched in one trip. A Rust body cannot be treated so, since it could act on the made-up state, and we promise that it sees none. A script has no way to.
+
+A script is rehearsed twice at most, for 10 ms and 16 keys, and only if it has run for under 10 ms. The audit's 800 clients on 9 nodes with one hub, for 12 s with no fault; one run each, beside another cluster. Times are p50 / p99 / longest, in ms.
+
+| | Commits a second | Scripts that declare nothing | Scripts that declare all |
+|---|--:|--:|--:|
+| Before, twice | 7,600; 7,000 | 285 / 2,432 / 4,106; 318 / 2,042 / 4,992 | 70 / 527 / 1,250; 72 / 492 / 979 |
+| Guards that hold, without precedence | 9,800 | 66 / 1,069 / 1,928 | 35 / 1,205 / 1,936 |
+| With precedence and rehearsals | 9,600 | 63 / 618 / 1,264 | 70 / 635 / 1,282 |
+
+The two kinds now wait alike. The longest waits come when the audit's slow scripts hold a contended key for 150 to 260 ms, several in a row. One price is that the audit's scripts now seldom reach guards: only its slow scripts and `WATCH` loops do.
 
 ## At most 8 retries
 
@@ -57,9 +114,8 @@ A retry is a run beyond the first, or a turn taken away. Once failures stop ther
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
 
 So a body that never strays has 3 retries at most. One that strays and comes to its sixth gives up everything, and queues for
-the token. The holder's requests are admitted at the root and pin their objects on the way down. Every vertex holds back all else
-that wants a pinned object, so nobody is in line behind the holder: nothing that it has read can change, and nobody whom it waits
-for can be waiting for it. That run commits. The published bound of 8 leaves two to spare, and the simulator's random runs assert it.
+the token. The holder's requests are admitted at the root, and pin their objects on the way down. No vertex admits a writer
+of a pinned object, so nothing that the holder has read can change. Those who wait for it claim nothing, so it never waits for them. That run commits. The published bound of 8 leaves two to spare, and the simulator's random runs assert it.
 
 ## A bound on waiting
 
@@ -68,7 +124,8 @@ failures, a request waits at most for these, each of them finite:
 
 | For | At most | Because |
 |---|---|---|
-| Guards | The older transactions' remaining turns | It never waits for a younger one |
+| Guards | The remaining turns of transactions born up to a second after it, and after each a lap | It never waits for a younger ward than that |
+| Precedence, if it would be a ward | Older requests' admission | It never waits for a younger one |
 | Its member's rest, if that lags | 3 s | |
 | A tour | A lap, of at most *n* turns; again after each move to an exile's tour, and after each of up to 3 times that it is set aside | The cursor skips no stop, and takes only what was there when it came |
 | A pin | One holder | Those who waited go before the next holder |

@@ -76,7 +76,30 @@ With the later changes above, the same three runs kept every promise again, and 
 **A saturated machine** did not set it off. In three runs of 600 processes at 150,000 transactions a second, single answers of role holders were up to 331 ms late,
 but none was steadily late for even 140 ms. With the machine also full of other work, at a third of the rate, none was for 400 ms. Those runs were of half a minute each.
 
+## Many clients on slow members
+[An audit](audit.md#after-the-fourth-audit) with 800 clients slowed four of nine members, none with a role, by 310 ms a round trip. Commits fell from 7,000 a second to 50, and everybody waited for over 20 s.
+We first blamed `WATCH` turns, but without them it was as bad. The simulator showed two causes.
+
+- Slow members asked for more turns on contended objects than fit. Lines then moved so slowly that no object looked hot, so their next requests were not gathered, but joined at once. The lines never emptied, and the tour starved.
+- With k = 2, no round was durable without a slow member, and each `WATCH` turn holds its keys for a round.
+
+The longest wait in seconds, of any node, with one hub and with three. The real runs are of 25 s, four side by side on a busy 32-core Xeon virtual machine, and their clients give up at about 22 s.
+
+| | Simulated, no `WATCH` | Real |
+|---|---|---|
+| Before | 49; 49 | 22; 22 |
+| Only lower k | 47; 53 | 22; 22 |
+| Only refuse a slow member's turn that has waited 4 s | 34; 31 | 22; 22 |
+| That, and a *curfew* after a long wait: the root holds their requests | 9.5; 9.6 | |
+| The root refuses them instead | 9.5; 7.9 | 18; 12 |
+| And lower k | | 13; 12 |
+| And refuse after 1 s in line, with a longer curfew | 6.3; 5.0 | 9.0; 8.2 |
+| The same at the hubs, each going by its slow members' waits | 5.8; 8.4 | 7.4, 8.1; 11, 14 |
+| **At the hubs, going by anyone's waits** | 6.0; 6.9 | 6.9, 7.3; 9.3, 9.6 |
+
+We moved it to the hubs because only they can tell a slow link from a stall, which must refuse nobody: every round trip must have been over 100 ms for 0.8 s. A cap on the slow turns in each line did no better, and we dropped it.
+The price is paid by the slow members. While any turn at their hub waits over 0.4 s, nearly all their requests are refused, those for idle objects too.
+
 ## Still weak
 - A holder that is slow by less than 100 ms a round trip, or erratically, keeps its role, and slows everybody.
-- Members that turn slow and hold no role count towards k until the next view, so a commit may wait for one slow round trip.
 - A slow member's turn keeps its objects from everybody for a round trip. Only hot objects are shielded from that.
