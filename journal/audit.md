@@ -232,7 +232,7 @@ Commits paused for 4.6 s at most, but once for 14.1 s, which the script failed (
 Not covered this time: more than one host, and so detours and hails; one-way cuts; power loss; TLS; backups; and changes of membership or blackouts at 600 nodes.
 
 ### After the fourth audit
-Both findings had [one cause](discovery.md#hot-keys). The second is only eased: after a storm, on real processes, some requests still wait 6 to 10 s. The author of the fixes ran the first finding's command again, unchanged, up to three side by side.
+Both findings had [one cause](discovery.md#hot-keys). The second is only eased: after a storm, on real processes, some requests still wait 6 to 11 s. The author of the fixes ran the first finding's command again, unchanged, up to three side by side.
 
 | Seed | Before | With new guards and rehearsals | Also with [curfews](slow-nodes.md#many-clients-on-slow-members) |
 |---|---|---|---|

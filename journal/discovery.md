@@ -86,8 +86,11 @@ Simulated, seed 1, as p50 / p99 in ms. [*Hot*](../experiments/discovery/hot.toml
 - We cannot explain why the declared p99 is *lower* with these bodies than without. The storms end sooner, too.
 
 **Real processes gain less.** On 120 of them (a 32-core Xeon virtual machine, busy with other work), old and new in turn, the declared stream went from 1,545 / 10,170 to 186 / 5,337 ms, and in another run 85 / 3,362. Until a storm upsets it, the longest wait is about
-0.5 s, where it was over 3. But **after a storm some requests still waited 6 to 10 s.** With the audit's faults, the longest wait fell from 32 s to 6. The token is all but unused, so the cause is another. Hops are slower there, and so are wards. We suspect that each guard
+0.5 s, where it was over 3. But **after a storm some requests still waited 6 to 11 s.** With the audit's faults, the longest wait fell from 32 s to 6. The token is all but unused, so the cause is another. Hops are slower there, and so are wards. We suspect that each guard
 on the stormed object sends its whole crowd back to the scheduler, where it loses its place in the lap, and have not shown it. The simulator has the like with 30 ms between sites (254 / 2,596 ms).
+
+Wards that have queued as long as the crowd outrank it, so we tried ranking a ward by when it became one. In two pairs of real runs that took the declared p99 from 5,690 to 2,872 ms, and from 3,158 to 877. But wards then lose more, and
+go back to the token: the simulator's overloaded cases were two to six times worse for the declared (1,925 ms against 630, at six times). We did not keep it. It is a trade-off that deserves more runs.
 
 ## Rehearsing a script
 
