@@ -4,6 +4,7 @@
 
 use fastrand::Rng;
 use harbor_core::client::MAX_RETRIES;
+use harbor_core::planted::Bug;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{Setup, Story, Ticket, Txn, ms, txn};
 use rayon::prelude::*;
@@ -16,15 +17,23 @@ const STEP: Duration = Duration::from_micros(250);
 
 #[test]
 fn no_body_mixes_values_and_no_update_is_lost() {
-    let try_seed = |seed| catch_unwind(|| storm(seed)).unwrap_or_else(|_| panic!("storm {seed} failed"));
+    let try_seed =
+        |seed| catch_unwind(|| storm(seed, None)).unwrap_or_else(|_| panic!("storm {seed} failed"));
     let recanted: u64 = (0..STORMS).into_par_iter().map(try_seed).sum();
     assert!(recanted > STORMS / 2, "only {recanted} leaps were recanted");
 }
 
+#[test]
+fn letting_a_heralded_turn_fall_in_silence_is_caught() {
+    let wrong = (0..STORMS).find_map(|seed| catch_unwind(|| storm(seed, Some(Bug::SkipRecanting))).err());
+    let message = wrong.expect("no storm has caught it").downcast::<String>().unwrap();
+    assert!(message.contains("an update was lost") || message.contains("an inconsistent state"), "{message}");
+}
+
 /// Returns how many leaps were recanted.
-fn storm(seed: u64) -> u64 {
+fn storm(seed: u64, planted: Option<Bug>) -> u64 {
     let mut rng = Rng::with_seed(seed);
-    let mut story = Story::with(setup(&mut rng).seed(seed));
+    let mut story = Story::with(setup(&mut rng).seed(seed).with(|settings| settings.planted = planted));
     let (view, plain) = (story.view().id, story.plain_members());
     let nodes = if rng.u8(..4) == 0 { story.nodes() } else { plain.clone() };
     let (mut tickets, mut held) = (Vec::new(), Vec::new());

@@ -27,8 +27,9 @@ macro_rules! caught {
             is_caught(Bug::$bug);
         })*
 
-        /// Does not compile if a bug is planted and not listed here.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* => {} };
+        /// Does not compile if a bug is planted and not listed here. `leaps_that_fall.rs` hunts the last one, which
+        /// only one ordinary run in 6,000 catches.
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::SkipRecanting => {} };
     };
 }
 
@@ -42,5 +43,4 @@ caught! {
     acknowledging_before_durable: AcknowledgeBeforeDurable,
     rerunning_without_settling: RerunWithoutSettling,
     writing_despite_copies: WriteDespiteCopies,
-    letting_a_heralded_turn_fall_in_silence: SkipRecanting,
 }
