@@ -88,6 +88,29 @@ All members fill their segments in step. At first each zeroed its next when the 
 disk is 1.2 GB at the same instant. The moment is now random. In the 14 s of `minority.toml` before its fault, the slowest
 transaction went from 871 ms to 143 ms. That is one run of each, and the machine was less busy for the second.
 
+## Giving space back
+`holder-fails` had a stall of 1.2 to 1.3 s in three runs of three, 5 to 9 s after its killed node returned. We had two suspects: the hurried checkpoint's
+writes, and the segments that it frees. So we sampled the device twice a second, beside a lone writer that syncs one page, in a shortened run at 90,000 a second:
+
+| Half a second of | Writes | MB written | MB discarded | The lone writer's slowest sync, ms | p99 of a transaction, ms |
+|---|--:|--:|--:|--:|--:|
+| Steady work | 19,000 | 290 | 0 | 12 to 53 | 110 to 135 |
+| The hurried pass, at its heaviest | 14,000 to 18,000 | 330 to 550 | 0 | 32 to 71 | 160 to 250 |
+| The trim that followed | 9,200, then 3,300 | 161, then 92 | 714, then 1,167 | 123, then 210 | 605, as the run ended |
+
+**It was the removals.** All 600 members trim in the same round, and each removed all its surplus at once. This file system discards a file's blocks as it is
+removed, about a thousand segments a second, and writes wait meanwhile. The pass itself costs a tenth of a second, so we left its pace alone.
+
+| | Verdict |
+|---|---|
+| Never remove a segment | A mass deletion would never give the disk back |
+| Keep as many as the log's budget | Only homes know the budget, and a mass deletion would still stall the disk. Not built |
+| Truncate, or remove on a thread of low priority | The discards reach the same device. Not built |
+| **One at a time, after a random pause, if it is still surplus then** | The pause grows with the pace of rounds, and so with the nodes that share a disk: half a minute on average at 600, and a sixth of a second at three |
+
+A log that is busy grows back into most of its surplus first, which saves zeroing too. The whole `holder-fails` then discarded at most 20 MB of its own in any half second,
+and no other node's transaction waited over 0.31 s ([data](../results/stalls.csv)). Any other program that removes gigabytes from the same disk can still stall it.
+
 ## A bare majority
 With 301 of 600 up, k is 1 and everyone stores everything. Rounds then shrink in proportion (`round_allowance`), which
 holds transactions back at the hubs, and the log's budget grows in proportion, which puts checkpoints off.

@@ -16,7 +16,8 @@ With [haste](haste.md), [the hubs' window](overload.md) and a cheaper allocator,
 | role-fails at 90,000 a second | not run | None refused. Hub 0.84 s, root **1.27 s**, leader 0.36 s; 1.26 s in a stall far from any fault |
 
 **That stall is no accident of the host.** In three runs of holder-fails it came 5 to 9 s after the killed node returned. A lone writer beside the last of them waited 0.37 s for one sync just then,
-and never over 0.25 s in the next four minutes, so the disk is involved. Our guess, not yet tested: the returning node [hurries a checkpoint](ledger.md#believing-a-disk), and when that ends all 600 members let go of their old segments at once.
+and never over 0.25 s in the next four minutes, so the disk is involved. The returning node [hurries a checkpoint](ledger.md#believing-a-disk), and when that ended all 600 members removed their old segments at once.
+They now [give space back slowly](ledger.md#giving-space-back), and [a view change is shorter](stalls.md#a-second-look). Both files have since met their targets.
 
 When a cell is saturated, its window is shared equally among its members. So holder-fails' two busy nodes got 250 transactions a second of their 4,000, where the earlier code served them in full and refused others.
 

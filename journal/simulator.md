@@ -146,18 +146,43 @@ bodies on six hot objects and 600 nodes. They drain steadily, at ten a second, w
 it left one more than a minority down or not whole, and Harbor waited, as promised. A newcomer now counts as soon as it is dealt into a view. A second reader
 agreed, and found that the same 4,000 seeds draw 23,475 faults, against 23,545 before.
 
-**The last campaign,** at ea3071f, with hails, soundings, the hubs' window and tellers: seeds 31,000,000 to 31,192,000. All 192,000 pass.
+**The last campaign,** at ea3071f, with hails, soundings, the hubs' window and tellers: seeds 31,000,000 to 31,192,000. All 192,000 pass. At c4f2955, so do 10,000 more from 40,000,000.
 
-## Still open
-With the faults skewed to long partial partitions, 5 seeds in 11,000 fail, each with a `TRYAGAIN` from a node that was cut off at the time. We traced all five. None gives a wrong answer,
-and we have widened no excuse for them.
+## Long partial partitions
+An ordinary run seldom has two cuts at once that outlast a node's patience. `harbor sim --long-partitions` draws little else: 5 to 60 nodes, a majority that always stays, and
+cuts of 4 to 16 s, five in eight of them partial. CI runs 400 such seeds. An earlier skew of this kind had failed 5 seeds in 11,000, and was not kept.
 
-**In two, the harness miscounts.** The node had heard no leader for 8 s on end. But the leader changed meanwhile, and while nobody leads, the harness starts its count afresh.
+| Code | Seeds | Failed |
+|---|---|---|
+| d367c10, with the skew (e394a98) and paced removals | 0..12,000 | 11. Bug 19: 2495, 2991, 4536, 6988, 9114. The harness: 1713, 2192, 2775, 9285, 9594, 10231 |
+| With bug 19 fixed | the same | 6. Bug 20: 2438. The harness: 383, 2775, 3983, 9285, 11577 |
+| With bug 20 fixed, and the harness half mended | 0..24,000 | 4, all the harness's: 14422, 17158, 17545, 20729 |
+| With the harness mended | the same | None |
+| c4f2955 | 100,000..124,000 | None |
 
-**In three, the node was cut off while commits were paused, and gave up less than 7 s later.** A dead link between *other* nodes had stopped all commits, and a second or two
-later another cut took the node's leader away. It gave up when its oldest transaction had waited 8 s, having been cut off for 5.6 to 7.0 s.
-We tried testing the cluster twice as often, which changed nothing. Counting only from the second cut would pass these seeds, but a node cannot tell that first second from
-being cut off *together with its hub*, and would then take 11 s to refuse. Of the two times, only that one is promised. So we kept it, and the promise now says from when it runs.
+None gave a wrong answer. Each was a `TRYAGAIN` or `UNKNOWN` that the harness did not excuse, and there were three causes.
+
+**Bug 19: a node that was cut off while commits were paused gave up early,** in three seeds that we traced 6.2 to 6.9 s after its cut. A dead link between *other* nodes had stopped all commits, and it counted from there. We had
+let that stand, because a node cannot tell such a pause from being cut off together with its hub. It can, well enough. While nothing commits it now probes its hub four times a second, and
+the leader's heartbeats say whether a majority still answers them. It counts from when it last heard both (`custody/member/patience.rs`).
+
+| Count from | A node that is cut off later refuses | One that is cut off with its hub or the leader refuses |
+|---|---|---|
+| The last commit, as before | Too soon | On time |
+| The last heartbeat | On time, unless it lost only its hub | Late by as long as the old leader lingers, 0.8 to 4 s |
+| **The last word from both hub and majority, in the first 4 s of a pause** | On time | On time. A view that is dealt around dead links voids the word of a hub that is still heard |
+
+Only the first and the last were built. The price is that the oldest transaction of such a node may wait 11.5 s.
+
+**Bug 20: a leader that kept the cluster down.** Seven nodes of 18 had lost their disks, and the leader could not reach three others. The seven kept it in office, but cannot vouch for a recovery,
+which so waited for the three until the cut healed. Ten nodes were whole and reached each other. Now the root tells the leader when it has waited 2 s for absentees, and a leader that misses anybody gives way,
+at most once in 16 s. It does not deal another view, since each would renew every member's patience, and a cluster that really lacks those nodes would never refuse.
+
+**The harness miscounted.** It began a node's time cut off afresh whenever nobody led, so a node that had heard no leader for 8 s was blamed for refusing, as it must. Our first mend covered just that, and four seeds
+in 24,000 showed two more ways: the hub or leader was behind a *one-way* cut, or the node had both for under 20 ms. Now a spell lasts until the node has had both for a quarter of a second. It still takes
+7 s to earn an excuse, and partial partitions must account for half of them, so that a slow election excuses nobody. On the unfixed code the new check still fails all five seeds of bug 19.
+
+**Left as it is.** A view that is dealt for a death takes no sounding, and may give a plain member a hub that it cannot reach. That member then stays cut off.
 
 ## A bug that it missed
 

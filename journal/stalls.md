@@ -61,6 +61,48 @@ was so after the hub, but after the root it stayed near 450 ms until 5 s had pas
 
 With 40 ms between sites, the full rate is too much even before any fault: a fifth of it was refused.
 
-## The price
-This went with the members' windows. A node that was itself paused, and wakes to a new view, sends its own backlog through the same window, though it is alone in having one. The paused
+## A second look
+With [the hubs' window](overload.md) in place of the members', a paused root cost 1.27 s at 90,000 a second, on a slow host. We timed each step again, at that rate, on a quicker one.
+Milliseconds, as the range of three pauses of the root, and one kill of a hub:
+
+| Step | Root paused | Hub killed | The root's, with both changes below (7 pauses) |
+|---|--:|--:|--:|
+| Noticing: up to 50 until the next heartbeat, then 404 of patience, and 10 of the usual delay | 447 to 458 | 123 | the same |
+| Raft commits the view; the median sync of its log takes 45 to 65 | 60 to 89 | 70 | 48 to 82 |
+| Seal and reports | 28 to 58 | 38 | 14 to 28 |
+| Homes load, and carry the tail | 50 to 57 | 10 | 10, or 44 to 53 |
+| Raft commits the cut | 48 to 67 | 55 | 49 to 62 |
+| **From there until the oldest transactions end:** the median, and the last | 130 to 193, and 241 to 330 | 220, and 314 | 76 to 127, and 132 to 199 (once 604) |
+
+**The tail.** Without a root, sites still commit what is local, so the seal always caught a round on its way, which had to be rebuilt and logged again. Now a hub closes no round
+once the next view is in its Raft log, which is some 70 ms before it is committed. That is only a hint, and ends when the entry is committed or replaced. It spared the tail in
+21 of 30 view changes, against 1 of 9 without it.
+
+**The first window.** A new view's hubs let in 10,000 requests at once, when every object was at its home and no cache was warm. That is a tenth of a second of arrivals, and the oldest
+ended no sooner than the rest. Now the window opens from an eighth, over 16 trips (0.2 s). The slowest transaction then ended 144 to 181 ms after the view went live, not 263 to 367. The backlog is
+gone a few hundredths of a second later. Half that pace was much the same.
+
+| Not done | Why |
+|---|---|
+| A shorter patience, or one that shrinks while answers are quick | It is over half of the wait. But a holder has answered 331 ms late with no fault, and a false view change stalls everybody. So no timeout changed |
+| Sync Raft's log through AIO, as the ledger does | A ledger's sync takes 25 to 30 ms, so it might save 40 in all. The file would need aligning and allocating ahead |
+
+The longest wait on another node, in seconds ([data](../results/stalls.csv)). Builds and simulations ran beside these at idle priority, and nothing was refused:
+
+| | Before | After |
+|---|---|---|
+| Six pauses of the root at 90,000 a second, on 2 million objects | 0.84 to 1.00 | 0.79 to 0.85 |
+| The same at full rate | not run | 0.82 to 0.93, and once **2.2** |
+| `role-fails` at 90,000: hub, root, leader | 0.84, 1.27, 0.36 | 0.43, 0.79, 0.17 |
+| `role-fails` at full rate | | 0.55, 0.80, 0.26; p99 normal within 2 s |
+
+Only the first row compares like with like: we gained about 0.1 s, and most of the third row's gain is the host's. At the 2.2 s no core was idle, and commits had fallen behind a second before the fault.
+We suspect other work on the machine, and did not prove it. `overload` still changes no view; we did not repeat the ten minutes at the limit.
+
+**Our wrong guess.** At full rate the cluster then seemed never to catch up after a view change, with seven cores idle, and we spent three runs on the window's size. The cause was our own timing.
+It logged each slow transaction to one file, so the slower they got, the longer 600 processes queued for that file. All figures of this last table are from programs without it. Those above logged some
+thousands of lines at each fault, and may be a little high.
+
+## The price of the members' windows
+A node that was itself paused, and wakes to a new view, sends its own backlog through the same window, though it is alone in having one. The paused
 root committed again 2.0 s after it woke, where it had taken 0.3 s.
