@@ -420,6 +420,11 @@ impl Node {
         self.io.now < self.io.haste_until
     }
 
+    /// From 0 to 1: how far hot objects have fallen behind, for want of processor time or otherwise.
+    pub fn strain(&self) -> f64 {
+        self.member.strain()
+    }
+
     /// Whether it can run transactions now.
     pub fn is_serving(&self) -> bool {
         self.member.is_serving() && !self.io.halted

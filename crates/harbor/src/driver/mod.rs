@@ -347,7 +347,7 @@ impl Driver {
     }
 
     fn review_paces(&mut self, shared: &Shared, now: Time) {
-        if let Some(timing) = self.pacer.review(now, self.crew.wakeups) {
+        if let Some(timing) = self.pacer.review(now, self.crew.wakeups, self.node.strain()) {
             shared.link_pace_us.store(timing.link_pace.as_micros() as u64, Ordering::Relaxed);
             self.node.set_timing(timing);
         }

@@ -15,6 +15,8 @@ const WAKEUPS: u64 = 30;
 /// Paces stretch from not at all to the most between these shares of the machine's time.
 const COMFORTABLE: f64 = 0.82;
 const FULL: f64 = 0.97;
+/// Hot objects go one step at a time, and each step waits for a core. Under full strain so much more is left spare.
+const HEADROOM: f64 = 0.3;
 const MOST_STRETCH: f64 = 4.0;
 const NAPS_IN_A_PACE: u32 = 7;
 
@@ -48,12 +50,13 @@ impl Pacer {
     }
 
     /// Returns new paces, now and then.
-    pub fn review(&mut self, now: Time, wakeups: u64) -> Option<Timing> {
+    pub fn review(&mut self, now: Time, wakeups: u64, strain: f64) -> Option<Timing> {
         let (then, woken, before) = self.looked;
         let usual = self.usual.as_ref().filter(|_| now - then >= PERIOD && wakeups - woken >= WAKEUPS)?;
         self.looked = (now, wakeups, Ticks::read().unwrap_or_default());
         // Only half way, or the relief that it brings would swing it back.
-        self.stretch = f64::midpoint(self.stretch, stretch_for(self.looked.2.busy_since(before)?));
+        self.stretch =
+            f64::midpoint(self.stretch, stretch_for(self.looked.2.busy_since(before)? + strain * HEADROOM));
         let timing = usual.stretched(self.stretch);
         self.link_pace = timing.link_pace;
         Some(timing)

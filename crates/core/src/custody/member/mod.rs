@@ -17,6 +17,7 @@ mod kept;
 mod patience;
 mod running;
 mod session;
+mod strain;
 mod txn;
 
 use super::outcome::Outcome;
@@ -51,6 +52,7 @@ pub(crate) struct Member {
     /// Transactions that wait out a random delay.
     sleepers: BTreeSet<(Time, TxnId)>,
     memory_full: bool,
+    strain: strain::Strain,
     /// `None` while there is nothing to watch.
     last_patrol: Option<Time>,
 }
@@ -303,6 +305,10 @@ impl Member {
 
     pub fn open_count(&self) -> usize {
         self.txns.len()
+    }
+
+    pub fn strain(&self) -> f64 {
+        self.strain.get()
     }
 
     pub fn objects_kept(&self) -> usize {

@@ -244,9 +244,11 @@ impl Member {
             since: io.now,
             supplied: io.now,
         });
-        if txn.objects().is_none() {
+        let is_relayed = txn.objects().is_none();
+        if is_relayed {
             io.make_haste();
         }
+        self.strain.note_grant(&io.settings.timing, waited, is_relayed);
         self.grants.insert(grant.id.turn, id);
         self.proceed(io, id);
         for (object, value) in self.stray_relays.remove(&grant.id).unwrap_or_default() {
