@@ -135,14 +135,16 @@ impl Timing {
     }
 
     /// For a machine that is short of processor time. Links cause most wake-ups, so they slow down most.
-    pub fn stretched(&self, factor: f64) -> Timing {
+    /// Each round holds hot objects up for a while, so under `strain`, from 0 to 1, there are fewer rounds too.
+    pub fn stretched(&self, factor: f64, strain: f64) -> Timing {
         let link_pace = self.link_pace.mul_f64(factor);
         let more = link_pace.saturating_sub(self.link_pace);
+        let between_rounds = more.mul_f64(2.0 + 3.0 * strain);
         Timing {
             link_pace,
             mesh_pace: self.mesh_pace + more,
-            round_pace: self.round_pace + more * 2,
-            detour_after: self.detour_after.map(|patience| patience + more * 2),
+            round_pace: self.round_pace + between_rounds,
+            detour_after: self.detour_after.map(|patience| patience + between_rounds),
             ..self.clone()
         }
     }

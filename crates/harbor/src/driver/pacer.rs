@@ -57,7 +57,7 @@ impl Pacer {
         // Only half way, or the relief that it brings would swing it back.
         self.stretch =
             f64::midpoint(self.stretch, stretch_for(self.looked.2.busy_since(before)? + strain * HEADROOM));
-        let timing = usual.stretched(self.stretch);
+        let timing = usual.stretched(self.stretch, strain);
         self.link_pace = timing.link_pace;
         Some(timing)
     }

@@ -7,6 +7,7 @@
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`kept`] | the objects that it may use without asking |
 //! | [`intake`] | whether to accept more work |
+//! | [`strain`] | how far the tour has fallen behind |
 //! | [`patience`] | when to take itself for cut off, and give up |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
@@ -32,6 +33,7 @@ use kept::Kept;
 use patience::Patience;
 use session::{Session, Stage};
 use std::collections::BTreeSet;
+use strain::Strain;
 use txn::{Hold, Txn};
 
 /// Stands for the member itself, when it asks for its logged outcome.
@@ -52,7 +54,7 @@ pub(crate) struct Member {
     /// Transactions that wait out a random delay.
     sleepers: BTreeSet<(Time, TxnId)>,
     memory_full: bool,
-    strain: strain::Strain,
+    strain: Strain,
     /// `None` while there is nothing to watch.
     last_patrol: Option<Time>,
 }
