@@ -175,8 +175,9 @@ the leader's heartbeats say whether a majority still answers them. It counts fro
 Only the first and the last were built. The price is that the oldest transaction of such a node may wait 11.5 s.
 
 **Bug 20: a leader that kept the cluster down.** Seven nodes of 18 had lost their disks, and the leader could not reach three others. The seven kept it in office, but cannot vouch for a recovery,
-which so waited for the three until the cut healed. Ten nodes were whole and reached each other. Now the root tells the leader when it has waited 2 s for absentees, and a leader that misses anybody gives way,
-at most once in 16 s. It does not deal another view, since each would renew every member's patience, and a cluster that really lacks those nodes would never refuse.
+which so waited for the three until the cut healed. Ten nodes were whole and reached each other. Now the root tells the leader when it has waited 0.8 s for absentees, and a leader that misses anybody gives way,
+at most once in 16 s. It does not deal another view, since each would renew every member's patience, and a cluster that really lacks those nodes would never refuse. Our first story for this passed without the fix.
+The second showed a pause of 6 s, since we then waited 2 s, and the absentees had the old leader for their hub. It is now under 5.
 
 **The harness miscounted.** It began a node's time cut off afresh whenever nobody led, so a node that had heard no leader for 8 s was blamed for refusing, as it must. Our first mend covered just that, and four seeds
 in 24,000 showed two more ways: the hub or leader was behind a *one-way* cut, or the node had both for under 20 ms. Now a spell lasts until the node has had both for a quarter of a second. It still takes

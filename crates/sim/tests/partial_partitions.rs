@@ -191,15 +191,20 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
     let mut story = port(9);
     let (leader, root) = (story.leader().unwrap(), story.view().root);
     let others = all_but(&story, &[leader, root]);
-    story.commit(root, txn().add("berth", 1));
-    // Four nodes have failed, the leader among them. But the wiped ones keep it in office, and cannot open a view.
-    story.partition(&[leader], &others[..2]);
-    for node in [root, others[2], others[3]] {
+    (0..100).for_each(|n| _ = story.commit(root, txn().set(&format!("ship {n}"), 1).padded_to(100_000)));
+    let is_admitted = |story: &Story, id| story.node(id).is_some_and(|node| node.status().views.admitted);
+    for &node in &others[2..4] {
         story.wipe(node);
         story.start(node);
     }
+    story.run_until("they have seats", |story| others[2..4].iter().all(|&id| is_admitted(story, id)));
+    // Four nodes have failed, the leader among them. But the wiped ones keep it in office, and cannot open a view.
+    story.partition(&[leader], &others[..2]);
+    story.wipe(root);
+    story.start(root);
     let Toll { longest_wait, refusers, .. } = toll(&mut story);
     assert!(refusers.is_empty() && longest_wait < ms(5000), "{refusers:?} refused; {longest_wait:?}");
+    assert!(story.reached("ledger: a recovery waits for absentees") > 0);
 }
 
 #[test]

@@ -64,8 +64,11 @@ impl Survey {
             return None;
         }
         let verdict = self.judge(io, view);
-        if verdict.is_err() && self.missing(&view.members) > 0 && !view.forced {
-            self.complain_at.get_or_insert(io.now + io.settings.timing.suspect_after * 5);
+        let missing = self.missing(&view.members);
+        if verdict.is_err() && missing > 0 && !view.forced {
+            // To end the view costs more than to change its leader.
+            let waits = if missing > view.f() { 5 } else { 2 };
+            self.complain_at.get_or_insert(io.now + io.settings.timing.suspect_after * waits);
         }
         self.trouble = verdict.as_ref().err().filter(|_| !view.forced).cloned();
         let timing = &io.settings.timing;
