@@ -159,6 +159,7 @@ cuts of 4 to 16 s, five in eight of them partial. CI runs 400 such seeds. An ear
 | With bug 20 fixed, and the harness half mended | 0..24,000 | 4, all the harness's: 14422, 17158, 17545, 20729 |
 | With the harness mended | the same | None |
 | c4f2955 | 100,000..124,000 | None |
+| With the shorter wait for absentees | 200,000..220,000 | None |
 
 None gave a wrong answer. Each was a `TRYAGAIN` or `UNKNOWN` that the harness did not excuse, and there were three causes.
 
