@@ -100,6 +100,9 @@ The longest wait in seconds, of any node, with one hub and with three. The real 
 We moved it to the hubs because only they can tell a slow link from a stall, which must refuse nobody: every round trip must have been over 100 ms for 0.8 s. A cap on the slow turns in each line did no better, and we dropped it.
 The price is paid by the slow members. While any turn at their hub waits over 0.4 s, nearly all their requests are refused, those for idle objects too.
 
+At first only a turn could show that a link had recovered, and the curfew refused the turns. Behind three bodies of 1.5 s, a simulated member was still refused 10 s after its link was quick again.
+Now the hub times the link at each request of a slow member.
+
 ## Still weak
 - A holder that is slow by less than 100 ms a round trip, or erratically, keeps its role, and slows everybody.
 - A slow member's turn keeps its objects from everybody for a round trip. Only hot objects are shielded from that.

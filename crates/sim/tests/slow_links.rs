@@ -162,3 +162,33 @@ fn slow_members_with_many_clients_do_not_jam_the_lines() {
         slow.iter().for_each(|&id| _ = story.commit(id, txn().add("key 0", 1)));
     }
 }
+
+#[test]
+fn a_member_whose_link_has_recovered_is_served_though_lines_stay_long() {
+    let mut story = Story::with(Setup::new(9).spread(3, 1).with(|settings| settings.cell_size = Some(3)));
+    let mut nodes = story.nodes();
+    nodes.sort_by_key(|&id| story.roles(id).len());
+    let member = nodes.remove(0);
+    story.slow(member, ms(155));
+    (0..8).for_each(|number| _ = story.commit(member, txn().add(&format!("crane {number}"), 1)));
+
+    // Three long bodies always want the berth, so a turn on it comes too late for a slow member.
+    let (mut clients, mut tickets) = ([None; 3], Vec::new());
+    for step in 0..1500 {
+        for (open, &node) in clients.iter_mut().zip(&nodes) {
+            if open.is_none_or(|ticket| story.outcome(ticket).is_some()) {
+                *open = Some(story.submit(node, txn().add("berth", 1).work(ms(1500))));
+            }
+        }
+        if step == 500 {
+            story.slow(member, Duration::ZERO);
+        }
+        if step % 25 == 0 {
+            tickets.push(story.submit(member, txn().add("berth", 1)));
+        }
+        story.run_for(ms(20));
+    }
+    assert!(story.reached("hub: a slow member is under curfew") > 0);
+    // From a second after the link recovered.
+    tickets[22..].iter().for_each(|&ticket| _ = story.expect_commit(ticket));
+}

@@ -35,6 +35,10 @@ pub(crate) enum ToHub {
     Slow {
         round_trip_us: u32,
     },
+    /// The answer to `Stopwatch`.
+    Stopwatch {
+        started_us: u64,
+    },
     /// From another hub, or from a home.
     Move {
         object: ObjectId,
@@ -93,6 +97,10 @@ pub(crate) enum ToMember {
     Committed(Box<Outcome>),
     MemoryFull(bool),
     Ping,
+    /// To be sent straight back, so that the hub can time the link.
+    Stopwatch {
+        started_us: u64,
+    },
 }
 
 /// One of a transaction's requests for a turn.

@@ -23,7 +23,7 @@ const IN_ALL: u32 = 20;
 #[derive(Default)]
 pub(super) struct Curfew {
     until: Time,
-    /// When each slow member last had a request let through. Only a turn can show that it has recovered.
+    /// When each slow member last had a request let through. Each gets one in a spell.
     let_through: Map<Seat, Time>,
 }
 

@@ -127,6 +127,9 @@ impl Hub {
             ToHub::Slow { round_trip_us } => {
                 self.roster.set_lag(io, seat, Duration::from_micros(round_trip_us.into()))
             }
+            ToHub::Stopwatch { started_us } => {
+                self.roster.note_round_trip(io, seat, io.now - Time(started_us))
+            }
             _ => {}
         }
     }
@@ -213,9 +216,13 @@ impl Hub {
         if !request.wants.is_sorted_by(|a, b| a.object < b.object) {
             return self.fence(io, seat);
         }
-        if self.roster.is_slow(seat) && self.curfew.bars(io, seat, &request) {
-            io.reached("hub: a slow member is under curfew");
-            return io.send(self.roster.id(seat), ToMember::Refused(request.ask, Failure::Overloaded));
+        if self.roster.is_slow(seat) {
+            // A member that gets no turns has no other way to show that its link has recovered.
+            io.send_now(self.roster.id(seat), ToMember::Stopwatch { started_us: io.now.0 });
+            if self.curfew.bars(io, seat, &request) {
+                io.reached("hub: a slow member is under curfew");
+                return io.send(self.roster.id(seat), ToMember::Refused(request.ask, Failure::Overloaded));
+            }
         }
         // Others wait for a ward, and its guards end if the news of its last turn gets ahead of this request.
         if request.pins || request.guarded || self.lobby.has_nobody_ahead(io) {

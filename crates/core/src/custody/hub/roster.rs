@@ -168,6 +168,14 @@ impl Roster {
         member.is_slow = member.lagging_since.is_some_and(|since| io.now - since >= deadline * STEADY);
     }
 
+    /// One quick round trip, even outside a turn, clears a member of being slow.
+    pub fn note_round_trip(&mut self, io: &Io, seat: Seat, took: Duration) {
+        if took <= io.settings.timing.turn_deadline / 2 {
+            let member = self.at_mut(seat);
+            (member.lagging_since, member.is_slow) = (None, false);
+        }
+    }
+
     /// A stall makes many round trips long at once, and is not enough.
     pub fn is_slow(&self, seat: Seat) -> bool {
         self.at(seat).is_slow

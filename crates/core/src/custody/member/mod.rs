@@ -131,6 +131,9 @@ impl Member {
             }
             ToMember::MemoryFull(full) => self.memory_full = full,
             ToMember::Ping => self.session.send(io, true, ToHub::Pong),
+            ToMember::Stopwatch { started_us } => {
+                self.session.send(io, true, ToHub::Stopwatch { started_us })
+            }
             ToMember::Revoked(_)
             | ToMember::Refused(..)
             | ToMember::Supply { .. }
