@@ -29,6 +29,8 @@ pub struct Keyspace<'a> {
     pub now: i64,
     /// Whether the user is read-only, and so may not even leave placeholders or scripts behind.
     pub read_only: bool,
+    /// Whether scripts may guess at their undeclared keys.
+    pub rehearses: bool,
     /// Writes that the library has not been given yet: one layer, and one more for each open `attempt`.
     layers: Vec<Layer>,
     /// Expired keys are deleted past the layers, where no failed command can take that back.
@@ -47,6 +49,7 @@ impl<'a> Keyspace<'a> {
             tx,
             now: unix_millis(),
             read_only: false,
+            rehearses: false,
             layers: vec![Layer::default()],
             met_expired: false,
         }

@@ -3,7 +3,7 @@
 -- The time limit is checked between instructions, so no function written in C may run for long. Those
 -- that could are replaced here, or refuse the arguments that would make them.
 local natives, cjson = ...
-local find, caught, fail, note_line, setresp, sha1hex = unpack(natives)
+local find, caught, fail, note_line, setresp, sha1hex, draw, seed = unpack(natives)
 local error, pcall, select, tonumber, type = error, pcall, select, tonumber, type
 local rep, sub, unpack = string.rep, string.sub, unpack
 local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
@@ -90,6 +90,16 @@ function _G.unpack(list, first, last) bounded(first) bounded(last) return unpack
 local function ascending(a, b) return a < b end
 function table.sort(list, before)
   sort(list, before and function(a, b) return before(a, b) end or ascending)
+end
+
+-- C's generator is the whole process's, so a seed would reach other scripts, and outlast a rehearsal.
+math.randomseed = seed
+function math.random(low, high)
+  if low == nil then return draw() end
+  if high == nil then low, high = 1, low end
+  low, high = math.modf(low), (math.modf(high))
+  if low > high then fail("bad argument to 'random' (interval is empty)") end
+  return low + math.floor(draw() * (high - low + 1))
 end
 
 local redis = { setresp = setresp, sha1hex = sha1hex }

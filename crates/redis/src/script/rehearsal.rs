@@ -30,7 +30,7 @@ impl Rehearsal {
         keyspace: &mut Keyspace,
         script: impl Fn(&mut Keyspace, &mut Rehearsal) -> Outcome,
     ) -> Outcome {
-        let mut left = limits::REHEARSALS;
+        let mut left = if keyspace.rehearses { limits::REHEARSALS } else { 0 };
         loop {
             let open_until = (left > 0).then(|| Instant::now() + limits::REHEARSAL_TIME);
             let mut rehearsal = Rehearsal { open_until, lacking: KeySet::default() };

@@ -11,7 +11,7 @@ use crate::limits;
 use crate::resp::{Arg, Protocol};
 use mlua::chunk::ChunkMode;
 use mlua::{Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Value, VmState};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 
@@ -38,6 +38,7 @@ struct Run {
     protocol: Cell<Protocol>,
     /// Of its last error.
     line: Cell<usize>,
+    dice: RefCell<fastrand::Rng>,
 }
 
 impl Sandbox {
@@ -87,6 +88,7 @@ impl Sandbox {
         self.run.guard.restart();
         self.run.protocol.take();
         self.run.line.take();
+        self.run.dice.take();
         let outcome = match self.launch(script, keys, arguments, caller) {
             Ok(Ok(result)) => convert::to_reply(result, self.run.protocol.get()),
             Ok(Err(problem)) => {
@@ -107,7 +109,7 @@ impl Sandbox {
         arguments: &[Arg],
         caller: &Caller,
     ) -> mlua::Result<Result<Value, String>> {
-        let (lua, Run { guard, protocol, line }) = (&self.lua, &*self.run);
+        let (lua, Run { guard, protocol, line, .. }) = (&self.lua, &*self.run);
         let table = |words: &[Arg]| {
             let table = lua.create_table_with_capacity(words.len(), 0)?;
             words.iter().try_for_each(|word| table.raw_push(lua.create_string(word)?)).map(|()| table)
@@ -134,7 +136,8 @@ pub fn header(source: &[u8]) -> &[u8] {
 
 /// The functions that the prelude needs from Rust.
 fn natives(lua: &Lua, run: &Rc<Run>) -> mlua::Result<Table> {
-    let [for_find, for_caught, for_line, for_resp, for_sha] = [(); 5].map(|()| run.clone());
+    let [for_find, for_caught, for_line, for_resp, for_sha, for_draw, for_seed] =
+        [(); 7].map(|()| run.clone());
     let find = lua.create_function(move |lua, args| pattern::find(lua, &for_find.guard, args))?;
     let caught = lua.create_function(move |lua, problem| caught(lua, &for_caught.guard, problem))?;
     let fail = lua.create_function(|_, text: String| Err::<(), _>(mlua::Error::runtime(text)))?;
@@ -154,7 +157,12 @@ fn natives(lua: &Lua, run: &Rc<Run>) -> mlua::Result<Table> {
         for_sha.guard.check()?;
         Ok(digest(&text.ok_or_else(|| Raised::error("ERR wrong number of arguments"))?.as_bytes()))
     })?;
-    lua.create_sequence_from([find, caught, fail, note_line, setresp, sha1hex])
+    let draw = lua.create_function(move |_, ()| Ok(for_draw.dice.borrow_mut().f64()))?;
+    let seed = lua.create_function(move |_, seed: f64| {
+        for_seed.dice.borrow_mut().seed(seed as i64 as u64);
+        Ok(())
+    })?;
+    lua.create_sequence_from([find, caught, fail, note_line, setresp, sha1hex, draw, seed])
 }
 
 /// What `pcall` hands to the script, unless the script must not go on.

@@ -20,6 +20,7 @@ pub struct Batch {
     /// Which of the jobs are to run.
     pub range: Range<usize>,
     pub read_only: bool,
+    pub rehearses: bool,
 }
 
 /// What the client expects to be atomic.
@@ -79,6 +80,7 @@ impl Batch {
     pub fn run(&self, tx: &mut Tx) -> harbor::Result<(Vec<Answer>, bool)> {
         let mut keyspace = Keyspace::new(tx);
         keyspace.read_only = self.read_only;
+        keyspace.rehearses = self.rehearses;
         let (began, mut answers, mut answered_bytes) = (Instant::now(), Vec::new(), 0);
         for job in self.jobs() {
             let answer = job.run(&mut keyspace).or_else(|error| settle(Err(error)).map(Answer::Reply))?;

@@ -5,6 +5,7 @@ use super::batch::{Answer, Batch, Job};
 use crate::error::Error;
 use crate::limits;
 use crate::resp::Reply;
+use harbor::Failure;
 use std::io::{self, Write};
 
 #[derive(Default)]
@@ -46,7 +47,12 @@ impl Session {
     pub(super) fn flush(&mut self, out: &mut impl Write) -> io::Result<()> {
         let Pipeline { replies, jobs, .. } = std::mem::take(&mut self.pipeline);
         let mut width = jobs.len();
-        let mut batch = Batch { range: 0..jobs.len(), jobs: jobs.into(), read_only: self.is_read_only() };
+        let mut batch = Batch {
+            range: 0..jobs.len(),
+            jobs: jobs.into(),
+            read_only: self.is_read_only(),
+            rehearses: true,
+        };
         let mut answers = Vec::new().into_iter();
         for reply in replies {
             let reply = reply.unwrap_or_else(|| {
@@ -62,8 +68,10 @@ impl Session {
     }
 
     /// Answers the first jobs of `rest`, at most `width` of them. If they fail together and certainly changed
-    /// nothing, it tries fewer: a job that is over a limit must not take its neighbours with it.
+    /// nothing, it tries fewer: a job that is over a limit must not take its neighbours with it. Nor may
+    /// keys that a rehearsal has guessed wrongly put a job over one.
     fn run_some(&mut self, rest: &Batch, width: &mut usize) -> Vec<Answer> {
+        let mut rest = rest.clone();
         loop {
             let (batch, keys) = rest.front(*width, self.stride.keys());
             let count = batch.range.len();
@@ -74,6 +82,9 @@ impl Session {
             };
             match self.watch.run(batch, &keys, alone) {
                 Ok(answers) => return answers,
+                Err(harbor::Error::Failed(Failure::TooLarge)) if count == 1 && rest.rehearses => {
+                    rest.rehearses = false
+                }
                 Err(error) if count == 1 || error.is_unknown() || error.is_transient() => {
                     let reply = Error::from(error).reply();
                     return (0..count).map(|_| Answer::Reply(reply.clone())).collect();

@@ -160,3 +160,27 @@ fn nothing_comes_of_a_rehearsal_that_guesses_wrongly() {
     }
     assert_eq!(client.ask("DBSIZE"), ":5");
 }
+
+#[test]
+fn wrong_guesses_do_not_put_a_script_over_the_limit() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    client.ask("SET a found");
+    let script = "return redis.call('get', 'a') or redis.call('mget', 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)";
+    let keys: Vec<_> = (0..9995).map(|number| format!("key{number}")).collect();
+    let mut request = vec!["EVAL", script, "9995"];
+    request.extend(keys.iter().map(String::as_str));
+    // A thread that is preempted may run out of time to rehearse.
+    (0..5).for_each(|_| assert_eq!(client.call(&request), r#""found""#));
+}
+
+#[test]
+fn a_seed_does_not_outlast_its_run() {
+    let cluster = Cluster::start(1);
+    cluster.client(0).ask("SET a found");
+    let draw = |first| undeclared(&cluster, &format!("{first} return math.random(1e9)")).0;
+    let seeded = draw("math.randomseed(7)");
+    assert_eq!(draw("math.randomseed(7)"), seeded);
+    assert_ne!(draw("if not redis.call('get', 'a') then return math.randomseed(7) end"), seeded);
+    assert_eq!(undeclared(&cluster, "return math.random(3, 3) + math.random(1) + math.random()").0, ":4");
+}
