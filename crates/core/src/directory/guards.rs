@@ -179,3 +179,37 @@ impl Guards {
 fn owner_of(request: &Request) -> Option<Owner> {
     request.pin.map(|_| Owner::Token).or(request.guarded.map(|txn| Owner::Txn(request.member, txn)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Time = Time(60_000_000);
+
+    /// Wants to write these objects.
+    fn request(number: u64, age_us: u64, objects: &[u64]) -> Request {
+        let claim = |&id| Claim { object: ObjectId(id), mode: Mode::Write, hot: false };
+        Request {
+            ticket: Ticket { cell: 0, number },
+            member: NodeId(0),
+            claims: objects.iter().map(claim).collect(),
+            priority: 0,
+            age_us,
+            guarded: None,
+            lag_us: 0,
+            pin: None,
+        }
+    }
+
+    /// The bound on retries rests on this. The token's stories run without guards, and so meet no ward.
+    #[test]
+    fn the_holder_of_the_token_outranks_an_older_ward() {
+        let ward = |objects| Request { guarded: Some(TxnId(1)), ..request(1, 30_000_000, objects) };
+        let holder = |objects| Request { pin: Some(Ticket { cell: 0, number: 2 }), ..request(2, 0, objects) };
+        let mut guards = Guards::new(&Timing::default());
+        guards.post(NOW, &ward(&[1]));
+        guards.post(NOW, &holder(&[2]));
+        assert!(guards.obstacle(NOW, &ward(&[1, 2])) == Some((ObjectId(2), Rank::Token)));
+        assert!(guards.obstacle(NOW, &holder(&[1, 2])).is_none());
+    }
+}
