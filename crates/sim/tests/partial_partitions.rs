@@ -191,6 +191,24 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
     let mut story = port(9);
     let (leader, root) = (story.leader().unwrap(), story.view().root);
     let others = all_but(&story, &[leader, root]);
+    story.commit(root, txn().add("berth", 1));
+    for node in [root, others[2], others[3]] {
+        story.wipe(node);
+        story.start(node);
+    }
+    // Readmitted but not yet whole, the wiped ones keep the leader in office, and cannot open a view.
+    story.run_for(ms(50));
+    story.partition(&[leader], &others[..2]);
+    let Toll { refusers, .. } = toll(&mut story);
+    assert!(story.reached("ledger: a recovery waits for absentees") > 0);
+    assert!(refusers.is_empty(), "{refusers:?} refused");
+}
+
+#[test]
+fn a_leader_that_loses_its_majority_to_a_cut_and_to_wipes_is_replaced() {
+    let mut story = port(9);
+    let (leader, root) = (story.leader().unwrap(), story.view().root);
+    let others = all_but(&story, &[leader, root]);
     (0..100).for_each(|n| _ = story.commit(root, txn().set(&format!("ship {n}"), 1).padded_to(100_000)));
     let is_admitted = |story: &Story, id| story.node(id).is_some_and(|node| node.status().views.admitted);
     for &node in &others[2..4] {
@@ -198,7 +216,7 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
         story.start(node);
     }
     story.run_until("they have seats", |story| others[2..4].iter().all(|&id| is_admitted(story, id)));
-    // Four nodes have failed, the leader among them. But the wiped ones keep it in office, and cannot open a view.
+    // Four nodes have failed, the leader among them. Without the two, it cannot readmit the wiped ones.
     story.partition(&[leader], &others[..2]);
     story.wipe(root);
     story.start(root);
