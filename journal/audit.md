@@ -244,3 +244,25 @@ Both findings had [one cause](discovery.md#hot-keys). The second is only eased: 
 So a fresh seed found a third fault, an old one: four slow members jammed everybody's lines. No run had a wrong answer.
 
 The pin token's two stories now run with guards turned off, since a guard beats their crowd and they would never reach the token. Their workloads and assertions are unchanged. So that random runs still reach it, every fifth seed has no guards.
+
+## A reading of guards, rehearsals, curfews and leaps
+One who wrote none of it read every change to a test or a promise from d367c10 to c8b7684, and broke rules on purpose to see what noticed. The audit itself did not change.
+
+| Changed test | As strict? |
+|---|---|
+| The excuse for a partial partition counts through changes of leader and hub | The old one was wrong: it blamed a node that had heard no leader for 8 s. The new one is **a little wider**, as it must be: up to half of a spell may have another cause. But with nodes giving up after 6 s, both fail the same 23 of 400 skewed seeds |
+| Skewed campaigns, and a small machine's share of seeds | More is covered. Ordinary seeds draw the same faults, and as many run |
+| The token's two stories run without guards | With guards both fail, having no token to test. Without, one fails if a fenced holder keeps its pins, and the other if pins hold nobody back. **Neither notices if the holder loses its rank over wards.** Random runs do (41 of 2,000), and now a unit test |
+| Every fifth random seed has no guards | Yes, though a fifth fewer run as we ship. 374 of 2,000 seeds reach the token, against 265 with guards on in all |
+| The silent fall of a heralded turn is hunted in storms | Stricter: it must be caught as a lost update or a mixed state, and the same storms must pass without it. At one catch in 6,000, the old hunt would have missed once in 30 |
+| The packet fuzzer mangles three times in four inside the batch | Yes, by reading. The rest is mangled whole as before, and now some illegible packets are delivered too |
+| A counter's name, and a packet spelt out in the network's tests | Yes: no assertion changed |
+| The new story of a leader that gives way | **It passed without the rule.** Its wiped nodes were never readmitted, so the leader just lost its majority. It stays under a true name, and a new one fails without the rule. There a commit waits 7.4 s |
+
+| Changed promise | Was it kept? |
+|---|---|
+| No client can see anything of a rehearsal | **No, twice. Fixed.** A `math.randomseed` reached the real run, through C's generator. And wrong guesses could put a script over a limit. Errors, endless loops and memory leave no trace. A script may still wait for a key that it does not need, and the promise now says so |
+| A member whose round trip is over 100 ms may be refused | This widens what counts as overload: it is refused idle objects too. And **one whose link had recovered was still refused, for 10 s. [Fixed](slow-nodes.md#many-clients-on-slow-members).** A member that is starved of processor time looks slow, and is refused while it is so and lines are long |
+| A cut-off node's oldest transaction may wait 11.5 s | Weaker than 8 s, in return for not refusing early. The audit still allows 12 |
+
+Random runs accept `Overloaded` from any node at any time, so only stories can find a needless refusal.
