@@ -3,6 +3,7 @@
 //! Every write appends its transaction's id to a list. So one read reveals the order of all writes to that
 //! key, and no search is needed to check a history (the idea of Kingsbury and Alvaro's Elle).
 
+use std::iter::once;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ pub type Key = u64;
 
 /// Accounts start at zero, and transfers keep their sum there.
 pub const ACCOUNTS: usize = 32;
+/// How many lists a chasing script reads.
+pub const HOPS: usize = 3;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Request {
@@ -43,6 +46,17 @@ pub struct Txn {
     pub transfer: Option<Transfer>,
 }
 
+impl Txn {
+    /// The key of each list in its answer. A chase works this out as `txn.lua` does.
+    pub fn keys_of(&self, lists: &[Vec<TxnId>]) -> Vec<Key> {
+        if self.way != Way::Chasing {
+            return self.reads.clone();
+        }
+        let next = (1..).zip(lists).map(|(hop, list)| hop + list.last().map_or(0, |&id| id as usize));
+        once(0).chain(next).map(|place| self.reads[place % self.reads.len()]).take(HOPS).collect()
+    }
+}
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub enum Way {
     /// One `MGET`, or one `APPEND`.
@@ -52,6 +66,8 @@ pub enum Way {
     Script,
     /// A script that declares no keys.
     Discovering,
+    /// A script that declares no keys, and reads only some of its lists: the end of each decides which is next.
+    Chasing,
     /// A script that declares its first key only, and outstays its turn before it goes on to the others.
     Slow,
     /// A script that does its work and then raises an error, which says what it read.

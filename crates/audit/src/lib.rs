@@ -14,5 +14,5 @@ mod run;
 pub use check::{Promise, Violation, check};
 pub use faults::Episode;
 pub use history::History;
-pub use load::{Login, Server};
+pub use load::{Clients, Login, Server};
 pub use run::{Plan, Verdict, audit, observe};

@@ -7,7 +7,7 @@ use std::{env, io, process};
 
 use anyhow::Result;
 use clap::{Args, Parser, ValueEnum};
-use harbor_audit::{Episode, Login, Plan, Server, audit, observe};
+use harbor_audit::{Clients, Episode, Login, Plan, Server, audit, observe};
 
 /// Checks Harbor's promises from outside. Exits with an error if one is broken.
 #[derive(Parser)]
@@ -30,8 +30,8 @@ struct Local {
     /// but for the partial partitions, which come last
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<Episode>,
-    #[arg(long, default_value_t = 32)]
-    clients: usize,
+    #[command(flatten)]
+    clients: Clients,
     /// A running node must answer within this: the published 8 s, and some slack
     #[arg(long, default_value_t = 12)]
     answer_within_s: u64,
@@ -55,8 +55,8 @@ struct Remote {
     user: String,
     #[arg(long, env = "REDISCLI_AUTH", hide_env_values = true)]
     password: Option<String>,
-    #[arg(long, default_value_t = 32)]
-    clients: usize,
+    #[command(flatten)]
+    clients: Clients,
     /// Save the history here
     #[arg(long)]
     json: Option<PathBuf>,

@@ -15,7 +15,7 @@ use crate::check::{Promise, Violation, check, longest_wait, most_conflicts};
 use crate::cluster::{Cluster, Node};
 use crate::faults::{Episode, Saboteur};
 use crate::history::{Answer, History, State};
-use crate::load::{Load, Login, Server};
+use crate::load::{Clients, Load, Login, Server};
 
 /// Only a cluster that is stuck takes this long, even on a crowded machine.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -28,7 +28,7 @@ pub struct Plan {
     pub dir: PathBuf,
     /// At least three, so that there is a minority.
     pub nodes: usize,
-    pub clients: usize,
+    pub clients: Clients,
     /// Decides the faults. Which nodes hold roles, and all timing, differ from run to run.
     pub seed: u64,
     pub episodes: Vec<Episode>,
@@ -73,7 +73,7 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
 }
 
 /// Loads a running cluster until `wait` returns, while somebody else harms it. By then all must be mended.
-pub fn observe(servers: Vec<Server>, login: Login, clients: usize, wait: impl FnOnce()) -> Result<Verdict> {
+pub fn observe(servers: Vec<Server>, login: Login, clients: Clients, wait: impl FnOnce()) -> Result<Verdict> {
     // A machine that loses power closes no connection, so a silent node has broken no promise here.
     let load = Load::new(servers, login, Duration::from_secs(20));
     load.commit_on(&load.servers()[0]).context("check the addresses, the certificate and the password")?;

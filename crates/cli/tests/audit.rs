@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use harbor_audit::Episode::{self, *};
-use harbor_audit::{Plan, audit};
+use harbor_audit::{Clients, Plan, audit};
 
 #[test]
 fn three_nodes_keep_every_promise() {
@@ -21,13 +21,22 @@ fn nine_nodes_keep_every_promise_in_a_partial_partition() {
     run(9, &[Halves]);
 }
 
+#[test]
+fn five_nodes_keep_every_promise_to_scripts_that_chase() {
+    run_with(5, 4, &[Minority, Flurry]);
+}
+
 fn run(nodes: usize, episodes: &[Episode]) {
+    run_with(nodes, 0, episodes);
+}
+
+fn run_with(nodes: usize, chasers: usize, episodes: &[Episode]) {
     let dir = tempfile::tempdir().unwrap();
     let plan = Plan {
         program: env!("CARGO_BIN_EXE_harbor").into(),
         dir: dir.path().join("cluster"),
         nodes,
-        clients: 8,
+        clients: Clients { mixed: 8, chasers },
         seed: nodes as u64,
         episodes: episodes.to_vec(),
         // This catches a node that never answers. The long audit, on a machine of its own, is strict.

@@ -159,6 +159,6 @@ impl<'h> Fate<'h> {
             Some(Request { answer: Answer::Lists(lists), .. }) => lists.as_slice(),
             _ => &[],
         };
-        self.txn.reads.iter().copied().zip(lists.iter().map(Vec::as_slice))
+        self.txn.keys_of(lists).into_iter().zip(lists.iter().map(Vec::as_slice))
     }
 }

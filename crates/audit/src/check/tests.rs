@@ -55,6 +55,22 @@ fn a_write_in_doubt_may_land_late_or_never() {
 }
 
 #[test]
+fn a_chase_must_go_where_its_reads_led() {
+    let chase = |second: &[TxnId], third: &[TxnId]| {
+        let mut story = Story::default();
+        story.txn(2, [0, 1], &[], &[X]);
+        story.txn(3, [0, 1], &[], &[Y]);
+        let chase = story.txn(4, [2, 3], &[(X, &[]), (Y, &[])], &[]);
+        chase.txn.way = Way::Chasing;
+        chase.answer = Answer::Lists(vec![vec![2], second.to_vec(), third.to_vec()]);
+        story.ending_with(&[2], &[3])
+    };
+    assert_eq!(chase(&[3], &[3]), []);
+    assert_eq!(chase(&[3], &[]), [StrictlySerializable]);
+    assert!(chase(&[2], &[2]).contains(&OneVersion));
+}
+
+#[test]
 fn a_lost_write() {
     let mut story = Story::default();
     story.txn(1, [0, 1], &[], &[X]);

@@ -26,9 +26,10 @@ impl<'a> Client<'a> {
         Client { load, server, connection: None, rng }
     }
 
-    pub fn work(mut self) {
+    pub fn work(mut self, chases: bool) {
         while !self.load.is_stopping() {
-            let txn = self.load.mix.any(self.server.id, &mut self.rng);
+            let mix = &self.load.mix;
+            let txn = if chases { mix.chase(&mut self.rng) } else { mix.any(self.server.id, &mut self.rng) };
             let acknowledged = match txn.way {
                 Way::Watch => self.watch_loop(&txn),
                 _ if txn.token => self.exactly_once(&txn),

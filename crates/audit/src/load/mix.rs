@@ -18,6 +18,7 @@ const LOCAL_TO_EACH: u64 = 4;
 const COLD: Range<u64> = 500..SLOTS;
 const SLOTS: u64 = 10_000;
 const APPENDS_TO_A_KEY: u64 = 48;
+const CHASED_AMONG: usize = 16;
 
 pub struct Mix {
     next_id: AtomicU32,
@@ -72,6 +73,14 @@ impl Mix {
     pub fn slow(&self, node: NodeId, rng: &mut Rng) -> Txn {
         let reads = vec![self.key_to_read(rng.u64(WARM), rng)];
         Txn { reads, appends: vec![self.key_to_append(local_slot(node, rng))], ..self.blank(Way::Slow) }
+    }
+
+    /// It starts on a hot key, so that its path has often changed by the time that its turn comes.
+    pub fn chase(&self, rng: &mut Rng) -> Txn {
+        let mut reads = vec![self.key_to_read(rng.u64(HOT), rng)];
+        reads.extend((1..CHASED_AMONG).map(|_| self.key_to_read(shared_slot(rng), rng)));
+        let appends = vec![self.key_to_append(shared_slot(rng))];
+        Txn { reads, appends, token: rng.u32(0..4) == 0, ..self.blank(Way::Chasing) }
     }
 
     pub fn write(&self, rng: &mut Rng) -> Txn {

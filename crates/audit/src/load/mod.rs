@@ -6,6 +6,7 @@ mod resp;
 mod wording;
 
 use std::collections::BTreeSet;
+use std::iter::repeat_n;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, sleep};
@@ -34,6 +35,16 @@ pub struct Load {
     wording: Wording,
     history: Mutex<History>,
     stopping: AtomicBool,
+}
+
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub struct Clients {
+    /// Clients that send every kind of transaction but chases
+    #[arg(long = "clients", default_value_t = 32)]
+    pub mixed: usize,
+    /// Further clients, which send only scripts whose keys depend on the values that they read
+    #[arg(long, default_value_t = 0)]
+    pub chasers: usize,
 }
 
 #[derive(Debug, Clone)]
@@ -66,12 +77,13 @@ impl Load {
     }
 
     /// Runs clients for as long as `direct` takes, and waits for their last answers.
-    pub fn during<T>(&self, clients: usize, mut rng: Rng, direct: impl FnOnce() -> T) -> T {
+    pub fn during<T>(&self, clients: Clients, mut rng: Rng, direct: impl FnOnce() -> T) -> T {
         thread::scope(|scope| {
             let _stop = StopOnDrop(&self.stopping);
-            for server in self.servers().into_iter().cycle().take(clients) {
+            let habits = repeat_n(false, clients.mixed).chain(repeat_n(true, clients.chasers));
+            for (server, chases) in self.servers().into_iter().cycle().zip(habits) {
                 let client = Client::new(self, server, rng.fork());
-                scope.spawn(|| client.work());
+                scope.spawn(move || client.work(chases));
             }
             scope.spawn(|| self.probe(rng));
             direct()

@@ -5,8 +5,12 @@ local function micros()
   return time[1] * 1e6 + time[2]
 end
 local lists = {}
-for i, key in ipairs(txn.reads) do
-  lists[i] = redis.call('GET', key) or ''
+for i = 1, txn.chase and txn.hops or #txn.reads do
+  local place = i
+  if txn.chase and i > 1 then
+    place = (i - 1 + tonumber(lists[i - 1]:match('(%d+),$') or 0)) % #txn.reads + 1
+  end
+  lists[i] = redis.call('GET', txn.reads[place]) or ''
   if txn.slow and i == 1 then
     local done = micros() + (150 + tonumber(txn.element:sub(1, -2)) % 110) * 1e3
     while micros() < done do end

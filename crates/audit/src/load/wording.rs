@@ -5,7 +5,7 @@ use std::iter::once;
 use serde_json::json;
 
 use super::resp::{Command, Reply};
-use crate::history::{ACCOUNTS, Answer, Key, Txn, TxnId, Way};
+use crate::history::{ACCOUNTS, Answer, HOPS, Key, Txn, TxnId, Way};
 
 const SCRIPT: &str = include_str!("txn.lua");
 /// One block in this many also writes a large value, so that logs fill and are trimmed during a short run.
@@ -23,7 +23,7 @@ impl Wording {
         let token = txn.token.then(|| vec!["ONCE".into(), format!("{}:{}", self.prefix, txn.id)]);
         let single = match txn.way {
             Way::Multi | Way::Watch => return self.block(txn, token),
-            Way::Script | Way::Discovering | Way::Slow | Way::Failing => self.script(txn),
+            Way::Script | Way::Discovering | Way::Chasing | Way::Slow | Way::Failing => self.script(txn),
             Way::Balances => command("MGET", (0..ACCOUNTS).map(|account| self.account(account))),
             Way::Command => match txn.appends[..] {
                 [key] => command("APPEND", [self.list(key), element(txn)]),
@@ -58,9 +58,10 @@ impl Wording {
         let argument = json!({
             "reads": reads, "appends": appends, "changes": changes,
             "element": element(txn), "fail": txn.way == Way::Failing, "slow": txn.way == Way::Slow,
+            "chase": txn.way == Way::Chasing, "hops": HOPS,
         });
         let mut declared = Vec::new();
-        if txn.way != Way::Discovering {
+        if !matches!(txn.way, Way::Discovering | Way::Chasing) {
             declared.extend(reads.into_iter().chain(appends).chain(changes.into_iter().map(|[key, _]| key)));
         }
         if txn.way == Way::Slow {
@@ -117,6 +118,7 @@ fn array(txn: &Txn, items: &[Reply]) -> Option<Answer> {
     let reads = match txn.way {
         Way::Balances => return texts.into_iter().map(balance).collect::<Option<_>>().map(Answer::Balances),
         Way::Watch => &[],
+        Way::Chasing => texts.get(..HOPS)?,
         // In a block, the token has a reply of its own.
         Way::Multi if txn.token => texts.get(1..=txn.reads.len())?,
         _ => texts.get(..txn.reads.len())?,
