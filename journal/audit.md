@@ -266,3 +266,52 @@ One who wrote none of it read every change to a test or a promise from d367c10 t
 | A cut-off node's oldest transaction may wait 11.5 s | Weaker than 8 s, in return for not refusing early. The audit still allows 12 |
 
 Random runs accept `Overloaded` from any node at any time, so only stories can find a needless refusal.
+
+## The fifth audit
+One who wrote none of the code ran the audit again after leaps, the new guards, rehearsals, curfews, packed messages and the quicker view change. It ran on a 32-core Xeon virtual machine, with up to five clusters side by side and
+often a build. **No run had a wrong answer.** No node that was spared said `UNKNOWN`. One kind of fault still fails the audit's 12 s.
+
+**Chases.** A rehearsal finds the keys of the audit's scripts, so those now seldom lose a run. `--chasers N` adds clients whose script reads three lists of 16, and the last id in each decides which is next. The checker works the path out again
+from the answer. There are none by default, so that every old seed keeps its load.
+
+| `harbor-audit local` | Code | Seeds | Longest wait |
+|---|---|---|---|
+| The default plan on 3, 5, 9 and 24 nodes, with 4 to 8 chasers | `614a653` | 132936 | 8.7 s |
+| 60 nodes in 12 racks, 200 clients and 8 chasers; ten episodes | `614a653` | 944207 | 8.9 s |
+| 9 nodes, one hub and 800 clients: the two runs that once failed, unchanged | `614a653`; `65c558f` | 506765; 867139 | 9.4 s; 8.6 s |
+| The same, with 16 chasers | `614a653` | 644377 | 9.7 s |
+FINAL
+
+The default plan on those 60 nodes (523890) met our limit of three minutes in its last episode but one, and **has no verdict**.
+
+**Leaps.** Ordinary faults seldom strike a turn that has been heralded: a run has thousands of leaps, and a handful are recanted. So we also ran cells of 5, a turn deadline of 10 ms, and 15 bodies a second that overrun it on the hottest key.
+Each run of `harbor bench` had 120 nodes in 12 racks and three hot keys. For 45 s the member that last ran on one of them was killed, wiped, paused or isolated, 70 to 80 times. Under `harbor-audit remote`, a throwaway script
+killed, paused, isolated or slowed 12 members with no role at a time, and cut such members off from each other. It had 63 nodes in 9 racks, 300 clients and 8 chasers.
+
+| Run, on `614a653` | Seed | Leaps | Recanted | Verdict |
+|---|---|--:|--:|---|
+| `bench`, twice | 294007 | 4,609; 5,716 | 7; 4 | Verified |
+| With 20 bodies a second that discover their keys | 955771 | 5,072 | 5 | Verified; 6 retries at most |
+| `bench`, with short deadlines | 876829 | 4,526 | 241 | Verified |
+| With discovering bodies, and five view changes | 661244 | 3,646 | 229 | Verified; 6 retries at most |
+| `remote` | 382134 | 720 | 4 | All kept; longest wait 8.9 s |
+| `remote`, with cells of 4 and short deadlines | 969849 | 414 | 3 | All kept; 4.7 s |
+| *Recanting planted away*: `bench` | 294007 | 5,699 | | **Not caught** |
+| *The same*, with short deadlines | 876829 | 4,250 | | Caught: a value that no transaction committed |
+
+So only the runs with short deadlines say much about recanting.
+
+1. **A large minority that turns very slow at once still holds healthy nodes up for over 12 s. Not fixed.** The script slowed the largest minority, none with a role, for 6 to 14 s, and another a second after each healing.
+   No published promise bounds this wait, but the audit allows 12 s. The table is of `65c558f`. With the code of the fourth audit, the first row's clients gave up, at about 22 s, in every episode.
+
+   | Nodes, clients, seed | Round trips of the slow | Chasers | Longest wait |
+   |---|---|--:|--:|
+   | 9, 300, 531994; one hub | 120 to 800 ms | 8; 0 | **16.4 s**; 9.3 s |
+   | 15, 600, 665075 | 120 to 800 ms | 8; 0 | **Over 20 s**, in both |
+   | The same | 160; 300; 600 ms | 0 | 7.9 s; 10.9 s; **14.8 s** |
+
+   Most of the long waits began within a second of a fault's start, and they grow with the round trip. So we suspect what slow members put in the lines before a hub calls them slow, but have not shown it.
+2. **Hot keys that are offered too much cost cold transactions too.** The first `bench` load was more than its three keys could do. With no fault at all, 5% of the transactions on *other* keys were refused, as members narrowed their intake.
+   With the faults it was 11 and 12%, and 9% on the code of the fourth audit. Hot transactions waited up to 24 s, and beside the discovering bodies up to 41 s. The promises allow all that.
+
+Not covered this time: more than one host; one-way cuts; power loss, and so whether the paced removal of segments is safe under it; TLS; backups; and leaps that are recanted often, as seen through the Redis protocol.
