@@ -280,7 +280,9 @@ from the answer. There are none by default, so that every old seed keeps its loa
 | 60 nodes in 12 racks, 200 clients and 8 chasers; ten episodes | `614a653` | 944207 | 8.9 s |
 | 9 nodes, one hub and 800 clients: the two runs that once failed, unchanged | `614a653`; `65c558f` | 506765; 867139 | 9.4 s; 8.6 s |
 | The same, with 16 chasers | `614a653` | 644377 | 9.7 s |
-FINAL
+| The default plan on 3, 5, 9, 24 and 60 nodes; 8 chasers on 9 and 24 | `5609918`, the last | 832698 | 8.3 s |
+| The first run that once failed, unchanged | `5609918` | 506765 | 9.1 s |
+| 600 nodes in 24 racks; `--episodes minority`, which isolated 17 | `5609918` | 572822 | 3.0 s |
 
 The default plan on those 60 nodes (523890) met our limit of three minutes in its last episode but one, and **has no verdict**.
 
@@ -296,7 +298,10 @@ killed, paused, isolated or slowed 12 members with no role at a time, and cut su
 | With discovering bodies, and five view changes | 661244 | 3,646 | 229 | Verified; 6 retries at most |
 | `remote` | 382134 | 720 | 4 | All kept; longest wait 8.9 s |
 | `remote`, with cells of 4 and short deadlines | 969849 | 414 | 3 | All kept; 4.7 s |
-| *Recanting planted away*: `bench` | 294007 | 5,699 | | **Not caught** |
+| Again on `5609918`: `bench`, with short deadlines | 176245 | 6,034 | 331 | Verified |
+| With discovering bodies, and five view changes | 601969 | 6,192 | 363 | Verified; 6 retries at most |
+| `remote` | 609951 | 475 | 1 | All kept; 7.0 s |
+| *Recanting planted away* in `614a653`: `bench` | 294007 | 5,699 | | **Not caught** |
 | *The same*, with short deadlines | 876829 | 4,250 | | Caught: a value that no transaction committed |
 
 So only the runs with short deadlines say much about recanting.
@@ -314,4 +319,4 @@ So only the runs with short deadlines say much about recanting.
 2. **Hot keys that are offered too much cost cold transactions too.** The first `bench` load was more than its three keys could do. With no fault at all, 5% of the transactions on *other* keys were refused, as members narrowed their intake.
    With the faults it was 11 and 12%, and 9% on the code of the fourth audit. Hot transactions waited up to 24 s, and beside the discovering bodies up to 41 s. The promises allow all that.
 
-Not covered this time: more than one host; one-way cuts; power loss, and so whether the paced removal of segments is safe under it; TLS; backups; and leaps that are recanted often, as seen through the Redis protocol.
+Not covered this time: more than one host; one-way cuts; power loss, and so whether the paced removal of segments is safe under it; TLS; backups; and leaps that are recanted often, as seen through the Redis protocol. The runs of these two findings were not repeated on the last code.
