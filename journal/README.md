@@ -26,6 +26,8 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Overload](overload.md) | A window at each hub, and when to refuse |
 | [Slow tours](slow-tours.md) | Why the peaked job collapsed on real machines, and three wrong guesses |
 | [Haste](haste.md) | Putting a hot object's neighbourhood first |
+| [Leaps](leaps.md) | Relaying between cells, and taking it back |
+| [Cache misses](cache-misses.md) | A cheaper root, which was not the cure |
 | [Scaling](scaling.md) | What stops 48 machines, and what we tried |
 | [Detours](detours.md) | Going round a link that stands still |
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before dealing |

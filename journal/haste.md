@@ -2,6 +2,7 @@
 
 **Decision.** Where a hot object is about to pass, the hub naps less and the waiting members go ahead of other processes. Hubs, not the root, decide what to send at once.
 On one machine that took `shift-peak`'s p99 from over 200 ms to about 140, in short runs on a quiet host. It did **not** save the job on slower machines.
+[Leaps](leaps.md) have since taken the hubs off the hot object's path, and only members make haste.
 
 Runs are of 6 measured seconds on 1 million objects, all verified, on a 32-core Xeon virtual machine. Builds ran beside many of them, and moved p99 by 30 ms either way. So we steered
 by the hottest object's steps, of which a run has thousands.
@@ -50,5 +51,5 @@ On slower processors the tour still falls behind, and stays there. An EPYC of 32
 [a slow set of 24 machines](many-machines.md). So did the Xeon, once its host slowed. In that state the root takes 0.7 of a core, and a request's way through the tree takes 20 to 50 ms, not 9.
 So the root's cost for a counted request is what we would look at next. On the EPYC, giving the root precedence halved that delay, and did not end the collapse.
 
-We designed, and did not build, a relay from a member straight to a member of the next cell, which that cell's hub would check when the object itself came. It would make a step as cheap
+We designed, and [later built](leaps.md), a relay from a member straight to a member of the next cell, which that cell's hub would check when the object itself came. It would make a step as cheap
 as a relay, and the lap about 30 ms. It needs up to a hundred more connections at each member, and turns that a hub must take back for another hub's failure.

@@ -132,7 +132,7 @@ stood still does not count: our first rule refused requests after a one-second s
 
 ## What is missed
 
-- **A short lap on real machines.** It takes 60 ms or more, even in [haste](haste.md): see [slow tours](slow-tours.md#what-was-left). More tours are no cure. In the model, with
+- **A short lap on real machines.** It takes 30 ms or more, even with [leaps](leaps.md): see [slow tours](slow-tours.md#what-was-left). More tours are no cure. In the model, with
   slow hops, two dealt by hash made p99 1.7 times worse, and four 2.8 times.
 - **Zipf 0.99.** Nothing is refused in a simulated run of 4 s, but p50 is 1.5 s and p99 3.9 s, which the report calls a growing
   backlog. Nine transactions in ten are on the tour. Zipf 0.8 (49 / 259 ms) and 80 ms between sites (456 / 880 ms) hold steady.

@@ -79,6 +79,8 @@ All were caught the first time that we tried, by these seeds:
 | Run again without settling | 0 | a value that no transaction committed |
 | Write despite copies | 101 | a stale read |
 
+A later one lets a heralded turn fall with no word to other hubs. Ordinary seeds caught it only 3 times in 18,000, so `tests/leaps_that_fall.rs` hunts it in storms.
+
 ## Bugs found
 
 Seeds name a run only together with a commit, so each is retold as a story, in `tests/found_at_random.rs` or

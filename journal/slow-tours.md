@@ -64,7 +64,7 @@ Those 22 ms were members that had their grant and waited for a core. That happen
 longest chain picks out just those. So spare processor time mattered more than any rule.
 
 ## What was left
-[Haste](haste.md) has since shortened the lap, and [a window at each hub](overload.md#what-it-does-not-cure) holds the backlog back. The bad state remains.
+[Haste](haste.md) and [leaps](leaps.md) have since shortened the lap, and [a window at each hub](overload.md#what-it-does-not-cure) holds the backlog back. The bad state remains.
 
 A lap takes 100 ms or more, since the hottest object makes 24 steps between cells and some 130 relays in it. That, and the ledger, is the p99 of
 150 to 240 ms. The 50 ms that we aimed for would need a lap of 10 ms. After a stall the tour has little speed to spare, and takes seconds to catch up. After a view change on 24 machines it fell back into the bad
