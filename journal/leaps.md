@@ -1,7 +1,8 @@
 # Leaps: a hot object need not wait for the hubs
 
 **Decision.** The hottest objects' values go straight from a member of one cell to a member of the next, and the hubs check afterwards.
-While the tour is behind, nodes also batch more than their load alone would ask. RESULT
+While the tour is behind, nodes also batch more than their load alone would ask. On one Xeon, `shift-peak`'s p99 went from 167 and 189 ms to 135 and 127.
+A slower EPYC refuses less, and **still refuses**. On 24 machines we **could show no gain**.
 
 ## The problem
 We thought that the root was what kept `shift-peak` behind on slow machines. We made it [a quarter cheaper](cache-misses.md), and the tour was as slow as before.
@@ -71,6 +72,20 @@ stretched by hand it kept up. But stretching sooner for every job costs the flat
 
 So a member counts its turns that waited long *and* took a relay, which a stall or a storm does not cause. As they reach 4%, [the pacer](pacing.md) leaves up to 30% more of the machine spare, and rounds come less often.
 In single runs the backlog then fell from 90,000 to 10,000 in 12 s, where it had stayed.
+
+## Whole runs
+`shift-peak` at full size for 60 s, in turn with the code before ([data](../results/leaps.csv), and [of the 24](../results/reference-cluster.csv)).
+
+| | Before | After |
+|---|---|---|
+| A 32-core Xeon: p99 | 167, 189 ms | 135, 127 ms |
+| A 32-core EPYC: refused | 30%, 19%, 28% | **33%**, 8%, 0.06% |
+| Seconds that its host took from it in those runs | 137, 24, 113 | 485, 143, 3 |
+| 24 quick machines: p99, one run each | 105 ms | **162 ms**; about 100 in its last 35 s |
+| 24 slow machines, 12 s, before smaller helpings: refused | 17% | 17%, 24% |
+
+On the 24, switching leaps on and off within a run showed nothing above the hosts' noise. Their network is a tunnel that costs processor time for each packet, and a leap adds packets on links that are
+seldom used and must first be opened. We think that this takes back the gain, and have not shown it. Leaps stay on, for one machine's sake and the model's.
 
 ## What did not help
 | | |

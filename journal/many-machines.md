@@ -4,6 +4,18 @@
 Which machines we are given matters more than any recent change. Every run verified.
 
 ## The latest runs
+At commit c7d9c8b, on a quick set, one whole run each. None refused anything.
+
+| | Result | Target |
+|---|---|---|
+| `shift-change` | p50 40, **p99 59**, p99.9 92, longest 144 ms | p99 50 ms **missed**; the rest met |
+| `shift-peak` | p50 48, **p99 162**, p99.9 389, longest 842 ms. [The code before](leaps.md#whole-runs) did 105 | **missed** |
+| `one-berth` | storms of 0.32, 0.26 and 0.28 s; the other stream's **p99 65 ms** | 0.5 s met; 50 ms **missed** |
+| `holder-fails`; `role-fails` | longest waits 0.27 s; 0.65 s | met |
+
+A slow set, a quarter of an hour earlier, gave the flat job 118 ms in a short run, and refused about a sixth of the peaked one whatever we tried. We did not keep those reports.
+
+## Before leaps
 With [hails](hails.md), [haste](haste.md) and [the hubs' window](overload.md), no run had a view change that no fault asked for. Before them, four long runs in ten did.
 
 | | p50, ms | p99, ms | Refused |

@@ -1,9 +1,23 @@
 # 600 nodes on one machine
 
-The target is the main job at its full rate with a p99 of 100 ms, on 32 cores and one disk. **We hold the rate and miss the latency** in whole runs. The peaked job meets its 500 ms
-only while the machine is at its best.
+The target is the main job at its full rate with a p99 of 100 ms, on 32 cores and one disk. **On the Xeon, while its host is quick, both jobs meet their targets.** When it is slow, and on the EPYC,
+they do not.
 
 ## The latest runs
+With [leaps](leaps.md), on the Xeon, at commit c7d9c8b. These are all our whole runs of that code there, and the host was quick throughout. Older code also did 93 ms in a short run that day, so the flat job's gain is the host's.
+
+| Workload | Result | Target |
+|---|---|---|
+| shift-change | p99 96 and 96 ms | met (100) |
+| shift-peak | p99 135 and 127 ms; none refused | met (500) |
+| one-berth | storms of 0.44, 0.44 and 0.50 s; the other stream's p99 105 ms | met (1 s) |
+| holder-fails, full rate | 21,000 objects held, no view change; longest wait 0.31 s | met (0.5 s) |
+| role-fails, full rate | longest wait 0.84 s; none refused | met (1 s) |
+| minority | longest wait 1.3 s | met (5 s) |
+| site-cut-off; blackout, at a third of the rate | longest wait 0.91 s; serving 4.2 s after the restart | met (2 s; 10 s) |
+| overload | 263,000 a second through the surge, 95% of its best five seconds; normal 2 s after | met (90%) |
+
+## Before leaps
 With [haste](haste.md), [the hubs' window](overload.md) and a cheaper allocator, on the Xeon. Its host slowed just as the whole runs began: the flat job went from 25 cores to 28, at longer paces, on the same program.
 
 | | While the host was quick | Once it had slowed |
@@ -22,7 +36,7 @@ They now [give space back slowly](ledger.md#giving-space-back), and [a view chan
 When a cell is saturated, its window is shared equally among its members. So holder-fails' two busy nodes got 250 transactions a second of their 4,000, where the earlier code served them in full and refused others.
 
 ## Earlier runs
-The rest of this entry is from before those changes, on a quicker day, when whole runs had a p99 of 110 to 112 ms.
+The rest of this entry is from before haste, on a quicker day, when whole runs had a p99 of 110 to 112 ms.
 
 We had two kinds of 32-core virtual machine, each with one virtio disk. The figures here are from the **Xeon**. The **EPYC** is slower: it holds the flat job with a p99 of
 167 ms, and the peaked one at 90,000 a second but not at 150,000 ([the baseline](baseline.md)). Every run verified, on a fresh seed.

@@ -1,7 +1,7 @@
 # What stops Harbor at 48 machines
 
-**Outcome.** We aimed at 500,000 a second on 48 machines, and **missed**: our best run committed 292,000 and refused the rest of 300,000. We had blamed the packets between hubs. The queue
-is in the directory's tree, at the root or on its three links. The root is **not yet split**.
+**Outcome.** We aimed at 500,000 a second on 48 machines, and **missed**: we now hold 300,000 with a p99 of 160 ms, and commit 365,000 of 400,000. We had blamed the packets between hubs. The queue
+was in the directory's tree, at the root or on its three links. The root is [cheaper](cache-misses.md), and **not yet split**.
 
 All runs: 960 nodes on 48 virtual machines of 4 EPYC cores, 4 s of warm-up and 8 measured, verified ([data](../results/scaling-attempts.csv)). Their hosts had other tenants, who took up to a sixth
 of some machines, so equal runs differ widely.
@@ -16,9 +16,13 @@ of some machines, so equal runs differ widely.
 | 500,000 | The same | 192,000 | 0.67 | 0.42 |
 | 400,000 | `fifo`, so that the root counts nothing | 177,000 | 0.65 | 0.43 |
 | 360,000 | [A window](overload.md) four times as large (4 s measured) | 26,000 | 0.87 | 0.33 |
+| 300,000 | A cheaper root, on other machines | 300,000 | 0.41 | 0.41 |
+| 400,000 | The same | 365,000 | 0.65 | 0.43 |
 
 Fewer packets did not help, and nor did a scheduler that does nothing. Objects still travelled in 10 to 20 ms. But from a hub to the root and back took 66 to 87 ms, alike from all three sites, where 9 is usual.
 The root never showed a whole core. It shares four with a hub, twenty members and the network's tunnel, so we think that 0.7 is all that it can get.
+
+In the last row requests waited in the hubs' lobbies. Their windows hold 19,200 in all, so each place was taken for 52 ms. We have not found whether the root is still what makes that so long.
 
 ## Tellers
 Each hub used to tell every other how many of its members had synced a round. Among more than nine hubs it now tells one *teller* in each site, which passes the sum on. That is 93 packets
