@@ -148,7 +148,10 @@ bodies on six hot objects and 600 nodes. They drain steadily, at ten a second, w
 it left one more than a minority down or not whole, and Harbor waited, as promised. A newcomer now counts as soon as it is dealt into a view. A second reader
 agreed, and found that the same 4,000 seeds draw 23,475 faults, against 23,545 before.
 
-**The last campaign,** at ea3071f, with hails, soundings, the hubs' window and tellers: seeds 31,000,000 to 31,192,000. All 192,000 pass. At c4f2955, so do 10,000 more from 40,000,000.
+The one before the last was at ea3071f, with hails, soundings, the hubs' window and tellers: seeds 31,000,000 to 31,192,000. All 192,000 pass. At c4f2955, so do 10,000 more from 40,000,000.
+
+**The last campaign,** at c7d9c8b: 163,800 ordinary seeds from 40,000,000 pass. One more batch of 4,200, from 40,155,400, met our time limit and has no verdict.
+Skewed seeds at that commit did not all pass: see "Still open" below.
 
 ## Long partial partitions
 An ordinary run seldom has two cuts at once that outlast a node's patience. `harbor sim --long-partitions` draws little else: 5 to 60 nodes, a majority that always stays, and
@@ -187,6 +190,26 @@ in 24,000 showed two more ways: the hub or leader was behind a *one-way* cut, or
 7 s to earn an excuse, and partial partitions must account for half of them, so that a slow election excuses nobody. On the unfixed code the new check still fails all five seeds of bug 19.
 
 **Left as it is.** A view that is dealt for a death takes no sounding, and may give a plain member a hub that it cannot reach. That member then stays cut off.
+
+**Still open.** At c7d9c8b, 4 of 20,000 fresh skewed seeds from 40,168,000 failed, and we met a fifth, 40171080, while tracing them. Each is a refusal that the harness does not excuse. None is a wrong answer.
+
+| Seed, node | It had lacked its hub or a leader for | The rest of the cluster | Why it refused |
+|---|---|---|---|
+| 40173250, 6 | Only the moments of some elections | **Committed nothing from 0.54 s on, and all seven nodes refused** | Bug 21, below |
+| 40181229, 38 | 6.3 s | Committed in the new view | It was cut off 1.7 s into a pause, just as a view was dealt around dead links. That voided its old hub's word, so it counted from the start of the pause |
+| 40185226, 4 | 6.8 s | The same | The same, 1.2 s into a pause. It had been its own hub |
+| 40171080, 7 | 6.1 s | Committed under a new leader | Probably the same. We traced it less far |
+| 40190809, 5 | 6.5 s | Committed in the new view | It lost the leader 1.5 s into a pause. When it heard it again, 5.6 s in, it was given a hub that it could not reach. By our reading of `Patience::end`, so late a word takes back the time that earlier ones had earned |
+
+The last four nodes really were cut off, and refused 8 s after their oldest transaction began, but sooner after the cut than the harness's 7 s. [Promise 4](../docs/promises.md) names that
+exception for a view dealt around dead links. It does not quite name the case of 40190809. We left the harness as it is, so these seeds still fail.
+
+**Bug 21 is not fixed, and breaks promise 4:** a node that reached its hub and the leader answered `TRYAGAIN` and `UNKNOWN`. Under three overlapping cuts, the leader kept a bare majority, of which one was not whole, and
+held every role. It gave way, as bug 20 taught it. Node 6 was elected, which reached all but one node and could have dealt a working view. But it inherited the complaint about absentees, missed that one
+node, and so gave way too, within 80 ms. The old leader came back, and this happened three times. A story of seven nodes shows the same at the default timing.
+
+We tried a fix: on that complaint a leader takes a sounding, and deals again if a role holder has dead links. We built it for any view, and then for inherited views only. Both mend the seed and the story. But in
+40,170,000..40,174,000 both fail 40173832, which passes without them: there the extra view does not open either, and puts off the leader who can help. So we kept neither.
 
 ## A bug that it missed
 
