@@ -209,7 +209,7 @@ held every role. It gave way, as bug 20 taught it. Node 6 was elected, which rea
 node, and so gave way too, within 80 ms. The old leader came back, and this happened three times. A story of seven nodes shows the same at the default timing.
 
 We tried a fix: on that complaint a leader takes a sounding, and deals again if a role holder has dead links. We built it for any view, and then for inherited views only. Both mend the seed and the story. But in
-40,170,000..40,174,000 both fail 40173832, which passes without them: there the extra view does not open either, and puts off the leader who can help. So we kept neither.
+40,170,000..40,174,000 both fail 40173832, which passes without them: there the extra view does not open either, and puts off the leader who can help. So we kept neither, but for [a patch](../experiments/heirs).
 
 ## A bug that it missed
 
