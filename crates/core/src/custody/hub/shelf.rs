@@ -122,7 +122,7 @@ impl Shelf {
     }
 
     pub fn warm_value(&self, object: ObjectId) {
-        self.slots.get(object).and_then(|slot| slot.parcel.as_ref()).inspect(|parcel| parcel.value.warm());
+        self.parcel(object).inspect(|parcel| parcel.value.warm());
     }
 
     pub fn line_up(&mut self, object: ObjectId, number: u64, mode: Mode) {
@@ -358,18 +358,22 @@ impl Shelf {
         last.is_some_and(|last| !matches!(last, Entry::Turn { number, .. } if *number == turn))
     }
 
+    fn parcel(&self, object: ObjectId) -> Option<&Parcel> {
+        self.slots.get(object)?.parcel.as_ref()
+    }
+
     pub fn has(&self, object: ObjectId) -> bool {
-        self.slots.get(object).is_some_and(|slot| slot.parcel.is_some())
+        self.parcel(object).is_some()
     }
 
     /// Zero for one that is only heralded.
     pub fn size(&self, object: ObjectId) -> usize {
-        self.slots.get(object).and_then(|slot| slot.parcel.as_ref()).map_or(0, |parcel| parcel.value.len())
+        self.parcel(object).map_or(0, |parcel| parcel.value.len())
     }
 
     /// Of an object that a turn is cleared on, with nobody ahead.
     pub fn value(&self, object: ObjectId) -> &Value {
-        &self.slots.get(object).and_then(|slot| slot.parcel.as_ref()).expect("a cleared object is here").value
+        &self.parcel(object).expect("a cleared object is here").value
     }
 
     /// Returns the new version.
