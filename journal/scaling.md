@@ -22,7 +22,7 @@ of some machines, so equal runs differ widely.
 Fewer packets did not help, and nor did a scheduler that does nothing. Objects still travelled in 10 to 20 ms. But from a hub to the root and back took 66 to 87 ms, alike from all three sites, where 9 is usual.
 The root never showed a whole core. It shares four with a hub, twenty members and the network's tunnel, so we think that 0.7 is all that it can get.
 
-In the last row requests waited in the hubs' lobbies. Their windows hold 19,200 in all, so each place was taken for 52 ms. We have not found whether the root is still what makes that so long.
+In the last row requests waited a second before admission, we think in the hubs' lobbies. Their windows hold 19,200 in all, so each place would have been taken for 52 ms. We have not found whether the root is still what makes that so long.
 
 ## Tellers
 Each hub used to tell every other how many of its members had synced a round. Among more than nine hubs it now tells one *teller* in each site, which passes the sum on. That is 93 packets
