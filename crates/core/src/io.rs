@@ -28,6 +28,8 @@ pub(crate) struct Io {
     pub halted: bool,
     /// The next view has been proposed. It is a hint: that view may never be committed.
     pub view_is_ending: bool,
+    /// This node holds all that it may have acknowledged, so a recovery can rely on its report.
+    pub is_whole: bool,
     /// Until when a hot object is taken to be passing through this node.
     pub haste_until: Time,
     next_op: u64,
@@ -47,6 +49,7 @@ impl Io {
             complaints: Vec::new(),
             halted: false,
             view_is_ending: false,
+            is_whole: false,
             haste_until: Time(0),
             next_op: 0,
             settings,

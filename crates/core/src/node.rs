@@ -11,7 +11,7 @@ use crate::post::{Batch, Body, Message};
 use crate::probes::{self, Probes};
 use crate::roles::Roles;
 use crate::settings::Timing;
-use crate::views::{self, Command, Complaint, Member, Reason, View, Views};
+use crate::views::{self, Command, Complaint, Member, View, Views};
 use crate::{Incarnation, Lane, NodeId, ObjectId, Packet, Settings, Time};
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -279,6 +279,7 @@ impl Node {
         }
         self.to_self = messages;
         passed |= self.keep_in_touch();
+        self.io.is_whole = self.ledger.is_whole();
         let view = self.io.post.view();
         if let Some(cut) = self.ledger.take_cut() {
             passed = true;
@@ -317,7 +318,7 @@ impl Node {
         self.before_live.clear();
         (self.probes, self.detours) = Default::default();
         self.member.leave_view();
-        if view.reason == Reason::DeadLinks {
+        if self.views.is_given_up_in(view.id) {
             self.member.patience.discount_hub(self.io.settings.timing.give_up_after);
         }
         if let Some(roles) = self.roles.take().filter(|roles| !roles.is_empty()) {

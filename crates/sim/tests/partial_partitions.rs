@@ -1,7 +1,7 @@
 //! Links that are dead for good, though the leader reaches everybody.
 
-use harbor_core::{Lane, NodeId};
-use harbor_sim::{Outcome, Setup, Story, ms, txn};
+use harbor_core::{Lane, NodeId, Time};
+use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -157,6 +157,64 @@ fn a_node_that_is_cut_off_while_commits_are_paused_counts_from_its_own_cut() {
     }
 }
 
+/// A dead link between the first two hubs stops all commits.
+fn paused_port() -> Story {
+    let mut story = Story::with(Setup::new(60).spread(3, 1).with(|s| s.timing.detour_after = None));
+    let view = story.view();
+    story.partition(&[view.cells[0].hub], &[view.cells[1].hub]);
+    story
+}
+
+#[track_caller]
+fn expect_refusal_on_time(story: &mut Story, ticket: Ticket, cut_at: Time) {
+    let ended = story.wait_for(ticket);
+    assert_ne!(ended.outcome, Outcome::Committed);
+    assert!((ms(7000)..ms(8200)).contains(&(ended.ended_at - cut_at)), "{:?}", ended.ended_at - cut_at);
+}
+
+#[test]
+fn a_node_that_is_cut_off_just_as_a_view_is_dealt_around_others_dead_links_counts_from_its_own_cut() {
+    let mut story = paused_port();
+    let (member, first) = (*story.plain_members().last().unwrap(), story.view().id);
+    let ticket = story.submit(member, txn().add("berth", 1));
+    story
+        .run_until("it enters the next view", |story| story.node(member).unwrap().view().unwrap().id > first);
+    story.isolate(&[member]);
+    let cut_at = story.now();
+    expect_refusal_on_time(&mut story, ticket, cut_at);
+}
+
+#[test]
+fn a_late_word_from_the_leader_takes_back_no_time_that_a_node_has_earned() {
+    let mut story = paused_port();
+    let (leader, old_hub) = (story.leader().unwrap(), story.view().cells[1].hub);
+    let ticket = story.submit(old_hub, txn().add("berth", 1));
+    story.run_for(ms(2000));
+    let (cut, cut_at) = (story.partition(&[old_hub], &[leader]), story.now());
+    // It has been its own hub all this while, and so has heard that too.
+    story.run_for(ms(3500));
+    let new_hub = story.hub_of(old_hub);
+    let others = all_but(&story, &[leader, old_hub]);
+    assert!(others.contains(&new_hub));
+    story.partition(&[old_hub], &others);
+    story.mend(cut);
+    expect_refusal_on_time(&mut story, ticket, cut_at);
+}
+
+#[test]
+fn a_node_that_is_cut_off_with_its_hub_and_the_leader_refuses_on_time_by_the_cut_and_by_the_leaders_end() {
+    let mut story = paused_port();
+    let (leader, member) = (story.leader().unwrap(), *story.plain_members().last().unwrap());
+    let (ticket, hub) = (story.submit(member, txn().add("berth", 1)), story.hub_of(member));
+    story.run_for(ms(2000));
+    story.isolate(&[leader, hub, member]);
+    let cut_at = story.now();
+    story.run_until("the leader gives up", |story| !story.node(leader).unwrap().is_leader());
+    let led_until = story.now();
+    expect_refusal_on_time(&mut story, ticket, cut_at);
+    expect_refusal_on_time(&mut story, ticket, led_until);
+}
+
 #[test]
 fn a_sounding_that_outlasts_its_survey_is_not_taken_twice() {
     let mut story = port(9);
@@ -202,6 +260,63 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
     let Toll { refusers, .. } = toll(&mut story);
     assert!(story.reached("ledger: a recovery waits for absentees") > 0);
     assert!(refusers.is_empty(), "{refusers:?} refused");
+}
+
+/// The root comes back with an empty disk. It has a vote long before it is whole.
+fn port_with_a_wiped_root(nodes: usize) -> (Story, NodeId) {
+    let mut story = port(nodes);
+    let root = story.view().root;
+    (0..100).for_each(|n| _ = story.commit(root, txn().set(&format!("ship {n}"), 1).padded_to(100_000)));
+    story.wipe(root);
+    story.start(root);
+    story.run_until("it has a seat", |story| {
+        story.node(root).is_some_and(|node| node.status().views.admitted)
+    });
+    (story, root)
+}
+
+#[test]
+fn an_heir_that_reaches_the_absentees_deals_again_though_it_misses_another_node() {
+    let (mut story, root) = port_with_a_wiped_root(7);
+    let leader = story.leader().unwrap();
+    let others = all_but(&story, &[leader, root]);
+    // The leader keeps a bare majority, in which one is not whole. Only `between` can do better.
+    let (between, near, far) = (others[0], others[1], &others[2..]);
+    story.partition(&[leader, root, near], far);
+    story.partition(&[near], &[between, root]);
+    let Toll { refusers, .. } = toll(&mut story);
+    assert!(story.reached("ledger: a recovery waits for absentees") > 0);
+    assert!(refusers.iter().all(|&node| node == near), "{refusers:?} refused");
+}
+
+#[test]
+fn the_lead_goes_straight_to_the_one_node_that_reaches_the_absentees() {
+    for place in 0..9 {
+        let (mut story, root) = port_with_a_wiped_root(21);
+        let leader = story.leader().unwrap();
+        let others = all_but(&story, &[leader, root]);
+        let (between, far) = (others[place], &others[9..]);
+        let near = all_but(&story, &[far, &[between]].concat());
+        story.partition(&near, far);
+        let Toll { refusers, .. } = toll(&mut story);
+        let handovers = story.reached("views: handed over the leadership");
+        assert!(refusers.is_empty() && handovers == 1, "{handovers} handovers; {refusers:?} refused");
+        assert_eq!(story.leader(), Some(between));
+    }
+}
+
+#[test]
+fn a_leader_stays_if_nobody_reaches_the_absentees_and_gives_way_once_somebody_does() {
+    let (mut story, root) = port_with_a_wiped_root(21);
+    let others = all_but(&story, &[story.leader().unwrap(), root]);
+    let (between, far) = (others[0], &others[9..]);
+    let near = all_but(&story, &[far, &[between]].concat());
+    story.partition(&near, far);
+    let cut = story.partition(&[between], far);
+    assert_eq!(toll(&mut story).refusers.len(), 21);
+    assert_eq!(story.reached("views: handed over the leadership"), 0);
+    story.mend(cut);
+    assert!(story.happens_within(ms(8000), |story| story.serves_newest(between)), "{}", story.describe());
 }
 
 #[test]

@@ -111,6 +111,10 @@ impl Ledger {
         });
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.keeper.is_whole()
+    }
+
     /// Whether, since the last call, the hub has welcomed this node, or said that recovery is at work.
     /// A recovery that waits or refuses says nothing.
     pub fn take_word_from_hub(&mut self) -> bool {

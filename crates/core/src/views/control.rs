@@ -9,9 +9,9 @@ use super::follower::Follower;
 use super::leader::Leader;
 use super::message::{ColdMessage, Hail};
 use super::sounder::Sounder;
-use super::{Member, Message};
+use super::{Complaint, Member, Message};
 use crate::table::Map;
-use crate::{Incarnation, NodeId, Time};
+use crate::{Incarnation, NodeId, Time, ViewId};
 use std::sync::Arc;
 
 const LONGEST_VERDICT: usize = 1024;
@@ -23,8 +23,7 @@ pub(super) struct Control {
     sounder: Sounder,
     /// With the term that it leads.
     leader: Option<(u64, Leader)>,
-    /// Where every link is slow, or members are really gone, each leader finds itself ill placed. One that gave way
-    /// for that will not soon again.
+    /// Where every link is slow, each leader finds that it lags. One that gave way for that will not soon again.
     stays_until: Time,
     /// Only while there is no leader.
     convener: Option<Convener>,
@@ -37,6 +36,8 @@ pub(super) struct Control {
     pub changed: bool,
     /// Set by word from a leader that has a majority, be it this node. Cleared in the same way.
     pub heard_leader: bool,
+    /// The last view in which the leader took this node for cut off.
+    pub given_up_in: ViewId,
 }
 
 impl Control {
@@ -54,6 +55,7 @@ impl Control {
             strangers: Map::default(),
             changed: false,
             heard_leader: false,
+            given_up_in: ViewId(0),
         }
     }
 
@@ -116,11 +118,15 @@ impl Control {
             Message::Hello => {}
             Message::Hail(hail) => self.receive_hail(cx, from, hail),
             Message::Sound { nonce, wait, nodes } => self.sounder.sound(cx, from, nonce, wait, &nodes),
-            Message::Call(nonce) => cx.send(from, Message::Reply(nonce)),
-            Message::Reply(nonce) => self.sounder.hear_reply(from, nonce),
-            Message::TakeOver => {
+            Message::Call(nonce) => cx.send(from, Message::Reply { nonce, is_whole: cx.io.is_whole }),
+            Message::Reply { nonce, is_whole } => self.sounder.hear_reply(from, nonce, is_whole),
+            Message::GivenUp(view) => self.given_up_in = view,
+            Message::TakeOver { absentees_in } => {
                 if let Some(group) = self.admission.group().filter(|_| self.follower.leader == Some(from)) {
                     group.campaign(store, true);
+                    if let Some(view) = absentees_in {
+                        self.errands.complain(view, Complaint::Absentees);
+                    }
                 }
             }
             Message::ColdStart(message) => self.receive_cold(cx, store, from, message),
@@ -234,7 +240,7 @@ impl Control {
     fn follow_raft(&mut self, cx: &mut Context) {
         let group = self.admission.group().filter(|group| group.is_leader());
         if self.leader.as_ref().map(|(term, _)| *term) != group.as_ref().map(|group| group.term()) {
-            if self.leader.as_ref().is_some_and(|(_, leader)| leader.is_ill_placed(cx)) {
+            if self.leader.as_ref().is_some_and(|(_, leader)| leader.lags(cx)) {
                 self.stays_until = cx.now + 4 * cx.pace.calm;
             }
             let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));

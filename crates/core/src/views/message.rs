@@ -25,8 +25,13 @@ pub(crate) enum Message {
     },
     /// As of this entry, you are no member.
     Dismissed(Position),
-    /// Stand for election now, in my place.
-    TakeOver,
+    /// Stand for election now, in my place. The heir may not hear the root, so it is told if that has complained.
+    TakeOver {
+        absentees_in: Option<ViewId>,
+    },
+    /// This view is dealt without regard to you: you, or your hub, reach too few. It is said only once. A node that
+    /// misses it holds its clients a little longer.
+    GivenUp(ViewId),
     /// Call these nodes, and tell me which do not reply within `wait`.
     Sound {
         nonce: u64,
@@ -44,7 +49,10 @@ pub(crate) enum Message {
     Hello,
     /// With the nonce of a sounding.
     Call(u64),
-    Reply(u64),
+    Reply {
+        nonce: u64,
+        is_whole: bool,
+    },
 
     // To the leader.
     Ack(Ack),
@@ -55,10 +63,8 @@ pub(crate) enum Message {
     /// Without its `members`, which are the view's.
     Cut(ViewId, Cut),
     Complaint(ViewId, Complaint),
-    Sounded {
-        nonce: u64,
-        unheard: BTreeSet<NodeId>,
-    },
+    /// With the nonce.
+    Sounded(u64, Reach),
     Order(Order),
 
     ColdStart(ColdMessage),
@@ -96,6 +102,14 @@ pub(crate) struct Hail {
     pub from: NodeId,
     pub to: NodeId,
     pub term: u64,
+}
+
+/// What one node found in a sounding.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub unheard: BTreeSet<NodeId>,
+    /// How many of those that replied are whole.
+    pub whole: usize,
 }
 
 /// A follower's place in the line of succession.

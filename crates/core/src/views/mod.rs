@@ -70,7 +70,7 @@ pub(crate) enum Complaint {
     Link(NodeId),
     /// The ledger gets nowhere, for instance because fewer than k + f members answer.
     Stalled,
-    /// Recovery must wait for members that have not reported. Another view would not help, but another leader may.
+    /// Recovery must wait for members that have not reported. Other hubs or another leader may reach them.
     Absentees,
 }
 
@@ -234,6 +234,11 @@ impl Views {
     /// Whether, since the last call, it has heard a leader that has a majority.
     pub fn take_word_from_leader(&mut self) -> bool {
         std::mem::take(&mut self.control.heard_leader)
+    }
+
+    /// Whether the leader, in dealing that view, took this node for cut off from most others.
+    pub fn is_given_up_in(&self, view: ViewId) -> bool {
+        self.control.given_up_in == view
     }
 
     pub fn next_event(&mut self) -> Option<Event> {

@@ -3,6 +3,7 @@
 
 use super::Message;
 use super::context::Context;
+use super::message::Reach;
 use crate::{NodeId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 #[derive(Default)]
 pub(super) struct Sounder {
     nonce: u64,
-    unheard: BTreeSet<NodeId>,
+    reach: Reach,
     until: Time,
     /// The leader, until it has been told.
     owed_to: Option<NodeId>,
@@ -27,21 +28,23 @@ impl Sounder {
         nodes: &BTreeSet<NodeId>,
     ) {
         if nonce != self.nonce {
-            (self.nonce, self.unheard, self.until) = (nonce, nodes.clone(), cx.now + wait.min(cx.pace.calm));
+            (self.nonce, self.until) = (nonce, cx.now + wait.min(cx.pace.calm));
+            self.reach = Reach { unheard: nodes.clone(), whole: 0 };
         }
         self.owed_to = Some(leader);
-        self.unheard.iter().for_each(|&node| cx.send(node, Message::Call(nonce)));
+        self.reach.unheard.iter().for_each(|&node| cx.send(node, Message::Call(nonce)));
     }
 
-    pub fn hear_reply(&mut self, from: NodeId, nonce: u64) {
-        if nonce == self.nonce {
-            self.unheard.remove(&from);
+    pub fn hear_reply(&mut self, from: NodeId, nonce: u64, is_whole: bool) {
+        if nonce == self.nonce && self.reach.unheard.remove(&from) {
+            self.reach.whole += usize::from(is_whole);
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context) -> Time {
-        if let Some(leader) = self.owed_to.take_if(|_| self.unheard.is_empty() || cx.now >= self.until) {
-            cx.send(leader, Message::Sounded { nonce: self.nonce, unheard: self.unheard.clone() });
+        if let Some(leader) = self.owed_to.take_if(|_| self.reach.unheard.is_empty() || cx.now >= self.until)
+        {
+            cx.send(leader, Message::Sounded(self.nonce, self.reach.clone()));
         }
         if self.owed_to.is_some() { self.until } else { Time::NEVER }
     }

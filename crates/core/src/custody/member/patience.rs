@@ -13,6 +13,10 @@ pub(crate) struct Patience {
     /// How far into the stall each was last heard.
     hub_heard: Duration,
     leader_heard: Duration,
+    /// How far into the stall it was last in touch, as far as that earns more time.
+    in_touch: Duration,
+    /// Whether it has been out of touch in the second half of the limit.
+    was_lost: bool,
     probe_is_due: bool,
     ran_out: bool,
 }
@@ -31,11 +35,11 @@ impl Patience {
         self.leader_heard = self.stalled;
     }
 
-    /// The leader has found dead links. If this node is given up for them though it still hears its old hub, the two
-    /// have been cut off together all along.
+    /// The leader has given this node up as cut off. If it still hears its old hub, the two have been cut off together
+    /// all along.
     pub fn discount_hub(&mut self, limit: Duration) {
         if self.stalled - self.hub_heard < limit / 16 {
-            self.hub_heard = Duration::ZERO;
+            (self.hub_heard, self.in_touch) = (Duration::ZERO, Duration::ZERO);
         }
     }
 
@@ -57,14 +61,18 @@ impl Patience {
             part(self.stalled) > part(before)
         };
         self.probe_is_due = enters_next(32) && !self.ran_out;
+        let heard_both = self.hub_heard.min(self.leader_heard);
+        if heard_both <= limit / 2 {
+            self.in_touch = heard_both;
+        }
+        self.was_lost |= self.stalled > limit / 2 && self.stalled - heard_both > limit / 8;
         self.ran_out |= self.stalled >= self.end(limit);
         enters_next(8)
     }
 
-    /// Touch is lost a little after the last word, hence the sixteenth. A pause that goes on for over half the
-    /// limit with this node in touch is no mere view change, and earns no more time.
+    /// Only words in the first half of the limit earn time, and late ones take none back. A node that stays in touch
+    /// gets none: the cluster is at fault. The cap is the longest wait that is promised.
     fn end(&self, limit: Duration) -> Duration {
-        let in_touch = self.hub_heard.min(self.leader_heard);
-        if in_touch > limit / 2 { limit } else { limit.max(in_touch + limit * 15 / 16) }
+        if self.was_lost { limit + self.in_touch.min(limit * 7 / 16) } else { limit }
     }
 }

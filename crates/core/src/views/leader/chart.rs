@@ -3,13 +3,18 @@
 //! The leader sees only its own links. So before it deals on complaints, or merely to improve a view, it takes a
 //! *sounding*: a sample of the members all call each other. If any link is dead, **roles go only to nodes that reach
 //! everybody.** Then any layout works, and the leader, who has heard from them all, always qualifies.
+//!
+//! It also sounds while a recovery waits for absentees. They may be parted from their hubs, which the next view mends;
+//! or from the leader, and then the chart names the node that is best placed to lead.
 //! `journal/partial-partitions.md` has the reasons.
 
 use super::watch::{Peer, Watch};
 use crate::views::Message;
 use crate::views::consensus::State;
 use crate::views::context::Context;
+use crate::views::message::Reach;
 use crate::{NodeId, Time};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +31,10 @@ pub(super) struct Chart {
     sounded: Option<Time>,
     /// `None` if that found every link alive.
     trouble: Option<Trouble>,
+    /// What each node reported in it.
+    reaches: BTreeMap<NodeId, Reach>,
+    /// Since when the leader has known that the view's recovery waits for absentees.
+    pub absentees_since: Option<Time>,
 }
 
 struct Sounding {
@@ -33,10 +42,11 @@ struct Sounding {
     began: Time,
     /// How long each node waits for its replies.
     wait: Duration,
-    sample: Arc<Nodes>,
+    /// Who is asked to call, and whom they call: each other, and perhaps absentees.
+    sample: Nodes,
+    called: Arc<Nodes>,
     ask_at: Time,
-    /// By each node that has reported.
-    unheard: BTreeMap<NodeId, Nodes>,
+    reaches: BTreeMap<NodeId, Reach>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -44,7 +54,7 @@ struct Trouble {
     /// They reach everybody who is not given up.
     fit: Nodes,
     unfit: Nodes,
-    given_up: usize,
+    given_up: Nodes,
 }
 
 impl Chart {
@@ -60,10 +70,37 @@ impl Chart {
         self.trouble.as_ref().is_none_or(|trouble| trouble.fit.contains(&node))
     }
 
+    /// Stronger than not being allowed: it was sampled, and has dead links.
+    pub fn is_unfit(&self, node: NodeId) -> bool {
+        self.trouble.as_ref().is_some_and(|trouble| trouble.unfit.contains(&node))
+    }
+
+    /// Those who were found to be cut off, and with each such hub the members that were not sampled.
+    pub fn given_up<'a>(&'a self, state: &'a State) -> impl Iterator<Item = NodeId> + 'a {
+        let found = self.trouble.iter().flat_map(|trouble| trouble.given_up.iter().copied());
+        found.flat_map(move |node| {
+            let cells = state.deal().into_iter().flat_map(|deal| &deal.cells);
+            let members =
+                cells.filter(move |cell| cell.hub == node).flat_map(|cell| cell.members.iter().copied());
+            members.filter(|member| !self.reaches.contains_key(member)).chain([node])
+        })
+    }
+
+    /// Whether recovery waits for absentees, and the last sounding called them.
+    pub fn shows_absentees(&self) -> bool {
+        self.absentees_since.is_some_and(|since| self.sounded >= Some(since))
+    }
+
+    /// Greater for a node that, as the leader, would give that recovery more of the reports that it waits for.
+    pub fn placing(&self, node: NodeId) -> Option<impl Ord> {
+        let reach = self.reaches.get(&node).filter(|_| self.shows_absentees())?;
+        Some((reach.whole, Reverse(reach.unheard.len())))
+    }
+
     /// How many of the members that are `up` would reach their hubs.
     pub fn within_reach(&self, up: usize) -> usize {
         let Some(Trouble { fit, unfit, given_up }) = &self.trouble else { return up };
-        up - up * given_up / (fit.len() + unfit.len())
+        up - up * given_up.len() / (fit.len() + unfit.len())
     }
 
     /// Whether it shows the links as they have been `since` then. If not, it sets about that.
@@ -79,7 +116,7 @@ impl Chart {
     fn begin(&mut self, cx: &mut Context, state: &State, watch: &Watch) {
         cx.io.reached("views: took a sounding");
         let members = state.view_members();
-        let spread = members.iter().step_by((members.len() / SAMPLE).max(1)).map(|member| member.id);
+        let spread = spread_over(members.iter().map(|member| member.id).collect());
         let holders = state.deal().into_iter().flat_map(|deal| deal.holders.keys().copied());
         let suspects = self.trouble.iter().flat_map(|trouble| trouble.unfit.iter().copied());
         let answers = |node: &NodeId| {
@@ -87,47 +124,61 @@ impl Chart {
                 && !watch.lag_of(*node).exceeds(cx.pace.lag, cx.pace.grace)
         };
         let sample: Nodes = spread.chain(holders).chain(suspects).filter(answers).chain([cx.io.me]).collect();
+        let mut called = sample.clone();
+        if self.absentees_since.is_some() {
+            called.extend(spread_over(watch.peers.keys().copied().filter(|node| !answers(node)).collect()));
+        }
         // A call may first have to open a link, and on a busy node each step of that is slow.
         let slowest = sample.iter().filter_map(|node| watch.peers.get(node)).map(|peer| peer.slowest).max();
         let wait = cx.pace.patience + 4 * slowest.unwrap_or_default().min(cx.pace.patience);
-        let (nonce, began, unheard) = (cx.io.rng.u64(1..), cx.now, BTreeMap::new());
-        let sounding = Sounding { nonce, began, wait, sample: Arc::new(sample), ask_at: began, unheard };
+        let (nonce, began, called) = (cx.io.rng.u64(1..), cx.now, Arc::new(called));
+        let sounding =
+            Sounding { nonce, began, wait, sample, called, ask_at: began, reaches: BTreeMap::new() };
         self.sounding.insert(sounding).ask(cx);
     }
 
     /// Returns whether that was the last result.
-    pub fn hear(&mut self, from: NodeId, nonce: u64, unheard: Nodes) -> bool {
+    pub fn hear(&mut self, from: NodeId, nonce: u64, reach: Reach) -> bool {
         let asked = |sounding: &&mut Sounding| sounding.nonce == nonce && sounding.sample.contains(&from);
         self.sounding.as_mut().filter(asked).is_some_and(|sounding| {
-            sounding.unheard.insert(from, unheard);
+            sounding.reaches.insert(from, reach);
             sounding.awaited().next().is_none()
         })
     }
 
-    /// Returns whether a sounding has just ended. Trouble is looked at again after each calm spell.
+    /// Returns whether a sounding has just ended. Trouble and absentees are looked at again after each calm spell.
     pub fn tick(&mut self, cx: &mut Context, state: &State, watch: &Watch) -> bool {
         let is_gone = |node: &NodeId| watch.peers.get(node).is_none_or(Peer::is_down);
         let is_over = |sounding: &mut Sounding| {
             sounding.awaited().all(|node| is_gone(&node)) || cx.now - sounding.began >= 2 * sounding.wait
         };
         if let Some(sounding) = self.sounding.take_if(is_over) {
-            let may_give_up = may_give_up(state, watch, sounding.unheard.len());
-            (self.sounded, self.trouble) =
-                (Some(sounding.began), Trouble::find(&sounding.unheard, may_give_up));
+            self.trouble =
+                Trouble::find(&sounding.reaches, may_give_up(state, watch, sounding.reaches.len()));
+            (self.sounded, self.reaches) = (Some(sounding.began), sounding.reaches);
             if !self.is_clear() {
                 cx.io.reached("views: a sounding found dead links");
             }
             return true;
         }
+        if let Some(since) = self.absentees_since {
+            self.update(cx, state, watch, since);
+        }
+        let is_uneasy = self.trouble.is_some() || self.absentees_since.is_some();
         match &mut self.sounding {
             Some(sounding) if cx.now >= sounding.ask_at => sounding.ask(cx),
-            None if self.trouble.is_some() && self.sounded.is_some_and(|at| cx.now - at >= cx.pace.calm) => {
+            None if is_uneasy && self.sounded.is_some_and(|at| cx.now - at >= cx.pace.calm) => {
                 self.begin(cx, state, watch)
             }
             _ => {}
         }
         false
     }
+}
+
+fn spread_over(nodes: Vec<NodeId>) -> impl Iterator<Item = NodeId> {
+    let step = (nodes.len() / SAMPLE).max(1);
+    nodes.into_iter().step_by(step)
 }
 
 /// Of so many `sampled`. Half the margin over a majority is kept for nodes that are up, but not whole.
@@ -141,12 +192,12 @@ impl Sounding {
     fn ask(&mut self, cx: &mut Context) {
         self.ask_at = cx.now + cx.pace.grace;
         for node in self.awaited() {
-            cx.send(node, Message::Sound { nonce: self.nonce, wait: self.wait, nodes: self.sample.clone() });
+            cx.send(node, Message::Sound { nonce: self.nonce, wait: self.wait, nodes: self.called.clone() });
         }
     }
 
     fn awaited(&self) -> impl Iterator<Item = NodeId> {
-        self.sample.iter().copied().filter(|node| !self.unheard.contains_key(node))
+        self.sample.iter().copied().filter(|node| !self.reaches.contains_key(node))
     }
 }
 
@@ -155,19 +206,19 @@ impl Trouble {
     ///
     /// One node that reaches hardly anybody would leave no other fit. So those that miss over two thirds are given
     /// up as cut off, if they are few enough.
-    fn find(unheard: &BTreeMap<NodeId, Nodes>, may_give_up: usize) -> Option<Trouble> {
-        let misses = |a: NodeId, b: NodeId| unheard.get(&a).is_some_and(|missed| missed.contains(&b));
-        let parted_from = |a: NodeId| unheard[&a].iter().copied().filter(move |&b| misses(b, a));
-        let nodes = || unheard.keys().copied();
+    fn find(reaches: &BTreeMap<NodeId, Reach>, may_give_up: usize) -> Option<Trouble> {
+        let misses = |a: NodeId, b: NodeId| reaches.get(&a).is_some_and(|reach| reach.unheard.contains(&b));
+        let parted_from = |a: NodeId| reaches[&a].unheard.iter().copied().filter(move |&b| misses(b, a));
+        let nodes = || reaches.keys().copied();
         nodes().flat_map(parted_from).next()?;
         let mut given_up: Nodes =
-            nodes().filter(|&a| 3 * parted_from(a).count() > 2 * (unheard.len() - 1)).collect();
+            nodes().filter(|&a| 3 * parted_from(a).count() > 2 * (reaches.len() - 1)).collect();
         if given_up.len() > may_give_up {
             given_up.clear();
         }
         let (fit, unfit) =
             nodes().partition(|&a| !given_up.contains(&a) && parted_from(a).all(|b| given_up.contains(&b)));
-        Some(Trouble { fit, unfit, given_up: given_up.len() })
+        Some(Trouble { fit, unfit, given_up })
     }
 }
 
@@ -178,7 +229,8 @@ mod tests {
     /// Of nine nodes, if the first misses the second wherever `misses` says so.
     fn fit(may_give_up: usize, misses: impl Fn(u16, u16) -> bool) -> Option<Vec<u16>> {
         let missed_by = |a| (0..9).filter(|&b| a != b && misses(a, b)).map(NodeId).collect();
-        let trouble = Trouble::find(&(0..9).map(|a| (NodeId(a), missed_by(a))).collect(), may_give_up)?;
+        let reach = |a| Reach { unheard: missed_by(a), whole: 0 };
+        let trouble = Trouble::find(&(0..9).map(|a| (NodeId(a), reach(a))).collect(), may_give_up)?;
         Some(trouble.fit.iter().map(|node| node.0).collect())
     }
 

@@ -9,7 +9,7 @@ use super::watch::{Peer, Standing, Watch};
 use crate::views::consensus::{Entry, Group, State};
 use crate::views::context::{Context, Pace};
 use crate::views::deal::{self, Deal, Table};
-use crate::views::{Complaint, Member, Reason};
+use crate::views::{Complaint, Member, Message, Reason};
 use crate::{Incarnation, NodeId, Time, ViewId};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,6 +33,8 @@ pub(super) struct Dealing {
     backoff: u32,
     backoff_since: Time,
     pub chart: Chart,
+    /// Whether a sounding ended at the last look.
+    has_sounded: bool,
     retreat: Retreat,
     /// Since when a better view has been possible, and when to look again.
     improvable_since: Option<Time>,
@@ -48,25 +50,31 @@ impl Dealing {
             (self.view, self.entered, self.live_since) = (view, now, None);
             (self.survey, self.improvable_since) = (None, None);
             self.complaints.clear();
+            self.chart.absentees_since = None;
         }
         if state.is_live() && self.live_since.is_none() {
-            self.live_since = Some(now);
+            (self.live_since, self.chart.absentees_since) = (Some(now), None);
             self.complaints.values_mut().for_each(|all| all.retain(Complaint::outlasts_recovery));
             self.complaints.retain(|_, all| !all.is_empty());
         }
     }
 
-    pub fn complain(&mut self, from: NodeId, view: ViewId, complaint: Complaint) {
-        if view == self.view {
-            let all = self.complaints.entry(from).or_default();
-            if !all.contains(&complaint) && all.len() < COMPLAINTS_A_NODE {
-                all.push(complaint);
-            }
+    pub fn complain(&mut self, now: Time, from: NodeId, view: ViewId, complaint: Complaint) {
+        if view != self.view {
+            return;
+        }
+        if complaint == Complaint::Absentees && self.live_since.is_none() {
+            self.chart.absentees_since.get_or_insert(now);
+        }
+        let all = self.complaints.entry(from).or_default();
+        if !all.contains(&complaint) && all.len() < COMPLAINTS_A_NODE {
+            all.push(complaint);
         }
     }
 
-    pub fn waits_for_absentees(&self) -> bool {
-        self.live_since.is_none() && self.complaints.values().flatten().any(|&c| c == Complaint::Absentees)
+    /// The view, if its recovery waits for absentees.
+    pub fn absentees_in(&self) -> Option<ViewId> {
+        self.chart.absentees_since.map(|_| self.view)
     }
 
     pub fn is_surveying(&self) -> bool {
@@ -87,13 +95,17 @@ impl Dealing {
         span + span / 2 * self.backoff
     }
 
+    /// Keeps the chart up to date.
+    pub fn sound(&mut self, cx: &mut Context, state: &State, watch: &Watch) {
+        self.has_sounded = self.chart.tick(cx, state, watch);
+        if self.has_sounded {
+            self.next_look = cx.now;
+        }
+    }
+
     /// Returns the next view, if it is time for one and the log can take it.
     pub fn tick(&mut self, cx: &mut Context, group: &Group, watch: &mut Watch) -> Option<Entry> {
         let state = group.state();
-        let has_sounded = self.chart.tick(cx, state, watch);
-        if has_sounded {
-            self.next_look = cx.now;
-        }
         self.note_calm(cx, state, watch);
         let reason = self.reason(cx, state, watch);
         self.ending = reason.is_some();
@@ -104,7 +116,7 @@ impl Dealing {
             return None;
         }
         // A new survey would make the sounding stale before it had been used.
-        let may_renew = !self.chart.is_sounding() && !has_sounded;
+        let may_renew = !self.chart.is_sounding() && !self.has_sounded;
         if self.survey.is_none_or(|since| cx.now - since > 6 * patience && may_renew) {
             self.survey = Some(cx.now);
             watch.beat(cx, group, |_, peer| !peer.is_down());
@@ -120,8 +132,8 @@ impl Dealing {
         let since = match (reason, state.deal().map(|deal| deal.reason)) {
             (Reason::Complaints | Reason::Improvement, _) => self.survey,
             // Any sounding will do, but a new leader has none.
-            (_, Some(Reason::DeadLinks)) => Some(Time(0)),
-            _ => None,
+            (_, Some(Reason::DeadLinks)) => self.chart.absentees_since.or(Some(Time(0))),
+            _ => self.chart.absentees_since,
         };
         since.is_none_or(|since| self.chart.update(cx, state, watch, since))
     }
@@ -161,12 +173,15 @@ impl Dealing {
             Complaint::Stalled => had_its_chance,
             Complaint::Absentees => false,
         };
+        let is_parted = |&holder: &NodeId| holder != cx.io.me && self.chart.is_unfit(holder);
         if holders(state, watch).any(lost) {
             Some(Reason::HolderLost)
         } else if deal.k > 1 && up < deal.k + (members.len() - 1) / 2 {
             Some(Reason::TooFewForK)
         } else if state.forced && !deal.forced {
             Some(Reason::Forced)
+        } else if self.chart.shows_absentees() && deal.holders.keys().any(is_parted) {
+            Some(Reason::DeadLinks)
         } else if self.complaints.values().flatten().any(ends_view) {
             Some(Reason::Complaints)
         } else if self.has_a_slow_holder(cx, deal, watch) {
@@ -234,13 +249,14 @@ impl Dealing {
 
     fn deal(&mut self, cx: &mut Context, reason: Reason, state: &State, watch: &Watch) -> Option<Entry> {
         let served = self.live_since.map_or(Duration::ZERO, |since| cx.now - since);
-        if reason == Reason::Complaints && served < 2 * cx.pace.calm {
+        if matches!(reason, Reason::Complaints | Reason::DeadLinks) && served < 2 * cx.pace.calm {
             self.retreat.fail(&std::mem::take(&mut self.complaints), !self.chart.is_clear());
         }
         let members = next_members(cx.io.me, state, watch);
         let deal = self.draft(cx, state, &members, watch, reason)?;
         assert!(deal.fits(&members), "dealt an unsound view: {deal:?}");
         cx.io.reached(deal.reason.path());
+        self.chart.given_up(state).for_each(|node| cx.send(node, Message::GivenUp(deal.id)));
         if self.retreat.is_on() {
             cx.io.reached("views: dealt in retreat");
         }

@@ -16,6 +16,7 @@ use super::{Command, Message};
 use crate::ledger::Cut;
 use crate::{Incarnation, NodeId, Time, ViewId};
 use dealing::Dealing;
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +34,7 @@ pub(super) struct Leader {
     news: bool,
     next_decision: Time,
     next_handover: Time,
-    /// Until then it leads even if it is ill placed.
+    /// Until then it leads even if it lags.
     stays_until: Time,
 }
 
@@ -91,10 +92,10 @@ impl Leader {
                 (self.cut, self.news) = (Some((view, cut)), true);
             }
             Message::Complaint(view, complaint) => {
-                self.dealing.complain(from, view, complaint);
+                self.dealing.complain(cx.now, from, view, complaint);
                 self.news = true;
             }
-            Message::Sounded { nonce, unheard } => self.news |= self.dealing.chart.hear(from, nonce, unheard),
+            Message::Sounded(nonce, reach) => self.news |= self.dealing.chart.hear(from, nonce, reach),
             Message::Order(order) if self.orders.len() < ORDERS && !self.orders.contains(&order) => {
                 self.orders.push_back(order);
                 self.news = true;
@@ -154,12 +155,10 @@ impl Leader {
             return cx.now;
         }
         let state = group.state();
-        if retiring
-            || self.is_ill_placed(cx)
-            || state.leaving.contains(&cx.io.me)
-            || !state.is_member(cx.io.me)
-        {
-            self.hand_over(cx, group);
+        self.dealing.sound(cx, state, &self.watch);
+        let must_go = retiring || state.leaving.contains(&cx.io.me) || !state.is_member(cx.io.me);
+        if let Some(heir) = self.heir(cx, group, must_go || self.lags(cx)) {
+            self.hand_over(cx, group, heir);
         }
         if let Some(entry) = self.next_entry(cx, group) {
             group.propose(&entry);
@@ -169,13 +168,11 @@ impl Leader {
         self.next_decision
     }
 
-    /// Whether it should give way to a node whose links may be quicker, or reach members that recovery waits for.
-    pub fn is_ill_placed(&self, cx: &Context) -> bool {
+    /// Whether it should give way to a node whose links may be quicker.
+    pub fn lags(&self, cx: &Context) -> bool {
         // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
         let span = (2 * cx.pace.patience).max(4 * cx.pace.slow_beat);
-        let lags = self.watch.lag_of(cx.io.me).exceeds(cx.pace.lag, span);
-        let misses_some = self.dealing.waits_for_absentees() && self.watch.peers.values().any(Peer::is_down);
-        cx.now >= self.stays_until && (lags || misses_some)
+        cx.now >= self.stays_until && self.watch.lag_of(cx.io.me).exceeds(cx.pace.lag, span)
     }
 
     pub fn is_backed(&self) -> bool {
@@ -191,24 +188,32 @@ impl Leader {
         seating.has_majority(|seat| self.watch.peers.get(&seat.node()).is_some_and(|peer| counts(seat, peer)))
     }
 
-    fn hand_over(&mut self, cx: &mut Context, group: &Group) {
-        let state = group.state();
+    /// Unless the leader `gives_way` anyhow, an heir must be better placed to open the view. So the lead comes to
+    /// rest, even if the absentees are really gone.
+    fn heir(&self, cx: &Context, group: &Group, gives_way: bool) -> Option<NodeId> {
+        let (state, chart) = (group.state(), &self.dealing.chart);
+        let misses_some = chart.shows_absentees() && self.watch.peers.values().any(Peer::is_down);
+        if !gives_way && !misses_some {
+            return None;
+        }
         let fit = |&(&node, peer): &(&NodeId, &Peer)| {
             let caught_up =
                 peer.identity.is_some_and(|(_, s)| state.seating.votes(s) && group.has_caught_up(s));
             let stays = state.is_member(node) && !state.leaving.contains(&node);
             node != cx.io.me && peer.is_up() && caught_up && stays
         };
-        let peers = self.watch.peers.iter().filter(fit);
-        let heir = peers.min_by_key(|&(&node, peer)| {
-            let in_trouble = !self.dealing.chart.allows(node);
-            (in_trouble, !self.watch.is_among_most(peer, cx.pace), !peer.rank.officer, peer.rank.number)
-        });
-        let heir = heir.map(|(&node, _)| node);
-        if let Some(heir) = heir.filter(|_| cx.now >= self.next_handover && group.is_idle()) {
+        let (&heir, _) = self.watch.peers.iter().filter(fit).max_by_key(|&(&node, peer)| {
+            let is_quick = self.watch.is_among_most(peer, cx.pace);
+            (chart.placing(node), chart.allows(node), is_quick, peer.rank.officer, Reverse(peer.rank.number))
+        })?;
+        (gives_way || chart.placing(heir) > chart.placing(cx.io.me)).then_some(heir)
+    }
+
+    fn hand_over(&mut self, cx: &mut Context, group: &Group, heir: NodeId) {
+        if cx.now >= self.next_handover && group.is_idle() {
             cx.io.reached("views: handed over the leadership");
             self.next_handover = cx.now + cx.pace.patience;
-            cx.send(heir, Message::TakeOver);
+            cx.send(heir, Message::TakeOver { absentees_in: self.dealing.absentees_in() });
         }
     }
 

@@ -136,7 +136,9 @@ fn a_bare_majority_soon_mends_a_split_vote() {
         // Two are told to stand at once, as their ranks may.
         rest[15..].iter().chain([&leader]).for_each(|&node| cluster.kill(node));
         cluster.run(ms(5));
-        rest[..2].iter().for_each(|&node| cluster.deliver(leader, node, &Message::TakeOver));
+        rest[..2]
+            .iter()
+            .for_each(|&node| cluster.deliver(leader, node, &Message::TakeOver { absentees_in: None }));
         let leads = |cluster: &Cluster, node: usize| cluster.status(node).leader == Some(NodeId(node as u16));
         cluster.run_until(ms(1000), |cluster| rest.iter().any(|&node| leads(cluster, node)));
     }
