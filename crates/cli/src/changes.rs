@@ -35,6 +35,9 @@ pub struct SettingFlags {
     /// The most fragments that it may take to rebuild a block
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub max_k: Option<u16>,
+    /// Split the root's work among this many nodes
+    #[arg(long)]
+    pub slices: Option<u8>,
     /// Members never hand an object straight to each other
     #[arg(long)]
     pub no_relay: bool,
@@ -76,6 +79,7 @@ pub fn departures(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<Strin
         ("scheduler", text(tuning.scheduler)),
         ("cell_size", text(tuning.cell_size)),
         ("max_k", text(tuning.max_k)),
+        ("slices", text(tuning.slices)),
         ("relay", text(tuning.no_relay.then_some(false))),
         ("keep", text(tuning.no_keep.then_some(false))),
         ("link_pace_us", text(tuning.link_pace_us)),

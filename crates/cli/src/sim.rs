@@ -104,6 +104,7 @@ impl Args {
         settings.scheduler = tuning.scheduler.unwrap_or(settings.scheduler);
         settings.cell_size = tuning.cell_size.map(usize::from).or(settings.cell_size);
         settings.max_k = tuning.max_k.map(usize::from).or(settings.max_k);
+        settings.slices = tuning.slices.map_or(settings.slices, usize::from);
         settings.relay &= !tuning.no_relay;
         settings.keep &= !tuning.no_keep;
         let timing = &mut settings.timing;

@@ -369,6 +369,7 @@ impl Node {
             }
             (Message::Member(message), _) => self.member.receive(io, from, message),
             (Message::Directory(message), Some(roles)) => roles.receive(io, message),
+            (Message::Slices(message), Some(roles)) => roles.receive_sliced(io, from, message),
             (Message::Hub(message), Some(Roles { hub: Some(hub), .. })) => hub.receive(io, from, message),
             (_, Some(_)) => io.nonsense("a message came for a hub that is not here"),
             (message, None) if self.before_live.len() < MESSAGES_BEFORE_LIVE => {

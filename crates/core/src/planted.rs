@@ -17,4 +17,5 @@ pub enum Bug {
     SkipRecanting,
     // Directory
     WriteDespiteCopies,
+    MergeEarly,
 }

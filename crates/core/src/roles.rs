@@ -1,6 +1,7 @@
 //! The roles that a live view deals to this node. They hold nothing that outlasts the view.
 
 use crate::custody::hub::Hub;
+use crate::directory::slices::{self, Slice, ToVertex};
 use crate::directory::{self, Down, Gate, Level, Up, Vertex};
 use crate::inspect::{HotObject, Sighting};
 use crate::io::Io;
@@ -8,7 +9,7 @@ use crate::ledger::Ledger;
 use crate::post::Message;
 use crate::table::Map;
 use crate::views::View;
-use crate::{ObjectId, Round, Time};
+use crate::{NodeId, ObjectId, Round, Time};
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ pub(crate) struct Roles {
     pub hub: Option<Box<Hub>>,
     site: Option<Box<Vertex>>,
     root: Option<Box<Vertex>>,
+    slice: Option<Box<Slice>>,
 }
 
 impl Roles {
@@ -25,11 +27,12 @@ impl Roles {
             hub: Hub::new(io, view, first_round).map(Box::new),
             site: Vertex::new(io, view, Level::Site).map(Box::new),
             root: Vertex::new(io, view, Level::Root).map(Box::new),
+            slice: Slice::new(io, view).map(Box::new),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.hub.is_none() && self.site.is_none() && self.root.is_none()
+        self.hub.is_none() && self.site.is_none() && self.root.is_none() && self.slice.is_none()
     }
 
     /// Starts to fetch what a message will need. The tables are far larger than the cache.
@@ -80,8 +83,24 @@ impl Roles {
         }
     }
 
+    pub fn receive_sliced(&mut self, io: &mut Io, from: NodeId, message: slices::Message) {
+        let is_here = match message {
+            slices::Message::Slice(places, part) => {
+                self.slice.as_mut().map(|slice| slice.receive(io, places, &part))
+            }
+            slices::Message::Vertex(message) => {
+                let vertex = if let ToVertex::Bundle(_) = message { &mut self.root } else { &mut self.site };
+                vertex.as_mut().map(|vertex| vertex.receive_sliced(io, from, message))
+            }
+        };
+        if is_here.is_none() {
+            io.nonsense("a message came for a vertex that is not here");
+        }
+    }
+
     /// Returns when it next needs a call.
     pub fn tick(&mut self, io: &mut Io, ledger: &Ledger) -> Time {
+        self.slice.iter_mut().for_each(|slice| slice.tick(io));
         let vertices = self.root.iter_mut().chain(&mut self.site).map(|vertex| vertex.tick(io));
         vertices
             .fold(Time::NEVER, Time::min)

@@ -19,6 +19,8 @@ pub struct Settings {
     pub cell_size: Option<usize>,
     /// How many fragments rebuild a block, at most. By default, half to two thirds of the margin over a minority.
     pub max_k: Option<usize>,
+    /// Among how many nodes the root's arrows are split. The sites' work is then split about as many ways. 0 for none.
+    pub slices: usize,
     /// Whether members keep the objects that they reuse.
     pub keep: bool,
     /// Whether members hand a contended object straight to each other.
@@ -47,6 +49,7 @@ impl Settings {
             scheduler: Scheduler::Sweep,
             cell_size: None,
             max_k: None,
+            slices: 0,
             keep: true,
             relay: true,
             guards: true,

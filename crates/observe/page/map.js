@@ -3,7 +3,7 @@
 import { byId, colour, element, whole } from "./common.js";
 
 // A node with several roles shows the first of these.
-const LETTERS = { root: "R", site: "S", hub: "H", leader: "L", deputy: "D" };
+const LETTERS = { root: "R", slice: "r", site: "S", hub: "H", leader: "L", deputy: "D" };
 const TRAIL_STOPS = 9;
 // Width over height, roughly.
 const MAP_SHAPE = 1.7;

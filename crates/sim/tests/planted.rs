@@ -27,9 +27,9 @@ macro_rules! caught {
             is_caught(Bug::$bug);
         })*
 
-        /// Does not compile if a bug is planted and not listed here. `leaps_that_fall.rs` hunts the last one, which
-        /// only one ordinary run in 6,000 catches.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::SkipRecanting => {} };
+        /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet the last two,
+        /// so `leaps_that_fall.rs` and `slices.rs` hunt those.
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::SkipRecanting | Bug::MergeEarly => {} };
     };
 }
 

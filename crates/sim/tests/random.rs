@@ -17,19 +17,24 @@ fn one_seed_gives_one_run() {
 
 #[test]
 fn every_promise_holds_under_random_faults() {
-    all_pass(2000, Skew::None);
+    all_pass(2000, Skew::None, 0);
 }
 
 #[test]
 fn every_promise_holds_under_long_partial_partitions() {
-    all_pass(400, Skew::Partitions);
+    all_pass(400, Skew::Partitions, 0);
+}
+
+#[test]
+fn every_promise_holds_with_a_sliced_root() {
+    all_pass(500, Skew::None, 3);
 }
 
 /// Outside CI, a machine of under 16 cores runs its share of the seeds.
-fn all_pass(most: u64, skew: Skew) {
+fn all_pass(most: u64, skew: Skew, slices: usize) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
     let seeds = if std::env::var_os("CI").is_some() { most } else { most * cores.min(16) / 16 };
-    let campaign = Campaign::run(0..seeds, skew, |_| {}, |_| {});
+    let campaign = Campaign::run(0..seeds, skew, |setup| setup.settings.slices = slices, |_| {});
     println!("{campaign}");
     assert!(campaign.failed.is_empty(), "{} of {seeds} seeds failed", campaign.failed.len());
 }

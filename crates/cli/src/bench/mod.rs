@@ -178,6 +178,7 @@ impl Args {
         Ok(Tuning {
             scheduler: tuning.scheduler.or(set.scheduler),
             cell_size: tuning.cell_size.map(usize::from).or(set.cell_size),
+            slices: tuning.slices.or(set.slices),
             max_k: tuning.max_k.map(usize::from).or(set.max_k),
             keep: tuning.no_keep.then_some(false).or(set.keep),
             relay: tuning.no_relay.then_some(false).or(set.relay),

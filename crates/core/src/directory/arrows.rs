@@ -39,6 +39,10 @@ impl Arrows {
         self.table.get(claim.object).is_some_and(|arrow| arrow.exclusive || claim.mode == Mode::Read)
     }
 
+    pub fn knows(&self, object: ObjectId) -> bool {
+        self.table.get(object).is_some()
+    }
+
     pub fn warm(&self, object: ObjectId) {
         self.table.warm(object);
     }

@@ -133,6 +133,11 @@ impl Gate {
         self.guards.is_guarded(object) || self.scheduler.is_wanted(object)
     }
 
+    /// Whether any request could be held up, whatever its objects.
+    pub fn has_guards(&self) -> bool {
+        !self.guards.is_empty()
+    }
+
     pub fn is_pinned(&self, object: ObjectId) -> bool {
         self.guards.is_pinned(object)
     }

@@ -77,7 +77,7 @@ impl Guards {
 
     /// An object for which the request must wait, and the highest rank that it waits for there.
     pub fn obstacle(&self, now: Time, request: &Request) -> Option<(ObjectId, Rank)> {
-        if self.objects.is_empty() {
+        if self.is_empty() {
             return None;
         }
         let rank = self.ward_of(request).map_or(Rank::Aged(request.seniority(now)), |ward| ward.rank);
@@ -160,6 +160,10 @@ impl Guards {
 
     pub fn is_ward(&self, request: &Request) -> bool {
         self.ward_of(request).is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.objects.is_empty()
     }
 
     pub fn is_guarded(&self, object: ObjectId) -> bool {

@@ -8,9 +8,11 @@
 //! lines agree with one total order, and no transaction ever waits in a cycle or aborts.
 
 mod arrows;
+mod fork;
 mod gate;
 mod guards;
 mod precedence;
+pub(crate) mod slices;
 mod token;
 mod tree;
 mod vertex;

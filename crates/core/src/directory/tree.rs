@@ -1,4 +1,4 @@
-//! The shape of the tree in one view: root, sites, hubs. A site that would not branch is left out.
+//! The shape of the tree in one view: root, sites, hubs. A site that would not branch is left out, unless it has slices to merge.
 
 use super::{CellId, Down, Message, Up};
 use crate::NodeId;
@@ -42,10 +42,10 @@ impl Tree<'_> {
     }
 
     pub fn parent_of_hub(&self, cell: CellId) -> Link {
-        let site = self.0.cells[usize::from(cell)].site;
-        let branches = self.0.cells.iter().filter(|other| other.site == site).nth(1).is_some();
-        if branches && self.0.sites.len() > 1 {
-            Link { node: self.0.sites[site], level: Level::Site }
+        let vertex = self.0.cells[usize::from(cell)].vertex;
+        let branches = self.0.cells.iter().filter(|other| other.vertex == vertex).nth(1).is_some();
+        if (branches && self.0.sites.len() > 1) || !self.0.slices.is_empty() {
+            Link { node: self.0.sites[vertex], level: Level::Site }
         } else {
             self.root()
         }

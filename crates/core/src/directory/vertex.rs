@@ -1,52 +1,48 @@
-//! A site or the root: arrows and a scheduler. It never sees a value, and holds nothing durable.
+//! A site or the root: a gate that decides, and a fork that carries it out. It never sees a value, and holds nothing
+//! durable.
 
-use super::arrows::{Arrows, Child, Lender};
+use super::fork::{Direct, Fork};
 use super::guards::Posting;
-use super::{
-    Admission, CellId, Claim, Decision, Destination, Down, Gate, Level, Link, Message, Ticket, Tree, Up,
-};
-use crate::client::Mode;
+use super::slices::{self, Bypass, Dispatcher, Merger};
+use super::{Admission, Claim, Decision, Down, Gate, Level, Link, Message, Request, Ticket, Tree, Up};
 use crate::io::Io;
 use crate::views::View;
-use crate::{ObjectId, Time};
+use crate::{NodeId, ObjectId, Time};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) struct Vertex {
-    view: Arc<View>,
     level: Level,
     /// `None` at the root.
     parent: Option<Link>,
-    children: Vec<Link>,
-    /// By cell: the child on the way there.
-    toward: Vec<Option<Child>>,
-    arrows: Arrows,
     pub gate: Gate,
+    fork: Fork,
     returns: u64,
+    sliced: Sliced,
+}
+
+/// What a vertex needs besides, if the view has [`slices`].
+enum Sliced {
+    No,
+    /// The root's own fork then stays empty.
+    Root(Dispatcher),
+    Site(Bypass, Merger),
 }
 
 impl Vertex {
     /// This node's vertex of that level, if the view gives it one.
     pub fn new(io: &Io, view: &Arc<View>, level: Level) -> Option<Vertex> {
-        let (tree, mut children) = (Tree(view), Vec::new());
-        let toward = (0..view.cells.len() as CellId)
-            .map(|cell| {
-                let child = tree.toward(Link { node: io.me, level }, cell)?;
-                if !children.contains(&child) {
-                    children.push(child);
-                }
-                children.iter().position(|&known| known == child).map(|index| index as Child)
-            })
-            .collect();
-        (!children.is_empty()).then(|| Vertex {
-            view: view.clone(),
+        Some(Vertex {
+            fork: Fork::new(view, Link { node: io.me, level }, Direct)?,
             level,
-            parent: (level != Level::Root).then(|| tree.root()),
-            children,
-            toward,
-            arrows: Arrows::default(),
+            parent: (level != Level::Root).then(|| Tree(view).root()),
             gate: Gate::new(io, view, level),
             returns: 0,
+            sliced: match level {
+                _ if view.slices.is_empty() => Sliced::No,
+                Level::Root => Sliced::Root(Dispatcher::new(view)),
+                _ => Sliced::Site(Bypass::new(view), Merger::new(view)),
+            },
         })
     }
 
@@ -59,49 +55,50 @@ impl Vertex {
 
     pub fn warm(&self, message: &Message) {
         match message {
-            // A site looks no further than a request's first object that it lacks.
             Message::Up(Level::Root, Up::Request(request)) => {
-                self.warm_claims(&request.claims);
+                self.fork.warm(&request.claims);
                 self.gate.scheduler.warm(&request.claims);
             }
+            // A site looks no further than a request's first object that it lacks.
             Message::Up(_, Up::Request(request)) => {
-                self.warm_claims(&request.claims[..request.claims.len().min(2)])
+                self.fork.warm(&request.claims[..request.claims.len().min(2)])
             }
-            Message::Down(_, Down::Admit(admission)) => self.warm_claims(&admission.claims),
-            Message::Down(_, Down::Give { object, .. }) => self.arrows.warm(*object),
-            _ => {}
+            Message::Up(..) => {}
+            Message::Down(_, order) => self.warm_order(order),
         }
     }
 
-    fn warm_claims(&self, claims: &[Claim]) {
-        claims.iter().for_each(|claim| self.arrows.warm(claim.object));
+    fn warm_order(&self, order: &Down) {
+        match order {
+            Down::Admit(admission) => self.fork.warm(&admission.claims),
+            Down::Give { object, .. } => self.fork.arrows.warm(*object),
+            _ => {}
+        }
     }
 
     /// Admits whatever the scheduler lets go, and returns when it next needs a call.
     pub fn tick(&mut self, io: &mut Io) -> Time {
         let is_root = self.parent.is_none();
-        while let Some(decision) = self.gate.release(io, |claim| is_root || self.arrows.covers(claim)) {
+        while let Some(decision) = self.gate.release(io, |claim| is_root || self.fork.arrows.covers(claim)) {
             if let Decision::Admit(admission) = &decision {
-                self.warm_claims(&admission.claims);
+                self.fork.warm(&admission.claims);
             }
             self.carry_out(io, decision);
         }
         while let Some(Posting { ticket, claims }) = self.gate.next_lifted() {
             self.tell(io, ticket, Down::Unguard { ticket, claims });
         }
+        match &mut self.sliced {
+            Sliced::No => {}
+            Sliced::Root(dispatcher) => dispatcher.flush(io),
+            Sliced::Site(bypass, _) => bypass.flush(io),
+        }
         self.gate.scheduler.next_look()
     }
 
     fn going_up(&mut self, io: &mut Io, message: Up) {
         match (message, self.parent) {
-            (Up::Request(request), parent) => {
-                let covers = |claim: &Claim| parent.is_none() || self.arrows.covers(claim);
-                let ticket = request.ticket;
-                match self.gate.arrive(io, request, covers) {
-                    Some(decision) => self.carry_out(io, decision),
-                    None => self.tell(io, ticket, Down::Held(ticket)),
-                }
-            }
+            (Up::Request(request), _) => self.arrive(io, request),
             (Up::Done { ticket, counted_by, body_us }, _) if counted_by == self.level => {
                 self.gate.done(io.now, ticket, Duration::from_micros(body_us.into()));
             }
@@ -125,15 +122,8 @@ impl Vertex {
                 self.admit(io, admission)
             }
             Down::Refuse(ticket) | Down::Held(ticket) => self.tell(io, ticket, message),
-            Down::Give { object, to, hot, taker } => {
-                for child in self.arrows.give_up(object) {
-                    self.send(io, child, Down::Give { object, to, hot, taker });
-                }
-            }
-            Down::Lend { object, .. } => match self.arrows.lend(object) {
-                Some(child) => self.send(io, child, message),
-                None => io.nonsense("a vertex was told to lend what it does not have"),
-            },
+            Down::Give { object, to, hot, taker } => self.fork.give(io, object, to, hot, taker),
+            Down::Lend { object, .. } => self.fork.lend(io, object, message),
             Down::Unguard { ticket, ref claims } => {
                 self.gate.unreserve(claims);
                 self.tell(io, ticket, message);
@@ -142,84 +132,77 @@ impl Vertex {
         }
     }
 
+    pub fn receive_sliced(&mut self, io: &mut Io, from: NodeId, message: slices::ToVertex) {
+        match (message, &mut self.sliced) {
+            (slices::ToVertex::Bundle(bundle), Sliced::Root(dispatcher)) if !self.gate.has_guards() => {
+                dispatcher.forward(io, bundle)
+            }
+            (slices::ToVertex::Bundle(bundle), Sliced::Root(_)) => {
+                io.reached("slices: the root opens a bundle for its guards");
+                bundle.into_requests(io).into_iter().for_each(|request| self.arrive(io, request));
+            }
+            (slices::ToVertex::Order(place, order), Sliced::Site(bypass, merger)) => {
+                bypass.note(io.now, &order);
+                merger.push(io, from, place, order);
+            }
+            (slices::ToVertex::Before(place), Sliced::Site(_, merger)) => {
+                let orders = merger.advance(io, from, place);
+                orders.iter().for_each(|(_, order)| self.warm_order(order));
+                orders.into_iter().for_each(|(_, order)| self.going_down(io, order));
+            }
+            _ => io.nonsense("a vertex was taken for part of a sliced root"),
+        }
+    }
+
+    fn arrive(&mut self, io: &mut Io, request: Box<Request>) {
+        let covers = |claim: &Claim| self.parent.is_none() || self.fork.arrows.covers(claim);
+        let ticket = request.ticket;
+        match self.gate.arrive(io, request, covers) {
+            Some(decision) => self.carry_out(io, decision),
+            None => self.tell(io, ticket, Down::Held(ticket)),
+        }
+    }
+
     fn carry_out(&mut self, io: &mut Io, decision: Decision) {
-        match (decision, self.parent) {
-            (Decision::Admit(admission), _) => self.admit(io, admission),
-            (Decision::Refuse(ticket), _) => self.tell(io, ticket, Down::Refuse(ticket)),
-            (Decision::Climb(request), Some(parent)) => parent.send_up(io, Up::Request(request)),
-            (Decision::Climb(_), None) => unreachable!("the root covers everything"),
+        match decision {
+            Decision::Admit(admission) => self.admit(io, admission),
+            Decision::Refuse(ticket) => self.tell(io, ticket, Down::Refuse(ticket)),
+            Decision::Climb(request) => self.climb(io, request),
+        }
+    }
+
+    fn climb(&mut self, io: &mut Io, request: Box<Request>) {
+        let request = match &mut self.sliced {
+            Sliced::Site(bypass, _) => bypass.offer(io, &mut self.gate.scheduler, request),
+            _ => Some(request),
+        };
+        if let Some(request) = request {
+            self.parent.expect("the root covers everything").send_up(io, Up::Request(request));
         }
     }
 
     fn admit(&mut self, io: &mut Io, admission: Admission) {
-        let ticket = admission.ticket;
-        let Some(toward) = self.child_toward(io, ticket) else { return };
-        for &Claim { object, mode, hot } in &admission.claims {
-            let was_outside = match mode {
-                Mode::Write => {
-                    let holders = self.arrows.turn_for_write(object, toward);
-                    let (to, taker) = (Destination::Turn(ticket), admission.taker.filter(|_| hot));
-                    for &child in holders.iter().filter(|&&child| child != toward) {
-                        self.send(io, child, Down::Give { object, to, hot, taker });
-                    }
-                    holders.is_empty()
-                }
-                Mode::Read => match self.arrows.turn_for_read(object, toward) {
-                    Lender::Outside => true,
-                    Lender::Nobody => false,
-                    Lender::Child(child) => {
-                        self.send(io, child, Down::Lend { object, to: ticket, hot });
-                        false
-                    }
-                },
-            };
-            if was_outside && self.parent.is_none() {
-                self.home_of(object).send_down(io, Down::Fetch { object, to: ticket });
-            }
-        }
-        self.send(io, toward, Down::Admit(admission));
-    }
-
-    /// Sends a message toward the hub that made this request.
-    fn tell(&self, io: &mut Io, ticket: Ticket, message: Down) {
-        if let Some(toward) = self.child_toward(io, ticket) {
-            self.send(io, toward, message);
+        match &mut self.sliced {
+            Sliced::Root(dispatcher) => dispatcher.own.admit(admission),
+            _ => self.fork.admit(io, admission),
         }
     }
 
-    /// Drops every arrow for an idle object: "no arrow" at the root means "at home".
+    fn tell(&mut self, io: &mut Io, ticket: Ticket, order: Down) {
+        match &mut self.sliced {
+            Sliced::Root(dispatcher) => dispatcher.own.tell(ticket, order),
+            _ => self.fork.tell(io, ticket, order),
+        }
+    }
+
     fn send_home(&mut self, io: &mut Io, object: ObjectId) {
         if self.gate.is_wanted(object) {
             return;
         }
-        let holders = self.arrows.give_up(object);
-        if holders.is_empty() {
-            return;
-        }
         self.returns += 1;
-        self.home_of(object).send_down(io, Down::Expect { object, number: self.returns });
-        for child in holders {
-            self.send(
-                io,
-                child,
-                Down::Give { object, to: Destination::Home(self.returns), hot: false, taker: None },
-            );
+        match &mut self.sliced {
+            Sliced::Root(dispatcher) => dispatcher.own.send_home(object, self.returns),
+            _ => self.fork.send_home(io, object, self.returns),
         }
-    }
-
-    fn child_toward(&self, io: &mut Io, ticket: Ticket) -> Option<Child> {
-        let child = self.toward.get(usize::from(ticket.cell)).copied().flatten();
-        if child.is_none() {
-            io.nonsense("a request names a cell outside this subtree");
-        }
-        child
-    }
-
-    fn home_of(&self, object: ObjectId) -> Link {
-        Link { node: self.view.home_of(object), level: Level::Hub }
-    }
-
-    fn send(&self, io: &mut Io, child: Child, message: Down) {
-        self.children[usize::from(child)].send_down(io, message);
     }
 }

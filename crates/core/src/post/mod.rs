@@ -90,6 +90,7 @@ messages! {
     Member(custody::ToMember),
     Ledger(ledger::Message),
     Probe(probes::Message),
+    Slices(directory::slices::Message),
 }
 
 impl Message {
@@ -97,7 +98,9 @@ impl Message {
     /// so the fewer links of a kind it has, the more often each may be used.
     pub fn pace(&self, timing: &Timing) -> Duration {
         match self {
-            Message::Directory(_) => (timing.link_pace / 2).min(Duration::from_millis(1)),
+            Message::Directory(_) | Message::Slices(_) => {
+                (timing.link_pace / 2).min(Duration::from_millis(1))
+            }
             Message::Hub(custody::ToHub::Move { .. }) => timing.mesh_pace,
             // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
             Message::Hub(_) => Duration::ZERO,

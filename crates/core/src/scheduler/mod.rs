@@ -241,9 +241,17 @@ impl Scheduler {
         self.lag_of(request).is_some()
     }
 
+    /// Whether the root would want to count a request that climbs, as far as this vertex can tell.
+    pub fn finds_remarkable(&mut self, io: &Io, request: &Request) -> bool {
+        io.settings.scheduler == settings::Scheduler::Sweep && (self.repeats(request) || self.lags(request))
+    }
+
+    fn repeats(&mut self, request: &Request) -> bool {
+        request.claims.iter().fold(false, |any, claim| any | self.repeats.note(claim.object))
+    }
+
     fn is_worth_counting(&mut self, request: &Request) -> bool {
-        let repeats = request.claims.iter().fold(false, |any, claim| any | self.repeats.note(claim.object));
-        repeats
+        self.repeats(request)
             || request.guarded.is_some()
             || self.flights.len() < ALWAYS_COUNTED
             || request.claims.iter().any(|claim| self.lines.is_busy(claim.object, &self.turnaround))

@@ -13,9 +13,11 @@ pub struct View {
     pub members: Vec<Member>,
     /// In tree order: site by site, rack by rack. Every member is in exactly one, up or not.
     pub cells: Vec<Cell>,
-    /// Who holds each site's vertex of the directory. Only sites that have a cell are listed.
+    /// Who holds the sites' vertices of the directory: one for each site that has a cell, or with slices maybe several.
     pub sites: Vec<NodeId>,
     pub root: NodeId,
+    /// Who holds the root's arrows, each for an equal range of objects. If none, the root does.
+    pub slices: Vec<NodeId>,
     /// Their number depends on the membership alone. Every home is a hub; a hub may be home to several.
     pub shards: Vec<Shard>,
     /// The incarnation of every role holder.
@@ -63,8 +65,10 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cell {
     pub hub: NodeId,
-    /// An index into [`View::sites`].
+    /// Counting only sites that have a cell.
     pub site: usize,
+    /// An index into [`View::sites`].
+    pub vertex: usize,
     /// Sorted by id, the hub among them.
     pub members: Vec<NodeId>,
 }
@@ -94,11 +98,12 @@ impl View {
     }
 
     /// Every role that a view deals, by the name that operators know it by, and whether this node has it.
-    pub fn roles_of(&self, node: NodeId) -> [(&'static str, bool); 5] {
+    pub fn roles_of(&self, node: NodeId) -> [(&'static str, bool); 6] {
         [
             ("hub", self.cells.iter().any(|cell| cell.hub == node)),
             ("site", self.sites.contains(&node)),
             ("root", self.root == node),
+            ("slice", self.slices.contains(&node)),
             ("home", self.shards.iter().any(|shard| shard.home == node)),
             ("deputy", self.shards.iter().any(|shard| shard.deputy == Some(node))),
         ]

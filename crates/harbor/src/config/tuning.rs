@@ -12,6 +12,7 @@ pub struct Tuning {
     pub scheduler: Option<Scheduler>,
     pub cell_size: Option<usize>,
     pub max_k: Option<usize>,
+    pub slices: Option<u8>,
     pub keep: Option<bool>,
     pub relay: Option<bool>,
     /// Whether nodes on one machine talk over Unix sockets, which no firewall sees. They do by default.
@@ -84,6 +85,7 @@ impl Tuning {
         settings.scheduler = self.scheduler.unwrap_or(settings.scheduler);
         settings.cell_size = self.cell_size;
         settings.max_k = self.max_k;
+        settings.slices = self.slices.map_or(0, usize::from);
         settings.keep = self.keep.unwrap_or(settings.keep);
         settings.relay = self.relay.unwrap_or(settings.relay);
         settings.evict_after = self.evict_after_s.map(Duration::from_secs_f64);

@@ -69,6 +69,7 @@ pub enum Role {
     Hub,
     Site,
     Root,
+    Slice,
     Home,
     Deputy,
     Leader,
@@ -178,6 +179,7 @@ impl Survey {
         let mut roles = Vec::from_iter(self.leader().map(|leader| (leader, Role::Leader)));
         if let Some(view) = &self.view {
             roles.push((view.root, Role::Root));
+            roles.extend(view.slices.iter().map(|&slice| (slice, Role::Slice)));
             roles.extend(view.sites.iter().map(|&site| (site, Role::Site)));
             roles.extend(view.shards.iter().map(|shard| (shard.home, Role::Home)));
             roles.extend(view.shards.iter().filter_map(|shard| Some((shard.deputy?, Role::Deputy))));
@@ -224,6 +226,7 @@ impl Role {
             Role::Hub => "hub",
             Role::Site => "site",
             Role::Root => "root",
+            Role::Slice => "slice",
             Role::Home => "home",
             Role::Deputy => "deputy",
             Role::Leader => "leader",

@@ -23,6 +23,7 @@ pub(crate) struct Deal {
     pub cells: Vec<Cell>,
     pub sites: Vec<NodeId>,
     pub root: NodeId,
+    pub slices: Vec<NodeId>,
     pub shards: Vec<Shard>,
     pub holders: BTreeMap<NodeId, Incarnation>,
     pub k: usize,
@@ -43,6 +44,7 @@ pub(super) struct Table<'a> {
     pub leader: NodeId,
     pub last: Option<&'a Deal>,
     pub cell_size: Option<usize>,
+    pub slices: usize,
     pub max_k: Option<usize>,
     /// The last view has lasted long enough for its deputies to be warm, so shards may move to even the load.
     pub rebalance: bool,
@@ -57,8 +59,9 @@ pub(super) fn deal(table: &Table) -> Deal {
     let spares = dealer.inherit_vertices();
     let hubs = dealer.choose_hubs(&homes);
     let homes = house_the_homeless(homes, &hubs);
-    let cells = form_cells(&groups, &hubs);
-    let (sites, root) = dealer.choose_vertices(&cells, &spares);
+    let mut cells = form_cells(&groups, &hubs);
+    let (sites, root) = dealer.choose_vertices(&mut cells, &spares);
+    let slices = dealer.choose_slices(root);
     let loads = Loads::new(&dealer.players, &hubs.concat(), &homes);
     let lopsided = loads.are_lopsided();
     let shards = dealer.choose_deputies(&homes, deputies, loads);
@@ -67,6 +70,7 @@ pub(super) fn deal(table: &Table) -> Deal {
         cells: cells.into_iter().map(|(_, cell)| cell).collect(),
         sites,
         root,
+        slices,
         shards,
         holders: BTreeMap::new(),
         k: choose_k(table),
@@ -120,7 +124,7 @@ impl<'a> Dealer<'a> {
             table,
             players: players.collect(),
             group_roles: vec![0; groups.len()],
-            holders_are_hubs: table.cell_size.is_none() && lacks_hubs(groups),
+            holders_are_hubs: table.cell_size.is_none() && table.slices == 0 && lacks_hubs(groups),
         };
         assert!(!dealer.players.is_empty(), "some member must be eligible");
         dealer.give(table.leader);
@@ -147,7 +151,7 @@ impl<'a> Dealer<'a> {
         deal.holders.keys().for_each(|&holder| hubs[self.players[&holder].group].push(holder));
         hubs.iter_mut().for_each(|of_group| of_group.sort_by_key(|&hub| hub != deal.root));
         deal.cells = form_cells(groups, &hubs).into_iter().map(|(_, cell)| cell).collect();
-        deal.cells.iter().for_each(|cell| deal.sites[cell.site] = cell.hub);
+        deal.cells.iter().for_each(|cell| deal.sites[cell.vertex] = cell.hub);
     }
 
     /// Whether a holder of the last view is eligible, and has not restarted since.
@@ -215,18 +219,40 @@ impl<'a> Dealer<'a> {
     }
 
     /// A vertex above a single cell has no work to take off that cell's hub, and would only add a hop.
-    fn choose_vertices(&mut self, cells: &[(u16, Cell)], spares: &[Option<NodeId>]) -> (Vec<NodeId>, NodeId) {
-        let mut sites = Vec::new();
-        for of_site in cells.chunk_by(|a, b| a.0 == b.0) {
-            let (site, hub) = (of_site[0].0, of_site[0].1.hub);
-            let spare = spares[1..].iter().flatten().find(|node| self.players[node].site == site).copied();
-            let holder =
-                if of_site.len() == 1 { None } else { spare.or_else(|| self.pick(|p| p.site == site)) };
-            sites.push(holder.unwrap_or(hub));
+    fn choose_vertices(
+        &mut self,
+        cells: &mut [(u16, Cell)],
+        spares: &[Option<NodeId>],
+    ) -> (Vec<NodeId>, NodeId) {
+        let (mut sites, all) = (Vec::new(), cells.len());
+        for of_site in cells.chunk_by_mut(|a, b| a.0 == b.0) {
+            let (site, hub, count) = (of_site[0].0, of_site[0].1.hub, of_site.len());
+            // A site does almost as much as a whole root, so slices would gain little without more of those too.
+            let vertices = (count * self.table.slices).div_ceil(all).clamp(1, count);
+            for (at, (_, cell)) in of_site.iter_mut().enumerate() {
+                cell.vertex = sites.len() + at * vertices / count;
+            }
+            for _ in 0..vertices {
+                let suits = |player: &Player| player.site == site && !sites.contains(&player.id);
+                let spare = spares[1..].iter().flatten().find(|node| suits(&self.players[node])).copied();
+                let holder = if count == 1 { None } else { spare.or_else(|| self.pick(suits)) };
+                sites.push(holder.unwrap_or(hub));
+            }
         }
         let one_cell = cells.len() == 1 && !self.holders_are_hubs;
         let root = if one_cell { None } else { spares[0].or_else(|| self.pick(|_| true)) };
         (sites, root.unwrap_or(cells[0].1.hub))
+    }
+
+    /// They stand in the root's site, so that their hop is a short one. A small site has fewer.
+    fn choose_slices(&mut self, root: NodeId) -> Vec<NodeId> {
+        let (site, mut slices) = (self.players[&root].site, Vec::new());
+        while slices.len() < self.table.slices
+            && let Some(slice) = self.pick(|player| player.site == site && !slices.contains(&player.id))
+        {
+            slices.push(slice);
+        }
+        slices
     }
 
     /// A deputy is as far from its home as can be. But a shard in a group with too many gets the hub of a
@@ -277,7 +303,7 @@ fn form_cells(groups: &[Vec<&Member>], hubs: &[Vec<NodeId>]) -> Vec<(u16, Cell)>
             group.iter().map(|member| member.id).filter(|id| !hubs.contains(id)).collect();
         for (&hub, share) in hubs.iter().zip(split_evenly(&plain, hubs.len())) {
             let site = cells.last().map_or(0, |(site, cell)| cell.site + usize::from(*site != group[0].site));
-            cells.push((group[0].site, Cell { hub, site, members: [&[hub], share].concat() }));
+            cells.push((group[0].site, Cell { hub, site, vertex: site, members: [&[hub], share].concat() }));
         }
     }
     for (group, _) in groups.iter().zip(hubs).filter(|(_, hubs)| hubs.is_empty()) {
@@ -292,7 +318,8 @@ fn form_cells(groups: &[Vec<&Member>], hubs: &[Vec<NodeId>]) -> Vec<(u16, Cell)>
 impl Deal {
     fn roles(&self) -> impl Iterator<Item = NodeId> {
         let of_shards = self.shards.iter().flat_map(|shard| [Some(shard.home), shard.deputy]).flatten();
-        self.cells.iter().map(|cell| cell.hub).chain(self.sites.clone()).chain([self.root]).chain(of_shards)
+        let of_tree = self.sites.iter().chain([&self.root]).chain(&self.slices).copied();
+        self.cells.iter().map(|cell| cell.hub).chain(of_tree).chain(of_shards)
     }
 
     /// Whether it gains enough over `old` to be worth the stall of a view change.
@@ -307,11 +334,14 @@ impl Deal {
         in_cells.sort_unstable();
         let hubs: BTreeSet<NodeId> = self.cells.iter().map(|cell| cell.hub).collect();
         let sound = |cell: &Cell| {
-            cell.members.is_sorted() && cell.members.contains(&cell.hub) && cell.site < self.sites.len()
+            cell.members.is_sorted() && cell.members.contains(&cell.hub) && cell.vertex < self.sites.len()
         };
         members.is_sorted_by(|a, b| a.id < b.id)
             && in_cells.iter().eq(members.iter().map(|member| &member.id))
             && self.cells.iter().all(sound)
+            && [&self.sites, &self.slices]
+                .iter()
+                .all(|nodes| BTreeSet::from_iter(*nodes).len() == nodes.len())
             && !self.shards.is_empty()
             && self.shards.iter().all(|shard| hubs.contains(&shard.home))
             && self.shards.iter().all(|shard| shard.deputy != Some(shard.home))
@@ -322,7 +352,7 @@ impl Deal {
     }
 
     pub fn into_view(self, members: Vec<Member>, previous: Option<Cut>) -> View {
-        let Deal { id, cells, sites, root, shards, holders, k, forced, reason, lopsided: _ } = self;
-        View { id, members, cells, sites, root, shards, holders, k, previous, forced, reason }
+        let Deal { id, cells, sites, root, slices, shards, holders, k, forced, reason, lopsided: _ } = self;
+        View { id, members, cells, sites, root, slices, shards, holders, k, previous, forced, reason }
     }
 }

@@ -311,6 +311,7 @@ impl Dealing {
             leader: cx.io.me,
             last: state.last_deal(),
             cell_size: settings.cell_size,
+            slices: settings.slices,
             max_k: [settings.max_k, self.retreat.max_k(storing)].into_iter().flatten().min(),
             rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.pace),
             forced: state.forced,

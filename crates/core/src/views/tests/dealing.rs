@@ -17,6 +17,7 @@ fn deal_to(members: &[Member], down: &[NodeId], last: Option<&Deal>, cell_size: 
         leader: *eligible.keys().next().unwrap(),
         last,
         cell_size,
+        slices: 0,
         max_k: None,
         rebalance: down.is_empty(),
         forced: false,
