@@ -5,6 +5,7 @@
 //! under the lock, and neither do the destructors of user values: both become [`Job`]s.
 
 pub(crate) mod crew;
+mod gauge;
 mod inbox;
 mod milestones;
 mod pacer;

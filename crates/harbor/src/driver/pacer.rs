@@ -4,9 +4,9 @@
 //! ones make it quicker while it can keep up. All nodes on a machine read the same gauge, and so agree on the paces
 //! without a word. `journal/pacing.md` has the measurements.
 
+use super::gauge::Gauge;
 use harbor_core::Time;
 use harbor_core::settings::Timing;
-use rustix::thread::{CpuSet, sched_getaffinity};
 use std::time::Duration;
 
 const PERIOD: Duration = Duration::from_millis(300);
@@ -25,20 +25,21 @@ pub(super) struct Pacer {
     usual: Option<Timing>,
     link_pace: Duration,
     stretch: f64,
-    /// When it last looked, with the node's wake-ups and the machine's ticks until then.
-    looked: (Time, u64, Ticks),
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-struct Ticks {
-    idle: u64,
-    all: u64,
+    /// When it last looked, with the node's wake-ups until then.
+    looked: (Time, u64),
+    gauge: Gauge,
 }
 
 impl Pacer {
     pub fn new(timing: &Timing, fixed: bool) -> Pacer {
         let usual = (!fixed && !timing.link_pace.is_zero()).then(|| timing.clone());
-        Pacer { usual, link_pace: timing.link_pace, stretch: 1.0, looked: Default::default() }
+        Pacer {
+            usual,
+            link_pace: timing.link_pace,
+            stretch: 1.0,
+            looked: Default::default(),
+            gauge: Gauge::new(),
+        }
     }
 
     /// How long a role holder lets packets gather between two looks at its sockets.
@@ -51,12 +52,11 @@ impl Pacer {
 
     /// Returns new paces, now and then.
     pub fn review(&mut self, now: Time, wakeups: u64, strain: f64) -> Option<Timing> {
-        let (then, woken, before) = self.looked;
+        let (then, woken) = self.looked;
         let usual = self.usual.as_ref().filter(|_| now - then >= PERIOD && wakeups - woken >= WAKEUPS)?;
-        self.looked = (now, wakeups, Ticks::read().unwrap_or_default());
+        self.looked = (now, wakeups);
         // Only half way, or the relief that it brings would swing it back.
-        self.stretch =
-            f64::midpoint(self.stretch, stretch_for(self.looked.2.busy_since(before)? + strain * HEADROOM));
+        self.stretch = f64::midpoint(self.stretch, stretch_for(self.gauge.read(now)? + strain * HEADROOM));
         let timing = usual.stretched(self.stretch, strain);
         self.link_pace = timing.link_pace;
         Some(timing)
@@ -67,45 +67,9 @@ fn stretch_for(busy: f64) -> f64 {
     MOST_STRETCH.powf(((busy - COMFORTABLE) / (FULL - COMFORTABLE)).clamp(0.0, 1.0))
 }
 
-impl Ticks {
-    fn read() -> Option<Ticks> {
-        let allowed = sched_getaffinity(None).ok()?;
-        let stat = std::fs::read_to_string("/proc/stat").ok()?;
-        Some(Ticks::parse(&stat, |core| core < CpuSet::MAX_CPU && allowed.is_set(core)))
-    }
-
-    /// Time that the host gave to others counts as busy: it was not to be had.
-    fn parse(stat: &str, is_ours: impl Fn(usize) -> bool) -> Ticks {
-        let cores = stat.lines().map_while(|line| line.strip_prefix("cpu")?.split_once(' '));
-        let mut ticks = Ticks::default();
-        for (_, fields) in cores.filter(|(core, _)| core.parse().is_ok_and(&is_ours)) {
-            // user, nice, system, idle, iowait, irq, softirq, steal
-            for (field, count) in fields.split(' ').take(8).flat_map(str::parse::<u64>).enumerate() {
-                ticks.idle += if matches!(field, 3 | 4) { count } else { 0 };
-                ticks.all += count;
-            }
-        }
-        ticks
-    }
-
-    fn busy_since(self, before: Ticks) -> Option<f64> {
-        let all = self.all.checked_sub(before.all).filter(|&all| all > 0 && before.all > 0)?;
-        Some(1.0 - self.idle.saturating_sub(before.idle) as f64 / all as f64)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_the_cores_that_the_node_may_use_count() {
-        let stat =
-            "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 60 0 20 5 5 0 5 5 7 7\ncpu1 0 0 0 100 0 0 0 0 0 0\nintr 5 5";
-        assert_eq!(Ticks::parse(stat, |core| core == 0), Ticks { idle: 10, all: 100 });
-        assert_eq!(Ticks::parse(stat, |_| true), Ticks { idle: 110, all: 200 });
-        assert!(Ticks::read().is_some_and(|ticks| ticks.all > 0));
-    }
 
     #[test]
     fn paces_stretch_only_on_a_nearly_full_machine() {
