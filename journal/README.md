@@ -29,6 +29,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Leaps](leaps.md) | Relaying between cells, and taking it back |
 | [Cache misses](cache-misses.md) | A cheaper root, which was not the cure |
 | [Scaling](scaling.md) | What stops 48 machines, and what we tried |
+| [Slices](slices.md) | Splitting the root, by ordering what it does not read |
 | [Detours](detours.md) | Going round a link that stands still |
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before dealing |
 | [Hails](hails.md) | A stalled link must not end a view |

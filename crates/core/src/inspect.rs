@@ -23,7 +23,7 @@ pub struct Counters {
     /// Packets that came by a detour before they came by their own link.
     pub detoured: u64,
     /// Requests that a site sent past a sliced root.
-    pub bundled: u64,
+    pub convoyed: u64,
     pub parked: u64,
     pub revocations: u64,
     pub fencings: u64,

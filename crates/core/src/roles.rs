@@ -52,10 +52,9 @@ impl Roles {
     /// The same for what can be found only once that has come.
     pub fn warm_further(&self, message: &Message) {
         match (message, &self.hub) {
-            (
-                Message::Directory(directory::Message::Down(Level::Hub, Down::Give { object, .. })),
-                Some(hub),
-            ) => hub.warm_value(*object),
+            (Message::Directory(directory::Message::Down(Level::Hub, Down::Give(object, _))), Some(hub)) => {
+                hub.warm_value(*object)
+            }
             (Message::Directory(directory::Message::Up(level, Up::Done { ticket, .. })), _) => {
                 self.vertex(*level).iter().for_each(|vertex| vertex.gate.scheduler.warm_flight(*ticket))
             }
@@ -89,7 +88,7 @@ impl Roles {
                 self.slice.as_mut().map(|slice| slice.receive(io, places, &part))
             }
             slices::Message::Vertex(message) => {
-                let vertex = if let ToVertex::Bundle(_) = message { &mut self.root } else { &mut self.site };
+                let vertex = if let ToVertex::Convoy(_) = message { &mut self.root } else { &mut self.site };
                 vertex.as_mut().map(|vertex| vertex.receive_sliced(io, from, message))
             }
         };

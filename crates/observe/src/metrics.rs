@@ -57,7 +57,7 @@ fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
         ("local_commits_total", "Commits on objects that this node kept.", counters.local_commits),
         ("object_hops_total", "Links crossed by objects that this node sent.", counters.object_hops),
         ("detoured_packets_total", "Packets that went round a link that stood still.", counters.detoured),
-        ("bundled_requests_total", "Requests that a site sent past a sliced root.", counters.bundled),
+        ("convoyed_requests_total", "Requests that a site sent past a sliced root.", counters.convoyed),
         ("relays_total", "Objects handed straight from member to member.", counters.relays),
         ("parked_total", "Requests that this node parked behind a congested object.", counters.parked),
         ("revocations_total", "Turns that this hub took back at their deadline.", counters.revocations),

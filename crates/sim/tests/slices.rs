@@ -41,7 +41,7 @@ fn cold_requests_pass_the_root_unread_and_a_storm_still_goes_on_tour() {
     let mut story = Story::with(sliced(3));
     let tickets = crowd(&mut story, false);
     all_commit(&mut story, tickets);
-    assert!(story.counters().bundled > 100, "{} of 120", story.counters().bundled);
+    assert!(story.counters().convoyed > 100, "{} of 120", story.counters().convoyed);
 
     let storm = story.nodes().into_iter().flat_map(|node| [node; 8]);
     let tickets = storm.map(|node| story.submit(node, txn().add("berth", 1))).collect();
@@ -77,9 +77,9 @@ fn losing_a_slice_costs_a_view_and_nothing_else() {
     spared.for_each(|owner| story.expect(&format!("stack {owner}.0.0"), 2));
 }
 
-/// The rivals count nothing, so their writers are all bundled, however hot the object.
+/// The rivals count nothing, so their writers all go in convoys, however hot the object.
 #[test]
-fn no_bundle_gets_past_the_pin_token() {
+fn no_convoy_gets_past_the_pin_token() {
     let fifo = sliced(3).with(|settings| settings.scheduler = harbor_core::settings::Scheduler::Fifo);
     let mut story = Story::with(fifo);
     let (_, [alice]) = cell(&story, 0);
@@ -93,7 +93,7 @@ fn no_bundle_gets_past_the_pin_token() {
     }
     assert!(story.expect_commit(chase).trace.retries <= MAX_RETRIES);
     assert_eq!(story.reached("member: a body resorts to the pin token"), 1);
-    assert!(story.reached("slices: the root opens a bundle for its guards") > 0);
+    assert!(story.reached("slices: the root opens a convoy for its guards") > 0);
     let total = 1_000_000 + writes.len() as i64;
     all_commit(&mut story, writes);
     story.expect("tide", total);

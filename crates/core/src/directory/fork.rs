@@ -1,7 +1,7 @@
 //! The ways down from a vertex, and the arrows that say which of them each object took.
 
 use super::arrows::{Arrows, Child, Lender};
-use super::{Admission, CellId, Claim, Destination, Down, Level, Link, Ticket, Tree};
+use super::{Admission, CellId, Claim, Delivery, Destination, Down, Level, Link, Ticket, Tree};
 use crate::client::Mode;
 use crate::io::Io;
 use crate::views::View;
@@ -74,9 +74,9 @@ impl<O: Outlet> Fork<O> {
         let was_outside = match mode {
             Mode::Write => {
                 let holders = self.arrows.turn_for_write(object, toward);
-                let (to, taker) = (Destination::Turn(ticket), taker.filter(|_| hot));
+                let delivery = Delivery { to: Destination::Turn(ticket), hot, taker: taker.filter(|_| hot) };
                 for &child in holders.iter().filter(|&&child| child != toward) {
-                    self.send(io, child, Down::Give { object, to, hot, taker });
+                    self.send(io, child, Down::Give(object, delivery));
                 }
                 holders.is_empty()
             }
@@ -95,9 +95,9 @@ impl<O: Outlet> Fork<O> {
     }
 
     /// Has every holder give the object up.
-    pub fn give(&mut self, io: &mut Io, object: ObjectId, to: Destination, hot: bool, taker: Option<NodeId>) {
+    pub fn give(&mut self, io: &mut Io, object: ObjectId, delivery: Delivery) {
         for child in self.arrows.give_up(object) {
-            self.send(io, child, Down::Give { object, to, hot, taker });
+            self.send(io, child, Down::Give(object, delivery));
         }
     }
 
@@ -119,7 +119,7 @@ impl<O: Outlet> Fork<O> {
     pub fn send_home(&mut self, io: &mut Io, object: ObjectId, number: u64) {
         if self.arrows.knows(object) {
             self.home_of(object).send_down(io, Down::Expect { object, number });
-            self.give(io, object, Destination::Home(number), false, None);
+            self.give(io, object, Delivery { to: Destination::Home(number), hot: false, taker: None });
         }
     }
 

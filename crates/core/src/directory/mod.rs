@@ -93,6 +93,15 @@ pub(crate) enum Destination {
     Home(u64),
 }
 
+/// Where an object that is given up must go, and how.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Delivery {
+    pub to: Destination,
+    pub hot: bool,
+    /// The member to which its value may leap ahead.
+    pub taker: Option<NodeId>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Up {
     Request(Box<Request>),
@@ -126,13 +135,8 @@ pub(crate) enum Down {
     Refuse(Ticket),
     /// The request is parked, or otherwise made to wait. Meanwhile it takes no room in its hub's window.
     Held(Ticket),
-    /// Give up the object, and every copy of it. Its value may leap ahead to `taker`.
-    Give {
-        object: ObjectId,
-        to: Destination,
-        hot: bool,
-        taker: Option<NodeId>,
-    },
+    /// Give up the object, and every copy of it.
+    Give(ObjectId, Delivery),
     /// Send a read-only copy.
     Lend {
         object: ObjectId,

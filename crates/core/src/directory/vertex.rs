@@ -71,7 +71,7 @@ impl Vertex {
     fn warm_order(&self, order: &Down) {
         match order {
             Down::Admit(admission) => self.fork.warm(&admission.claims),
-            Down::Give { object, .. } => self.fork.arrows.warm(*object),
+            Down::Give(object, _) => self.fork.arrows.warm(*object),
             _ => {}
         }
     }
@@ -122,7 +122,7 @@ impl Vertex {
                 self.admit(io, admission)
             }
             Down::Refuse(ticket) | Down::Held(ticket) => self.tell(io, ticket, message),
-            Down::Give { object, to, hot, taker } => self.fork.give(io, object, to, hot, taker),
+            Down::Give(object, delivery) => self.fork.give(io, object, delivery),
             Down::Lend { object, .. } => self.fork.lend(io, object, message),
             Down::Unguard { ticket, ref claims } => {
                 self.gate.unreserve(claims);
@@ -134,12 +134,12 @@ impl Vertex {
 
     pub fn receive_sliced(&mut self, io: &mut Io, from: NodeId, message: slices::ToVertex) {
         match (message, &mut self.sliced) {
-            (slices::ToVertex::Bundle(bundle), Sliced::Root(dispatcher)) if !self.gate.has_guards() => {
-                dispatcher.forward(io, bundle)
+            (slices::ToVertex::Convoy(convoy), Sliced::Root(dispatcher)) if !self.gate.has_guards() => {
+                dispatcher.forward(io, convoy)
             }
-            (slices::ToVertex::Bundle(bundle), Sliced::Root(_)) => {
-                io.reached("slices: the root opens a bundle for its guards");
-                bundle.into_requests(io).into_iter().for_each(|request| self.arrive(io, request));
+            (slices::ToVertex::Convoy(convoy), Sliced::Root(_)) => {
+                io.reached("slices: the root opens a convoy for its guards");
+                convoy.into_requests(io).into_iter().for_each(|request| self.arrive(io, request));
             }
             (slices::ToVertex::Order(place, order), Sliced::Site(bypass, merger)) => {
                 bypass.note(io.now, &order);

@@ -163,7 +163,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.messages_sent += more.messages_sent;
     total.object_hops += more.object_hops;
     total.detoured += more.detoured;
-    total.bundled += more.bundled;
+    total.convoyed += more.convoyed;
     total.relays += more.relays;
     total.parked += more.parked;
     total.revocations += more.revocations;

@@ -211,7 +211,7 @@ pub fn counters(counters: &harbor_core::inspect::Counters) -> BTreeMap<String, u
         ("messages_sent", counters.messages_sent),
         ("object_hops", counters.object_hops),
         ("detoured", counters.detoured),
-        ("bundled", counters.bundled),
+        ("convoyed", counters.convoyed),
         ("relays", counters.relays),
         ("parked", counters.parked),
         ("revocations", counters.revocations),

@@ -149,7 +149,7 @@ impl Hub {
     pub fn warm_order(&self, message: &Down) {
         match message {
             Down::Admit(admission) => admission.claims.iter().for_each(|claim| self.shelf.warm(claim.object)),
-            Down::Give { object, .. } => self.shelf.warm(*object),
+            Down::Give(object, _) => self.shelf.warm(*object),
             _ => {}
         }
     }
@@ -168,9 +168,7 @@ impl Hub {
             }
             Down::Refuse(ticket) => self.refuse(io, ticket),
             Down::Held(ticket) => self.lobby.leave(ticket.number),
-            Down::Give { object, to, hot, taker } => {
-                self.shelf.give(io, object, to, hot, taker, &self.roster)
-            }
+            Down::Give(object, delivery) => self.shelf.give(io, object, delivery, &self.roster),
             Down::Lend { object, to, hot } => self.shelf.lend(io, object, to, hot),
             Down::Unguard { claims, .. } => self.gate.unreserve(&claims),
             Down::Fetch { object, to } => self.doorstep.fetch(object, to),

@@ -13,12 +13,12 @@ use super::leaps::{Era, Leap};
 use super::roster::{Roster, Seat};
 use crate::client::{Mode, Want};
 use crate::custody::Parcel;
-use crate::directory::{CellId, Claim, Destination, Ticket};
+use crate::directory::{CellId, Claim, Delivery, Destination, Ticket};
 use crate::inspect::Sighting;
 use crate::io::Io;
 use crate::planted::Bug;
 use crate::table::{Map, ObjectMap, Table};
-use crate::{NodeId, ObjectId, Value};
+use crate::{ObjectId, Value};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry as MapEntry;
 
@@ -73,7 +73,7 @@ struct Line {
 #[derive(Clone, Copy)]
 enum Entry {
     Turn { number: u64, mode: Mode },
-    Give { to: Destination, hot: bool, taker: Option<NodeId> },
+    Give(Delivery),
     Lend { to: Ticket, hot: bool },
 }
 
@@ -132,15 +132,7 @@ impl Shelf {
         self.append(object, Entry::Turn { number, mode });
     }
 
-    pub fn give(
-        &mut self,
-        io: &mut Io,
-        object: ObjectId,
-        to: Destination,
-        hot: bool,
-        taker: Option<NodeId>,
-        roster: &Roster,
-    ) {
+    pub fn give(&mut self, io: &mut Io, object: ObjectId, delivery: Delivery, roster: &Roster) {
         let Some(slot) = self.slots.get_mut(object) else {
             return io.nonsense("a hub was told to give what it does not have");
         };
@@ -148,10 +140,10 @@ impl Shelf {
         if has_line || slot.keeper(roster).is_some() {
             slot.reach = None;
             // Having waited in one line, it does not also wait for a packet: such waits add up along a chain.
-            self.append(object, Entry::Give { to, hot: hot || has_line, taker });
+            self.append(object, Entry::Give(Delivery { hot: delivery.hot || has_line, ..delivery }));
         } else {
             let parcel = self.slots.remove(object).and_then(|slot| slot.parcel);
-            self.send_away(io, object, parcel, to, hot);
+            self.send_away(io, object, parcel, delivery);
         }
     }
 
@@ -221,7 +213,9 @@ impl Shelf {
             let ahead = line.cleared.checked_sub(1).map(|index| line.entries[index]);
             let may_go = match (ahead, next) {
                 (None, _) => self.prepare_head(io, object, next, roster),
-                (Some(Entry::Turn { number, mode: Mode::Write }), Entry::Give { taker: Some(_), .. }) => {
+                (Some(Entry::Turn { number, mode: Mode::Write }), Entry::Give(delivery))
+                    if delivery.taker.is_some() =>
+                {
                     return self.take_leap(object).map(|leap| Step::Leap { from: number, leap });
                 }
                 (Some(Entry::Turn { mode: ahead, .. }), Entry::Turn { mode, .. }) => ahead >= mode,
@@ -260,7 +254,8 @@ impl Shelf {
     fn take_leap(&mut self, object: ObjectId) -> Option<Leap> {
         let is_small = self.size(object) <= MAX_LEAPING_BYTES;
         let line = self.lines.get_mut(object)?;
-        let Entry::Give { to: Destination::Turn(to), taker, .. } = &mut line.entries[line.cleared] else {
+        let Entry::Give(Delivery { to: Destination::Turn(to), taker, .. }) = &mut line.entries[line.cleared]
+        else {
             return None;
         };
         taker.take().filter(|_| is_small).map(|taker| Leap { object, to: *to, taker })
@@ -303,27 +298,20 @@ impl Shelf {
                 let copy = Parcel { copy_of: Some(to.cell), lent: Box::default(), ..parcel.clone() };
                 self.mesh.send(io, object, copy, Destination::Turn(to), hot);
             }
-            (Entry::Give { to, hot, .. }, parcel) => {
+            (Entry::Give(delivery), parcel) => {
                 let parcel = parcel.take();
                 slot.last_user = None;
                 slot.kept = None;
                 if !self.lines.contains(object) {
                     self.slots.remove(object);
                 }
-                self.send_away(io, object, parcel, to, hot);
+                self.send_away(io, object, parcel, delivery);
             }
             _ => io.nonsense("a hub was told to lend what it has given away"),
         }
     }
 
-    fn send_away(
-        &mut self,
-        io: &mut Io,
-        object: ObjectId,
-        parcel: Option<Parcel>,
-        to: Destination,
-        hot: bool,
-    ) {
+    fn send_away(&mut self, io: &mut Io, object: ObjectId, parcel: Option<Parcel>, delivery: Delivery) {
         let Some(mut parcel) = parcel else {
             return io.nonsense("a hub was told to give what it has given away");
         };
@@ -332,10 +320,10 @@ impl Shelf {
         }
         self.value_bytes -= parcel.value.len();
         // A writer takes its value from the original, and a home has it already.
-        if parcel.copy_of.is_some() || matches!(to, Destination::Home(_)) {
+        if parcel.copy_of.is_some() || matches!(delivery.to, Destination::Home(_)) {
             parcel.value = Value::ABSENT;
         }
-        self.mesh.send(io, object, parcel, to, hot);
+        self.mesh.send(io, object, parcel, delivery.to, delivery.hot);
     }
 
     pub fn leave_line(&mut self, object: ObjectId, turn: u64) {
@@ -453,7 +441,7 @@ impl Shelf {
     pub fn turns_in_line(&self, object: ObjectId) -> impl Iterator<Item = u64> {
         self.lines.get(object).into_iter().flat_map(|line| &line.entries).filter_map(|entry| match entry {
             Entry::Turn { number, .. } => Some(*number),
-            Entry::Give { .. } | Entry::Lend { .. } => None,
+            Entry::Give(_) | Entry::Lend { .. } => None,
         })
     }
 

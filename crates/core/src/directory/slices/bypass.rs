@@ -1,8 +1,8 @@
-//! Which requests a site bundles. A tour needs every request for its object, so those must go to the root one by one.
+//! Which requests a site puts into convoys. A tour needs every request for its object, so those must go to the root one by one.
 //!
-//! A wrong guess costs only time. Guards do not rely on it: while any stands, the root opens every bundle.
+//! A wrong guess costs only time. Guards do not rely on it: while any stands, the root opens every convoy.
 
-use super::bundle::Bundle;
+use super::convoy::Convoy;
 use super::{Message, ToVertex};
 use crate::directory::{Down, Request};
 use crate::io::Io;
@@ -12,14 +12,14 @@ use crate::views::View;
 use crate::{NodeId, ObjectId, Time};
 use std::time::Duration;
 
-/// The root times requests to size its windows, so it gets one at least this often. A quiet cluster bundles nothing.
+/// The root times requests to size its windows, so it gets one at least this often. A quiet cluster has no convoys.
 const SAMPLE_EVERY: Duration = Duration::from_millis(1);
 /// An object is taken to be hot for once to twice this long after an order said so. That is several laps.
 const MEMORY: Duration = Duration::from_millis(500);
 
 pub(in crate::directory) struct Bypass {
     root: NodeId,
-    open: Bundle,
+    open: Convoy,
     next_sample: Time,
     hot: Set<ObjectId>,
     were_hot: Set<ObjectId>,
@@ -30,7 +30,7 @@ impl Bypass {
     pub fn new(view: &View) -> Bypass {
         Bypass {
             root: view.root,
-            open: Bundle::new(view.slices.len()),
+            open: Convoy::new(view.slices.len()),
             next_sample: Time(0),
             hot: Set::default(),
             were_hot: Set::default(),
@@ -57,7 +57,7 @@ impl Bypass {
             self.next_sample = io.now + SAMPLE_EVERY;
             return Some(request);
         }
-        io.counters.bundled += 1;
+        io.counters.convoyed += 1;
         self.open.admit_uncounted(request);
         None
     }
@@ -71,9 +71,9 @@ impl Bypass {
     }
 
     pub fn flush(&mut self, io: &mut Io) {
-        if let Some(bundle) = self.open.take() {
-            io.reached("slices: a site sends a bundle");
-            io.send(self.root, Message::Vertex(ToVertex::Bundle(bundle)));
+        if let Some(convoy) = self.open.take() {
+            io.reached("slices: a site sends a convoy");
+            io.send(self.root, Message::Vertex(ToVertex::Convoy(convoy)));
         }
     }
 

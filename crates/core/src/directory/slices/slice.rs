@@ -1,6 +1,6 @@
 //! The root's arrows for one range of objects.
 
-use super::bundle::{Part, Step};
+use super::convoy::{Part, Step};
 use super::{Message, Place, ToVertex};
 use crate::directory::fork::{Fork, Outlet};
 use crate::directory::{Admission, Down, Link, Tree};
@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub(crate) struct Slice {
     view: Arc<View>,
     fork: Fork<Numbered>,
-    /// The first place of the next bundle, and what the sites have last been told of that.
+    /// The first place of the next convoy, and what the sites have last been told of that.
     next: Place,
     announced: Place,
 }

@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Bundle {
+pub(crate) struct Convoy {
     /// How many decisions it holds.
     pub(super) places: u32,
     /// One for each slice.
     pub(super) parts: Vec<Part>,
 }
 
-/// Steps, each with the place in the bundle of the decision that it belongs to.
+/// Steps, each with the place in the convoy of the decision that it belongs to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Part(ByteBuf);
 
@@ -29,14 +29,14 @@ pub(super) enum Step {
     Admit(Box<Request>),
 }
 
-impl Bundle {
-    pub(super) fn new(slices: usize) -> Bundle {
-        Bundle { places: 0, parts: vec![Part::default(); slices] }
+impl Convoy {
+    pub(super) fn new(slices: usize) -> Convoy {
+        Convoy { places: 0, parts: vec![Part::default(); slices] }
     }
 
     /// `None` if it is empty.
-    pub(super) fn take(&mut self) -> Option<Bundle> {
-        (self.places > 0).then(|| std::mem::replace(self, Bundle::new(self.parts.len())))
+    pub(super) fn take(&mut self) -> Option<Convoy> {
+        (self.places > 0).then(|| std::mem::replace(self, Convoy::new(self.parts.len())))
     }
 
     pub(super) fn admit_uncounted(&mut self, mut request: Box<Request>) {
@@ -58,7 +58,7 @@ impl Bundle {
         self.end_with(object.shard(self.parts.len()), &Step::SendHome(object, number));
     }
 
-    /// Undoes a site's bundling.
+    /// The requests in a site's convoy.
     #[expect(clippy::vec_box, reason = "requests come and go in boxes")]
     pub fn into_requests(self, io: &mut Io) -> Vec<Box<Request>> {
         let steps = self.parts.iter().flat_map(|part| part.unpack(io));
@@ -96,7 +96,7 @@ impl Part {
         let (mut rest, mut steps) = (&self.0[..], Vec::new());
         while !rest.is_empty() {
             let Ok((step, after)) = postcard::take_from_bytes(rest) else {
-                io.nonsense("a bundle is garbled");
+                io.nonsense("a convoy is garbled");
                 return Vec::new();
             };
             steps.push(step);
