@@ -1,7 +1,8 @@
 # What stops Harbor at 48 machines
 
 **Outcome.** We aimed at 500,000 a second on 48 machines, and **missed**: we now hold 300,000 with a p99 of 160 ms, and commit 365,000 of 400,000. We had blamed the packets between hubs. The queue
-was in the directory's tree, at the root or on its three links. The root is [cheaper](cache-misses.md), and **not yet split**.
+was in the directory's tree, at the root or on its three links. The root is [cheaper](cache-misses.md). It can now be [split](slices.md), which doubled a directory that we had
+weakened on one machine, but **we have not tried that on the 48**.
 
 All runs: 960 nodes on 48 virtual machines of 4 EPYC cores, 4 s of warm-up and 8 measured, verified ([data](../results/scaling-attempts.csv)). Their hosts had other tenants, who took up to a sixth
 of some machines, so equal runs differ widely.
@@ -34,12 +35,3 @@ and now take packets of their own. We kept tellers because the counts no longer 
 ## Not built
 **Routing between hubs by way of a grid.** With 7 × 7 hubs each would have 12 links, not 47. But packets merge only if they wait at the corner, and on paper that costs as much as doubling the paces. We tried that
 above.
-
-**A sliced root.** Slicing the arrows by object is easy, since each line needs only its own slice's order. But all slices must agree on one order, and whoever decides it must not touch each request, or it keeps most of the
-root's cost. So:
-1. A site sends each batch of requests straight to the slices, and only the batch's number to the root, which orders batches.
-2. The few requests that the scheduler counts go to the root as now, which is then one more source of batches.
-3. Each site merges the slices' orders by batch, so that hubs see what they see today.
-
-The catch is [the bound on retries](discovery.md). Guards and the pin token rely on the root's seeing *every* request, so while one stands the sites would have to go back to the old way. And the sites, at 0.4 to
-0.5 of a core, would be the next limit.
