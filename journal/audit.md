@@ -39,7 +39,7 @@ clients up *before* it has anything stale to tell them, so a new client arrives 
 
 Faults come in episodes (`faults/episodes.rs`): kill, wipe, rewind, corrupt, pause, isolate or slow up to the largest minority, half the
 time role holders first; one minority's disks straight after another's; blows during recovery; killing everything; changes of
-membership; two kinds beyond the budget; and last, three kinds of partial partition.
+membership; two kinds beyond the budget; and last, three kinds of partial partition. One more, `crawl`, runs only if it is asked for.
 
 ## Can it fail?
 The checker has a test for each anomaly. For the whole audit, we built `harbor` with each of the simulator's planted bugs, and gave it one
@@ -269,7 +269,7 @@ Random runs accept `Overloaded` from any node at any time, so only stories can f
 
 ## The fifth audit
 One who wrote none of the code ran the audit again after leaps, the new guards, rehearsals, curfews, packed messages and the quicker view change. It ran on a 32-core Xeon virtual machine, with up to five clusters side by side and
-often a build. **No run had a wrong answer.** No node that was spared said `UNKNOWN`. One kind of fault still fails the audit's 12 s.
+often a build. **No run had a wrong answer.** No node that was spared said `UNKNOWN`. One kind of fault failed the audit's 12 s, and has since been fixed.
 
 **Chases.** A rehearsal finds the keys of the audit's scripts, so those now seldom lose a run. `--chasers N` adds clients whose script reads three lists of 16, and the last id in each decides which is next. The checker works the path out again
 from the answer. There are none by default, so that every old seed keeps its load.
@@ -306,7 +306,7 @@ killed, paused, isolated or slowed 12 members with no role at a time, and cut su
 
 So only the runs with short deadlines say much about recanting.
 
-1. **A large minority that turns very slow at once still holds healthy nodes up for over 12 s. Not fixed.** The script slowed the largest minority, none with a role, for 6 to 14 s, and another a second after each healing.
+1. **A large minority that turns very slow at once held healthy nodes up for over 12 s. [Fixed](slow-nodes.md#a-minority-that-turns-very-slow-at-once).** The script slowed the largest minority, none with a role, for 6 to 14 s, and another a second after each healing.
    No published promise bounds this wait, but the audit allows 12 s. The table is of `65c558f`. With the code of the fourth audit, the first row's clients gave up, at about 22 s, in every episode.
 
    | Nodes, clients, seed | Round trips of the slow | Chasers | Longest wait |
@@ -315,7 +315,9 @@ So only the runs with short deadlines say much about recanting.
    | 15, 600, 665075 | 120 to 800 ms | 8; 0 | **Over 20 s**, in both |
    | The same | 160; 300; 600 ms | 0 | 7.9 s; 10.9 s; **14.8 s** |
 
-   Most of the long waits began within a second of a fault's start, and they grow with the round trip. So we suspect what slow members put in the lines before a hub calls them slow, but have not shown it.
+   Most of the long waits began within a second of a fault's start, and they grow with the round trip. So we suspected what slow members put in the lines before a hub calls them slow, which was one cause of three.
+   Run again unchanged by the author of the fix, the four that failed had waits of 5.2 to 6.8 s. The fault is now the episode `crawl`, which no default plan has, so that old seeds keep theirs:
+   `scripts/audit.sh --nodes 15 --clients 600 --chasers 8 --episodes crawl,crawl,crawl,crawl,crawl`. With seed 557094 that fails the code from before the fix.
 2. **Hot keys that are offered too much cost cold transactions too.** The first `bench` load was more than its three keys could do. With no fault at all, 5% of the transactions on *other* keys were refused, as members narrowed their intake.
    With the faults it was 11 and 12%, and 9% on the code of the fourth audit. Hot transactions waited up to 24 s, and beside the discovering bodies up to 41 s. The promises allow all that.
 

@@ -1,6 +1,6 @@
 # Slow is not down
 
-The code is `crates/core/src/views/leader/{watch,lag}.rs`, and the stories are in `crates/sim/tests/slow_links.rs`.
+The code is `crates/core/src/views/leader/{watch,lag}.rs` and `crates/core/src/custody/hub/{curfew,roster}.rs`, and the stories are in `crates/sim/tests/slow_{links,minority}.rs`.
 
 ## The problem
 [The audit](audit.md#the-repeat) adds up to 300 ms to the links of a minority. With the leader among them, the healthy majority
@@ -103,6 +103,54 @@ The price is paid by the slow members. While any turn at their hub waits over 0.
 At first only a turn could show that a link had recovered, and the curfew refused the turns. Behind three bodies of 1.5 s, a simulated member was still refused 10 s after its link was quick again.
 Now the hub times the link at each request of a slow member.
 
+## A minority that turns very slow at once
+[The fifth audit](audit.md#the-fifth-audit) slowed the largest minority of plain members by 120 to 800 ms a round trip, again and again. With the curfew in place, clients still waited over 20 s.
+`crates/sim/tests/slow_minority.rs` has that fault and a like load, and fails in the same way. We printed every turn that was out for over 100 ms. The auditor suspected the turns that get in line before
+a hub calls their member slow. That was the first of three causes.
+
+1. **Slow members were found out one after another.** Only a turn timed a link, and the verdict needed a second one 0.8 s later. Each member so held the tour up for a second or more, when it came by, while the others waited unsuspected.
+   One that was fenced for its silence began again, and had its whole backlog served before the verdict.
+2. **The curfew stopped only new requests.** A tour admits a little ahead of its objects, so a parked request had seldom been *in line* for the second that would have had it refused. Each was served until it was 4 s old, and a fencing restarted that clock.
+3. **Some were never refused, or only late.** A transaction that had been retried was exempt. The others were refused only when their turn came, however long they had been parked.
+
+Now a hub times every member that has waited 200 ms with no round trip to show, and counts the silence before a slow attachment. In a jam, a slow member's turn is refused if anybody waits for its objects.
+And a slow member's transaction that is 4 s old, and has waited 0.4 s, is refused wherever it is. The refused turn runs empty, as a fenced member's does, so the order of the lines never changes.
+
+The longest wait of a run, in seconds, in the simulator: 15 nodes, 600 clients and three episodes. The first seven rows are of 12 seeds of a draft of the story, and the rest of 60.
+
+| | Median | Worst | Commits, thousands |
+|---|--:|--:|--:|
+| Before | 11.5 | 15.6 | 11 |
+| Only refuse first tries that others wait for | 10.8 | 15.5 | 19 |
+| Only refuse any turn that others wait for | 9.7 | 12.1 | 23 |
+| Only time the waiting members | 10.0 | 11.3 | 12 |
+| That, and no relays to a slow member from another | 10.3 | 11.6 | 12 |
+| Time them, and refuse old transactions in a jam, retried or not | 8.6 | 9.3 | 13 |
+| Both refusals, timing, and no relays | 8.1 | 9.1 | 26 |
+| Before | 11.6 | 18.8 | 13 |
+| Timing and both refusals, the old ones wherever they wait | 7.7 | 9.5 | 32 |
+| **And count the silence before a slow attachment** | 6.7 | 9.8 | 38 |
+
+The last row has the waits of slow nodes too. On those that were not slow the median fell from 10.8 s to 5.0, and the worst from 18.2 to 8.2. Runs over 12 s went from 27 of 60 to none, and on 9 nodes with one hub from 6 to none.
+Slow members commit a sixth less than before while they are slow: 286 in a run, against 340.
+
+**A wrong guess:** we saw a chain of relays between slow members keep an object for 3.2 s, granted before any rule could apply. Forbidding those changed nothing that we could measure, and we dropped it.
+We did not build sending a turn to the back of its line. All lines agree with one order, so that would be a new admission, and a refusal is one already: the client's.
+
+Real processes, with the auditor's own scripts, seeds and limits. Four runs side by side on a busy 32-core Xeon virtual machine; one run each, and the first column is the auditor's.
+
+| Nodes, clients, chasers, seed | Before | Our first version, which refused only at the turn | Now |
+|---|--:|--:|--:|
+| 9, 300, 8, 531994; one hub | 16.4 s | 10.4 s | 5.2 s |
+| 15, 600, 8, 665075 | Over 20 s | 9.8 s | 6.8 s |
+| The same, with no chasers | Over 20 s | 7.4 s | 6.3 s |
+| The same, all at 600 ms | 14.8 s | 10.2 s | 5.3 s |
+| Fresh seeds: 9 nodes, 675753; 15 nodes, 937119 | | | 5.1 s; 6.3 s |
+| `--nodes 15 --clients 600 --chasers 8 --seed 557094`, five `crawl` episodes | 12.9 s (ours) | | 8.8 s |
+
+A member that gets turns is never sent a stopwatch, so the main job pays one counter a turn.
+
 ## Still weak
+- The onset still costs everybody who shares keys some 5 s, and more if it also ends a view: a new hub knows nothing of its members' links.
 - A holder that is slow by less than 100 ms a round trip, or erratically, keeps its role, and slows everybody.
 - A slow member's turn keeps its objects from everybody for a round trip. Only hot objects are shielded from that.

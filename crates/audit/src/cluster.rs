@@ -87,6 +87,11 @@ impl Cluster {
         self.run_all(targets(nodes).iter().map(|target| format!("cluster fault {action} {target}")))
     }
 
+    /// Delays what they send, and what they are sent.
+    pub fn slow(&self, delay_ms: u32, nodes: &[NodeId]) -> Result<()> {
+        self.strike(&format!("--delay-ms {delay_ms} slow"), nodes)
+    }
+
     /// Cuts the links between two groups, and no other.
     pub fn sever(&self, these: &[NodeId], those: &[NodeId]) -> Result<()> {
         let (these, those) = (targets(these), targets(those));

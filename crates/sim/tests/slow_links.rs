@@ -1,6 +1,7 @@
 //! A minority whose links turn very slow, but never fall silent. The majority must not wait for it.
 
 use harbor_core::NodeId;
+use harbor_core::client::Failure;
 use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
 use std::time::Duration;
 
@@ -191,4 +192,34 @@ fn a_member_whose_link_has_recovered_is_served_though_lines_stay_long() {
     assert!(story.reached("hub: a slow member is under curfew") > 0);
     // From a second after the link recovered.
     tickets[22..].iter().for_each(|&ticket| _ = story.expect_commit(ticket));
+}
+
+#[test]
+fn where_nothing_is_in_its_way_a_slow_member_may_take_as_many_trips_as_it_needs() {
+    let mut story = Story::with(Setup::new(9).spread(3, 1));
+    let member = story.plain_members()[0];
+    story.slow(member, ms(300));
+    let body = (0..12).fold(txn().discover(), |body, number| body.read(&format!("crane {number}")));
+    let ended = story.commit(member, body);
+    assert!(ended.ended_at - ended.submitted_at > ms(7000));
+}
+
+#[test]
+fn a_member_that_turns_slow_in_a_long_line_is_found_out_and_refused_before_its_turn() {
+    let mut story = Story::with(Setup::new(9).spread(3, 1));
+    let [member, holder, ..] = story.plain_members()[..] else { panic!("nine nodes have plain members") };
+    // A long body loses two runs. Its third has a turn that is not taken away.
+    story.submit(holder, txn().add("berth", 1).work(ms(4900)));
+    for _ in 0..2 {
+        story.run_for(ms(2000));
+        story.submit(member, txn().add("berth", 1));
+        story.run_for(ms(2950));
+    }
+    let [slow, quick] = [member, holder].map(|node| story.submit(node, txn().add("berth", 1)));
+    story.run_for(ms(100));
+    story.slow(member, ms(300));
+    let ended = story.wait_for(slow);
+    assert_eq!(ended.outcome, Outcome::Failed(Failure::Overloaded));
+    assert!(ended.ended_at - ended.submitted_at < ms(4500));
+    story.expect_commit(quick);
 }

@@ -37,6 +37,9 @@ pub enum Episode {
     Bridge,
     /// Two role holders cannot reach each other.
     DeadLink,
+    /// The largest minority of plain members turns very slow, each by a delay of its own. Only if asked for;
+    /// it is hardest several times over, with hundreds of clients.
+    Crawl,
 }
 
 impl Saboteur<'_> {
@@ -58,6 +61,7 @@ impl Saboteur<'_> {
             Episode::Halves => self.halves(),
             Episode::Bridge => self.bridge(),
             Episode::DeadLink => self.dead_link(),
+            Episode::Crawl => self.crawl(),
         }
         .and_then(|()| self.recover())
         .with_context(|| format!("in a {episode:?} episode"))?;
@@ -106,6 +110,23 @@ impl Saboteur<'_> {
         self.open.push((self.load.now(), State::CutOff(victims.to_vec())));
         self.expect_commits(spared)?;
         sleep(LONG_OUTAGE);
+        Ok(())
+    }
+
+    /// With no role among them, no new view takes them out of everybody's way.
+    fn crawl(&mut self) -> Result<()> {
+        let mut victims = self.line_up();
+        victims.retain(|&node| self.member(node).roles.is_empty());
+        victims.truncate(self.largest_minority());
+        for node in victims {
+            let delay_ms = self.rng.u32(60..400);
+            self.say(format!("Slow [{node}] by {delay_ms} ms"));
+            self.struck.insert(node);
+            self.cluster.slow(delay_ms, &[node])?;
+            self.wait_up_to(400);
+        }
+        sleep(Duration::from_secs(6));
+        self.wait_up_to(8000);
         Ok(())
     }
 

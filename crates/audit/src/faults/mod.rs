@@ -103,7 +103,7 @@ impl<'a> Saboteur<'a> {
                 self.cluster.strike("pause", nodes)
             }
             Harm::Isolate => self.cluster.strike("isolate", nodes),
-            Harm::Slow => self.cluster.strike(&format!("--delay-ms {} slow", self.rng.u32(10..300)), nodes),
+            Harm::Slow => self.cluster.slow(self.rng.u32(10..300), nodes),
             Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt => {
                 let alive: Vec<_> = nodes.iter().copied().filter(|&node| self.dead.insert(node)).collect();
                 self.cluster.strike("kill", &alive)?;

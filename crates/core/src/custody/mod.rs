@@ -103,6 +103,9 @@ pub(crate) enum ToMember {
     },
 }
 
+/// Stands for the member itself, when it asks for its logged outcome.
+const OWN_BUSINESS: TxnId = TxnId(0);
+
 /// One of a transaction's requests for a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ask {
@@ -122,6 +125,13 @@ pub(crate) struct Request {
     /// Whether it asks the root to hold younger writers back.
     guarded: bool,
     age_us: u64,
+}
+
+impl Request {
+    /// Only then is there somebody to tell of a refusal.
+    fn is_for_client(&self) -> bool {
+        self.ask.txn != OWN_BUSINESS
+    }
 }
 
 /// How long a turn may last. Each revocation earns the next.

@@ -127,9 +127,7 @@ impl Hub {
             ToHub::Slow { round_trip_us } => {
                 self.roster.set_lag(io, seat, Duration::from_micros(round_trip_us.into()))
             }
-            ToHub::Stopwatch { started_us } => {
-                self.roster.note_round_trip(io, seat, io.now - Time(started_us))
-            }
+            ToHub::Stopwatch { started_us } => self.roster.note_lag(io, seat, io.now - Time(started_us)),
             _ => {}
         }
     }
@@ -200,7 +198,7 @@ impl Hub {
             self.patrol(io);
             self.settle(io);
         }
-        if self.next_patrol == Time::NEVER && self.roster.is_owed_anything() {
+        if self.next_patrol == Time::NEVER && self.roster.needs_watching() {
             self.next_patrol = io.now + io.settings.timing.turn_deadline / 8;
         }
         let supplies = self.turns.supply_late(io, &self.shelf, &self.roster);
@@ -216,7 +214,7 @@ impl Hub {
         }
         if self.roster.is_slow(seat) {
             // A member that gets no turns has no other way to show that its link has recovered.
-            io.send_now(self.roster.id(seat), ToMember::Stopwatch { started_us: io.now.0 });
+            self.roster.time_link(io, seat);
             if self.curfew.bars(io, seat, &request) {
                 io.reached("hub: a slow member is under curfew");
                 return io.send(self.roster.id(seat), ToMember::Refused(request.ask, Failure::Overloaded));
@@ -246,6 +244,7 @@ impl Hub {
             lag_us: self.roster.lag_us(seat),
             pin: request.pins.then(|| self.roster.pin(io.now, seat, request.ask.txn, ticket)),
         });
+        self.roster.open_turn(io.now, seat);
         self.turns.open(io.now, ticket.number, seat, request);
         match self.gate.arrive(io, climbing, |claim| self.shelf.covers(claim)) {
             Some(decision) => self.carry_out(io, decision),
@@ -269,7 +268,7 @@ impl Hub {
 
     fn refuse(&mut self, io: &mut Io, ticket: Ticket) {
         self.lobby.leave(ticket.number);
-        self.turns.refuse(io, ticket.number, &self.roster);
+        self.turns.refuse(io, ticket.number, &mut self.roster);
     }
 
     fn admit(&mut self, io: &mut Io, Admission { ticket, claims, counted_by, .. }: Admission) {
@@ -304,13 +303,15 @@ impl Hub {
         }
     }
 
-    /// Fences the silent, and revokes the turns of those who answer but are late.
+    /// Fences the silent, revokes the turns of those who answer but are late, and looks after those who wait.
     fn patrol(&mut self, io: &mut Io) {
         for seat in self.roster.probe(io) {
             io.reached("hub: a silent member is fenced");
             self.fence(io, seat);
         }
         self.turns.revoke_overdue(io, &mut self.roster);
+        self.turns.refuse_stale(io, &mut self.roster);
+        self.roster.time_waiting_members(io);
     }
 
     /// Ends a member's session: its later records are refused, and its turns run empty.

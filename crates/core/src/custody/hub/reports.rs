@@ -56,7 +56,7 @@ impl Hub {
             Next::Grant | Next::Finish if self.rounds.is_full() => self.turns.postpone(number),
             Next::Grant => {
                 self.lobby.leave(number);
-                self.turns.offer(io, number, &self.shelf, &mut self.roster)
+                self.turns.offer(io, number, &self.shelf, &mut self.roster, &self.curfew)
             }
             Next::Confirm(seat, record) => {
                 self.accept(io, seat, record);

@@ -1,6 +1,7 @@
 //! The members of the cell: their sessions, what became of their records, and who has fallen silent.
 //!
 //! There are no heartbeats. A member is watched only while it owes something that others may be waiting for.
+//! Its link is timed by its turns, and by a stopwatch while it waits for turns and gets none.
 
 use crate::client::TxnId;
 use crate::custody::ToMember;
@@ -45,11 +46,17 @@ struct Member {
     probed: Option<Time>,
     doublings: u32,
     last_silence: Time,
-    /// The last two round trips from a grant to its report, less the time for which the member held the turn.
+    /// Its requests that have been let in, and whose turns are not over.
+    open_turns: usize,
+    /// When its link was last timed, or it began to have open turns.
+    timed: Time,
+    /// The last two round trips: of a stopwatch, or from a grant to its report, less the time at the member.
     lags: [Duration; 2],
     /// Since when every round trip has been long, and whether that has lasted.
     lagging_since: Option<Time>,
     is_slow: bool,
+    /// When the ping went out for which it was fenced, unless a round trip has been timed since.
+    unanswered: Option<Time>,
 }
 
 #[derive(Default)]
@@ -64,6 +71,11 @@ impl Member {
     fn slowness(&self, timing: &Timing) -> Duration {
         let lag = self.lags[0].min(self.lags[1]);
         if lag > timing.turn_deadline / 2 { lag.min(timing.longest_round_trip()) } else { Duration::ZERO }
+    }
+
+    fn start_stopwatch(&mut self, io: &mut Io) {
+        self.timed = io.now;
+        io.send_now(self.id, ToMember::Stopwatch { started_us: io.now.0 });
     }
 }
 
@@ -153,6 +165,18 @@ impl Roster {
         }
     }
 
+    pub fn open_turn(&mut self, now: Time, seat: Seat) {
+        let member = self.at_mut(seat);
+        if member.open_turns == 0 {
+            member.timed = now;
+        }
+        member.open_turns += 1;
+    }
+
+    pub fn close_turn(&mut self, seat: Seat) {
+        self.at_mut(seat).open_turns -= 1;
+    }
+
     pub fn lend_turn(&mut self, now: Time, seat: Seat) {
         self.debts(now, seat).turns += 1;
     }
@@ -163,22 +187,31 @@ impl Roster {
 
     pub fn note_lag(&mut self, io: &Io, seat: Seat, lag: Duration) {
         let (member, deadline) = (self.at_mut(seat), io.settings.timing.turn_deadline);
-        member.lags = [lag, member.lags[0]];
+        (member.lags, member.timed, member.unanswered) = ([lag, member.lags[0]], io.now, None);
         member.lagging_since = (lag > deadline / 2).then(|| member.lagging_since.unwrap_or(io.now));
         member.is_slow = member.lagging_since.is_some_and(|since| io.now - since >= deadline * STEADY);
     }
 
-    /// One quick round trip, even outside a turn, clears a member of being slow.
-    pub fn note_round_trip(&mut self, io: &Io, seat: Seat, took: Duration) {
-        if took <= io.settings.timing.turn_deadline / 2 {
-            let member = self.at_mut(seat);
-            (member.lagging_since, member.is_slow) = (None, false);
+    /// Otherwise slow members would be found out one after another, each by the turns with which it holds up the rest.
+    pub fn time_waiting_members(&mut self, io: &mut Io) {
+        for member in self.members.iter_mut().filter(|member| member.attached && member.open_turns > 0) {
+            if io.now - member.timed >= io.settings.timing.turn_deadline {
+                member.start_stopwatch(io);
+            }
         }
+    }
+
+    pub fn time_link(&mut self, io: &mut Io, seat: Seat) {
+        self.at_mut(seat).start_stopwatch(io);
     }
 
     /// A stall makes many round trips long at once, and is not enough.
     pub fn is_slow(&self, seat: Seat) -> bool {
         self.at(seat).is_slow
+    }
+
+    pub fn has_slow_members(&self) -> bool {
+        self.members.iter().any(|member| member.is_slow && member.open_turns > 0)
     }
 
     /// One slow round trip is chance.
@@ -188,7 +221,10 @@ impl Roster {
     }
 
     /// The member has found its link slow when it attached. That is known before any turn could show it.
+    /// So a silence just before was no stall, and the backlog that follows must not get in ahead of the verdict.
     pub fn set_lag(&mut self, io: &Io, seat: Seat, lag: Duration) {
+        let member = self.at_mut(seat);
+        member.lagging_since = member.lagging_since.or(member.unanswered);
         self.note_lag(io, seat, lag);
         self.at_mut(seat).lags = [lag; 2];
     }
@@ -224,8 +260,8 @@ impl Roster {
         &mut member.debts
     }
 
-    pub fn is_owed_anything(&self) -> bool {
-        self.members.iter().any(|member| member.debts.any())
+    pub fn needs_watching(&self) -> bool {
+        self.members.iter().any(|member| member.debts.any() || member.attached && member.open_turns > 0)
     }
 
     pub fn is_probed(&self, seat: Seat) -> bool {
@@ -251,6 +287,7 @@ impl Roster {
                 Some(probed) if io.now - probed >= patience => {
                     (member.doublings, member.last_silence) =
                         (MAX_DOUBLINGS.min(member.doublings + 1), io.now);
+                    member.unanswered = Some(probed);
                     silent.push(Seat(index as u16));
                 }
                 _ => {}

@@ -22,7 +22,7 @@ mod strain;
 mod txn;
 
 use super::outcome::Outcome;
-use super::{Allowance, Ask, Grant, GrantId, Report, Request, ToHub, ToMember};
+use super::{Allowance, Ask, Grant, GrantId, OWN_BUSINESS, Report, Request, ToHub, ToMember};
 use crate::client::{Call, Failure, MAX_OBJECTS, Mode, TxnId, Want, Wants};
 use crate::io::Io;
 use crate::planted::Bug;
@@ -35,9 +35,6 @@ use session::{Session, Stage};
 use std::collections::BTreeSet;
 use strain::Strain;
 use txn::{Hold, Txn};
-
-/// Stands for the member itself, when it asks for its logged outcome.
-const OWN_BUSINESS: TxnId = TxnId(0);
 
 #[derive(Default)]
 pub(crate) struct Member {

@@ -2,7 +2,7 @@
 
 mod relays;
 
-use super::curfew;
+use super::curfew::{self, Curfew};
 use super::freight::Window;
 use super::leaps::{Era, Leap, Leaps};
 use super::roster::{Roster, Seat};
@@ -100,12 +100,8 @@ impl Turn {
         Duration::from_micros(self.slowness_us.into())
     }
 
-    fn refusal(&self, io: &mut Io, roster: &Roster) -> Option<Failure> {
-        if roster.is_slow(self.seat) && curfew::is_too_late(io, &self.request, self.opened, self.admitted) {
-            io.reached("hub: a slow member's turn has waited too long");
-            return Some(Failure::Overloaded);
-        }
-        (self.bytes > MAX_READ_BYTES).then_some(Failure::TooLarge)
+    fn is_awaited(&self, number: u64, shelf: &Shelf) -> bool {
+        self.hot || self.request.wants.iter().any(|want| shelf.is_awaited_after(want.object, number))
     }
 
     fn is_out(&self) -> bool {
@@ -175,11 +171,14 @@ impl Turns {
         true
     }
 
-    pub fn refuse(&mut self, io: &mut Io, number: u64, roster: &Roster) {
+    pub fn refuse(&mut self, io: &mut Io, number: u64, roster: &mut Roster) {
         if self.turns.get(&number).is_some_and(|turn| turn.uncleared.is_none())
-            && let Some(Turn { stage: Stage::Waiting, seat, request, .. }) = self.turns.remove(&number)
+            && let Some(Turn { stage, seat, request, .. }) = self.turns.remove(&number)
         {
-            io.send(roster.id(seat), ToMember::Refused(request.ask, Failure::Overloaded));
+            roster.close_turn(seat);
+            if matches!(stage, Stage::Waiting) {
+                io.send(roster.id(seat), ToMember::Refused(request.ask, Failure::Overloaded));
+            }
         }
     }
 
@@ -239,15 +238,20 @@ impl Turns {
     }
 
     /// Grants a turn that is ready, if its objects fit on the link to its member.
-    pub fn offer(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
+    pub fn offer(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster, curfew: &Curfew) {
         let turn = self.turns.get_mut(&number).expect("a turn that is ready is open");
         turn.request.wants.iter().for_each(|want| shelf.warm(want.object));
         turn.request.wants.iter().for_each(|want| shelf.warm_value(want.object));
         turn.bytes = turn.request.wants.iter().map(|want| shelf.size(want.object)).sum();
         let window = self.windows.entry(turn.seat).or_default();
-        if let Some(failure) = turn.refusal(io, roster) {
-            io.send(roster.id(turn.seat), ToMember::Refused(turn.request.ask, failure));
-            self.drop_turn(io, number, roster);
+        if roster.is_slow(turn.seat)
+            && curfew.must_give_way(io, &turn.request, turn.admitted)
+            && turn.is_awaited(number, shelf)
+        {
+            io.reached("hub: a slow member's turn gives way");
+            self.turn_away(io, number, Failure::Overloaded, roster);
+        } else if turn.bytes > MAX_READ_BYTES {
+            self.turn_away(io, number, Failure::TooLarge, roster);
         } else if window.has_room() || turn.bytes <= LIGHT_BYTES {
             window.fill(turn.bytes);
             self.grant(io, number, shelf, roster);
@@ -255,6 +259,12 @@ impl Turns {
             io.reached("hub: a turn waits for room on its member's link");
             window.waiting.push_back(number);
         }
+    }
+
+    fn turn_away(&mut self, io: &mut Io, number: u64, failure: Failure, roster: &mut Roster) {
+        let turn = self.get(number);
+        io.send(roster.id(turn.seat), ToMember::Refused(turn.request.ask, failure));
+        self.drop_turn(io, number, roster);
     }
 
     /// A grant is over, one way or another.
@@ -347,6 +357,7 @@ impl Turns {
 
     pub fn close(&mut self, number: u64, roster: &mut Roster) -> (Turn, Option<Report>) {
         let mut turn = self.turns.remove(&number).expect("a turn that ends is open");
+        roster.close_turn(turn.seat);
         match std::mem::replace(&mut turn.stage, Stage::Dropped) {
             Stage::Reported(report) => {
                 self.take_back(turn.seat, turn.bytes, roster);
@@ -367,6 +378,22 @@ impl Turns {
                 io.send_now(roster.id(turn.seat), ToMember::Revoked(turn.request.ask));
                 self.drop_turn(io, number, roster);
             }
+        }
+    }
+
+    /// A request that is still parked stays so, and its turn will run empty.
+    pub fn refuse_stale(&mut self, io: &mut Io, roster: &mut Roster) {
+        if !roster.has_slow_members() {
+            return;
+        }
+        let stale = self.turns.iter().filter(|(_, turn)| {
+            matches!(turn.stage, Stage::Waiting)
+                && roster.is_slow(turn.seat)
+                && curfew::is_stale(io, &turn.request, turn.opened)
+        });
+        for number in Vec::from_iter(stale.map(|(&number, _)| number)) {
+            io.reached("hub: a slow member's turn has waited too long");
+            self.turn_away(io, number, Failure::Overloaded, roster);
         }
     }
 
