@@ -21,16 +21,17 @@ pub struct Cluster {
     /// From, to, what.
     pub in_flight: VecDeque<(NodeId, NodeId, Packet)>,
     pub commits: u64,
+    slices: usize,
     now: Time,
     /// Each running node, and when it wants to be polled.
     nodes: Vec<Option<(Node, Time)>>,
 }
 
 impl Cluster {
-    pub fn start(rng: Rng, disks: Vec<Disk>) -> Cluster {
+    pub fn start(rng: Rng, disks: Vec<Disk>, slices: usize) -> Cluster {
         let nodes = disks.iter().map(|_| None).collect();
         let mut cluster =
-            Cluster { rng, disks, in_flight: VecDeque::new(), commits: 0, now: Time(1 << 40), nodes };
+            Cluster { rng, disks, in_flight: VecDeque::new(), commits: 0, slices, now: Time(1 << 40), nodes };
         cluster.ids().for_each(|id| cluster.boot(id));
         cluster
     }
@@ -50,6 +51,7 @@ impl Cluster {
         // Disks here take no time, so only this keeps rounds apart.
         settings.timing.round_pace = Duration::from_millis(1);
         settings.cell_size = Some(3);
+        settings.slices = self.slices;
         settings.limits.segment_bytes = 32 << 10;
         settings.limits.resting_bytes = 400;
         let files =

@@ -43,6 +43,8 @@ enum Target {
     Frames,
     /// Packets between the nodes of a busy cluster.
     Packets,
+    /// The same, with a sliced root.
+    Slices,
     /// The files that a node starts on.
     Disk,
     /// Fails on purpose, to show that failures are noticed.
@@ -55,6 +57,7 @@ fn main() -> ExitCode {
         Target::Client => targets::client::episode,
         Target::Frames => targets::frames::episode,
         Target::Packets => targets::packets::episode,
+        Target::Slices => targets::packets::sliced_episode,
         Target::Disk => targets::disk::episode,
         Target::Canary => targets::canary,
     };

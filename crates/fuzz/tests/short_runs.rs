@@ -33,6 +33,11 @@ fn packets() {
 }
 
 #[test]
+fn packets_of_a_sliced_root() {
+    survives("slices", 100_000);
+}
+
+#[test]
 fn the_disk_formats() {
     survives("disk", 20_000);
 }

@@ -50,6 +50,43 @@ fn cold_requests_pass_the_root_unread_and_a_storm_still_goes_on_tour() {
     story.expect("berth", 480);
 }
 
+/// Each site's vertex has one cell here, so only a slice can order a leap.
+#[test]
+fn hot_objects_still_leap() {
+    let mut story = Story::with(sliced(6));
+    let storm = story.nodes().into_iter().flat_map(|node| [node; 8]);
+    let tickets = storm.map(|node| story.submit(node, txn().add("berth", 1))).collect();
+    all_commit(&mut story, tickets);
+    assert!(story.reached("hub: an object leaps") > 0);
+}
+
+/// If the end of one turn's guards overtook the next turn's admission, the hub would let a writer in between.
+#[test]
+fn a_guard_holds_against_writers_whom_their_hub_could_admit_by_itself() {
+    let mut story = Story::with(sliced(3));
+    let (_, [alice, bob, carol]) = cell(&story, 0);
+    let slice = story.view().slices[0];
+    story.slow(slice, ms(2));
+    let start = txn().discover().add("tide", 1);
+    let chase = (0..20).fold(start, |body, link| body.work(ms(2)).add(&format!("link {link}"), 1));
+    let chase = story.submit(alice, chase);
+    while !story.happens_within(ms(2), |story| story.outcome(chase).is_some()) {
+        [bob, carol].into_iter().for_each(|writer| _ = story.submit(writer, txn().add("tide", 1)));
+    }
+    assert_eq!(story.expect_commit(chase).trace.retries, 3);
+}
+
+#[test]
+fn idle_objects_go_home_through_their_slices_and_come_back_unchanged() {
+    let mut story = Story::with(sliced(3).with(|settings| settings.limits.resting_bytes = 0));
+    let tickets = crowd(&mut story, true);
+    all_commit(&mut story, tickets);
+    story.run_until("no hub holds anything", |story| {
+        story.view().cells.iter().all(|cell| story.node(cell.hub).unwrap().status().objects_held == 0)
+    });
+    (0..30).for_each(|owner| story.expect(&format!("stack {owner}.0.3"), 2));
+}
+
 #[test]
 fn a_site_waits_for_a_slice_that_is_behind() {
     let mut story = Story::with(sliced(3));

@@ -41,7 +41,7 @@ impl Vertex {
             sliced: match level {
                 _ if view.slices.is_empty() => Sliced::No,
                 Level::Root => Sliced::Root(Dispatcher::new(view)),
-                _ => Sliced::Site(Bypass::new(view), Merger::new(view)),
+                _ => Sliced::Site(Bypass::new(view.root, view.slices.len()), Merger::new(&view.slices)),
             },
         })
     }

@@ -14,7 +14,16 @@ const STEP: Duration = Duration::from_millis(3);
 const MOST_IN_FLIGHT: usize = 5000;
 
 pub fn episode(rng: &mut Rng, tally: &mut Tally) {
-    let mut cluster = Cluster::start(rng.fork(), vec![Disk::new(); [2, 3, 5, 7][rng.usize(..4)]]);
+    run(rng, tally, 0);
+}
+
+pub fn sliced_episode(rng: &mut Rng, tally: &mut Tally) {
+    let slices = rng.usize(1..4);
+    run(rng, tally, slices);
+}
+
+fn run(rng: &mut Rng, tally: &mut Tally, slices: usize) {
+    let mut cluster = Cluster::start(rng.fork(), vec![Disk::new(); [2, 3, 5, 7][rng.usize(..4)]], slices);
     let (honest_steps, one_in) = (rng.usize(..STEPS / 4), 1 << rng.u8(..6));
     let mut previous = Vec::new();
     for step in 0..STEPS {

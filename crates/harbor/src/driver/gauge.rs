@@ -154,13 +154,16 @@ mod tests {
         };
         write("pod/cpu.max", "400000 100000\n");
         write("pod/node/cpu.max", "max 100000\n");
+        write("pod/node/threads/cpu.max", "400000 50000\n");
         let stats = ["usage_usec 5\nuser_usec 1\n", "usage_usec 3000005\nuser_usec 2\n"];
-        assert_eq!(share_used("0::/pod/node\n", "pod/cpu.stat", stats), Some(0.75));
+        assert_eq!(share_used("0::/pod/node/threads\n", "pod/cpu.stat", stats), Some(0.75));
         assert_eq!(share_used("0::/elsewhere\n", "pod/cpu.stat", stats), None);
 
-        write("cpu/cpu.cfs_quota_us", "200000\n");
-        write("cpu/cpu.cfs_period_us", "100000\n");
-        let groups = "3:memory:/pod\n2:cpu,cpuacct:/docker/quay\n";
+        for (group, quota) in [("cpu", "200000\n"), ("cpu/docker", "-1\n"), ("cpu/other", "1000\n")] {
+            write(&format!("{group}/cpu.cfs_quota_us"), quota);
+            write(&format!("{group}/cpu.cfs_period_us"), "100000\n");
+        }
+        let groups = "3:cpuset:/other\n2:cpu,cpuacct:/docker/quay\n";
         assert_eq!(share_used(groups, "cpuacct/cpuacct.usage", ["0\n", "1000000000\n"]), Some(0.5));
     }
 }

@@ -8,7 +8,6 @@ use crate::directory::{Down, Request};
 use crate::io::Io;
 use crate::scheduler::Scheduler;
 use crate::table::Set;
-use crate::views::View;
 use crate::{NodeId, ObjectId, Time};
 use std::time::Duration;
 
@@ -27,10 +26,10 @@ pub(in crate::directory) struct Bypass {
 }
 
 impl Bypass {
-    pub fn new(view: &View) -> Bypass {
+    pub fn new(root: NodeId, slices: usize) -> Bypass {
         Bypass {
-            root: view.root,
-            open: Convoy::new(view.slices.len()),
+            root,
+            open: Convoy::new(slices),
             next_sample: Time(0),
             hot: Set::default(),
             were_hot: Set::default(),
@@ -82,5 +81,73 @@ impl Bypass {
             self.were_hot = std::mem::take(&mut self.hot);
             self.next_forgetting = now + MEMORY;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::{Mode, TxnId};
+    use crate::directory::{Admission, Claim, Level, Ticket};
+    use crate::views::Member;
+    use crate::{Incarnation, Settings};
+
+    const TICKET: Ticket = Ticket { cell: 0, number: 0 };
+
+    struct Site(Bypass, Scheduler, Io);
+
+    impl Site {
+        /// It has just sent a sample.
+        fn new() -> Site {
+            let me = Member { id: NodeId(0), site: 0, rack: 0, address: String::new() };
+            let io = Io::new(Time(0), Settings::new(me.id, vec![me]), Incarnation(1), 0);
+            let mut site = Site(Bypass::new(NodeId(1), 2), Scheduler::new(&io, Level::Site, vec![0]), io);
+            site.pass(Duration::ZERO);
+            site
+        }
+
+        fn pass(&mut self, span: Duration) {
+            self.2.now = self.2.now + span;
+            assert!(self.shows_root(request(self.2.now.0 + 100)), "a sample is due");
+        }
+
+        fn shows_root(&mut self, request: Request) -> bool {
+            self.0.offer(&mut self.2, &mut self.1, Box::new(request)).is_some()
+        }
+    }
+
+    fn request(object: u64) -> Request {
+        Request {
+            ticket: TICKET,
+            member: NodeId(0),
+            claims: vec![Claim { object: ObjectId(object), mode: Mode::Write, hot: false }],
+            priority: 0,
+            age_us: 0,
+            lag_us: 0,
+            pin: None,
+            guarded: None,
+        }
+    }
+
+    #[test]
+    fn the_root_sees_wards_laggards_and_repeats() {
+        let mut site = Site::new();
+        assert!(site.shows_root(Request { guarded: Some(TxnId(1)), ..request(1) }));
+        assert!(site.shows_root(Request { pin: Some(TICKET), ..request(2) }));
+        assert!(site.shows_root(Request { lag_us: 1_000_000, ..request(3) }));
+        assert_eq!([4; 3].map(|object| site.shows_root(request(object))), [false, false, true]);
+    }
+
+    #[test]
+    fn the_root_sees_what_is_on_tour_until_that_is_forgotten() {
+        let mut site = Site::new();
+        let claims = [1, 2, 3].map(|id| Claim { object: ObjectId(id), mode: Mode::Write, hot: true }).into();
+        let admission = Admission { ticket: TICKET, claims, counted_by: None, guarded: false, taker: None };
+        site.0.note(Time(0), &Down::Admit(admission));
+        assert!(site.shows_root(request(1)));
+        site.pass(MEMORY);
+        assert!(site.shows_root(request(2)));
+        site.pass(MEMORY);
+        assert!(!site.shows_root(request(3)));
     }
 }

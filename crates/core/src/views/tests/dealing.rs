@@ -7,6 +7,16 @@ use crate::{Incarnation, NodeId, ViewId};
 use std::collections::BTreeSet;
 
 fn deal_to(members: &[Member], down: &[NodeId], last: Option<&Deal>, cell_size: Option<usize>) -> Deal {
+    deal_sliced(members, down, last, cell_size, 0)
+}
+
+fn deal_sliced(
+    members: &[Member],
+    down: &[NodeId],
+    last: Option<&Deal>,
+    cell_size: Option<usize>,
+    slices: usize,
+) -> Deal {
     let up = members.iter().filter(|member| !down.contains(&member.id));
     let eligible: std::collections::BTreeMap<_, _> = up.map(|member| (member.id, Incarnation(1))).collect();
     let dealt = deal(&Table {
@@ -17,7 +27,7 @@ fn deal_to(members: &[Member], down: &[NodeId], last: Option<&Deal>, cell_size: 
         leader: *eligible.keys().next().unwrap(),
         last,
         cell_size,
-        slices: 0,
+        slices,
         max_k: None,
         rebalance: down.is_empty(),
         forced: false,
@@ -117,5 +127,36 @@ fn after_any_failures_a_warm_node_is_home_and_calm_spreads_the_homes() {
         }
         assert!(!last.lopsided, "seed {seed}");
         assert!(!deal_to(&members, &[], Some(&last), cell_size).improves_on(&last), "seed {seed}");
+    }
+}
+
+/// Each leader deals by its own setting, so that may differ from one view to the next.
+#[test]
+fn after_any_failures_slices_stand_beside_the_root_and_each_vertex_has_cells_of_one_site() {
+    for seed in 0..400 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let most = [4, 12, 120][rng.usize(..3)];
+        let members = members(rng.usize(1..most), rng.usize(1..5), rng.usize(1..5));
+        let cell_size = rng.bool().then(|| rng.usize(1..=members.len()));
+        let site_of = |node: NodeId| members[usize::from(node.0)].site;
+        let mut last = None;
+        for _ in 0..8 {
+            let (count, wanted) = (rng.usize(..members.len()), [0, 1, 2, 3, 7, 255][rng.usize(..6)]);
+            let down = rng.choose_multiple(members.iter().map(|member| member.id), count);
+            let dealt = deal_sliced(&members, &down, last.as_ref(), cell_size, wanted);
+
+            let is_near = |node: &NodeId| site_of(*node) == site_of(dealt.root);
+            let near = members.iter().filter(|member| is_near(&member.id) && !down.contains(&member.id));
+            assert_eq!(dealt.slices.len(), wanted.min(near.count()), "seed {seed}");
+            assert!(dealt.slices.iter().all(|node| is_near(node) && dealt.holders.contains_key(node)));
+
+            let below = Vec::from_iter(dealt.cells.chunk_by(|a, b| a.vertex == b.vertex));
+            assert!(below.iter().map(|cells| cells[0].vertex).eq(0..dealt.sites.len()), "seed {seed}");
+            assert!(dealt.sites.len() >= wanted.min(dealt.cells.len()), "seed {seed}");
+            for cell in &dealt.cells {
+                assert_eq!(site_of(dealt.sites[cell.vertex]), site_of(cell.hub), "seed {seed}");
+            }
+            last = Some(dealt);
+        }
     }
 }
