@@ -125,6 +125,16 @@ fn a_hub_that_reaches_only_the_leader_refuses_in_time_and_the_roles_stay_spread(
 }
 
 #[test]
+fn a_plain_member_that_a_sounding_finds_parted_from_its_hub_gets_another() {
+    let mut story = paused_port();
+    expect_all_serve(&mut story, 1, ONE_PAUSE);
+    let member = bystander(&story);
+    let hub = story.hub_of(member);
+    story.partition(&[member], &[hub]);
+    expect_all_serve(&mut story, 1, ms(5000));
+}
+
+#[test]
 fn a_view_that_never_opens_does_not_make_a_cut_off_node_hold_its_clients_longer() {
     let mut story = port(24);
     let (leader, view) = (story.leader().unwrap(), story.view());
@@ -165,6 +175,12 @@ fn paused_port() -> Story {
     story
 }
 
+/// A plain member of the third cell.
+fn bystander(story: &Story) -> NodeId {
+    let view = story.view();
+    story.plain_members().into_iter().find(|&id| view.cell_of(id) == Some(2)).unwrap()
+}
+
 #[track_caller]
 fn expect_refusal_on_time(story: &mut Story, ticket: Ticket, cut_at: Time) {
     let ended = story.wait_for(ticket);
@@ -175,7 +191,7 @@ fn expect_refusal_on_time(story: &mut Story, ticket: Ticket, cut_at: Time) {
 #[test]
 fn a_node_that_is_cut_off_just_as_a_view_is_dealt_around_others_dead_links_counts_from_its_own_cut() {
     let mut story = paused_port();
-    let (member, first) = (*story.plain_members().last().unwrap(), story.view().id);
+    let (member, first) = (bystander(&story), story.view().id);
     let ticket = story.submit(member, txn().add("berth", 1));
     story
         .run_until("it enters the next view", |story| story.node(member).unwrap().view().unwrap().id > first);
@@ -204,7 +220,7 @@ fn a_late_word_from_the_leader_takes_back_no_time_that_a_node_has_earned() {
 #[test]
 fn a_node_that_is_cut_off_with_its_hub_and_the_leader_refuses_on_time_by_the_cut_and_by_the_leaders_end() {
     let mut story = paused_port();
-    let (leader, member) = (story.leader().unwrap(), *story.plain_members().last().unwrap());
+    let (leader, member) = (story.leader().unwrap(), bystander(&story));
     let (ticket, hub) = (story.submit(member, txn().add("berth", 1)), story.hub_of(member));
     story.run_for(ms(2000));
     story.isolate(&[leader, hub, member]);
@@ -298,10 +314,12 @@ fn the_lead_goes_straight_to_the_one_node_that_reaches_the_absentees() {
         let (between, far) = (others[place], &others[9..]);
         let near = all_but(&story, &[far, &[between]].concat());
         story.partition(&near, far);
-        let Toll { refusers, .. } = toll(&mut story);
+        let Toll { refusers, longest_wait, .. } = toll(&mut story);
         let handovers = story.reached("views: handed over the leadership");
         assert!(refusers.is_empty() && handovers == 1, "{handovers} handovers; {refusers:?} refused");
         assert_eq!(story.leader(), Some(between));
+        // The view may open at once under the heir, with some still parted from their hubs.
+        assert!(longest_wait < ms(4500), "a wait of {longest_wait:?}");
     }
 }
 

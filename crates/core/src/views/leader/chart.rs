@@ -35,6 +35,8 @@ pub(super) struct Chart {
     reaches: BTreeMap<NodeId, Reach>,
     /// Since when the leader has known that the view's recovery waits for absentees.
     pub absentees_since: Option<Time>,
+    /// Whether the last sounding called for another view than the current.
+    pub has_strays: bool,
 }
 
 struct Sounding {
@@ -70,9 +72,18 @@ impl Chart {
         self.trouble.as_ref().is_none_or(|trouble| trouble.fit.contains(&node))
     }
 
-    /// Stronger than not being allowed: it was sampled, and has dead links.
-    pub fn is_unfit(&self, node: NodeId) -> bool {
-        self.trouble.as_ref().is_some_and(|trouble| trouble.unfit.contains(&node))
+    /// Whether the view leaves out members that another would serve. A recovery that waits is suspect if any role
+    /// holder has dead links; a view that has opened, only if a member cannot reach its hub.
+    fn finds_strays(&self, me: NodeId, state: &State) -> bool {
+        let (Some(trouble), Some(deal)) = (&self.trouble, state.deal()) else { return false };
+        let is_unfit = |holder: NodeId| holder != me && trouble.unfit.contains(&holder);
+        if !state.is_live() {
+            return self.shows_absentees() && deal.holders.keys().copied().any(is_unfit);
+        }
+        deal.cells.iter().filter(|cell| is_unfit(cell.hub)).any(|cell| {
+            let mut kept = cell.members.iter().filter(|member| !trouble.given_up.contains(member));
+            kept.any(|&member| are_parted(&self.reaches, member, cell.hub))
+        })
     }
 
     /// Those who were found to be cut off, and with each such hub the members that were not sampled.
@@ -156,6 +167,7 @@ impl Chart {
             self.trouble =
                 Trouble::find(&sounding.reaches, may_give_up(state, watch, sounding.reaches.len()));
             (self.sounded, self.reaches) = (Some(sounding.began), sounding.reaches);
+            self.has_strays = self.finds_strays(cx.io.me, state);
             if !self.is_clear() {
                 cx.io.reached("views: a sounding found dead links");
             }
@@ -174,6 +186,12 @@ impl Chart {
         }
         false
     }
+}
+
+/// A link is dead if *both* ends say so: a node that was merely busy is missed, but misses nobody.
+fn are_parted(reaches: &BTreeMap<NodeId, Reach>, a: NodeId, b: NodeId) -> bool {
+    let misses = |a: NodeId, b: NodeId| reaches.get(&a).is_some_and(|reach| reach.unheard.contains(&b));
+    misses(a, b) && misses(b, a)
 }
 
 fn spread_over(nodes: Vec<NodeId>) -> impl Iterator<Item = NodeId> {
@@ -202,13 +220,11 @@ impl Sounding {
 }
 
 impl Trouble {
-    /// A link is dead if *both* ends say so: a node that was merely busy is missed, but misses nobody.
-    ///
     /// One node that reaches hardly anybody would leave no other fit. So those that miss over two thirds are given
     /// up as cut off, if they are few enough.
     fn find(reaches: &BTreeMap<NodeId, Reach>, may_give_up: usize) -> Option<Trouble> {
-        let misses = |a: NodeId, b: NodeId| reaches.get(&a).is_some_and(|reach| reach.unheard.contains(&b));
-        let parted_from = |a: NodeId| reaches[&a].unheard.iter().copied().filter(move |&b| misses(b, a));
+        let parted_from =
+            |a: NodeId| reaches[&a].unheard.iter().copied().filter(move |&b| are_parted(reaches, a, b));
         let nodes = || reaches.keys().copied();
         nodes().flat_map(parted_from).next()?;
         let mut given_up: Nodes =

@@ -50,7 +50,7 @@ impl Dealing {
             (self.view, self.entered, self.live_since) = (view, now, None);
             (self.survey, self.improvable_since) = (None, None);
             self.complaints.clear();
-            self.chart.absentees_since = None;
+            (self.chart.absentees_since, self.chart.has_strays) = (None, false);
         }
         if state.is_live() && self.live_since.is_none() {
             (self.live_since, self.chart.absentees_since) = (Some(now), None);
@@ -173,14 +173,13 @@ impl Dealing {
             Complaint::Stalled => had_its_chance,
             Complaint::Absentees => false,
         };
-        let is_parted = |&holder: &NodeId| holder != cx.io.me && self.chart.is_unfit(holder);
         if holders(state, watch).any(lost) {
             Some(Reason::HolderLost)
         } else if deal.k > 1 && up < deal.k + (members.len() - 1) / 2 {
             Some(Reason::TooFewForK)
         } else if state.forced && !deal.forced {
             Some(Reason::Forced)
-        } else if self.chart.shows_absentees() && deal.holders.keys().any(is_parted) {
+        } else if self.chart.has_strays {
             Some(Reason::DeadLinks)
         } else if self.complaints.values().flatten().any(ends_view) {
             Some(Reason::Complaints)
