@@ -232,6 +232,16 @@ fn a_node_that_is_cut_off_with_its_hub_and_the_leader_refuses_on_time_by_the_cut
 }
 
 #[test]
+fn a_leader_that_knows_of_dead_links_does_not_linger_once_it_has_lost_its_majority() {
+    let mut story = paused_port();
+    let (leader, first) = (story.leader().unwrap(), story.view().id);
+    story.submit(leader, txn().add("berth", 1));
+    story.run_until("a view is dealt around the link", |story| story.view().id > first);
+    story.isolate(&[leader]);
+    assert!(story.happens_within(ms(1000), |story| !story.node(leader).unwrap().is_leader()));
+}
+
+#[test]
 fn a_sounding_that_outlasts_its_survey_is_not_taken_twice() {
     let mut story = port(9);
     let leader = story.leader().unwrap();

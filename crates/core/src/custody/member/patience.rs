@@ -71,8 +71,10 @@ impl Patience {
     }
 
     /// Only words in the first half of the limit earn time, and late ones take none back. A node that stays in touch
-    /// gets none: the cluster is at fault. The cap is the longest wait that is promised.
+    /// gets none: the cluster is at fault. A leader learns a little late that it has lost its majority, hence
+    /// the thirty-second. The cap is the longest wait that is promised.
     fn end(&self, limit: Duration) -> Duration {
-        if self.was_lost { limit + self.in_touch.min(limit * 7 / 16) } else { limit }
+        let earned = (self.in_touch + limit * 31 / 32).clamp(limit, limit * 23 / 16);
+        if self.was_lost { earned } else { limit }
     }
 }

@@ -148,7 +148,9 @@ impl Leader {
         }
         self.watch.backed = self.hears_majority(cx, group, cx.pace.grace);
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
-        let has_majority = self.watch.backed || self.hears_majority(cx, group, 2 * patience);
+        // Where links are known to be dead, silence is more likely another cut than a backlog.
+        let lingers = 2 * if self.dealing.chart.is_clear() { patience } else { cx.pace.patience };
+        let has_majority = self.watch.backed || self.hears_majority(cx, group, lingers);
         if !has_majority || store.busy_for(cx.now) > cx.pace.calm {
             cx.io.reached("views: a leader gave up");
             group.step_down();
