@@ -24,6 +24,7 @@ again, across the same cut. Each of those views also told a cut-off node that it
 - It begins only once every holder is known to be alive. A killed hub draws complaints too, and its replacement must not wait.
 - One node that reaches only the leader would leave nobody else fit. So a few nodes that miss over two thirds of the sample are *given up*: they are cut off, and say so.
 - While links are dead, the sounding is repeated every 4 s. So a view improves when the network has, and not before.
+- One that finds a member parted from its hub ends the view. While a recovery waits for absentees, a sounding also [names the best leader](simulator.md#bug-21-leaders-that-kept-giving-way).
 - The old guessing remains, shortened, for faults that calls do not show, such as a link that passes small packets only (`retreat.rs`).
 
 ## Measured
@@ -66,5 +67,5 @@ that had paused twice, the one pause of two halves took up to 7.5 s in the simul
 - **The one pause is 3.3 s,** of which 2.8 go to noticing, unless detours carry the link until TCP breaks it. A sounding at the first doubt could save about a second,
   but would open thousands of connections whenever data queues. Not built.
 - If only the leader reaches everybody, it holds every role and all the data. That serves, but at one hub's speed, and a large cluster's data may not fit.
-- A plain member that cannot reach its hub ends no view, and stays cut off.
+- A plain member that cannot reach its hub prompts no sounding, and stays cut off until one is taken.
 - If the only node between two halves restarts, there is no majority until a cold start, and that needs [the convener to reach everybody](views.md#limits).

@@ -151,7 +151,7 @@ agreed, and found that the same 4,000 seeds draw 23,475 faults, against 23,545 b
 The one before the last was at ea3071f, with hails, soundings, the hubs' window and tellers: seeds 31,000,000 to 31,192,000. All 192,000 pass. At c4f2955, so do 10,000 more from 40,000,000.
 
 **The last campaign,** at c7d9c8b: 163,800 ordinary seeds from 40,000,000 pass. One more batch of 4,200, from 40,155,400, met our time limit and has no verdict.
-Skewed seeds at that commit did not all pass: see "Still open" below.
+Skewed seeds at that commit did not all pass: see bugs 21 and 22 below.
 
 ## Long partial partitions
 An ordinary run seldom has two cuts at once that outlast a node's patience. `harbor sim --long-partitions` draws little else: 5 to 60 nodes, a majority that always stays, and
@@ -176,40 +176,66 @@ the leader's heartbeats say whether a majority still answers them. It counts fro
 |---|---|---|
 | The last commit, as before | Too soon | On time |
 | The last heartbeat | On time, unless it lost only its hub | Late by as long as the old leader lingers, 0.8 to 4 s |
-| **The last word from both hub and majority, in the first 4 s of a pause** | On time | On time. A view that is dealt around dead links voids the word of a hub that is still heard |
+| **The last word from both hub and majority, in the first 4 s of a pause** | On time | On time. To be given up for dead links voids the word of a hub that is still heard |
 
 Only the first and the last were built. The price is that the oldest transaction of such a node may wait 11.5 s.
 
 **Bug 20: a leader that kept the cluster down.** Seven nodes of 18 had lost their disks, and the leader could not reach three others. The seven kept it in office, but cannot vouch for a recovery,
-which so waited for the three until the cut healed. Ten nodes were whole and reached each other. Now the root tells the leader when it has waited 0.8 s for absentees, and a leader that misses anybody gives way,
-at most once in 16 s. It does not deal another view, since each would renew every member's patience, and a cluster that really lacks those nodes would never refuse. Our first story for this passed without the fix.
-The second showed a pause of 6 s, since we then waited 2 s, and the absentees had the old leader for their hub. It is now under 5.
+which so waited for the three until the cut healed. Ten nodes were whole and reached each other. Now the root tells the leader when it has waited 0.8 s for absentees, and a leader that missed anybody gave way,
+at most once in 16 s, until bug 21. It does not simply deal another view, since each would renew every member's patience, and a cluster that really lacks those nodes would never refuse. Our first story for this passed without the fix.
+The second showed a pause of 6 s, since we then waited 2 s, and the absentees had the old leader for their hub.
 
 **The harness miscounted.** It began a node's time cut off afresh whenever nobody led, so a node that had heard no leader for 8 s was blamed for refusing, as it must. Our first mend covered just that, and four seeds
 in 24,000 showed two more ways: the hub or leader was behind a *one-way* cut, or the node had both for under 20 ms. Now a spell lasts until the node has had both for a quarter of a second. It still takes
 7 s to earn an excuse, and partial partitions must account for half of them, so that a slow election excuses nobody. On the unfixed code the new check still fails all five seeds of bug 19.
 
-**Left as it is.** A view that is dealt for a death takes no sounding, and may give a plain member a hub that it cannot reach. That member then stays cut off.
+At c7d9c8b, 4 of 20,000 fresh skewed seeds from 40,168,000 failed, and we met a fifth while tracing them. They were bugs 21 and 22. Each has stories in `tests/partial_partitions.rs` that fail on that code.
 
-**Still open.** At c7d9c8b, 4 of 20,000 fresh skewed seeds from 40,168,000 failed, and we met a fifth, 40171080, while tracing them. Each is a refusal that the harness does not excuse. None is a wrong answer.
+### Bug 21: leaders that kept giving way
+In seed 40173250 all seven nodes refused, although a majority could have served. Under three overlapping cuts the leader kept a bare majority, of which one was not whole. It gave way, as bug 20 had taught it.
+Its heir could have dealt a working view. But it inherited the complaint about absentees, missed one other node, and so gave way too, within 80 ms. This went round three times.
 
-| Seed, node | It had lacked its hub or a leader for | The rest of the cluster | Why it refused |
+The fault was that a leader *guessed*, twice: that it was to blame, and who would do better. Now it measures. While a recovery waits for absentees, the leader takes a
+[sounding](partial-partitions.md) in which they are called too, and each reply says whether its sender is whole. If another node reaches more whole members, the lead goes to the best such node. Otherwise it
+stays, and deals again if a role holder has dead links. One handover is enough: the leader reaches a majority, so if some majority is whole and connected, it reaches one of those. That argument
+holds under 64 nodes, where all are called. Above that it is a sample, and we have no such proof.
+
+| Option | 21 nodes, of which one can open a view; each of nine in turn | If none can |
+|---|---|---|
+| Give way to the next in line, at most once in 16 s (bug 20's fix) | All refuse in seven of the nine | 5 handovers in 20 s |
+| The same, but sound and deal again first | Not run. It mended 40173250 and broke 40173832, where the extra view put off the leader who could help | |
+| Stay, if the leader can open a view itself | Not built. It would save an election, and repeat the ledger's rule for a quorum in `views` | |
+| **Hand over to the best placed, by name** | One handover. Nobody refuses, and the longest wait is 2.3 to 3.5 s | No handover |
+
+The story of bug 20 now pauses for 3.8 s, not 6.2. A plain death takes no sounding, as before: `role-fails.toml` at 100 simulated nodes gives the same report, figure for figure.
+
+Our first version left waits of 7.6 s in that story. The view opened as soon as the heir led, with many still parted from their hubs, and the sounding that showed this was ignored. Now any sounding that
+finds a member parted from its hub ends the view, unless the member is given up.
+
+### Bug 22: three more ways to give up early
+These nodes really were cut off, and refused 8 s after their oldest transaction began, but only 6.1 to 6.8 s after the cut.
+
+| Seeds | Cause | Fix | The story refuses after, s |
 |---|---|---|---|
-| 40173250, 6 | Only the moments of some elections | **Committed nothing from 0.54 s on, and all seven nodes refused** | Bug 21, below |
-| 40181229, 38 | 6.3 s | Committed in the new view | It was cut off 1.7 s into a pause, just as a view was dealt around dead links. That voided its old hub's word, so it counted from the start of the pause |
-| 40185226, 4 | 6.8 s | The same | The same, 1.2 s into a pause. It had been its own hub |
-| 40171080, 7 | 6.1 s | Committed under a new leader | Probably the same. We traced it less far |
-| 40190809, 5 | 6.5 s | Committed in the new view | It lost the leader 1.5 s into a pause. When it heard it again, 5.6 s in, it was given a hub that it could not reach. By our reading of `Patience::end`, so late a word takes back the time that earlier ones had earned |
+| 40181229, 40185226 | *Any* view dealt around dead links voided the word of every node's old hub | The leader tells those whom it gives up, and only they do that | 4.9, now 7.5 |
+| 40190809 | A word from the leader late in a pause took back the time that earlier ones had earned | Earned time stands | 6.0, now 7.8 |
+| 40171080, which then still failed on another node; 50070898 | The node still heard a leader that had lost its majority, and lingered for a second or more | A leader that knows of dead links lingers 0.8 s, whatever its backoff. A node waits 7.75 s from the last word, not 7.5 | 6.9 from the leader's end, now 7.1 |
 
-The last four nodes really were cut off, and refused 8 s after their oldest transaction began, but sooner after the cut than the harness's 7 s. [Promise 4](../docs/promises.md) names that
-exception for a view dealt around dead links. It does not quite name the case of 40190809. We left the harness as it is, so these seeds still fail.
+Our wrong guess on the last was to wait the full 8 s. Every seed passed, but a node that was cut off together with its hub and the leader then refused after 8.3 s. We had missed that because the story
+had picked the leader for its plain member.
 
-**Bug 21 is not fixed, and breaks promise 4:** a node that reached its hub and the leader answered `TRYAGAIN` and `UNKNOWN`. Under three overlapping cuts, the leader kept a bare majority, of which one was not whole, and
-held every role. It gave way, as bug 20 taught it. Node 6 was elected, which reached all but one node and could have dealt a working view. But it inherited the complaint about absentees, missed that one
-node, and so gave way too, within 80 ms. The old leader came back, and this happened three times. A story of seven nodes shows the same at the default timing.
+| Code | Skewed seeds | Failed | Ordinary seeds, all passed |
+|---|---|---|---|
+| The first version, waiting the full 8 s | 40,168,000..40,192,000, and 84,000 from 50,000,000 | 50062700, 50070898 | 20,000 from 51,000,000 |
+| The last | 40,168,000..40,176,000, and 8,000 from 50,100,000 | None | 8,000 from 51,100,000 |
 
-We tried a fix: on that complaint a leader takes a sounding, and deals again if a role holder has dead links. We built it for any view, and then for inherited views only. Both mend the seed and the story. But in
-40,170,000..40,174,000 both fail 40173832, which passes without them: there the extra view does not open either, and puts off the leader who can help. So we kept neither, but for [a patch](../experiments/heirs).
+### Still open
+- **Seed 50062700 fails,** before these fixes and after. Its node refused 8.05 s after a one-way cut had parted it from the leader, as promised. But the harness starts a spell only once a *partial* partition exists, which was 1.2 s
+  later. We take that for the harness's miscount.
+- **A leader that knows of no dead link may still linger** for up to 4 s, after many view changes. Those who hear it count from when it lost its majority, and the harness from its end. They cannot wait longer without
+  making a true minority refuse late. No seed has shown this yet.
+- **A plain member that cannot reach its hub stays cut off,** unless a sounding is taken for some other reason. A view that is dealt for a death may give it such a hub. We did not let the member ask for a
+  sounding: one bad link would then pause everybody, could move most roles, and while it lasted would stop the replacing of slow holders.
 
 ## A bug that it missed
 

@@ -35,7 +35,7 @@ pub(super) struct Chart {
     reaches: BTreeMap<NodeId, Reach>,
     /// Since when the leader has known that the view's recovery waits for absentees.
     pub absentees_since: Option<Time>,
-    /// Whether the last sounding called for another view than the current.
+    /// Whether the last sounding found members that the current view leaves out, and another would serve.
     pub has_strays: bool,
 }
 
@@ -72,8 +72,8 @@ impl Chart {
         self.trouble.as_ref().is_none_or(|trouble| trouble.fit.contains(&node))
     }
 
-    /// Whether the view leaves out members that another would serve. A recovery that waits is suspect if any role
-    /// holder has dead links; a view that has opened, only if a member cannot reach its hub.
+    /// A recovery that waits is suspect if any role holder has dead links; a view that has opened, only if a member
+    /// cannot reach its hub.
     fn finds_strays(&self, me: NodeId, state: &State) -> bool {
         let (Some(trouble), Some(deal)) = (&self.trouble, state.deal()) else { return false };
         let is_unfit = |holder: NodeId| holder != me && trouble.unfit.contains(&holder);
