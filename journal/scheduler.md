@@ -130,6 +130,19 @@ stood still does not count: our first rule refused requests after a one-second s
 | one-berth at a third of its rate, `sweep` | 69 / 91 | storms take 297–333 ms |
 | The same, `fifo` | 71 / 409 | storms take 623–749 ms |
 
+## On workloads that we did not choose
+Every rule above was fitted to a few files. So we drew 100 others at random, and simulated each: 24 to 150 nodes, one to five sites, and up to three streams with skew, drift, affinity,
+readers, long bodies and discovery ([data](../results/unseen.csv)). We changed nothing afterwards.
+
+| By the worst stream's p99 | Workloads |
+|---|--:|
+| The sweep and `fifo` are within a tenth of each other, or both refuse | 73 |
+| The sweep is better | 26 |
+| `fifo` is better, at 9 ms against 10 | 1 |
+| `fifo` refuses some; the sweep does | 14; 2 |
+
+The sweep refused or waited for seconds in four. Three have bodies that [discover hot keys](discovery.md#hot-keys), and in one of those they waited 25 s. The fourth writes 8 to 16 objects at a time, mostly of 200, across 30 ms.
+
 ## What is missed
 
 - **A short lap on real machines.** It takes 30 ms or more, even with [leaps](leaps.md): see [slow tours](slow-tours.md#what-was-left). More tours are no cure. In the model, with
