@@ -319,6 +319,6 @@ So only the runs with short deadlines say much about recanting.
    Run again unchanged by the author of the fix, the four that failed had waits of 5.2 to 6.8 s. The fault is now the episode `crawl`, which no default plan has, so that old seeds keep theirs:
    `scripts/audit.sh --nodes 15 --clients 600 --chasers 8 --episodes crawl,crawl,crawl,crawl,crawl`. With seed 557094 that fails the code from before the fix.
 2. **Hot keys that are offered too much cost cold transactions too.** The first `bench` load was more than its three keys could do. With no fault at all, 5% of the transactions on *other* keys were refused, as members narrowed their intake.
-   With the faults it was 11 and 12%, and 9% on the code of the fourth audit. Hot transactions waited up to 24 s, and beside the discovering bodies up to 41 s. The promises allow all that.
+   With the faults it was 11 and 12%, and 9% on the code of the fourth audit. Hot transactions waited up to 24 s, and beside the discovering bodies up to 41 s. The promises allow all that. We [built a cure, and did not keep it](overload.md#sparing-cold-transactions).
 
-Not covered this time: more than one host; one-way cuts; power loss, and so whether the paced removal of segments is safe under it; TLS; backups; and leaps that are recanted often, as seen through the Redis protocol. The runs of these two findings were not repeated on the last code.
+Not covered this time: more than one host; one-way cuts; power loss, and so whether the paced removal of segments is safe under it; TLS; backups; and leaps that are recanted often, as seen through the Redis protocol.

@@ -86,3 +86,20 @@ This took three tries:
    parks most transactions, the few that want nothing hot are as quick as ever.
 3. **A member's queue is long, and has grown in six half seconds in a row, while it commits.** It then keeps open only what it
    commits in 0.4 s. With three half seconds, the start of a run on a busy machine set it off.
+
+## Sparing cold transactions
+**Built, and not kept.** A member that narrows its intake refuses everybody, even if its whole queue waits for three hot keys ([the audit](audit.md#the-fifth-audit) found that).
+So we had it note the objects that an eighth of its queue wants, and leave their crowd out of the count for a newcomer that declares none of them ([the patch](../experiments/crowds/)).
+
+The share that was refused, in pairs of runs, one straight after the other. The machine had other work at a lower priority.
+
+| | As it is | With crowds |
+|---|---|---|
+| Three hot keys on 120 nodes: the cold stream | 0.8% | None |
+| The same, at 0.8 times the rates | 7.8% | None |
+| Its hot stream | 7.9% | 10.8% |
+| `shift-peak`, shortened, at its own rate | None | None |
+| The same at 255,000 a second, three pairs | 6, 0.1 and 16% | 10, 5 and 32% |
+
+It does what it was built for. But where the machine itself is full, it refused more in all three pairs, whichever ran first. We suppose that refusing cold work frees the processors that the tour needs to catch up, and
+a member cannot tell the two cases apart. The pairs differ more from each other than within themselves, so this is a caution and no proof.
