@@ -1,8 +1,8 @@
 //! Batching more as the machine fills up.
 //!
 //! Most of what a crowded machine does is waking processes, so longer paces make it able to do more, and shorter
-//! ones make it quicker while it can keep up. All nodes on a machine read the same gauge, and so agree on the paces
-//! without a word. `journal/pacing.md` has the measurements.
+//! ones make it quicker while it can keep up. Nodes that share their cores read the same gauge, and so agree on the
+//! paces without a word. `journal/pacing.md` has the measurements.
 
 use super::gauge::Gauge;
 use harbor_core::Time;
