@@ -227,7 +227,7 @@ had picked the leader for its plain member.
 | Code | Skewed seeds | Failed | Ordinary seeds, all passed |
 |---|---|---|---|
 | The first version, waiting the full 8 s | 40,168,000..40,192,000, and 84,000 from 50,000,000 | 50062700, 50070898 | 20,000 from 51,000,000 |
-| The last | 40,168,000..40,176,000, and 8,000 from 50,100,000 | None | 8,000 from 51,100,000 |
+| The last | 40,168,000..40,182,000, and 14,000 from 50,100,000 | None. Run singly, the seeds named above pass too, but for 50062700 | 14,000 from 51,100,000 |
 
 ### Still open
 - **Seed 50062700 fails,** before these fixes and after. Its node refused 8.05 s after a one-way cut had parted it from the leader, as promised. But the harness starts a spell only once a *partial* partition exists, which was 1.2 s
