@@ -322,3 +322,55 @@ So only the runs with short deadlines say much about recanting.
    With the faults it was 11 and 12%, and 9% on the code of the fourth audit. Hot transactions waited up to 24 s, and beside the discovering bodies up to 41 s. The promises allow all that. We [built a cure, and did not keep it](overload.md#sparing-cold-transactions).
 
 Not covered this time: more than one host; one-way cuts; power loss, and so whether the paced removal of segments is safe under it; TLS; backups; and leaps that are recanted often, as seen through the Redis protocol.
+
+## The sixth audit
+One who wrote none of the code ran it on `56bebfa`, after the fix for a very slow minority, the new hand-over of the lead, and slices. **No run had a wrong answer,** and each but the control
+passed its checks. But the fifth promise, as we first set it, is not kept between distant sites. The audit stopped at that finding. No run was repeated.
+
+**On one machine,** a 32-core Xeon, with up to eight clusters side by side. No node that was spared said `UNKNOWN`.
+
+| Run | Seed | Longest wait |
+|---|---|---|
+| The fifth audit's slow minority, with its script unchanged: 9 nodes, with 8 chasers and with none | 531994 | 6.1 s; 5.8 s |
+| The same on 15 nodes; and with all round trips at 600 ms | 665075 | 6.4 s; 5.4 s; 5.8 s |
+| The same on 15 nodes, with 7 s of calm after each of eight episodes. In four, a hub is killed as well | 912508 | 6.7 s |
+| The default plan on 3, 5, 9, 24 and 60 nodes; 8 chasers on 9 and 24 | 800034 | 8.2 s |
+| The default plan on 12 nodes, with 3 slices and 4 chasers. Only some 1,700 requests went in convoys | 572986 | 8.6 s |
+
+The slow minorities were refused 34,600 times, some 4,500 of them when already in line or parked, and nothing that was refused was applied. In the run with calms, no spared node
+refused anything, and the last refusal came at most 0.41 s after a healing.
+
+**Between hosts:** three 1-core EPYC virtual machines, and a fourth for `harbor-audit remote`. Each had three nodes, with TLS, and `O_DIRECT` refused. A throwaway client wrote values of 64 KiB in waves,
+deleted 49 in 50, and at the end checked every one. A preloaded library logged each removal of a segment, and could freeze a node straight after one, before it synced the directory.
+
+| Faults | Acknowledged | Verdict |
+|---|--:|---|
+| None, to time the waves | 10,907 | All kept |
+| All lose power five times while segments are being removed: thrice with nodes frozen, and twice with 4 disks then wiped. One machine does thrice, but only once amid its removals | 45,823 | All kept |
+| Rounds paced at 0.3 ms, so that removals follow a trim closely, and 2 slices. All lose power thrice, with 7 to 9 nodes frozen; twice, 4 disks are then wiped | 31,542 | All kept |
+| *The control: syncs do nothing,* and all lose power | 3,855 | Caught: 439 appends lost |
+| Nine faults of about 15 s: cuts between two of the three machines, one-way cuts, a clean cut, 2% loss with two of those, and a machine slowed by 400 ms. 41,800 packets detoured | 49,971 | All kept. Longest wait 8.7 s; commits paused for 3.3 s at most |
+| `harbor bench`, seed 593936: 12 nodes without TLS, 2 slices and 0.5% loss. 15 faults, of which 8 struck a slice. 248,000 requests convoyed | 357,634 checked | Verified; 2 retries at most; longest wait 10.1 s |
+
+After a power cut, clients sat on silent connections until they gave up, at 22 s. Nothing else waited over 12 s in the first such run; we did not look in the second.
+
+1. **With no fault at all, a small cluster across distant sites refuses work that it could do.** A hub takes any member whose round trip is over 100 ms for a slow one, whatever `widest_rtt_ms` says, and at
+   such distances an ordinary wait counts as a jam. [The published promise](../docs/promises.md) allows that. The one that we set out with lets only an overloaded node refuse, and only before it accepts. Distance
+   is no failure, so it never stops. Neither the audit nor random runs can notice, since both excuse any refusal for overload. These are 30 s of `harbor-audit remote`, after `cluster up --rtt-ms 0.2,0.5,150`:
+
+   | Nodes, sites, clients | Acknowledged | Refused |
+   |---|--:|--:|
+   | 3, 3, 6 | 1,474 | **64** |
+   | 3, 3, 32 | 3,022 | **610** |
+   | The same on `5609918` | 2,713 | **628** |
+   | 5, 5, 32 | 2,810 | **788** |
+   | 3, 3, 32, with `turn_deadline_ms = 600`; with `cell_size = 1` | 2,311; 2,199 | 0; 0 |
+   | 9, 3, 32, where each site has its own hubs | 2,396 | 0 |
+
+   Where slowness *is* a passing fault, the promise holds: the refusals end with it.
+
+**Changed tests,** read from `7b497a5` to `56bebfa`. No existing fault test's limit, timing, workload or seed changed, and neither did the simulator's judge. One story of a split vote gained a message's new field. Random runs and the
+fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves the default plan before the shuffle, so old seeds keep their episodes. The new planted bug is hunted in a test of its own.
+
+Not covered this time: the new hand-over to a node that reaches the absentees, on real processes; slices on more than 12 nodes or above 5,200 a second; the episode `crawl` itself; more than 60 nodes;
+removals under power loss on the `O_DIRECT` path; and backups.
