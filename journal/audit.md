@@ -350,7 +350,7 @@ deleted 49 in 50, and at the end checked every one. A preloaded library logged e
 | Rounds paced at 0.3 ms, so that removals follow a trim closely, and 2 slices. All lose power thrice, with 7 to 9 nodes frozen; twice, 4 disks are then wiped | 31,542 | All kept |
 | *The control: syncs do nothing,* and all lose power | 3,855 | Caught: 439 appends lost |
 | Nine faults of about 15 s: cuts between two of the three machines, one-way cuts, a clean cut, 2% loss with two of those, and a machine slowed by 400 ms. 41,800 packets detoured | 49,971 | All kept. Longest wait 8.7 s; commits paused for 3.3 s at most |
-| `harbor bench`, seed 593936: 12 nodes without TLS, 2 slices and 0.5% loss. 15 faults, of which 8 struck a slice. 248,000 requests convoyed | 357,634 checked | Verified; 2 retries at most; longest wait 10.1 s |
+| `harbor bench`, seed 593936: 12 nodes without TLS, 2 slices and 0.5% loss. 15 faults, of which 9 struck a slice. 248,000 requests convoyed | 357,634 checked | Verified; 2 retries at most; longest wait 10.1 s |
 
 After a power cut, clients sat on silent connections until they gave up, at 22 s. Nothing else waited over 12 s in the first such run; we did not look in the second.
 
