@@ -354,7 +354,7 @@ deleted 49 in 50, and at the end checked every one. A preloaded library logged e
 
 After a power cut, clients sat on silent connections until they gave up, at 22 s. Nothing else waited over 12 s in the first such run; we did not look in the second.
 
-1. **With no fault at all, a small cluster across distant sites refuses work that it could do.** A hub takes any member whose round trip is over 100 ms for a slow one, whatever `widest_rtt_ms` says, and at
+1. **With no fault at all, a small cluster across distant sites refuses work that it could do. [Since fixed](slow-nodes.md#a-minority-that-turns-very-slow-at-once).** A hub takes any member whose round trip is over 100 ms for a slow one, whatever `widest_rtt_ms` says, and at
    such distances an ordinary wait counts as a jam. [The published promise](../docs/promises.md) allows that. The one that we set out with lets only an overloaded node refuse, and only before it accepts. Distance
    is no failure, so it never stops. Neither the audit nor random runs can notice, since both excuse any refusal for overload. These are 30 s of `harbor-audit remote`, after `cluster up --rtt-ms 0.2,0.5,150`:
 

@@ -1,7 +1,7 @@
 # Slices: splitting the root
 
 **Decision.** With `slices = N`, N nodes hold the root's arrows, and the root orders whole *convoys* of requests without reading them. Where the directory's nodes are the limit,
-six slices nearly double what a cluster commits. It is **off by default**: the main job does not need it, and we have **not run it on more than one machine**.
+six slices nearly double what a cluster commits. It is **off by default**: the main job does not need it, and we have **not timed it on more than one machine**. [The audit](audit.md#the-sixth-audit) ran it under faults on three.
 
 All runs: 600 nodes on a 32-core Xeon virtual machine, 1 million objects, fixed paces, verified, with other work beside them ([data](../results/slices.csv)).
 
@@ -45,6 +45,9 @@ With whole cores, at 150,000 a second, the price is within the noise:
 |---|--:|--:|--:|--:|--:|
 | `shift-change` | 98, 106 | 99, 92 | 0.34, 0.27 | 0.18, 0.16 | +0%, +4% |
 | `shift-peak` | 112, 107 | 106, 118 | 0.38, 0.37 | 0.24, 0.27 | +1%, +7% |
+
+A reader who had not written it found no wrong answer in 22,800 random runs, but made a site refuse a slice whose numbers go back. Of 14 faults that they planted, our first stories caught 5; the tests now catch 13.
+The last only keeps a site from learning what is hot.
 
 ## What it costs, and what is left
 - A request takes one more hop, inside the root's site, and waits for the slowest slice. There are more role holders, whose loss ends a view.

@@ -150,6 +150,9 @@ Real processes, with the auditor's own scripts, seeds and limits. Four runs side
 
 A member that gets turns is never sent a stopwatch, so the main job pays one counter a turn.
 
+**Distance is no fault.** [The sixth audit](audit.md#the-sixth-audit) found that three healthy nodes 150 ms apart refused up to a sixth of their work, and had done since the first curfew. We had only thought of a hub in its
+members' own rack, but a small cluster has one hub for all sites. A member is now slow only 100 ms beyond `widest_rtt_ms`. We did not learn each link's usual round trip instead: a link that is slow from the start would then never count.
+
 ## Still weak
 - The onset still costs everybody who shares keys some 5 s, and more if it also ends a view: a new hub knows nothing of its members' links.
 - A holder that is slow by less than 100 ms a round trip, or erratically, keeps its role, and slows everybody.

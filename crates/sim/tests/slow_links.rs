@@ -223,3 +223,22 @@ fn a_member_that_turns_slow_in_a_long_line_is_found_out_and_refused_before_its_t
     assert!(ended.ended_at - ended.submitted_at < ms(4500));
     story.expect_commit(quick);
 }
+
+/// A small cluster has one hub, so most members are a whole site away from it. That is no fault, and never ends.
+#[test]
+fn a_member_that_is_merely_far_away_is_refused_nothing() {
+    for (nodes, far) in [(3, ms(150)), (5, ms(150)), (3, ms(300))] {
+        let mut setup = Setup::new(nodes).spread(nodes, 1);
+        (setup.network.wide_rtt, setup.settings.timing.widest_rtt) =
+            (far, far.mul_f64(1.0 + setup.network.jitter));
+        let mut story = Story::with(setup);
+        for _ in 0..20 {
+            let asks = story.nodes().into_iter().flat_map(|node| (0..8).map(move |number| (node, number)));
+            let add = |number| {
+                txn().add(&format!("berth {}", number % 3), 1).add(&format!("crane {}", number % 2), 1)
+            };
+            let tickets = Vec::from_iter(asks.map(|(node, number)| story.submit(node, add(number))));
+            tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+        }
+    }
+}

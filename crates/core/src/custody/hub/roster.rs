@@ -188,7 +188,9 @@ impl Roster {
     pub fn note_lag(&mut self, io: &Io, seat: Seat, lag: Duration) {
         let (member, deadline) = (self.at_mut(seat), io.settings.timing.turn_deadline);
         (member.lags, member.timed, member.unanswered) = ([lag, member.lags[0]], io.now, None);
-        member.lagging_since = (lag > deadline / 2).then(|| member.lagging_since.unwrap_or(io.now));
+        // Distance is no fault. It never ends, so neither would the refusals.
+        let is_long = lag > deadline / 2 + io.settings.timing.widest_rtt;
+        member.lagging_since = is_long.then(|| member.lagging_since.unwrap_or(io.now));
         member.is_slow = member.lagging_since.is_some_and(|since| io.now - since >= deadline * STEADY);
     }
 
