@@ -229,9 +229,26 @@ had picked the leader for its plain member.
 | The first version, waiting the full 8 s | 40,168,000..40,192,000, and 84,000 from 50,000,000 | 50062700, 50070898 | 20,000 from 51,000,000 |
 | The last | 40,168,000..40,182,000, and 14,000 from 50,100,000 | None. Run singly, the seeds named above pass too, but for 50062700 | 14,000 from 51,100,000 |
 
+### Seed 50062700 was the harness's
+At 1.14 s the leader went deaf, and at 2.37 s a partial partition parted a node from the one that was elected next. That node refused at 9.16 s: 6.8 s after its own cut, but 8.02 s after it last could reach a
+leader with a majority, which is what promise 4 counts from. The harness began a spell only once some partial partition existed, anywhere.
+
+Our first mend counted spells at all times. It was too lax: with no leader, the excuse for a cut of 11 s outlived it by 11 s, not 2, and the election at a cluster's founding counted towards a later cut.
+Now a spell may begin before the first cut only if it is unbroken until then, and it ends with the last cut, as before. We planted faults, and let all three checks judge the same runs. The table counts the seeds that each fails.
+
+| Planted | Seeds: skewed from 60,000,000, ordinary from 61,000,000 | Old check | First mend | **Now** |
+|---|---|---|---|---|
+| Nodes give up 1 s early | 1,500 skewed | 23 | 10 | 21 |
+| 2 s early; 4 s early | the same | 77; 124 | 77; 124 | 77; 124 |
+| Elections begin 3 s late; 6 s late | the same | 1; 22 | 1; 20 | 1; 22 |
+| Bug 19: no time is earned in a pause | 6,000 skewed, and 40185226, 40190809 | 3 | 3 | 3 |
+| No handover for absentees | 40173250, 40173832 | 2 | 2 | 2 |
+| Nodes give up 4 s early | 1,000 ordinary | 15 | 15 | 15 |
+
+The old check and the new differ in two seeds. In each a one-way cut came 0.2 s before the first partial one, and the node refused 7.01 s after it, just past the 7 s that the check has always asked for.
+With nothing planted, 50062700, those 6,000 skewed seeds and those 1,000 ordinary ones pass.
+
 ### Still open
-- **Seed 50062700 fails,** before these fixes and after. Its node refused 8.05 s after a one-way cut had parted it from the leader, as promised. But the harness starts a spell only once a *partial* partition exists, which was 1.2 s
-  later. We take that for the harness's miscount.
 - **A leader that knows of no dead link may still linger** for up to 4 s, after many view changes. Those who hear it count from when it lost its majority, and the harness from its end. They cannot wait longer without
   making a true minority refuse late. No seed has shown this yet.
 - **A plain member that cannot reach its hub stays cut off,** unless a sounding is taken for some other reason. A view that is dealt for a death may give it such a hub. We did not let the member ask for a

@@ -3,6 +3,7 @@
 //!
 //! A node also lacks them while nobody leads, or while one of them is cut off itself. But that alone is no excuse,
 //! since the cluster must soon mend it. So partial partitions must account for at least half of the spell.
+//! A spell may begin before the first of them, if it is unbroken until then. It ends with the last.
 
 use crate::world::{Body, World};
 use harbor_core::{NodeId, Time};
@@ -61,17 +62,19 @@ impl Stranded {
     /// Call it often.
     pub fn look(&mut self, world: &World<impl Body>) {
         let now = world.now();
+        let had_cuts = !self.cuts.is_empty();
         self.cuts.retain(|cut| cut.until > now);
         let elapsed = now - std::mem::replace(&mut self.looked, now);
-        if self.cuts.is_empty() {
+        if had_cuts && self.cuts.is_empty() {
             return self.spells.clear();
         }
+        let glimpse = if had_cuts { self.glimpse } else { Duration::ZERO };
         let leader = world.leader();
         for id in world.nodes() {
             let hub = world.view().and_then(|view| Some(view.cells[view.cell_of(id)?].hub));
             let mut needed = leader.into_iter().chain(hub);
             if leader.is_some() && needed.clone().all(|needed| world.are_linked(id, needed)) {
-                self.spells.retain(|&node, spell| node != id || now - spell.until < self.glimpse);
+                self.spells.retain(|&node, spell| node != id || now - spell.until < glimpse);
                 continue;
             }
             let spell =
@@ -87,5 +90,42 @@ impl Stranded {
                 self.excused.insert(id, from..=now + self.time_to_return);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Story, ms};
+    use std::ops::Range;
+
+    /// When a member is excused that has no leader for 30 s, and is parted from its hub in the `cut`. All in ms.
+    fn excused(cut: Range<u64>) -> Option<RangeInclusive<u64>> {
+        let (mut story, mut stranded) = (Story::new(7), Stranded::new(ms(8000)));
+        let member = story.plain_members()[0];
+        let hub = story.hub_of(member);
+        story.nodes().into_iter().filter(|&id| id != member).for_each(|id| story.kill(id));
+        let mut times = Vec::new();
+        for at in (0..30_000).step_by(100) {
+            stranded.look(&story);
+            if at == cut.start {
+                stranded.note_cut(story.now(), &[hub], &[member], ms(cut.end - cut.start));
+            }
+            times.extend(stranded.excuses(member, story.now()).then_some(at));
+            story.run_for(ms(100));
+        }
+        Some(*times.first()?..=*times.last()?)
+    }
+
+    #[test]
+    fn a_spell_begins_before_the_cut_and_its_excuse_ends_soon_after() {
+        assert_eq!(excused(1200..12_000), Some(7000..=13_900));
+    }
+
+    #[test]
+    fn the_lack_of_a_leader_is_no_excuse() {
+        assert_eq!(excused(30_000..31_000), None);
+        assert_eq!(excused(0..4000), None);
+        assert_eq!(excused(5000..9000), None);
     }
 }
