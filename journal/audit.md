@@ -374,3 +374,39 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 
 Not covered this time: the new hand-over to a node that reaches the absentees, on real processes; slices on more than 12 nodes or above 5,200 a second; the episode `crawl` itself; more than 60 nodes;
 removals under power loss on the `O_DIRECT` path; and backups.
+
+### Repeated
+Another who wrote none of the code repeated it on `50d1c95`, the fix for that finding, on the same Xeon, with up to ten clusters side by side and simulations at idle priority. **No run had a wrong answer,
+and the refusals are gone. But one new run failed its limit of 12 s on a wait, and that is not fixed.** Every run had a verdict. The old scripts were unchanged but for their paths.
+
+| Run | Seed | Verdict | Longest wait |
+|---|---|---|---|
+| The finding: nodes, sites and clients of 3, 3, 6; 3, 3, 32; and 5, 5, 32 | | **0 refused,** of 1,246; 2,496; 2,154 | 1.3; 4.2; 4.6 s |
+| 3, 3, 32, at 300 ms | | 0 refused, of 1,435 | 4.9 s |
+| The slow minority on 9 nodes, with 8 chasers and with none | 531994 | All kept | 4.6; 5.6 s |
+| The same on 15 nodes; and with all round trips at 600 ms | 665075 | All kept | 6.1; 5.8; 6.5 s |
+| Five `crawl` episodes: 15 nodes, 600 clients, 8 chasers | 553212 | All kept | 5.7 s |
+| The default plan on 3, 5, 9, 24 and 60 nodes | 443267 | All kept | 8.4 s |
+| The root is wiped, and the rest are then split in two but for one node between, at times with a dead link too. Five times each on 5, 9, 15 and 24 nodes. We counted 7 waits for absentees, and 7 hand-overs of the lead | 446553 | All kept. Commits paused for 5.3 s at most | 8.4 s |
+| `harbor bench`, 45 nodes: up to a third are slowed, four times; the root or a hub is killed in three | 271984 | 238,789 verified; 4 retries at most | 6.5 s |
+| `harbor bench`, 60 nodes, 3 slices, 30,000 a second: 12 blows to role holders; then 29 nodes are wiped; then all are killed | 229855 | 2,032,783 verified; 1 retry at most | |
+| The same at 20,000 a second, with chases, whose guards opened 27,000 convoys | 259316 | 1,377,758 verified; 4 retries at most | |
+| **New: 5 nodes in 5 sites 150 ms apart, two of them slowed eight times;** 32 clients and 2 chasers | 252497 | **Failed:** three chases on a spared node waited over 12 s, and then committed | **14.6 s** |
+
+The two runs with slices shared the machine. For some 4 s, soon after the wiped nodes came back, they refused 35,000 and 27,000 transactions. To see whether sharing was the cause we ran the first again alone: 2,094,277 verified, and 15,000 refused.
+
+**What was refused now waits.** The failure needs no fault, only distance and a hub in another site. These runs are at 150 ms, and only the first row has faults. `harbor-audit remote` sets no limit on a wait, so it passed them all.
+
+| Nodes, sites, clients, chasers | On `56bebfa` | On `50d1c95` |
+|---|---|---|
+| 5, 5, 32, 2: the run that failed | 4.6 s; spared nodes refused 1,060 | **14.6 s;** spared nodes refused none |
+| The same with no fault, for 75 s | | **15.0 s;** 4 chases over 12 s, and nothing else over 5.6 s |
+| 5, 5, 256, 0, for 30 s. Run again to keep its history | 10.9 s; 36% refused | **Over 20 s,** where clients give up: 3 did, and then 10. None refused |
+| The same for 90 s | | **Over 20 s:** 31 of 10,126 gave up, and 1% waited over 12 s. The median was 2.2 s |
+| 9, 3, 256, 0, where each site has its own hubs | | 10.5 s; none refused |
+
+No published promise bounds one transaction's wait, and we saw no starvation. Of the 25 writes given up in the 90 s run, 20 showed in a read within 36 s of being sent, three on keys that are seldom read showed later, and two `EXEC`s were not applied.
+But such a cluster is overloaded, and does not say so.
+
+Not covered: anything between hosts, so real power cuts; backups; more than 60 nodes; the default plan between distant sites; distant sites with `widest_rtt_ms` unset; and the count of retries
+in the long waits. Our counters do not say which rule caused each hand-over.
