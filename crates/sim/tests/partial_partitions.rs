@@ -285,6 +285,7 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
     story.partition(&[leader], &others[..2]);
     let Toll { refusers, .. } = toll(&mut story);
     assert!(story.reached("ledger: a recovery waits for absentees") > 0);
+    assert!(story.reached("views: handed over the leadership") > 0);
     assert!(refusers.is_empty(), "{refusers:?} refused");
 }
 

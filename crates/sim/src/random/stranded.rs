@@ -3,7 +3,7 @@
 //!
 //! A node also lacks them while nobody leads, or while one of them is cut off itself. But that alone is no excuse,
 //! since the cluster must soon mend it. So partial partitions must account for at least half of the spell.
-//! A spell may begin before the first of them, if it is unbroken until then. It ends with the last.
+//! A spell may begin before the first of them, if it is unbroken until then and the node commits nothing. It ends with the last.
 
 use crate::world::{Body, World};
 use harbor_core::{NodeId, Time};
@@ -11,16 +11,21 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+/// How often a link is crossed before the first answer comes over it: each way is dialled, and then carries a packet.
+const FIRST_ANSWER: u32 = 6;
+
 pub(super) struct Stranded {
     /// "About": a node that waits tests the cluster once in each eighth of its patience, and counts from there.
     patience: Duration,
     /// How long a node that is no longer cut off may take to find that out.
     time_to_return: Duration,
-    /// To have both for less than this ends no spell: the node looks for its hub only so often.
+    /// To have both for less than this ends no spell: the node looks for its hub only so often. A slowed link adds to it.
     glimpse: Duration,
     cuts: Vec<Cut>,
     looked: Time,
     spells: BTreeMap<NodeId, Spell>,
+    /// How many each node had committed at the last look.
+    commits: BTreeMap<NodeId, u64>,
     excused: BTreeMap<NodeId, RangeInclusive<Time>>,
 }
 
@@ -47,6 +52,7 @@ impl Stranded {
             cuts: Vec::new(),
             looked: Time(0),
             spells: BTreeMap::new(),
+            commits: BTreeMap::new(),
             excused: BTreeMap::new(),
         }
     }
@@ -68,12 +74,17 @@ impl Stranded {
         if had_cuts && self.cuts.is_empty() {
             return self.spells.clear();
         }
-        let glimpse = if had_cuts { self.glimpse } else { Duration::ZERO };
         let leader = world.leader();
         for id in world.nodes() {
+            let commits = world.node(id).map_or(0, |node| node.counters().committed);
+            if self.commits.insert(id, commits) != Some(commits) && !had_cuts {
+                self.spells.remove(&id);
+            }
             let hub = world.view().and_then(|view| Some(view.cells[view.cell_of(id)?].hub));
             let mut needed = leader.into_iter().chain(hub);
             if leader.is_some() && needed.clone().all(|needed| world.are_linked(id, needed)) {
+                let slowness = hub.map_or(Duration::ZERO, |hub| world.slowness_between(id, hub));
+                let glimpse = if had_cuts { self.glimpse + slowness * FIRST_ANSWER } else { Duration::ZERO };
                 self.spells.retain(|&node, spell| node != id || now - spell.until < glimpse);
                 continue;
             }
@@ -96,7 +107,7 @@ impl Stranded {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Story, ms};
+    use crate::{Story, ms, txn};
     use std::ops::Range;
 
     /// When a member is excused that has no leader for 30 s, and is parted from its hub in the `cut`. All in ms.
@@ -120,6 +131,27 @@ mod tests {
     #[test]
     fn a_spell_begins_before_the_cut_and_its_excuse_ends_soon_after() {
         assert_eq!(excused(1200..12_000), Some(7000..=13_900));
+    }
+
+    #[test]
+    fn time_in_which_a_node_commits_without_a_leader_does_not_count() {
+        let (mut story, mut stranded) = (Story::new(7), Stranded::new(ms(8000)));
+        let (member, leader) = (story.plain_members()[0], story.leader().unwrap());
+        story.partition(&[leader], &[member]);
+        let start = story.now();
+        while story.now() < start + ms(3000) {
+            story.commit(member, txn().add("berth", 1));
+            stranded.look(&story);
+            story.run_for(ms(100));
+        }
+        let cut = story.now();
+        stranded.note_cut(cut, &[story.hub_of(member)], &[member], ms(20_000));
+        while !stranded.excuses(member, story.now()) {
+            assert!(story.now() < cut + ms(8000), "it was never excused");
+            story.run_for(ms(100));
+            stranded.look(&story);
+        }
+        assert!(story.now() >= cut + ms(6800));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use harbor_core::{Node, NodeId, Time};
 use std::fmt::Write;
 use std::hash::Hasher;
 use std::sync::Arc;
+use std::time::Duration;
 
 impl<B: Body> World<B> {
     pub fn now(&self) -> Time {
@@ -42,6 +43,11 @@ impl<B: Body> World<B> {
     /// Whether no partition lies between the two, in either direction.
     pub fn are_linked(&self, a: NodeId, b: NodeId) -> bool {
         !self.network.is_cut(a, b) && !self.network.is_cut(b, a)
+    }
+
+    /// What faults add to a packet's way between the two.
+    pub fn slowness_between(&self, a: NodeId, b: NodeId) -> Duration {
+        if a == b { Duration::ZERO } else { self.network.slowness(a) + self.network.slowness(b) }
     }
 
     /// When its process started, or never if it is down.

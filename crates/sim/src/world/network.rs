@@ -359,6 +359,10 @@ impl<P: Debug> Network<P> {
         }
     }
 
+    pub fn slowness(&self, node: NodeId) -> Duration {
+        self.hosts[usize::from(node.0)].slowness
+    }
+
     pub fn set_slowness(&mut self, node: NodeId, slowness: Duration) {
         self.hosts[usize::from(node.0)].slowness = slowness;
     }
