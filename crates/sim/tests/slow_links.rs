@@ -224,11 +224,11 @@ fn a_member_that_turns_slow_in_a_long_line_is_found_out_and_refused_before_its_t
     story.expect_commit(quick);
 }
 
-/// A small cluster has one hub, so most members are a whole site away from it. That is no fault, and never ends.
+/// With one hub for all sites, most members are far from it. That is no fault, and never ends.
 #[test]
 fn a_member_that_is_merely_far_away_is_refused_nothing() {
     for (nodes, far) in [(3, ms(150)), (5, ms(150)), (3, ms(300))] {
-        let mut setup = Setup::new(nodes).spread(nodes, 1);
+        let mut setup = Setup::new(nodes).spread(nodes, 1).with(|settings| settings.cell_size = Some(nodes));
         (setup.network.wide_rtt, setup.settings.timing.widest_rtt) =
             (far, far.mul_f64(1.0 + setup.network.jitter));
         let mut story = Story::with(setup);
@@ -240,5 +240,14 @@ fn a_member_that_is_merely_far_away_is_refused_nothing() {
             let tickets = Vec::from_iter(asks.map(|(node, number)| story.submit(node, add(number))));
             tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
         }
+    }
+}
+
+#[test]
+fn distant_sites_each_have_a_hub_however_few_their_nodes() {
+    for (far, hubs) in [(ms(80), 1), (ms(150), 3)] {
+        let mut setup = Setup::new(5).spread(3, 1);
+        (setup.network.wide_rtt, setup.settings.timing.widest_rtt) = (far, far);
+        assert_eq!(Story::with(setup).view().cells.len(), hubs);
     }
 }

@@ -1,20 +1,27 @@
 //! Groups: the cells that a cluster would have if every member were up. There is one shard for each.
 
 use crate::views::Member;
+use std::time::Duration;
 
-/// A cluster this small is one group, wherever its members are: more hubs would only add hops.
+/// A cluster this small is one group, unless its sites are [`FAR`] apart: more hubs would only add hops.
 const TINY: usize = 8;
 /// One hub serves this many members with ease, so no rack is split into much smaller groups.
 const USUAL_RACK: usize = 25;
 /// Every round costs packets between all pairs of hubs, so beyond this many groups each has just one.
 const FEW_GROUPS: usize = 3;
+/// Each turn keeps its objects for a round trip to its hub. Between sites this far apart that is too long for any group.
+const FAR: Duration = Duration::from_millis(100);
 
-/// In tree order. It depends on the membership alone.
-pub(super) fn groups(members: &[Member], cell_size: Option<usize>) -> Vec<Vec<&Member>> {
+/// In tree order. It depends on the membership and the settings alone.
+pub(super) fn groups(
+    members: &[Member],
+    cell_size: Option<usize>,
+    widest_rtt: Duration,
+) -> Vec<Vec<&Member>> {
     let mut members: Vec<&Member> = members.iter().collect();
     members.sort_by_key(|member| (member.site, member.rack, member.id));
     let size = cell_size.map_or(members.len().isqrt().max(TINY), |size| size.max(1));
-    if members.len() <= size {
+    if members.len() <= size && (cell_size.is_some() || widest_rtt < FAR) {
         return vec![members];
     }
     let mut groups: Vec<Vec<&Member>> = Vec::new();

@@ -15,6 +15,7 @@ use layout::{groups, lacks_hubs, split_evenly};
 use loads::Loads;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// A [`View`] without its members and its cut, which every node has already: a tenth of the bytes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +45,7 @@ pub(super) struct Table<'a> {
     pub leader: NodeId,
     pub last: Option<&'a Deal>,
     pub cell_size: Option<usize>,
+    pub widest_rtt: Duration,
     pub slices: usize,
     pub max_k: Option<usize>,
     /// The last view has lasted long enough for its deputies to be warm, so shards may move to even the load.
@@ -53,7 +55,7 @@ pub(super) struct Table<'a> {
 }
 
 pub(super) fn deal(table: &Table) -> Deal {
-    let groups = groups(table.members, table.cell_size);
+    let groups = groups(table.members, table.cell_size, table.widest_rtt);
     let mut dealer = Dealer::new(table, &groups);
     let (homes, deputies) = dealer.inherit_shards();
     let spares = dealer.inherit_vertices();

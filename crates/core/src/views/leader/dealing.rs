@@ -310,6 +310,7 @@ impl Dealing {
             leader: cx.io.me,
             last: state.last_deal(),
             cell_size: settings.cell_size,
+            widest_rtt: settings.timing.widest_rtt,
             slices: settings.slices,
             max_k: [settings.max_k, self.retreat.max_k(storing)].into_iter().flatten().min(),
             rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.pace),

@@ -28,6 +28,7 @@ fn deal_sliced(
         last,
         cell_size,
         slices,
+        widest_rtt: std::time::Duration::ZERO,
         max_k: None,
         rebalance: down.is_empty(),
         forced: false,
