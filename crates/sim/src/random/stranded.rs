@@ -3,7 +3,8 @@
 //!
 //! A node also lacks them while nobody leads, or while one of them is cut off itself. But that alone is no excuse,
 //! since the cluster must soon mend it. So partial partitions must account for at least half of the spell.
-//! A spell may begin before the first of them, if it is unbroken until then and the node commits nothing. It ends with the last.
+//! A spell may begin before the first of them, if it is unbroken until then and the node commits nothing. It ends with the last,
+//! unless another follows before the node could have had an answer from its hub.
 
 use crate::world::{Body, World};
 use harbor_core::{NodeId, Time};
@@ -22,6 +23,8 @@ pub(super) struct Stranded {
     /// To have both for less than this ends no spell: the node looks for its hub only so often. A slowed link adds to it.
     glimpse: Duration,
     cuts: Vec<Cut>,
+    /// When the last of all cuts so far ends.
+    mended: Option<Time>,
     looked: Time,
     spells: BTreeMap<NodeId, Spell>,
     /// How many each node had committed at the last look.
@@ -50,6 +53,7 @@ impl Stranded {
             time_to_return: give_up_after / 4,
             glimpse: give_up_after / 32,
             cuts: Vec::new(),
+            mended: None,
             looked: Time(0),
             spells: BTreeMap::new(),
             commits: BTreeMap::new(),
@@ -59,6 +63,7 @@ impl Stranded {
 
     pub fn note_cut(&mut self, now: Time, near: &[NodeId], far: &[NodeId], lasts: Duration) {
         self.cuts.push(Cut { near: near.to_vec(), far: far.to_vec(), until: now + lasts });
+        self.mended = self.mended.max(Some(now + lasts));
     }
 
     pub fn excuses(&self, id: NodeId, failed_at: Time) -> bool {
@@ -68,24 +73,27 @@ impl Stranded {
     /// Call it often.
     pub fn look(&mut self, world: &World<impl Body>) {
         let now = world.now();
-        let had_cuts = !self.cuts.is_empty();
         self.cuts.retain(|cut| cut.until > now);
         let elapsed = now - std::mem::replace(&mut self.looked, now);
-        if had_cuts && self.cuts.is_empty() {
-            return self.spells.clear();
-        }
         let leader = world.leader();
         for id in world.nodes() {
+            let hub = world.view().and_then(|view| Some(view.cells[view.cell_of(id)?].hub));
+            let slowness = hub.map_or(Duration::ZERO, |hub| world.slowness_between(id, hub));
+            let glimpse = self.glimpse + slowness * FIRST_ANSWER;
+            let among_cuts = self.mended.is_some_and(|mended| now < mended + glimpse);
             let commits = world.node(id).map_or(0, |node| node.counters().committed);
-            if self.commits.insert(id, commits) != Some(commits) && !had_cuts {
+            let has_committed = self.commits.insert(id, commits) != Some(commits);
+            let mut needed = leader.into_iter().chain(hub);
+            let has_both = leader.is_some() && needed.clone().all(|needed| world.are_linked(id, needed));
+            let is_over = |spell: &Spell| match among_cuts {
+                _ if has_committed && self.cuts.is_empty() => true,
+                true => has_both && now - spell.until >= glimpse,
+                false => has_both || Some(spell.since) <= self.mended,
+            };
+            if self.spells.get(&id).is_some_and(is_over) {
                 self.spells.remove(&id);
             }
-            let hub = world.view().and_then(|view| Some(view.cells[view.cell_of(id)?].hub));
-            let mut needed = leader.into_iter().chain(hub);
-            if leader.is_some() && needed.clone().all(|needed| world.are_linked(id, needed)) {
-                let slowness = hub.map_or(Duration::ZERO, |hub| world.slowness_between(id, hub));
-                let glimpse = if had_cuts { self.glimpse + slowness * FIRST_ANSWER } else { Duration::ZERO };
-                self.spells.retain(|&node, spell| node != id || now - spell.until < glimpse);
+            if has_both {
                 continue;
             }
             let spell =
@@ -97,7 +105,7 @@ impl Stranded {
             }
             spell.until = now;
             let from = spell.since + self.patience;
-            if now >= from && 2 * spell.parted >= now - spell.since {
+            if !self.cuts.is_empty() && now >= from && 2 * spell.parted >= now - spell.since {
                 self.excused.insert(id, from..=now + self.time_to_return);
             }
         }
