@@ -377,7 +377,7 @@ removals under power loss on the `O_DIRECT` path; and backups.
 
 ### Repeated
 Another who wrote none of the code repeated it on `50d1c95`, the fix for that finding, on the same Xeon, with up to ten clusters side by side and simulations at idle priority. **No run had a wrong answer,
-and the refusals are gone. But one new run failed its limit of 12 s on a wait, and that is not fixed.** Every run had a verdict. The old scripts were unchanged but for their paths.
+and the refusals are gone. But one new run failed its limit of 12 s on a wait, and that was not fixed until [the next repeat](#repeated-again).** Every run had a verdict. The old scripts were unchanged but for their paths.
 
 | Run | Seed | Verdict | Longest wait |
 |---|---|---|---|
@@ -410,3 +410,35 @@ But such a cluster is overloaded, and does not say so.
 
 Not covered: anything between hosts, so real power cuts; backups; more than 60 nodes; the default plan between distant sites; distant sites with `widest_rtt_ms` unset; and the count of retries
 in the long waits. Our counters do not say which rule caused each hand-over.
+
+### Repeated again
+A third who wrote none of the code repeated it on `ba895d4`, which gives each distant site a hub. It was the same Xeon, with up to 15 clusters side by side and simulations at idle priority. Each history was checked for
+promises 1 to 4: nothing acknowledged is lost, one serial order, nothing refused is applied, and no `UNKNOWN` from the majority. Of the fifth we saw only refusals, waits and `WATCH` loops.
+**No run had a wrong answer, and the long waits of the run that failed are gone. But one new run failed the limit of 12 s, across two faults in a row, and that is not fixed.** Every run had a verdict, and none was run twice on one commit.
+
+The run that failed strikes only nodes with no role, and now there are none. So it shows that the waits *with no fault* are gone (15.0 s before), and nothing about faults. We added two variants with the same limits,
+which strike the largest minority whatever its roles. All but the default plan are at 150 ms, with a site for each node unless the row says otherwise. The seeded ones among them have 32 clients and 2 chasers.
+
+| Run | Seed | Verdict | Longest wait |
+|---|---|---|---|
+| The run that failed, unchanged. **It struck nobody** | 252497 | All kept; none refused | 5.9 s |
+| Any minority is slowed by 60 to 400 ms, seven times: 3, 5 and 7 nodes | 783302 | All kept. Commits paused for 4.7 s at most | 8.3; 8.6; 10.7 s |
+| Any minority is killed, paused or isolated, or a mix with slowness, nine times: 3 and 5 nodes | 9968 | All kept. Commits paused for 4.1 s at most | 10.0; 10.6 s\* |
+| **The same on 7 nodes** | 9968 | **Failed:** seven requests waited over 12 s, and then committed | **13.4 s**\* |
+| The same on `50d1c95`, with one hub, to compare | 9968 | All kept | 11.3 s\* |
+| No fault, for 30 s. Nodes, sites and clients of 3, 3, 32; 5, 5, 32; 5, 3, 32; and 7, 2, 32 | | 0 refused, of 2,323; 2,309; 2,228; 2,746 | 2.7; 2.0; 2.4; 2.2 s |
+| No fault: 5, 5, 256, for 30 s | | 4,506 acknowledged; one node refused 87, each at once | **14.7 s** |
+| The same for 90 s | | 11,357 acknowledged; none refused, and nobody gave up. 45 waited over 12 s. The median was 1.0 s | **19.2 s** |
+| The default plan on 3, 5, 9 and 24 nodes | 232857 | All kept | 8.4 s |
+
+\* Requests whose own node was paused are left out, as in the old script. With them, up to 19.9 s, and 21.2 s on `50d1c95`.
+
+- **The failure.** The seven were on two nodes that were isolated for some 7 s, too short to give up. Within 1.5 s of the healing three other nodes were killed, and commits paused again. The promises allow that: a second fault
+  can start the count again. But it is the new layout's price: every node holds a role, so nearly every fault pauses everyone. On `50d1c95` the same kill paused nobody.
+- The script also flagged an `UNKNOWN` from a spared node in that run. That is its own mistake: the request was sent at the end of one episode, and its node was isolated in the next, 8 s before it answered.
+- **In the slowed runs, spared nodes refused 24, 38 and 18 transactions.** We traced 74. Each came within 5 s of an episode's start, from a node that had lost its hub's role in an earlier one. Probably the hub that it had
+  borrowed was the one slowed, which the fifth promise allows; we did not confirm that.
+- With 256 clients such a cluster is still overloaded, and seldom says so. Those runs set no limit on a wait.
+
+Not covered: anything between hosts, so real power cuts; backups; more than 24 nodes; wiped disks, partial partitions and changes of membership between distant sites; faults where a distant site has several nodes;
+starting the new layout on disks written under the old one; `widest_rtt_ms` unset; and the count of retries.
