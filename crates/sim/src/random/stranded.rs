@@ -86,7 +86,7 @@ impl Stranded {
             let mut needed = leader.into_iter().chain(hub);
             let has_both = leader.is_some() && needed.clone().all(|needed| world.are_linked(id, needed));
             let is_over = |spell: &Spell| match among_cuts {
-                _ if has_committed && self.cuts.is_empty() => true,
+                _ if has_committed && (has_both || self.cuts.is_empty()) => true,
                 true => has_both && now - spell.until >= glimpse,
                 false => has_both || Some(spell.since) <= self.mended,
             };
@@ -160,6 +160,35 @@ mod tests {
             stranded.look(&story);
         }
         assert!(story.now() >= cut + ms(6800));
+    }
+
+    /// When a member is first excused that is parted from its hub, but for a `gap` after 5 s. All in ms.
+    fn excused_despite(gap: u64, hubs_slowness: u64, commits: bool) -> Option<u64> {
+        let (mut story, mut stranded) = (Story::new(7), Stranded::new(ms(8000)));
+        let (hub, member) = story.hub_and_member();
+        let mut cut = None;
+        stranded.note_cut(story.now(), &[], &[], ms(30_000));
+        (0..20_000).step_by(10).find(|&at| {
+            stranded.look(&story);
+            if at == 0 || at == 5000 + gap {
+                stranded.note_cut(story.now(), &[hub], &[member], ms(if at == 0 { 5000 } else { 15_000 }));
+                cut = Some(story.partition(&[hub], &[member]));
+            } else if let Some(cut) = cut.take_if(|_| at == 5000) {
+                story.slow(hub, ms(hubs_slowness));
+                story.mend(cut);
+                commits.then(|| story.submit(member, txn().add("berth", 1)));
+            }
+            story.run_for(ms(10));
+            stranded.excuses(member, story.now())
+        })
+    }
+
+    #[test]
+    fn only_a_gap_that_is_too_short_for_an_answer_ends_no_spell() {
+        assert!(excused_despite(350, 20, false).is_some_and(|at| at < 7100));
+        for (gap, slowness, commits) in [(350, 0, false), (400, 20, false), (350, 20, true)] {
+            assert!(excused_despite(gap, slowness, commits) > Some(12_000), "{gap}, {slowness}, {commits}");
+        }
     }
 
     #[test]
