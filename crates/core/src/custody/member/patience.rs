@@ -2,7 +2,8 @@
 //!
 //! It must do so within `give_up_after` of being cut off, and should not much sooner. But commits also pause for
 //! others' faults. So while nothing commits it notes when it was last *in touch*, with both its hub and a leader
-//! that has a majority, and if it loses touch during the pause, it counts from there.
+//! that has a majority, and if it loses touch during the pause, it counts from there. If it is back in touch after
+//! it was lost, it counts afresh.
 
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ pub(crate) struct Patience {
     in_touch: Duration,
     /// Whether it has been out of touch in the second half of the limit.
     was_lost: bool,
+    /// How far into the stall it had lately heard both again, after that.
+    regained: Option<Duration>,
     probe_is_due: bool,
     ran_out: bool,
 }
@@ -65,7 +68,13 @@ impl Patience {
         if heard_both <= limit / 2 {
             self.in_touch = heard_both;
         }
-        self.was_lost |= self.stalled > limit / 2 && self.stalled - heard_both > limit / 8;
+        if self.stalled > limit / 2 && self.stalled - heard_both > limit / 8 {
+            (self.was_lost, self.regained) = (true, None);
+        } else if self.was_lost && !self.ran_out && heard_both > *self.regained.get_or_insert(self.stalled) {
+            // Both have been heard once more, since the first word may have come from a hub that it no longer has.
+            self.note_progress();
+            return true;
+        }
         self.ran_out |= self.stalled >= self.end(limit);
         enters_next(8)
     }
@@ -76,5 +85,29 @@ impl Patience {
     fn end(&self, limit: Duration) -> Duration {
         let earned = (self.in_touch + limit * 31 / 32).clamp(limit, limit * 23 / 16);
         if self.was_lost { earned } else { limit }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How far into a stall it gives up, if it hears its hub and the leader at such times. All in ms.
+    fn runs_out(hears_hub: impl Fn(u64) -> bool, hears_leader: impl Fn(u64) -> bool) -> Option<u64> {
+        let mut patience = Patience::default();
+        (0..30_000).step_by(50).find(|&at| {
+            hears_hub(at).then(|| patience.hear_hub());
+            hears_leader(at).then(|| patience.hear_leader());
+            patience.wait(Duration::from_millis(50), Duration::from_secs(8));
+            patience.has_run_out()
+        })
+    }
+
+    #[test]
+    fn only_a_node_that_was_lost_and_is_back_in_touch_counts_afresh() {
+        let for_a_second = |at| (6000..7000).contains(&at);
+        assert!(runs_out(for_a_second, for_a_second).is_some_and(|at| (14_000..15_000).contains(&at)));
+        assert_eq!(runs_out(|at| at < 6000, for_a_second), Some(7950));
+        assert_eq!(runs_out(|_| true, |_| true), Some(7950));
     }
 }
