@@ -1,7 +1,7 @@
 //! Who a partial partition really cuts off. No member has a second way to hub or leader, so a node that reaches no
 //! leader, or not its hub, for about `give_up_after` on end may give up, until it is back. No other may.
 //!
-//! A node also lacks them while nobody leads, or while one of them is cut off itself. But that alone is no excuse,
+//! A node also lacks them while nobody leads, or while one of them is down or cut off itself. But that alone is no excuse,
 //! since the cluster must soon mend it. So partial partitions must account for at least half of the spell.
 //! A spell may begin before the first of them, if it is unbroken until then and the node commits nothing. It ends with the last,
 //! unless another follows before the node could have had an answer from its hub.
@@ -84,7 +84,8 @@ impl Stranded {
             let commits = world.node(id).map_or(0, |node| node.counters().committed);
             let has_committed = self.commits.insert(id, commits) != Some(commits);
             let mut needed = leader.into_iter().chain(hub);
-            let has_both = leader.is_some() && needed.clone().all(|needed| world.are_linked(id, needed));
+            let has_both = leader.is_some()
+                && needed.clone().all(|needed| world.is_up(needed) && world.are_linked(id, needed));
             let is_over = |spell: &Spell| match among_cuts {
                 _ if has_committed && (has_both || self.cuts.is_empty()) => true,
                 true => has_both && now - spell.until >= glimpse,
