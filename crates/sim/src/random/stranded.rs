@@ -83,7 +83,7 @@ impl Stranded {
             let among_cuts = self.mended.is_some_and(|mended| now < mended + glimpse);
             let commits = world.node(id).map_or(0, |node| node.counters().committed);
             let has_committed = self.commits.insert(id, commits) != Some(commits);
-            let mut needed = leader.into_iter().chain(hub);
+            let needed = leader.into_iter().chain(hub);
             let has_both = leader.is_some()
                 && needed.clone().all(|needed| world.is_up(needed) && world.are_linked(id, needed));
             let is_over = |spell: &Spell| match among_cuts {
@@ -101,7 +101,8 @@ impl Stranded {
                 self.spells.entry(id).or_insert(Spell { since: now, until: now, parted: Duration::ZERO });
             let parts_from =
                 |needed| self.cuts.iter().any(|cut| cut.far.contains(&id) && cut.near.contains(&needed));
-            if needed.any(parts_from) {
+            // To be parted from the dead is no excuse, or a failover that never comes would have one.
+            if needed.filter(|&needed| world.is_up(needed)).any(parts_from) {
                 spell.parted += elapsed.min(now - spell.since);
             }
             spell.until = now;
@@ -120,11 +121,13 @@ mod tests {
     use std::ops::Range;
 
     /// When a member is excused that has no leader for 30 s, and is parted from its hub in the `cut`. All in ms.
-    fn excused(cut: Range<u64>) -> Option<RangeInclusive<u64>> {
+    fn excused(cut: Range<u64>, hub_dies: bool) -> Option<RangeInclusive<u64>> {
         let (mut story, mut stranded) = (Story::new(7), Stranded::new(ms(8000)));
         let member = story.plain_members()[0];
         let hub = story.hub_of(member);
-        story.nodes().into_iter().filter(|&id| id != member).for_each(|id| story.kill(id));
+        let dies = |&id: &NodeId| id != member && (id != hub || hub_dies);
+        story.nodes().into_iter().filter(dies).for_each(|id| story.kill(id));
+        story.run_until("nobody leads", |story| story.leader().is_none());
         let mut times = Vec::new();
         for at in (0..30_000).step_by(100) {
             stranded.look(&story);
@@ -139,7 +142,7 @@ mod tests {
 
     #[test]
     fn a_spell_begins_before_the_cut_and_its_excuse_ends_soon_after() {
-        assert_eq!(excused(1200..12_000), Some(7000..=13_900));
+        assert_eq!(excused(1200..12_000, false), Some(7000..=13_900));
     }
 
     #[test]
@@ -194,8 +197,13 @@ mod tests {
 
     #[test]
     fn the_lack_of_a_leader_is_no_excuse() {
-        assert_eq!(excused(30_000..31_000), None);
-        assert_eq!(excused(0..4000), None);
-        assert_eq!(excused(5000..9000), None);
+        assert_eq!(excused(30_000..31_000, false), None);
+        assert_eq!(excused(0..4000, false), None);
+        assert_eq!(excused(5000..9000, false), None);
+    }
+
+    #[test]
+    fn a_cut_from_a_dead_hub_is_no_excuse() {
+        assert_eq!(excused(1200..12_000, true), None);
     }
 }

@@ -3,7 +3,7 @@
 //! It must do so within `give_up_after` of being cut off, and should not much sooner. But commits also pause for
 //! others' faults. So while nothing commits it notes when it was last *in touch*, with both its hub and a leader
 //! that has a majority, and if it loses touch during the pause, it counts from there. If it is back in touch after
-//! it was lost, it counts afresh.
+//! it was lost, it counts afresh: once, or a link that flaps could keep it waiting on a stuck cluster for ever.
 
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ pub(crate) struct Patience {
     was_lost: bool,
     /// How far into the stall it had lately heard both again, after that.
     regained: Option<Duration>,
+    has_restarted: bool,
     probe_is_due: bool,
     ran_out: bool,
 }
@@ -70,13 +71,17 @@ impl Patience {
         }
         if self.stalled > limit / 2 && self.stalled - heard_both > limit / 8 {
             (self.was_lost, self.regained) = (true, None);
-        } else if self.was_lost && !self.ran_out && heard_both > *self.regained.get_or_insert(self.stalled) {
+        } else if self.may_restart() && heard_both > *self.regained.get_or_insert(self.stalled) {
             // Both have been heard once more, since the first word may have come from a hub that it no longer has.
-            self.note_progress();
+            *self = Patience { has_restarted: true, ..Patience::default() };
             return true;
         }
         self.ran_out |= self.stalled >= self.end(limit);
         enters_next(8)
+    }
+
+    fn may_restart(&self) -> bool {
+        self.was_lost && !self.ran_out && !self.has_restarted
     }
 
     /// Only words in the first half of the limit earn time, and late ones take none back. A node that stays in touch
@@ -108,6 +113,8 @@ mod tests {
         let for_a_second = |at| (6000..7000).contains(&at);
         assert!(runs_out(for_a_second, for_a_second).is_some_and(|at| (14_000..15_000).contains(&at)));
         assert_eq!(runs_out(|at| at < 6000, for_a_second), Some(7950));
+        let flapping = |at| at % 7000 >= 6000;
+        assert!(runs_out(flapping, flapping).is_some_and(|at| at < 20_000));
         assert_eq!(runs_out(|_| true, |_| true), Some(7950));
     }
 }
