@@ -442,3 +442,39 @@ which strike the largest minority whatever its roles. All but the default plan a
 
 Not covered: anything between hosts, so real power cuts; backups; more than 24 nodes; wiped disks, partial partitions and changes of membership between distant sites; faults where a distant site has several nodes;
 starting the new layout on disks written under the old one; `widest_rtt_ms` unset; and the count of retries.
+
+### The last repeat
+A fourth who wrote none of the code ran it on `3042726`, where a node that is back in touch counts its patience afresh, and then with the same scripts and seeds on `fa75a9a`, the last fix, where it does so only once.
+It was the same Xeon, overfull, with up to 24 clusters side by side. The promises checked are those of the repeat before. **No history lost a write, broke the serial order or applied what was refused. But nine runs failed, three of them on the last fix,
+and nothing has been changed for any.** Every run had a verdict, and none was run twice on one commit. Times are the longest waits.
+
+| Run | Seed | On `3042726` | On `fa75a9a` |
+|---|---|---|---|
+| The default plan on 3, 9, 24 and 60 nodes | 338372 | All kept; 8.3 s | All kept; 8.5 s |
+| **The same on 5 nodes** | 338372 | **Failed (2):** 12.8 s | **Failed (1):** five acknowledgements without a majority; 8.2 s |
+| The root is wiped, and the rest are split but for one node between: 5, 9 and 15 nodes | 649008 | All kept; 8.6 s | All kept; 8.9 s |
+| The slow minority on 15 nodes: with 8 chasers, with none, and at 600 ms | 665075 | All kept; 8.2 s | All kept; 6.8 s |
+| **The failure of the repeat before,** unchanged: 7 distant nodes | 9968 | **Failed (3):** 18.4 s | **Failed (3):** 12.9 s |
+| 5 nodes in 3 sites are stopped under load, and `widest_rtt_ms` goes to 150 or back, four times: 1 hub, then 3. Stopped cleanly; killed; killed with 2 disks wiped. Up to 20,000 keys are compared through every node | 726238 | All kept | All kept |
+| *Flaps:* the largest minority is cut off for 5 to 7 s, healed for about 1 s, and cut off for 13 to 15 s; four or five times. 3 nodes | 433983 | All kept; 8.7 s | All kept; 8.3 s |
+| 9 nodes | 433983 | **Failed (2):** 16.6 s | All kept; 8.6 s |
+| 24 nodes | 433983 | **Failed (2, 4):** 18.6 s | **Failed (4):** 8.3 s |
+| 5 nodes, 150 ms apart | 433983 | All kept; 17.6 s | All kept; 15.9 s |
+| 7 nodes, 150 ms apart. On `ba895d4`, to compare: all kept; 18.5 s | 433983 | **Failed (2):** 19.0 s | All kept; 17.2 s |
+| The same with three short cuts before the long one, thrice | 433983 | **Failed (2):** 55 clients gave up | All kept; 12 clients gave up |
+| Eight short cuts, on 5 and 7 distant nodes and 9 near ones, with further clients that send `INCR` and never give up. Their limit was the published 23 s, and 1 s more | 433983 | | All kept; 13.5, 20.8 and 7.9 s |
+
+The flaps' limits were set beforehand: a cut-off node acknowledges nothing, has answered everything 9 s after the last cut, and from then on refuses within a second. **None acknowledged anything.** They set no limit on a struck node's whole wait,
+and every distant one would fail the usual 12 s.
+
+1. **Two nodes of five acknowledged five requests after the other three were paused,** all within 11.3 ms of the pause command's return, and then none for 10 s. We think that the test is wrong: the command sends `SIGSTOP` and does not wait, and
+   an answer from a "paused" node came 10 ms into the same period. On a crowded machine we then paused nodes 108 times. In 47 a thread had not yet stopped when the command returned, for up to 15.8 ms. The command should wait; until it does, the failure stands.
+2. **The whole machine stalled for some 7 s,** probably on its disk: the fault commands of several clusters hung at once. A node does not count time for which it did not run, so those that were cut off then gave up late: after 12.8 s in the default plan, and
+   9.3 to 9.9 s in the flaps. That cause is inferred from the timing. The 9 nodes' failure was at another time, at 9.09 s against the limit of 9, and is unexplained.
+3. **Two faults in a row between distant sites still make requests wait over 12 s.** The 12.9 s is the earlier case, a cut and then a kill; those requests committed. The 18.4 s was across two cuts. The promises allow both.
+   On `3042726` the script also repeated its false report of an `UNKNOWN` from a spared node.
+4. **The new script overlooks a published exception.** Nodes with nothing open at the cut counted from their first request, and gave up some 8 s after it: on `fa75a9a`, up to 9.7 s after the cut. We left the script as it is.
+
+**The 23 s is not shown for every transaction.** In the runs with eight cuts, 43 requests of the audit's own clients, whose keys are contended, were given up after 20 s, so we do not know how long they would have waited. Any commit on a node starts its count again.
+
+Not covered: anything between hosts, so real power cuts; one-way cuts; backups; more than 60 nodes; a quiet machine; a flap that restores only the hub or only the leader; nodes that disagree on `widest_rtt_ms`; and the count of retries.
