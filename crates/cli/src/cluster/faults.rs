@@ -23,10 +23,7 @@ impl Cluster {
             Action::Kill => self.kill(nodes),
             Action::Wipe => self.wipe(nodes),
             Action::Rewind => self.rewind(nodes),
-            Action::Pause => {
-                self.pause(nodes);
-                Ok(())
-            }
+            Action::Pause => self.pause(nodes),
             Action::Isolate => self.inject(&Fault::Isolate { nodes: nodes.to_vec() }),
             Action::Slow => self.inject(&Fault::Slow { nodes: nodes.to_vec(), delay }),
         }

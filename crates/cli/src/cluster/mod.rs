@@ -239,8 +239,17 @@ impl Cluster {
         Ok(())
     }
 
-    pub fn pause(&self, nodes: &[NodeId]) {
-        self.signal(nodes, Signal::STOP);
+    /// Returns once the processes stand still.
+    pub fn pause(&self, nodes: &[NodeId]) -> Result<()> {
+        let deadline = Instant::now() + EXIT_PATIENCE;
+        for process in self.signal(nodes, Signal::STOP) {
+            ensure!(
+                process.stops_by(deadline),
+                "process {} does not stop; is its disk stuck?",
+                process.pid()
+            );
+        }
+        Ok(())
     }
 
     pub fn resume(&self, nodes: &[NodeId]) {

@@ -63,6 +63,26 @@ impl Process {
         exited
     }
 
+    /// A signal takes effect only when one thread next runs, and on a busy machine the others carry on until then.
+    /// A thread that waits for the disk will stop before it does anything more.
+    pub fn stops_by(&self, deadline: Instant) -> bool {
+        loop {
+            let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
+            let states = Vec::from_iter(
+                threads.filter_map(|thread| stat_field(thread.file_name().to_str()?.parse().ok()?, 3)),
+            );
+            let any = |wanted: &str| states.iter().any(|state| state == wanted);
+            if (any("T") && !any("R") && !any("S"))
+                || self.exits_by(Instant::now() + Duration::from_millis(1))
+            {
+                return true;
+            }
+            if Instant::now() >= deadline {
+                return false;
+            }
+        }
+    }
+
     pub fn is_paused(&self) -> bool {
         stat_field(self.pid, 3).is_some_and(|state| state == "T")
     }
