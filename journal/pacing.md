@@ -57,4 +57,4 @@ So each node reads how busy its cores are, three times a second, and stretches i
 - **The machine's idle time,** not the node's own delays. A hub goes ahead of its members, and notices last.
 
 It has a price. Other programs' work counts too, even at idle priority: beside enough of it the paces stretch fully, and p99 is 150 ms.
-A container's processor quota does not show in the gauge. Setting any pace by hand turns the stretching off.
+A container's processor quota counts too, where it is the fuller (`driver/gauge.rs`); it is read once, at the start. Setting any pace by hand turns the stretching off.

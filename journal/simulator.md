@@ -248,6 +248,23 @@ Now a spell may begin before the first cut only if it is unbroken until then, an
 The old check and the new differ in two seeds. In each a one-way cut came 0.2 s before the first partial one, and the node refused 7.01 s after it, just past the 7 s that the check has always asked for.
 With nothing planted, 50062700, those 6,000 skewed seeds and those 1,000 ordinary ones pass.
 
+### What later campaigns found
+They ran on the code as it changed, and three more skewed seeds failed. In each a node really was cut off, and refused 8 s after its last sign of a working cluster. Only one of them showed how to do better.
+
+| Seed | What happened | Whose fault | Change |
+|---|---|---|---|
+| 67000247 | The node was back in touch for 1.1 s, during a recovery, and was cut off again. It refused 0.4 s later | The system's, though the promise allowed it | A node that was lost and hears both again counts afresh |
+| 64022000 | Its cut was mended for 0.35 s, while its hub's links were slowed. No answer on the data lane came in that time | The harness's, which ended every spell with the last cut | A gap too short for an answer ends no spell |
+| 40173832, once other changes had shuffled it | Its hub lost power, and 1.9 s later a cut parted it from the new leader | The harness's, which took a dead hub for one within reach | A hub that is down is lacked |
+
+Our first try at the first row restarted the count on one word from each. A story failed at once: a node's last word can be from the hub that it has just lost. So both must be heard twice.
+
+Each change to the harness went to another reader, and twice that reader found it too lax: it could excuse a node that had committed in the meantime. A commit now ends a spell.
+A third time it excused a cut from a hub that was already dead, and so a failover that never came. That is mended too, with that reader's own line. With nodes planted to give up 2 and 4 s early, the old check and the new
+fail the same number of 1,500 seeds, 77 and 124; at 1 s early the new one fails 21 for 23, as above. The same reader found that counting afresh let a flapping link keep a node waiting for ever on a stuck cluster. It now happens once.
+
+CAMPAIGNS
+
 ### Still open
 - **A leader that knows of no dead link may still linger** for up to 4 s, after many view changes. Those who hear it count from when it lost its majority, and the harness from its end. They cannot wait longer without
   making a true minority refuse late. No seed has shown this yet.

@@ -153,7 +153,17 @@ A member that gets turns is never sent a stopwatch, so the main job pays one cou
 **Distance is no fault.** [The sixth audit](audit.md#the-sixth-audit) found that three healthy nodes 150 ms apart refused up to a sixth of their work, and had done since the first curfew. We had only thought of a hub in its
 members' own rack, but a small cluster has one hub for all sites. A member is now slow only 100 ms beyond `widest_rtt_ms`. We did not learn each link's usual round trip instead: a link that is slow from the start would then never count.
 
+What had been refused then waited instead, up to 15 s with no fault, since every turn kept its objects for 150 ms. So from 100 ms on, each site has its own hub however small the cluster.
+
+| Sites 150 ms apart, a node in each; 32 clients and 2 chasers | One hub, refusing | One hub | **A hub in each site** |
+|---|---|---|---|
+| Five nodes that are not at fault | A fifth refused | Waits of up to 15.0 s | Up to 5.9 s |
+| Seven nodes, with a minority struck again and again | | Up to 11.3 s | Up to **13.4 s**, over the audit's 12 |
+
+The price is in the last row, of one run each: every node then holds a role, so nearly every fault pauses everybody. We would rather pay during faults than always. `cell_size` brings the one hub back.
+
 ## Still weak
+- Between sites 150 ms apart, two faults in a row can cost a transaction over 12 s. And 256 clients on a few dozen keys overload such a cluster: it has waits of 19 s, and seldom refuses.
 - The onset still costs everybody who shares keys some 5 s, and more if it also ends a view: a new hub knows nothing of its members' links.
 - A holder that is slow by less than 100 ms a round trip, or erratically, keeps its role, and slows everybody.
 - A slow member's turn keeps its objects from everybody for a round trip. Only hot objects are shielded from that.
