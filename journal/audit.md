@@ -446,7 +446,7 @@ starting the new layout on disks written under the old one; `widest_rtt_ms` unse
 ### The last repeat
 A fourth who wrote none of the code ran it on `3042726`, where a node that is back in touch counts its patience afresh, and then with the same scripts and seeds on `fa75a9a`, the last fix, where it does so only once.
 It was the same Xeon, overfull, with up to 24 clusters side by side. The promises checked are those of the repeat before. **No history lost a write, broke the serial order or applied what was refused. But nine runs failed, three of them on the last fix,
-and nothing has been changed for any.** Every run had a verdict, and none was run twice on one commit. Times are the longest waits.
+and only the first finding has been fixed since.** Every run had a verdict, and none was run twice on one commit. Times are the longest waits.
 
 | Run | Seed | On `3042726` | On `fa75a9a` |
 |---|---|---|---|
@@ -468,7 +468,7 @@ The flaps' limits were set beforehand: a cut-off node acknowledges nothing, has 
 and every distant one would fail the usual 12 s.
 
 1. **Two nodes of five acknowledged five requests after the other three were paused,** all within 11.3 ms of the pause command's return, and then none for 10 s. We think that the test is wrong: the command sends `SIGSTOP` and does not wait, and
-   an answer from a "paused" node came 10 ms into the same period. On a crowded machine we then paused nodes 108 times. In 47 a thread had not yet stopped when the command returned, for up to 15.8 ms. The command should wait; until it does, the failure stands.
+   an answer from a "paused" node came 10 ms into the same period. On a crowded machine we then paused nodes 108 times. In 47 a thread had not yet stopped when the command returned, for up to 15.8 ms. [It now waits](#after-the-last-repeat).
 2. **The whole machine stalled for some 7 s,** probably on its disk: the fault commands of several clusters hung at once. A node does not count time for which it did not run, so those that were cut off then gave up late: after 12.8 s in the default plan, and
    9.3 to 9.9 s in the flaps. That cause is inferred from the timing. The 9 nodes' failure was at another time, at 9.09 s against the limit of 9, and is unexplained.
 3. **Two faults in a row between distant sites still make requests wait over 12 s.** The 12.9 s is the earlier case, a cut and then a kill; those requests committed. The 18.4 s was across two cuts. The promises allow both.
@@ -478,3 +478,7 @@ and every distant one would fail the usual 12 s.
 **The 23 s is not shown for every transaction.** In the runs with eight cuts, 43 requests of the audit's own clients, whose keys are contended, were given up after 20 s, so we do not know how long they would have waited. Any commit on a node starts its count again.
 
 Not covered: anything between hosts, so real power cuts; one-way cuts; backups; more than 60 nodes; a quiet machine; a flap that restores only the hub or only the leader; nodes that disagree on `widest_rtt_ms`; and the count of retries.
+
+### After the last repeat
+`cluster fault pause` now returns only once every thread has stopped (`99f9b54`), and the audit is unchanged. A fifth who wrote none of the code read that fix, and ran these beside the test suite. All passed, with waits of 8.7 s at most:
+the default plan on 5 nodes with seed 338372; on 3, 5, 9 and 24 nodes with 115111; and twelve majorities paused or killed, with 555187. None of 97 pauses left a thread running. Findings 2 to 4 stand as they are.

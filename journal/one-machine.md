@@ -1,9 +1,26 @@
 # 600 nodes on one machine
 
-The target is the main job at its full rate with a p99 of 100 ms, on 32 cores and one disk. **On the Xeon, while its host is quick, both jobs meet their targets.** When it is slow, and on the EPYC,
-they do not.
+The target is the main job at its full rate with a p99 of 100 ms, on 32 cores and one disk. **On the Xeon the peaked job meets its target. The flat one has met it only while the host was quick:** 96 ms then, and 117 in our last run.
+On the EPYC neither does.
 
 ## The latest runs
+On the Xeon, from 813efad to 99f9b54; nothing between those touches this job. These are all our whole runs. "Busy" means that builds and simulations ran beside it, which stretches [the paces](pacing.md).
+
+| Workload | Result | Target |
+|---|---|---|
+| shift-change | p99 **117 ms**; busy, 138 | **missed** (100). The ledger is 62 of the mean 79 ms |
+| shift-peak | p99 152 ms; busy, **569**. None refused | met (500), but not when busy |
+| Thirty minutes of shift-change, busy | 270 million commits, none refused; p99 113 ms, longest 168. [Flat](../results/thirty-minutes.csv) at 21 MB a node, the largest about 260, and 21 MB of disk | met |
+| Ten minutes at the limit, busy | Offered 255,000 a second, it committed 252,000 and refused 1%. No view change | met |
+| one-berth, busy | storms of 0.64, 0.70 and 0.85 s | met (1 s) |
+| thousand; wide; both busy and shortened | p99 211; 268 ms, with no backlog | met |
+| holder-fails; role-fails; minority | longest waits 0.30; 0.82; 1.5 s | met |
+| site-cut-off; blackout, at a third of the rate | longest wait 1.4 s; committing 3.6 s after the restart | met |
+
+To see whether our changes had cost the flat job anything, we ran 7b497a5 and 56bebfa in turn on the EPYC, for 15 s each. The p99s were 432, 205, 191, 372, 188, 145 and 249 ms before, and 434, 470, 167, 160, 171, 166 and 165 after.
+Processor time a commit was the same. The bad runs were mostly those from which the host took most.
+
+## With leaps
 With [leaps](leaps.md), on the Xeon, at commit c7d9c8b. These are all our whole runs of that code there, and the host was quick throughout. Older code also did 93 ms in a short run that day, so the flat job's gain is the host's.
 
 | Workload | Result | Target |
@@ -47,7 +64,7 @@ We had two kinds of 32-core virtual machine, each with one virtio disk. The figu
 | workload, at full rate | result, ms | target |
 |---|---|---|
 | shift-change, three runs | p50 81, p99 112; p50 79, p99 110; and one that **refused 2%**, in which the ledger took a second for the first 18 s and p99 was then near 95 | **missed** (100) |
-| thirty minutes of it, beside builds and tests | 270 million commits, none refused; p99 149, longest 299; no view change. Median node 21 MB and disk 22 MB, [both flat](../results/thirty-minutes.csv); the largest node crept from 255 to about 290 MB | met |
+| thirty minutes of it, beside builds and tests | 270 million commits, none refused; p99 149, longest 299; no view change. Median node 21 MB and disk 22 MB, both flat; the largest node crept from 255 to about 290 MB | met |
 | shift-peak, two runs | p50 79, p99 244; p50 76, p99 207; none refused | met (500) |
 | one-berth | storms of 606, 669 and 647, no retry; the other stream's p99 116 | met (1,000) |
 | thousand, 20 s | p99 178, no backlog | met |

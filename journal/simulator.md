@@ -263,7 +263,15 @@ Each change to the harness went to another reader, and twice that reader found i
 A third time it excused a cut from a hub that was already dead, and so a failover that never came. That is mended too, with that reader's own line. With nodes planted to give up 2 and 4 s early, the old check and the new
 fail the same number of 1,500 seeds, 77 and 124; at 1 s early the new one fails 21 for 23, as above. The same reader found that counting afresh let a flapping link keep a node waiting for ever on a stuck cluster. It now happens once.
 
-CAMPAIGNS
+| Code | Ordinary seeds | Skewed | With 4 slices | Failed |
+|---|--:|--:|--:|---|
+| 813efad | 32,000 | 42,000 | 6,000 | None; 40173832 when run singly, later |
+| 50d1c95 | 24,000 | 24,000 | 4,000 | 64022000 |
+| 6e3b3c2 | 24,000 | 16,000 | 4,000 | 67000247 |
+| 3042726 | 6,000 | 6,000 | | None |
+| **fa75a9a, the last** | 24,000 | 24,000 | | None. Those three pass too, and the seeds of bugs 21 and 22 |
+
+So about one skewed seed in 40,000 has found a new edge of this check, and we expect that more remain.
 
 ### Still open
 - **A leader that knows of no dead link may still linger** for up to 4 s, after many view changes. Those who hear it count from when it lost its majority, and the harness from its end. They cannot wait longer without
