@@ -64,23 +64,22 @@ impl Process {
     }
 
     /// A signal takes effect only when one thread next runs, and on a busy machine the others carry on until then.
-    /// A thread that waits for the disk will stop before it does anything more.
     pub fn stops_by(&self, deadline: Instant) -> bool {
-        loop {
-            let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
-            let states = Vec::from_iter(
-                threads.filter_map(|thread| stat_field(thread.file_name().to_str()?.parse().ok()?, 3)),
-            );
-            let any = |wanted: &str| states.iter().any(|state| state == wanted);
-            if (any("T") && !any("R") && !any("S"))
-                || self.exits_by(Instant::now() + Duration::from_millis(1))
-            {
-                return true;
-            }
+        while !self.stands_still() && !self.exits_by(Instant::now() + Duration::from_millis(1)) {
             if Instant::now() >= deadline {
                 return false;
             }
         }
+        true
+    }
+
+    /// A thread that waits for the disk will stop before it does anything more.
+    fn stands_still(&self) -> bool {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
+        let ids = threads.filter_map(|thread| thread.file_name().to_str()?.parse().ok());
+        let states = Vec::from_iter(ids.filter_map(|id| stat_field(id, 3)));
+        let any = |wanted: &str| states.iter().any(|state| state == wanted);
+        any("T") && !any("R") && !any("S")
     }
 
     pub fn is_paused(&self) -> bool {
@@ -125,6 +124,23 @@ fn spawn_from_lasting_thread(command: Command) -> io::Result<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_process_that_was_told_to_stop_stands_still() {
+        let dir = tempfile::tempdir().unwrap();
+        let (pid_file, mut sleep) = (dir.path().join("sleep.pid"), Command::new("sleep"));
+        sleep.arg("60");
+        Process::spawn(sleep, &pid_file).unwrap();
+        let process = Process::find(&pid_file).expect("it has just started");
+
+        let unasked = process.stops_by(Instant::now() + Duration::from_millis(20));
+        process.signal(Signal::STOP);
+        let asked = process.stops_by(Instant::now() + Duration::from_secs(30)) && process.is_paused();
+
+        process.signal(Signal::KILL);
+        assert!(process.exits_by(Instant::now() + Duration::from_secs(30)));
+        assert!(!unasked && asked);
+    }
 
     #[test]
     fn a_recycled_pid_is_not_mistaken_for_the_node() {
