@@ -29,4 +29,4 @@ mod server;
 mod session;
 
 pub use server::{Server, serve, serve_on};
-pub use session::{Service, Session};
+pub use session::{Service, Session, host};

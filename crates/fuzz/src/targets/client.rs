@@ -4,6 +4,7 @@
 use super::{Tally, scratch};
 use crate::mangle::mangle;
 use fastrand::Rng;
+use futures_lite::future::block_on;
 use harbor::Harbor;
 use harbor_redis::{Service, Session};
 
@@ -28,8 +29,9 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
             mangle(rng, &mut input, &other);
         }
         let (mut output, (early, late)) = (Vec::new(), input.split_at(rng.usize(..=input.len())));
-        let mut goes_on =
-            |bytes| session.receive(bytes, &mut output).expect("a vector takes any write").is_continue();
+        let mut goes_on = |bytes| {
+            block_on(session.receive(bytes, &mut output)).expect("a vector takes any write").is_continue()
+        };
         // Garbage may leave the parser waiting for megabytes, which would swallow the next inputs.
         if !(goes_on(early) && goes_on(late)) || garbled && rng.bool() {
             session = Session::new(&service);

@@ -22,7 +22,7 @@ use crate::keyspace::{KeySet, Keyspace, check_key};
 use crate::resp::{Arg, parse_integer};
 use crate::script;
 use crate::session::{Control, Session};
-use harbor::{Mode, config::Role};
+use harbor::{Harbor, Mode, config::Role};
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
@@ -63,8 +63,10 @@ pub enum Handler {
     Script(fn(&mut Keyspace, &[Arg]) -> Outcome),
     /// Needs nothing, and may run anywhere.
     Local(fn(&[Arg]) -> Outcome),
-    /// Concerns the connection or all keys, and so cannot be part of a transaction.
+    /// Concerns the connection, and so cannot be part of a transaction.
     Session(fn(&mut Session, &[Arg]) -> Outcome),
+    /// Concerns all keys, and so cannot either. It blocks.
+    Walk(fn(&Harbor, &[Arg]) -> Outcome),
     /// Shapes transactions.
     Control(Control),
 }
@@ -153,7 +155,7 @@ impl Request {
             Handler::Local(run) => run(&self.args),
             // Their effect on a block was had when they were queued, or is had by its `EXEC`.
             Handler::Control(Control::Once | Control::Unwatch) => Ok(crate::resp::Reply::OK),
-            Handler::Session(_) | Handler::Control(_) => Err(NOT_IN_A_TRANSACTION.into()),
+            Handler::Session(_) | Handler::Walk(_) | Handler::Control(_) => Err(NOT_IN_A_TRANSACTION.into()),
         }
     }
 }

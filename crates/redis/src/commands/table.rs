@@ -6,7 +6,7 @@ use super::{Command, Handler, Keys, expiry, hashes, keys, lcs, lists, local, str
 use crate::resp::Reply;
 use crate::script;
 use crate::session::{Control, greeting, walks};
-use Handler::{Data, Local, Script, Session};
+use Handler::{Data, Local, Script, Session, Walk};
 use harbor::config::Role::{self, Admin, ReadOnly, ReadWrite};
 
 const NONE: Keys = Keys::None;
@@ -98,11 +98,11 @@ pub static COMMANDS: &[Command] = &[
     command("pttl",          2, ReadOnly,  ONE, Data(|space, args| expiry::ttl(space, args, Px))),
     command("ttl",           2, ReadOnly,  ONE, Data(|space, args| expiry::ttl(space, args, Ex))),
     // All keys
-    command("dbsize",        1, ReadOnly,  NONE, Session(walks::dbsize)),
-    command("flushall",     -1, Admin,     NONE, Session(walks::flushall)),
-    command("flushdb",      -1, Admin,     NONE, Session(walks::flushall)),
-    command("keys",          2, ReadOnly,  NONE, Session(walks::keys)),
-    command("scan",         -2, ReadOnly,  NONE, Session(walks::scan)),
+    command("dbsize",        1, ReadOnly,  NONE, Walk(walks::dbsize)),
+    command("flushall",     -1, Admin,     NONE, Walk(walks::flushall)),
+    command("flushdb",      -1, Admin,     NONE, Walk(walks::flushall)),
+    command("keys",          2, ReadOnly,  NONE, Walk(walks::keys)),
+    command("scan",         -2, ReadOnly,  NONE, Walk(walks::scan)),
     // Transactions
     command("discard",       1, ReadOnly,  NONE, Handler::Control(Control::Discard)),
     command("exec",          1, ReadOnly,  NONE, Handler::Control(Control::Exec)),
@@ -116,7 +116,7 @@ pub static COMMANDS: &[Command] = &[
     command("evalsha",      -3, ReadOnly,  Keys::CountedAt(2), Script(script::eval)),
     command("evalsha_ro",   -3, ReadOnly,  Keys::CountedAt(2), Script(script::eval)),
     command("script|exists", -3, ReadOnly,  NONE, Script(script::exists)),
-    command("script|flush", -2, Admin,     NONE, Session(walks::flush_scripts)),
+    command("script|flush", -2, Admin,     NONE, Walk(walks::flush_scripts)),
     command("script|kill",   2, ReadOnly,  NONE, Local(|_| Err("NOTBUSY No scripts in execution right now.".into()))),
     command("script|load",   3, ReadWrite, NONE, Script(script::load)),
     // The connection

@@ -1,6 +1,6 @@
 //! The keys that a transaction declares.
 
-use harbor::{Harbor, Mode, Transaction};
+use harbor::Mode;
 use std::collections::BTreeMap;
 
 /// Each key once, in the strongest mode in which it was added.
@@ -40,15 +40,7 @@ impl KeySet {
         self.0.iter().map(|(key, &mode)| (&key[..], mode))
     }
 
-    pub fn in_mode(&self, mode: Mode) -> impl Iterator<Item = &[u8]> {
-        self.0.iter().filter(move |(_, wanted)| **wanted == mode).map(|(key, _)| &key[..])
-    }
-
     pub fn overlaps(&self, other: &KeySet) -> bool {
         self.0.keys().any(|key| other.contains(key))
-    }
-
-    pub fn declare<'h>(&self, harbor: &'h Harbor) -> Transaction<'h> {
-        harbor.transaction().reads(self.in_mode(Mode::Read)).writes(self.in_mode(Mode::Write))
     }
 }

@@ -10,6 +10,7 @@ mod socket;
 use crate::limits;
 use crate::session::{Service, Session};
 use allowance::Pool;
+use futures_lite::future::block_on;
 use harbor::tls::rustls::ServerConfig;
 use harbor::{Error, Harbor};
 use janitor::Janitor;
@@ -155,7 +156,7 @@ impl Place {
             log_in_by =
                 (!session.is_logged_in()).then(|| log_in_by.unwrap_or(Instant::now() + limits::LOGIN_TIME));
             socket.receive(&mut input, log_in_by)?;
-            if input.is_empty() || session.receive(&input, &mut socket)?.is_break() {
+            if input.is_empty() || block_on(session.receive(&input, &mut socket))?.is_break() {
                 break;
             }
             if held.resize(session.buffered()).is_err() {

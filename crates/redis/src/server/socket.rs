@@ -125,6 +125,8 @@ impl<'a> Socket<'a> {
     }
 }
 
+impl crate::host::Output for Socket<'_> {}
+
 impl Write for Socket<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let before = self.unsent.len();

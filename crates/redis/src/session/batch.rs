@@ -3,16 +3,17 @@
 //! Running a pipeline as one transaction keeps its order without a commit between commands. Clients
 //! cannot tell, except that nobody gets in between: each job still succeeds or fails by itself.
 
+use super::host::{Clock, Host};
 use crate::commands::Request;
 use crate::error::{Outcome, REPLY_TOO_LARGE, settle};
 use crate::keyspace::{Entry, KeySet, Keyspace, Kind, Mark, reserved_key};
 use crate::limits;
 use crate::resp::{Arg, Reply};
-use harbor::{Harbor, Mode, Trace, Tx};
+use harbor::{Mode, Trace, Tx};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 #[derive(Clone)]
 pub struct Batch {
@@ -21,6 +22,7 @@ pub struct Batch {
     pub range: Range<usize>,
     pub read_only: bool,
     pub rehearses: bool,
+    pub clock: Arc<dyn Clock>,
 }
 
 /// What the client expects to be atomic.
@@ -70,9 +72,13 @@ impl Batch {
         (Batch { range: self.range.start..end, ..self.clone() }, keys)
     }
 
-    /// Runs it as a transaction of its own, and blocks until that is durable.
-    pub fn commit(self, harbor: &Harbor, keys: &KeySet) -> (harbor::Result<Vec<Answer>>, Trace) {
-        keys.declare(harbor).run_async(move |tx| self.run(tx).map(|(answers, _)| answers)).wait_traced()
+    /// Runs it as a transaction of its own, and waits until that is durable.
+    pub async fn commit(
+        self,
+        host: &(dyn Host + 'static),
+        keys: &KeySet,
+    ) -> (harbor::Result<Vec<Answer>>, Trace) {
+        host.commit(keys, move |tx| self.run(tx).map(|(answers, _)| answers)).await
     }
 
     /// Answers at least the first job, and leaves the rest once others have waited long enough.
@@ -81,7 +87,7 @@ impl Batch {
         let mut keyspace = Keyspace::new(tx);
         keyspace.read_only = self.read_only;
         keyspace.rehearses = self.rehearses;
-        let (began, mut answers, mut answered_bytes) = (Instant::now(), Vec::new(), 0);
+        let (began, mut answers, mut answered_bytes) = (self.clock.now(), Vec::new(), 0);
         for job in self.jobs() {
             let answer = job.run(&mut keyspace).or_else(|error| settle(Err(error)).map(Answer::Reply))?;
             if let Answer::Reply(reply) = &answer {
@@ -89,7 +95,7 @@ impl Batch {
             }
             answers.push(answer);
             if answered_bytes + keyspace.written_bytes() > limits::BATCH_BYTES
-                || began.elapsed() > limits::BATCH_TIME
+                || self.clock.now() - began > limits::BATCH_TIME
             {
                 break;
             }

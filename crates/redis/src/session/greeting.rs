@@ -26,7 +26,7 @@ fn log_in(session: &mut Session, name: &[u8], password: &[u8]) -> Outcome {
     let name = String::from_utf8_lossy(name).into_owned();
     let user = match session.service.anonymous() {
         Some(anonymous) => Some(anonymous).filter(|(default, _)| *default == name),
-        None => session.service.harbor.config().authenticate(&name, password).map(|role| (name, role)),
+        None => session.service.host.config().authenticate(&name, password).map(|role| (name, role)),
     };
     session.user = Some(user.ok_or("WRONGPASS invalid username-password pair or user is disabled.")?);
     Ok(Reply::OK)
@@ -107,9 +107,9 @@ pub fn info(session: &mut Session, args: &[Arg]) -> Outcome {
         "redis_version:{REDIS_VERSION} redis_mode:standalone harbor_version:{} harbor_node:{} process_id:{} \
          uptime_in_seconds:{}",
         env!("CARGO_PKG_VERSION"),
-        service.harbor.id(),
+        service.host.id(),
         std::process::id(),
-        service.started.elapsed().as_secs(),
+        service.clock.now().as_secs(),
     );
     let sections = [
         ("Server", server),

@@ -2,6 +2,7 @@
 
 mod batch;
 pub mod greeting;
+pub mod host;
 mod pipeline;
 mod stride;
 mod turn;
@@ -14,12 +15,12 @@ use crate::limits;
 use crate::resp::{Arg, Parser, Protocol, Reply, weight};
 use batch::{Job, Token};
 use harbor::{Harbor, config::Role};
+use host::{Clock, Host, Output};
 use pipeline::Pipeline;
-use std::io::{self, Write};
+use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Instant;
 use stride::Stride;
 use watch::{Contention, Watch};
 
@@ -41,9 +42,9 @@ pub struct Session {
 
 /// What all sessions of one node share.
 pub struct Service {
-    harbor: Harbor,
+    host: Box<dyn Host>,
+    clock: Arc<dyn Clock>,
     contention: Contention,
-    started: Instant,
     sessions_begun: AtomicUsize,
     sessions_open: AtomicUsize,
 }
@@ -74,14 +75,19 @@ pub enum Control {
 enum Step {
     Reply(Reply),
     Job(Job),
+    Walk(fn(&Harbor, &[Arg]) -> Outcome, Vec<Arg>),
 }
 
 impl Service {
     pub fn new(harbor: &Harbor) -> Arc<Service> {
+        Service::on(harbor.clone())
+    }
+
+    pub fn on(host: impl Host + 'static) -> Arc<Service> {
         Arc::new(Service {
-            harbor: harbor.clone(),
+            clock: host.clock(),
+            host: Box::new(host),
             contention: Contention::default(),
-            started: Instant::now(),
             sessions_begun: 0.into(),
             sessions_open: 0.into(),
         })
@@ -89,7 +95,7 @@ impl Service {
 
     /// Who a client is before it says anything.
     fn anonymous(&self) -> Option<(String, Role)> {
-        self.harbor.config().users.is_empty().then(|| ("default".into(), Role::Admin))
+        self.host.config().users.is_empty().then(|| ("default".into(), Role::Admin))
     }
 }
 
@@ -105,19 +111,19 @@ impl Session {
             pipeline: Pipeline::default(),
             stride: Stride::default(),
             block: None,
-            watch: Watch::default(),
+            watch: Watch::new(service.clock.clone()),
             service: service.clone(),
         }
     }
 
-    /// Answers every request that `bytes` completes, and blocks until it has. `Break` means "hang up".
-    pub fn receive(&mut self, bytes: &[u8], out: &mut impl Write) -> io::Result<ControlFlow<()>> {
+    /// Answers every request that `bytes` completes, in order. `Break` means "hang up".
+    pub async fn receive(&mut self, bytes: &[u8], out: &mut impl Output) -> io::Result<ControlFlow<()>> {
         self.parser.push(bytes);
         let flow = loop {
             let limit = if self.is_logged_in() { limits::REQUEST_BYTES } else { limits::LOGIN_BYTES };
             match self.parser.next(limit) {
                 Ok(Some(args)) => {
-                    if self.handle(args, out)?.is_break() {
+                    if self.handle(args, out).await?.is_break() {
                         break ControlFlow::Break(());
                     }
                 }
@@ -128,7 +134,7 @@ impl Session {
                 }
             }
         };
-        self.flush(out).map(|()| flow)
+        self.flush(out).await.map(|()| flow)
     }
 
     pub fn is_logged_in(&self) -> bool {
@@ -144,7 +150,7 @@ impl Session {
         self.user.as_ref().is_none_or(|(_, role)| *role == Role::ReadOnly)
     }
 
-    fn handle(&mut self, args: Vec<Arg>, out: &mut impl Write) -> io::Result<ControlFlow<()>> {
+    async fn handle(&mut self, args: Vec<Arg>, out: &mut impl Output) -> io::Result<ControlFlow<()>> {
         // A web page can make a browser post to loopback, and the lines of its body would pass for commands.
         if args[0].eq_ignore_ascii_case(b"post") || args[0].eq_ignore_ascii_case(b"host:") {
             return Ok(ControlFlow::Break(()));
@@ -152,21 +158,29 @@ impl Session {
         let request = self.admit(args);
         let handler = request.as_ref().ok().map(|request| request.command.handler);
         if self.pipeline.has_watch() && !request.as_ref().is_ok_and(|request| self.watch.covers(request)) {
-            self.flush(out)?;
+            self.flush(out).await?;
         }
         let stands_alone = match handler {
-            Some(Handler::Session(_) | Handler::Control(Control::Watch | Control::Reset)) => true,
+            Some(
+                Handler::Session(_) | Handler::Walk(_) | Handler::Control(Control::Watch | Control::Reset),
+            ) => true,
             Some(Handler::Control(Control::Exec | Control::Discard | Control::Unwatch)) => {
                 self.watch.is_active()
             }
             _ => false,
         };
         if stands_alone {
-            self.flush(out)?;
+            self.flush(out).await?;
         }
         match request.and_then(|request| self.step(request)) {
             Ok(Step::Job(job)) => self.pipeline.push_job(job),
             Ok(Step::Reply(reply)) => self.pipeline.push_reply(reply),
+            Ok(Step::Walk(walk, args)) => {
+                let walk = move |harbor: &Harbor| walk(harbor, &args).unwrap_or_else(|error| error.reply());
+                let reply = self.service.host.walk(walk).await;
+                self.pipeline
+                    .push_reply(reply.unwrap_or(Reply::Error("ERR this node cannot list keys".into())));
+            }
             Err(error) => {
                 self.block.iter_mut().for_each(|block| block.spoilt = true);
                 self.pipeline.push_reply(error.reply());
@@ -174,7 +188,7 @@ impl Session {
         }
         // A `WATCH` waits for the reads that come with it, which would otherwise cost another commit.
         if (stands_alone && !self.pipeline.has_watch()) || self.pipeline.is_full() {
-            self.flush(out)?;
+            self.flush(out).await?;
         }
         let quits = matches!(handler, Some(Handler::Control(Control::Quit)));
         Ok(if quits { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
@@ -217,9 +231,10 @@ impl Session {
 
     fn queue_or_run(&mut self, request: Request) -> Outcome<Step> {
         match (&mut self.block, request.command.handler) {
-            (Some(_), Handler::Session(_)) => Err(NOT_IN_A_TRANSACTION.into()),
+            (Some(_), Handler::Session(_) | Handler::Walk(_)) => Err(NOT_IN_A_TRANSACTION.into()),
             (Some(block), _) => block.queue(request).map(Step::Reply),
             (None, Handler::Session(run)) => run(self, &request.args).map(Step::Reply),
+            (None, Handler::Walk(walk)) => Ok(Step::Walk(walk, request.args)),
             (None, Handler::Local(run)) => run(&request.args).map(Step::Reply),
             (None, _) => Ok(Step::Job(Job::Command(request, None))),
         }
@@ -237,13 +252,13 @@ impl Session {
     fn watch(&mut self, mut request: Request) -> Outcome<Job> {
         let keys = request.args.split_off(1);
         let contention = (!self.is_read_only()).then_some(&self.service.contention);
-        self.watch.begin(&self.service.harbor, contention, &keys)?;
+        self.watch.begin(&*self.service.host, contention, &keys)?;
         Ok(Job::Watch(keys, self.watch.likely_mode()))
     }
 
     /// `ONCE token command...`, or `ONCE token` anywhere inside a block.
     fn once(&mut self, mut request: Request) -> Outcome<Step> {
-        let token = Token::new(&request.args[1], self.service.harbor.config().settings.token_retention())?;
+        let token = Token::new(&request.args[1], self.service.host.config().settings.token_retention())?;
         match (&mut self.block, request.args.split_off(2)) {
             (Some(block), inner) if inner.is_empty() && block.token.is_none() => {
                 block.token = Some(token);
@@ -285,3 +300,7 @@ impl Block {
         Ok(Reply::Status("QUEUED".into()))
     }
 }
+
+/// A server may move a connection between threads.
+const _: fn(&mut Session, &mut Vec<u8>) =
+    |session, out| drop(Box::new(session.receive(&[], out)) as Box<dyn Send>);

@@ -2,11 +2,12 @@
 
 use super::Session;
 use super::batch::{Answer, Batch, Job};
+use super::host::Output;
 use crate::error::Error;
 use crate::limits;
 use crate::resp::Reply;
 use harbor::Failure;
-use std::io::{self, Write};
+use std::io;
 
 #[derive(Default)]
 pub struct Pipeline {
@@ -44,7 +45,7 @@ impl Pipeline {
 
 impl Session {
     /// Runs the jobs in as few transactions as the limits allow, and writes all replies.
-    pub(super) fn flush(&mut self, out: &mut impl Write) -> io::Result<()> {
+    pub(super) async fn flush(&mut self, out: &mut impl Output) -> io::Result<()> {
         let Pipeline { replies, jobs, .. } = std::mem::take(&mut self.pipeline);
         let mut width = jobs.len();
         let mut batch = Batch {
@@ -52,13 +53,15 @@ impl Session {
             jobs: jobs.into(),
             read_only: self.is_read_only(),
             rehearses: true,
+            clock: self.service.clock.clone(),
         };
         let mut answers = Vec::new().into_iter();
         for reply in replies {
+            out.has_room().await?;
+            if reply.is_none() && answers.len() == 0 {
+                answers = self.run_some(&batch, &mut width).await.into_iter();
+            }
             let reply = reply.unwrap_or_else(|| {
-                if answers.len() == 0 {
-                    answers = self.run_some(&batch, &mut width).into_iter();
-                }
                 let job = &batch.jobs[batch.range.next().expect("each gap has its job")];
                 self.conclude(job, answers.next().expect("at least one job is answered"))
             });
@@ -70,17 +73,17 @@ impl Session {
     /// Answers the first jobs of `rest`, at most `width` of them. If they fail together and certainly changed
     /// nothing, it tries fewer: a job that is over a limit must not take its neighbours with it. Nor may
     /// keys that a rehearsal has guessed wrongly put a job over one.
-    fn run_some(&mut self, rest: &Batch, width: &mut usize) -> Vec<Answer> {
+    async fn run_some(&mut self, rest: &Batch, width: &mut usize) -> Vec<Answer> {
         let mut rest = rest.clone();
         loop {
             let (batch, keys) = rest.front(*width, self.stride.keys());
             let count = batch.range.len();
-            let alone = |batch: Batch| {
-                let (answers, trace) = batch.commit(&self.service.harbor, &keys);
+            let alone = async {
+                let (answers, trace) = batch.clone().commit(&*self.service.host, &keys).await;
                 self.stride.note(keys.len(), &trace);
                 answers
             };
-            match self.watch.run(batch, &keys, alone) {
+            match self.watch.run(&batch, &keys, alone).await {
                 Ok(answers) => return answers,
                 Err(harbor::Error::Failed(Failure::TooLarge)) if count == 1 && rest.rehearses => {
                     rest.rehearses = false

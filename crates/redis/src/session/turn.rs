@@ -9,12 +9,15 @@
 //! durable yet, and its turn may have been revoked without its knowing.
 
 use super::batch::{Answer, Batch};
+use super::host::{Clock, Host};
 use crate::keyspace::KeySet;
 use crate::limits;
-use harbor::{Harbor, Tx};
-use parking_lot::{Condvar, Mutex};
+use event_listener::Event;
+use futures_lite::future::{block_on, or};
+use harbor::Tx;
+use parking_lot::Mutex;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// How often a body that waits for its client looks whether its run is still wanted.
 const POLL: Duration = Duration::from_millis(10);
@@ -27,10 +30,10 @@ pub struct Turn {
 
 /// Where the connection and the body meet. A revoked run may still be here when the next one arrives,
 /// so batches are numbered, and stay on the desk until they are answered.
-#[derive(Default)]
 struct Desk {
+    clock: Arc<dyn Clock>,
     state: Mutex<State>,
-    changed: Condvar,
+    changed: Event,
 }
 
 #[derive(Default)]
@@ -51,10 +54,11 @@ struct State {
 type Last = Option<(u64, Vec<Answer>)>;
 
 impl Turn {
-    pub fn take(harbor: &Harbor, keys: KeySet) -> Turn {
-        let desk = Arc::new(Desk::default());
+    pub fn take(host: &(dyn Host + 'static), clock: Arc<dyn Clock>, keys: KeySet) -> Turn {
+        let desk = Arc::new(Desk { clock, state: Mutex::default(), changed: Event::new() });
         let (for_body, for_end) = (desk.clone(), desk.clone());
-        keys.declare(harbor).submit(
+        host.begin(
+            &keys,
             move |tx| for_body.serve(tx),
             move |result, _| for_end.update(|state| state.ended = Some(result)),
         );
@@ -62,15 +66,13 @@ impl Turn {
     }
 
     /// Runs a batch inside the turn. `None` if the turn ended without it.
-    pub fn run(&self, batch: &Batch) -> Option<harbor::Result<Vec<Answer>>> {
-        let mut state = self.desk.state.lock();
-        if state.ended.is_some() {
+    pub async fn run(&self, batch: &Batch) -> Option<harbor::Result<Vec<Answer>>> {
+        if self.has_ended() {
             return None;
         }
-        state.number += 1;
-        state.asked = Some(batch.clone());
-        self.desk.changed.notify_all();
-        self.desk.changed.wait_while(&mut state, |state| state.answered.is_none() && state.ended.is_none());
+        self.desk.update(|state| (state.number, state.asked) = (state.number + 1, Some(batch.clone())));
+        self.desk.until(|state| state.answered.is_some() || state.ended.is_some()).await;
+        let mut state = self.desk.state.lock();
         if let Some(answers) = state.answered.take() {
             return Some(Ok(answers));
         }
@@ -83,9 +85,9 @@ impl Turn {
     }
 
     /// Holds the keys while the connection does something that needs none of them.
-    pub fn aside<T>(&self, work: impl FnOnce() -> T) -> T {
+    pub async fn aside<T>(&self, work: impl Future<Output = T>) -> T {
         self.desk.update(|state| state.aside = true);
-        let result = work();
+        let result = work.await;
         self.desk.update(|state| state.aside = false);
         result
     }
@@ -135,23 +137,35 @@ impl Desk {
 
     fn next_batch(&self, tx: &Tx) -> harbor::Result<Option<(u64, Batch)>> {
         tx.about_to_block();
-        let mut state = self.state.lock();
         loop {
             tx.check()?;
+            let (changed, state) = (self.changed.listen(), self.state.lock());
             if let Some(batch) = &state.asked {
                 return Ok(Some((state.number, batch.clone())));
             }
             if state.dropped || state.is_overrun() {
                 return Ok(None);
             }
-            let (began, aside) = (Instant::now(), state.aside);
-            self.changed.wait_for(&mut state, POLL);
-            *(if aside { &mut state.waited_aside } else { &mut state.waited }) += began.elapsed();
+            let (began, aside) = (self.clock.now(), state.aside);
+            drop(state);
+            block_on(or(changed, self.clock.sleep(POLL)));
+            let mut state = self.state.lock();
+            *(if aside { &mut state.waited_aside } else { &mut state.waited }) += self.clock.now() - began;
         }
     }
 
     fn update(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state.lock());
-        self.changed.notify_all();
+        self.changed.notify(usize::MAX);
+    }
+
+    async fn until(&self, holds: impl Fn(&State) -> bool) {
+        loop {
+            let changed = self.changed.listen();
+            if holds(&self.state.lock()) {
+                return;
+            }
+            changed.await;
+        }
     }
 }

@@ -1,6 +1,5 @@
 //! Commands over all keys. No transaction can hold every object, so these read what the homes hold.
 
-use super::Session;
 use crate::commands::args::is;
 use crate::commands::filter::{Filter, Glob, page, parse_cursor};
 use crate::error::{Outcome, REPLY_TOO_LARGE, SYNTAX};
@@ -14,8 +13,7 @@ const LARGEST_PAGE: usize = 10_000;
 /// ...and asks this many times at most.
 const PAGES_PER_SCAN: usize = 32;
 
-pub fn scan(session: &mut Session, args: &[Arg]) -> Outcome {
-    let harbor = &session.service.harbor;
+pub fn scan(harbor: &Harbor, args: &[Arg]) -> Outcome {
     let (mut cursor, filter) = (Some(parse_cursor(&args[1])?), Filter::parse(&args[2..])?);
     let (mut keys, mut left) = (Vec::new(), filter.count.min(LARGEST_PAGE));
     catch_up(harbor)?;
@@ -35,8 +33,8 @@ pub fn scan(session: &mut Session, args: &[Arg]) -> Outcome {
     Ok(page(cursor.unwrap_or(0), keys))
 }
 
-pub fn keys(session: &mut Session, args: &[Arg]) -> Outcome {
-    let (harbor, pattern) = (&session.service.harbor, Glob::new(&args[1])?);
+pub fn keys(harbor: &Harbor, args: &[Arg]) -> Outcome {
+    let pattern = Glob::new(&args[1])?;
     let (mut keys, mut room) = (Vec::new(), limits::REPLY_BYTES);
     catch_up(harbor)?;
     for page in harbor.snapshot() {
@@ -48,23 +46,22 @@ pub fn keys(session: &mut Session, args: &[Arg]) -> Outcome {
     Ok(Reply::Array(keys))
 }
 
-pub fn dbsize(session: &mut Session, _: &[Arg]) -> Outcome {
-    let harbor = &session.service.harbor;
+pub fn dbsize(harbor: &Harbor, _: &[Arg]) -> Outcome {
     catch_up(harbor)?;
     harbor.snapshot().map(|page| Ok(visible(harbor, page?)?.len())).sum::<Outcome<_>>().map(Reply::count)
 }
 
-pub fn flushall(session: &mut Session, args: &[Arg]) -> Outcome {
+pub fn flushall(harbor: &Harbor, args: &[Arg]) -> Outcome {
     has_only_a_flush_mode(&args[1..]).then_some(()).ok_or(SYNTAX)?;
-    delete_all(&session.service.harbor, |key| !is_reserved(key))
+    delete_all(harbor, |key| !is_reserved(key))
 }
 
-pub fn flush_scripts(session: &mut Session, args: &[Arg]) -> Outcome {
+pub fn flush_scripts(harbor: &Harbor, args: &[Arg]) -> Outcome {
     has_only_a_flush_mode(&args[2..])
         .then_some(())
         .ok_or("ERR SCRIPT FLUSH only support SYNC|ASYNC option")?;
     let folder = script::key(b"");
-    delete_all(&session.service.harbor, |key| key.starts_with(&folder))
+    delete_all(harbor, |key| key.starts_with(&folder))
 }
 
 fn has_only_a_flush_mode(options: &[Arg]) -> bool {

@@ -4,24 +4,25 @@
 //! could fail for ever, so the next attempt runs inside a [`Turn`] on all the keys that the last one used.
 
 use super::batch::{Answer, Batch, Job, Marks};
+use super::host::{Clock, Host};
 use super::turn::Turn;
 use crate::commands::{Handler, Request};
 use crate::error::Outcome;
 use crate::keyspace::KeySet;
 use crate::limits;
 use crate::resp::{Arg, weight};
-use harbor::{Harbor, Mode};
+use harbor::Mode;
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// A connection that overruns a turn gets none for this long, and twice as long each further time.
 const FIRST_PENALTY: Duration = Duration::from_secs(1);
 const LONGEST_PENALTY: Duration = Duration::from_secs(64);
 
-#[derive(Default)]
 pub struct Watch {
+    clock: Arc<dyn Clock>,
     marks: Marks,
     /// Keys whose `WATCH` was refused. A client that pipelines has sent its `EXEC` before it learns that.
     missed: BTreeSet<Arg>,
@@ -34,12 +35,32 @@ pub struct Watch {
     /// Whether the last block wrote every key that it watched.
     rewrites: bool,
     penalty: Duration,
-    barred_until: Option<Instant>,
+    barred_until: Duration,
 }
 
 impl Watch {
+    pub fn new(clock: Arc<dyn Clock>) -> Watch {
+        Watch {
+            clock,
+            marks: Marks::new(),
+            missed: BTreeSet::new(),
+            used: KeySet::default(),
+            weight: 0,
+            claim: None,
+            turn: None,
+            rewrites: false,
+            penalty: Duration::ZERO,
+            barred_until: Duration::ZERO,
+        }
+    }
+
     /// Called before the job for a `WATCH` runs. `contention` is `None` if the user may not hold keys.
-    pub fn begin(&mut self, harbor: &Harbor, contention: Option<&Contention>, keys: &[Arg]) -> Outcome<()> {
+    pub fn begin(
+        &mut self,
+        host: &(dyn Host + 'static),
+        contention: Option<&Contention>,
+        keys: &[Arg],
+    ) -> Outcome<()> {
         if self.weight + weight(keys) > limits::WATCH_BYTES {
             // Nothing but the end of the attempt takes this one away.
             self.missed.insert(crate::keyspace::reserved_key("too many", b""));
@@ -51,7 +72,7 @@ impl Watch {
         keys.iter().for_each(|key| self.used.add(key, Mode::Read));
         let Some(contention) = contention.filter(|_| first) else { return Ok(()) };
 
-        let claim = self.claim.take().or_else(|| contention.claim_for(keys));
+        let claim = self.claim.take().or_else(|| contention.claim_for(self.clock.now(), keys));
         if self
             .turn
             .as_ref()
@@ -60,27 +81,30 @@ impl Watch {
             return Ok(());
         }
         self.turn = None;
-        if let Some(claim) = claim.filter(|_| self.barred_until.is_none_or(|until| until <= Instant::now())) {
+        if let Some(claim) = claim.filter(|_| self.barred_until <= self.clock.now()) {
             let mut whole = self.used.clone();
             whole.add_all(&claim);
             // Writing a key that it holds only for reading would cost the loop its turn.
             keys.iter().filter(|key| !claim.contains(key)).for_each(|key| whole.add(key, Mode::Write));
-            self.turn = Some(Turn::take(harbor, whole));
+            self.turn = Some(Turn::take(host, self.clock.clone(), whole));
         }
         Ok(())
     }
 
     /// Has a batch run `alone`, unless that would have to wait for this connection's turn.
-    pub fn run(
+    pub async fn run(
         &self,
-        batch: Batch,
+        batch: &Batch,
         keys: &KeySet,
-        alone: impl FnOnce(Batch) -> harbor::Result<Vec<Answer>>,
+        alone: impl Future<Output = harbor::Result<Vec<Answer>>>,
     ) -> harbor::Result<Vec<Answer>> {
         match &self.turn {
-            Some(turn) if turn.keys.overlaps(keys) => turn.run(&batch).unwrap_or_else(|| alone(batch)),
-            Some(turn) => turn.aside(|| alone(batch)),
-            None => alone(batch),
+            Some(turn) if turn.keys.overlaps(keys) => match turn.run(batch).await {
+                Some(answers) => answers,
+                None => alone.await,
+            },
+            Some(turn) => turn.aside(alone).await,
+            None => alone.await,
         }
     }
 
@@ -146,7 +170,7 @@ impl Watch {
         block.declare(&mut claim, Mode::Write);
         self.claim = (claim.weight() <= 4 * limits::WATCH_BYTES).then(|| Arc::new(claim));
         if let Some(claim) = &self.claim {
-            contention.note(self.marks.keys(), claim);
+            contention.note(self.clock.now(), self.marks.keys(), claim);
         }
         self.end_attempt();
     }
@@ -170,7 +194,7 @@ impl Watch {
     fn end_attempt(&mut self) {
         if self.turn.take_if(|turn| turn.was_overrun()).is_some() {
             self.penalty = (2 * self.penalty).clamp(FIRST_PENALTY, LONGEST_PENALTY);
-            self.barred_until = Some(Instant::now() + self.penalty);
+            self.barred_until = self.clock.now() + self.penalty;
         }
         (self.marks, self.missed, self.used, self.weight) = Default::default();
     }
@@ -179,24 +203,26 @@ impl Watch {
 /// The keys on which an `EXEC` failed lately, on any connection to this node. A client with a pool may
 /// retry on another connection than the one that failed, and is owed its turn there.
 #[derive(Default)]
-pub struct Contention(Mutex<HashMap<Arg, (Instant, Arc<KeySet>)>>);
+pub struct Contention(Mutex<HashMap<Arg, (Duration, Arc<KeySet>)>>);
 
 impl Contention {
     const MEMORY: Duration = Duration::from_secs(1);
     const MOST_KEYS: usize = 1024;
     const LARGEST_CLAIM: usize = 8 << 10;
 
-    fn note<'a>(&self, watched: impl Iterator<Item = &'a Arg>, claim: &Arc<KeySet>) {
+    fn note<'a>(&self, now: Duration, watched: impl Iterator<Item = &'a Arg>, claim: &Arc<KeySet>) {
         let mut recent = self.0.lock();
-        recent.retain(|_, (failed_at, _)| failed_at.elapsed() < Self::MEMORY);
+        recent.retain(|_, (failed_at, _)| now.saturating_sub(*failed_at) < Self::MEMORY);
         if claim.weight() <= Self::LARGEST_CLAIM && recent.len() < Self::MOST_KEYS {
-            recent.extend(watched.map(|key| (key.clone(), (Instant::now(), claim.clone()))));
+            recent.extend(watched.map(|key| (key.clone(), (now, claim.clone()))));
         }
     }
 
-    fn claim_for(&self, keys: &[Arg]) -> Option<Arc<KeySet>> {
+    fn claim_for(&self, now: Duration, keys: &[Arg]) -> Option<Arc<KeySet>> {
         let recent = self.0.lock();
         let mut known = keys.iter().filter_map(|key| recent.get(key));
-        known.find(|(failed_at, _)| failed_at.elapsed() < Self::MEMORY).map(|(_, claim)| claim.clone())
+        known
+            .find(|(failed_at, _)| now.saturating_sub(*failed_at) < Self::MEMORY)
+            .map(|(_, claim)| claim.clone())
     }
 }

@@ -1,0 +1,141 @@
+//! All that a session needs from the world: a node, a clock, and somewhere to put replies.
+//!
+//! A session starts no thread and never blocks. So a few threads can serve many, and the simulator can run them.
+
+use crate::keyspace::KeySet;
+use async_lock::Semaphore;
+use futures_channel::oneshot;
+use harbor::{Config, Failure, Harbor, Mode, NodeId, Trace, Tx};
+use std::any::Any;
+use std::io::{self, Write};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// How many commands over all keys run at once in a process. Each takes a thread.
+const WALKS: usize = 8;
+
+/// What a body returned, with its type erased.
+pub type Returned = harbor::Result<Box<dyn Any + Send>>;
+pub type Body = Box<dyn Fn(&mut Tx) -> Returned + Send + Sync>;
+pub type Done = Box<dyn FnOnce(Returned, Trace) + Send>;
+pub type Sleep = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+/// The node that runs a session's transactions.
+pub trait Host: Send + Sync {
+    /// As [`harbor::Transaction::submit`], with these keys declared.
+    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, body: Body, done: Done);
+
+    fn id(&self) -> NodeId;
+
+    fn config(&self) -> &Config;
+
+    /// Apart from the host, because bodies hold it, and a body must not keep its own node alive.
+    fn clock(&self) -> Arc<dyn Clock>;
+
+    /// For the commands over all keys, which are no transactions. Without it they are refused.
+    fn library(&self) -> Option<&Harbor>;
+}
+
+/// Time that never goes back. It decides who waits, and never an answer.
+pub trait Clock: Send + Sync {
+    /// The time since some fixed moment.
+    fn now(&self) -> Duration;
+
+    fn sleep(&self, span: Duration) -> Sleep;
+}
+
+/// The client's end of a connection. Writing to it buffers a reply, and must not block.
+pub trait Output: Write {
+    /// Waits until the client has read enough for another reply to be buffered.
+    fn has_room(&mut self) -> impl Future<Output = io::Result<()>> {
+        async { Ok(()) }
+    }
+
+    /// Waits until the client has closed its end. A session then waits for no turn on its behalf.
+    fn has_hung_up(&mut self) -> impl Future<Output = ()> {
+        std::future::pending()
+    }
+}
+
+impl Output for Vec<u8> {}
+
+impl dyn Host {
+    /// Submits a transaction at once. `done` may be called on any thread.
+    pub(super) fn begin<T: Send + 'static>(
+        &self,
+        keys: &KeySet,
+        body: impl Fn(&mut Tx) -> harbor::Result<T> + Send + Sync + 'static,
+        done: impl FnOnce(harbor::Result<T>, Trace) + Send + 'static,
+    ) {
+        let typed = |value: Box<dyn Any + Send>| *value.downcast().expect("it came from this body");
+        self.submit(
+            &mut keys.iter(),
+            Box::new(move |tx| Ok(Box::new(body(tx)?))),
+            Box::new(move |returned, trace| done(returned.map(typed), trace)),
+        );
+    }
+
+    /// Runs a transaction, and waits until it is durable.
+    pub(super) async fn commit<T: Send + 'static>(
+        &self,
+        keys: &KeySet,
+        body: impl Fn(&mut Tx) -> harbor::Result<T> + Send + Sync + 'static,
+    ) -> (harbor::Result<T>, Trace) {
+        let (done, outcome) = oneshot::channel();
+        self.begin(keys, body, move |result, trace| drop(done.send((result, trace))));
+        outcome.await.unwrap_or_else(|_| (Err(Failure::Unknown.into()), Trace::default()))
+    }
+
+    /// Runs `walk`, which blocks, on a thread that serves no connection.
+    pub(super) async fn walk<T: Send + 'static>(
+        &self,
+        walk: impl FnOnce(&Harbor) -> T + Send + 'static,
+    ) -> Option<T> {
+        static PLACES: Semaphore = Semaphore::new(WALKS);
+        let harbor = self.library()?.clone();
+        let place = PLACES.acquire().await;
+        let walking = blocking::unblock(move || {
+            let _place = place;
+            walk(&harbor)
+        });
+        Some(walking.await)
+    }
+}
+
+impl Host for Harbor {
+    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, body: Body, done: Done) {
+        let transaction = keys.fold(self.transaction(), |transaction, (key, mode)| match mode {
+            Mode::Read => transaction.reads([key]),
+            Mode::Write => transaction.writes([key]),
+        });
+        transaction.submit(body, done);
+    }
+
+    fn id(&self) -> NodeId {
+        Harbor::id(self)
+    }
+
+    fn config(&self) -> &Config {
+        Harbor::config(self)
+    }
+
+    fn clock(&self) -> Arc<dyn Clock> {
+        Arc::new(Instant::now())
+    }
+
+    fn library(&self) -> Option<&Harbor> {
+        Some(self)
+    }
+}
+
+/// The machine's clock, from this moment on.
+impl Clock for Instant {
+    fn now(&self) -> Duration {
+        self.elapsed()
+    }
+
+    fn sleep(&self, span: Duration) -> Sleep {
+        Box::pin(futures_timer::Delay::new(span))
+    }
+}
