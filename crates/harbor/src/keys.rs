@@ -27,7 +27,8 @@ impl<'a> Key<'a> {
     }
 }
 
-pub(crate) struct Hasher {
+#[derive(Clone, Copy)]
+pub struct Hasher {
     plain: SipHasher13,
     hidden: SipHasher13,
 }
@@ -39,7 +40,17 @@ impl Hasher {
         Hasher { plain: keyed("object ids"), hidden: keyed("hidden object ids") }
     }
 
-    pub fn id(&self, key: Key) -> ObjectId {
+    #[cfg(feature = "simulation")]
+    pub fn seeded(seed: u64) -> Hasher {
+        Hasher { plain: SipHasher13::new_with_keys(seed, 0), hidden: SipHasher13::new_with_keys(seed, 1) }
+    }
+
+    #[cfg(feature = "simulation")]
+    pub fn id_of(&self, key: &[u8]) -> ObjectId {
+        self.id(Key::plain(key))
+    }
+
+    pub(crate) fn id(&self, key: Key) -> ObjectId {
         ObjectId::from_hash(if key.hidden { self.hidden } else { self.plain }.hash(key.name))
     }
 }
@@ -105,7 +116,7 @@ fn append(bytes: &mut Buffer, key: Key, value: &[u8]) {
 
 /// The keys that a transaction has named, kept so that an operator can be shown more than hashes.
 #[derive(Default)]
-pub(crate) struct Names(Vec<u8>);
+pub struct Names(Vec<u8>);
 
 impl Names {
     pub fn push(&mut self, name: &[u8]) {

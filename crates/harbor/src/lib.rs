@@ -73,3 +73,11 @@ pub use net::{Fault, WIRE_VERSION, listen};
 pub use restore::Restore;
 pub use scan::{Entry, Page, Snapshot};
 pub use transaction::{Bytes, Idempotent, Object, Pending, Transaction, Tx};
+
+/// Real bodies, for a driver other than ours. No part of the stable interface.
+#[cfg(feature = "simulation")]
+pub mod simulation {
+    pub use crate::keys::{Hasher, Names};
+    pub use crate::transaction::run::{Leash, Pause, Progress, Run};
+    pub use crate::transaction::stack::Stack;
+}

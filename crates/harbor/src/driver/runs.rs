@@ -1,17 +1,18 @@
 //! Open transactions: their bodies and callbacks, and the runs that the node has asked for.
 
 use super::crew::{self, Job};
-use super::{Driver, Shared, panic_message};
+use super::{Driver, Shared};
 use crate::keys::Names;
+use crate::transaction::run::{self, Leash, Pause, Progress};
+use crate::transaction::stack::Stack;
 use crate::{Error, Failure, Result, Trace, Tx};
 use harbor_core::Time;
 use harbor_core::client::{Call, Objects, RunId, Step, TxnId, Wants};
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 use std::any::Any;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering::SeqCst;
 
 /// What a body returned, with its type erased.
 pub(crate) type Outcome = Result<Box<dyn Any + Send>>;
@@ -33,7 +34,7 @@ struct Open {
     submission: Submission,
     since: Time,
     /// The run that has begun and neither ended nor been abandoned.
-    running: Option<Arc<Leash>>,
+    running: Option<Arc<Hold>>,
     /// Of the last run that ended.
     outcome: Option<Outcome>,
 }
@@ -42,7 +43,7 @@ struct Open {
 pub(crate) struct Run {
     body: Body,
     objects: Objects,
-    leash: Arc<Leash>,
+    leash: Arc<Hold>,
 }
 
 /// A run that has returned.
@@ -53,10 +54,11 @@ pub(crate) struct Ending {
 }
 
 /// The driver's hold on a body, which may be on any thread.
-pub(crate) struct Leash {
+pub(crate) struct Hold {
     run: RunId,
-    abandoned: AtomicBool,
+    leash: Arc<Leash>,
     resumed: Mutex<Option<Objects>>,
+    woken: std::sync::atomic::AtomicBool,
     tugged: Condvar,
 }
 
@@ -95,7 +97,7 @@ impl Driver {
         match call {
             Call::Run(run, objects) => {
                 let open = self.runs.open.get_mut(&run.txn).expect("only open transactions run");
-                let leash = Arc::new(Leash::new(run));
+                let leash = Hold::new(run);
                 open.running.replace(leash.clone()).inspect(|earlier| earlier.abandon());
                 self.crew.push(Job::Body(Run { body: open.submission.body.clone(), objects, leash }));
             }
@@ -154,29 +156,54 @@ impl Run {
         if self.is_abandoned() {
             return None;
         }
-        let run = self.leash.run;
-        let mut tx = Tx::new(shared.clone(), self.leash, term, self.objects);
-        let outcome = catch_unwind(AssertUnwindSafe(|| (self.body)(&mut tx)));
-        let outcome = outcome.unwrap_or_else(|panic| Err(Error::Panicked(panic_message(&*panic))));
-        if outcome.is_err() {
-            tx.rollback();
+        let (hold, body, mut objects) = (self.leash, self.body, self.objects);
+        thread_local!(static SPARE: std::cell::Cell<Option<Stack>> = const { std::cell::Cell::new(None) });
+        let stack = SPARE.take().or_else(|| Stack::new().ok())?;
+        let mut run = run::Run::new(stack, shared.hasher, hold.leash.clone(), move |tx| body(tx));
+        loop {
+            objects = match run.resume(objects) {
+                Progress::Paused(Pause::Step(step, names)) => {
+                    hold.pause(shared, term, step, names.iter()).ok()?
+                }
+                Progress::Paused(Pause::Waker) => {
+                    crew::give_way(shared, &shared.driver.lock(), term);
+                    let mut resumed = hold.resumed.lock();
+                    hold.tugged.wait_while(&mut resumed, |_| {
+                        !hold.woken.swap(false, SeqCst) && !hold.is_abandoned()
+                    });
+                    Objects::new()
+                }
+                Progress::Finished(step, outcome) => {
+                    SPARE.set(Some(run.into_stack()));
+                    return Some(Ending { run: hold.run, step, outcome });
+                }
+            };
         }
-        Some(Ending { run, step: tx.finish(), outcome })
     }
 }
 
-impl Leash {
-    fn new(run: RunId) -> Leash {
-        Leash { run, abandoned: AtomicBool::new(false), resumed: Mutex::new(None), tugged: Condvar::new() }
+impl Hold {
+    fn new(run: RunId) -> Arc<Hold> {
+        Arc::new_cyclic(|hold: &std::sync::Weak<Hold>| {
+            let hold = hold.clone();
+            let leash = Leash::new(move || {
+                if let Some(hold) = hold.upgrade() {
+                    let _resumed = hold.resumed.lock();
+                    hold.woken.store(true, SeqCst);
+                    hold.tugged.notify_one();
+                }
+            });
+            Hold { run, leash, woken: false.into(), resumed: Mutex::new(None), tugged: Condvar::new() }
+        })
     }
 
     pub fn is_abandoned(&self) -> bool {
-        self.abandoned.load(Ordering::Relaxed)
+        self.leash.is_abandoned()
     }
 
     fn abandon(&self) {
         let _resumed = self.resumed.lock();
-        self.abandoned.store(true, Ordering::Relaxed);
+        self.leash.abandon();
         self.tugged.notify_one();
     }
 

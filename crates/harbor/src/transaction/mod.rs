@@ -2,6 +2,8 @@
 
 mod object;
 mod pending;
+pub(crate) mod run;
+pub(crate) mod stack;
 pub(crate) mod token;
 mod tx;
 

@@ -1,23 +1,25 @@
 //! What a body sees: one consistent state, with its own writes on top.
 
+use super::run::{Leash, Pause, Yielder};
 use super::{Bytes, Object};
-use crate::driver::runs::Leash;
-use crate::driver::{Shared, crew};
-use crate::keys::{self, Key};
+use crate::keys::{self, Hasher, Key, Names};
 use crate::{Error, Failure, MAX_OBJECT_BYTES, Mode, Result};
 use harbor_core::client::{Objects, Step, Want, Wants};
 use harbor_core::{ObjectId, Value};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 /// One run of a body.
 ///
-/// Using a key that was not declared *discovers* it: the call blocks until the object is here. Any call may
-/// fail with [`Error::Abandoned`], which the body should pass on with `?`.
+/// Using a key that was not declared *discovers* it: the body is suspended until the object is here, and its
+/// thread runs other bodies meanwhile. So **hold no lock, and no borrow of a thread-local, across a call on a
+/// `Tx`**, just as across an `.await`. Any call may fail with [`Error::Abandoned`], which the body should pass on
+/// with `?`.
 pub struct Tx {
-    shared: Arc<Shared>,
+    yielder: *const Yielder,
+    hasher: Hasher,
     leash: Arc<Leash>,
-    term: u64,
     /// Sorted by id.
     slots: Vec<Slot>,
 }
@@ -77,7 +79,7 @@ impl Tx {
 
     /// Whether using this key would need no trip.
     pub fn has_at_hand(&self, key: impl AsRef<[u8]>) -> bool {
-        let id = self.shared.hasher.id(Key::plain(&key));
+        let id = self.hasher.id(Key::plain(&key));
         self.slots.binary_search_by_key(&id, |slot| slot.id).is_ok()
     }
 
@@ -88,7 +90,7 @@ impl Tx {
 
     /// The same, with a mode for each key.
     pub fn prefetch_each<K: AsRef<[u8]>>(&mut self, keys: impl IntoIterator<Item = (K, Mode)>) -> Result<()> {
-        let want = |(key, mode)| (Want { object: self.shared.hasher.id(Key::plain(&key)), mode }, key);
+        let want = |(key, mode)| (Want { object: self.hasher.id(Key::plain(&key)), mode }, key);
         let keys: Vec<(Want, K)> = keys.into_iter().map(want).collect();
         let missing: Vec<_> = keys.iter().filter(|(want, _)| self.mark_read(want.object).is_none()).collect();
         if !missing.is_empty() {
@@ -121,16 +123,34 @@ impl Tx {
         if self.is_abandoned() { Err(Error::Abandoned) } else { Ok(()) }
     }
 
-    /// Says that the body is about to wait for something of its own. Another thread then takes over the node's
-    /// work at once, and not a millisecond or two later.
-    pub fn about_to_block(&self) {
-        crew::give_way(&self.shared, &self.shared.driver.lock(), self.term);
+    /// Waits for something outside Harbor, and holds no thread meanwhile. Fails if the run is abandoned first.
+    ///
+    /// The run keeps its turn, and the wait counts against its time limit. The future is polled on the node's
+    /// thread, outside any executor.
+    pub fn block_on<F: Future>(&mut self, future: F) -> Result<F::Output> {
+        let (mut future, waker) = (std::pin::pin!(future), self.leash.waker());
+        loop {
+            self.check()?;
+            match future.as_mut().poll(&mut Context::from_waker(&waker)) {
+                Poll::Ready(output) => return Ok(output),
+                Poll::Pending => drop(self.suspend(Pause::Waker)?),
+            }
+        }
     }
 }
 
 impl Tx {
-    pub(crate) fn new(shared: Arc<Shared>, leash: Arc<Leash>, term: u64, objects: Objects) -> Tx {
-        Tx { shared, leash, term, slots: slots_of(objects) }
+    /// # Safety
+    /// It must not outlive the yielder.
+    pub(super) unsafe fn new(yielder: &Yielder, hasher: Hasher, leash: Arc<Leash>, objects: Objects) -> Tx {
+        Tx { yielder, hasher, leash, slots: slots_of(objects) }
+    }
+
+    fn suspend(&mut self, pause: Pause) -> Result<Objects> {
+        self.check()?;
+        // SAFETY: the promise made to `new`. A `Tx` is not `Send`, so this is the run's own thread.
+        let objects = unsafe { &*self.yielder }.suspend(pause);
+        self.check().map(|()| objects)
     }
 
     pub(crate) fn finish(self) -> Step {
@@ -161,7 +181,7 @@ impl Tx {
 
     fn slot(&mut self, key: Key, mode: Mode) -> Result<&mut Slot> {
         self.check()?;
-        let object = self.shared.hasher.id(key);
+        let object = self.hasher.id(key);
         loop {
             match self.mark_read(object) {
                 Some(index) => return Ok(&mut self.slots[index]),
@@ -185,7 +205,9 @@ impl Tx {
     }
 
     fn pause<'a>(&mut self, step: Step, names: impl Iterator<Item = &'a [u8]>) -> Result<()> {
-        let objects = self.leash.pause(&self.shared, self.term, step, names)?;
+        let mut named = Names::default();
+        names.for_each(|name| named.push(name));
+        let objects = self.suspend(Pause::Step(step, named))?;
         for old in std::mem::replace(&mut self.slots, slots_of(objects)).into_iter().filter(|slot| slot.read)
         {
             let index = self.mark_read(old.id).expect("a run keeps what it has read");

@@ -34,7 +34,6 @@ fn hundreds_of_bodies_may_block_and_their_threads_go_away() {
     let block = |number: usize| {
         let (gate, blocked) = (gate.clone(), blocked.clone());
         harbor.transaction().writes([number.to_string()]).run_async(move |tx| {
-            tx.about_to_block();
             blocked.fetch_add(1, SeqCst);
             drop(gate.read());
             add(tx, &number.to_string(), 1)

@@ -13,7 +13,7 @@ use super::host::{Clock, Host};
 use crate::keyspace::KeySet;
 use crate::limits;
 use event_listener::Event;
-use futures_lite::future::{block_on, or};
+use futures_lite::future::or;
 use harbor::Tx;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -135,8 +135,7 @@ impl Desk {
         Ok(None)
     }
 
-    fn next_batch(&self, tx: &Tx) -> harbor::Result<Option<(u64, Batch)>> {
-        tx.about_to_block();
+    fn next_batch(&self, tx: &mut Tx) -> harbor::Result<Option<(u64, Batch)>> {
         loop {
             tx.check()?;
             let (changed, state) = (self.changed.listen(), self.state.lock());
@@ -148,7 +147,7 @@ impl Desk {
             }
             let (began, aside) = (self.clock.now(), state.aside);
             drop(state);
-            block_on(or(changed, self.clock.sleep(POLL)));
+            tx.block_on(or(changed, self.clock.sleep(POLL)))?;
             let mut state = self.state.lock();
             *(if aside { &mut state.waited_aside } else { &mut state.waited }) += self.clock.now() - began;
         }
