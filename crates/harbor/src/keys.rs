@@ -4,7 +4,7 @@
 //! all the keys that have this id, with their values. Nearly every bucket holds one.
 
 use crate::config::Secret;
-use crate::{Error, Result};
+use crate::{Envelope, Error, Result};
 use harbor_core::{ObjectId, Value};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
@@ -55,63 +55,79 @@ impl Hasher {
     }
 }
 
-/// The keys of a bucket, each with the place of its value.
+/// The keys of a bucket, each with its envelope and the place of its value.
 ///
-/// An entry is a varint (twice the key's length, plus one if it is hidden), the key, a varint, and the value.
-pub(crate) fn entries(bucket: &[u8]) -> impl Iterator<Item = Result<(Key<'_>, Range<usize>)>> {
+/// ```text
+/// entry = varint (twice the key's length, plus one if there is a header) | key | header | varint | value
+/// ```
+/// The header says whether the key is hidden, and holds the envelope. Plain bytes under a plain key have none.
+pub(crate) fn entries(bucket: &[u8]) -> impl Iterator<Item = Result<(Key<'_>, Envelope, Range<usize>)>> {
     let mut rest = bucket;
     std::iter::from_fn(move || {
         if rest.is_empty() {
             return None;
         }
-        let Some((key, value, after)) = split_entry(std::mem::take(&mut rest)) else {
+        let Some((key, envelope, value, after)) = split_entry(std::mem::take(&mut rest)) else {
             return Some(Err(Key::plain("?").misfit("its stored form is not one that this library wrote")));
         };
         rest = after;
         let end = bucket.len() - rest.len();
-        Some(Ok((key, end - value.len()..end)))
+        Some(Ok((key, envelope, end - value.len()..end)))
     })
 }
 
-fn split_entry(bytes: &[u8]) -> Option<(Key<'_>, &[u8], &[u8])> {
+/// Whether the key is hidden, and the envelope.
+type Header = (bool, Envelope);
+
+fn split_entry(bytes: &[u8]) -> Option<(Key<'_>, Envelope, &[u8], &[u8])> {
     let (head, rest) = postcard::take_from_bytes::<usize>(bytes).ok()?;
     let (name, rest) = rest.split_at_checked(head / 2)?;
+    let ((hidden, envelope), rest) =
+        if head % 2 == 1 { postcard::take_from_bytes(rest).ok()? } else { (Header::default(), rest) };
     let (value, rest) = postcard::take_from_bytes::<&[u8]>(rest).ok()?;
-    Some((Key { name, hidden: head % 2 == 1 }, value, rest))
+    Some((Key { name, hidden }, envelope, value, rest))
 }
 
-pub(crate) fn find(bucket: &[u8], wanted: Key) -> Result<Option<Range<usize>>> {
+pub(crate) fn find(bucket: &[u8], wanted: Key) -> Result<Option<(Envelope, Range<usize>)>> {
     for entry in entries(bucket) {
-        let (key, place) = entry?;
+        let (key, envelope, place) = entry?;
         if key == wanted {
-            return Ok(Some(place));
+            return Ok(Some((envelope, place)));
         }
     }
     Ok(None)
 }
 
 /// The bucket with one key set or removed. An emptied bucket is an absent object, and leaves nothing behind.
-pub(crate) fn replace(bucket: &[u8], changed: Key, value: Option<&[u8]>) -> Result<Value> {
+pub(crate) fn replace(bucket: &[u8], changed: Key, stored: Option<(Envelope, &[u8])>) -> Result<Value> {
     let mut bytes = Buffer::new();
     for entry in entries(bucket) {
-        let (key, place) = entry?;
+        let (key, envelope, place) = entry?;
         if key != changed {
-            append(&mut bytes, key, &bucket[place]);
+            append(&mut bytes, key, envelope, &bucket[place]);
         }
     }
-    if let Some(value) = value {
-        append(&mut bytes, changed, value);
+    if let Some((envelope, value)) = stored {
+        append(&mut bytes, changed, envelope, value);
     }
     Ok(Value::from(&*bytes))
 }
 
 type Buffer = SmallVec<[u8; 256]>;
 
-fn append(bytes: &mut Buffer, key: Key, value: &[u8]) {
-    for (head, field) in [(key.name.len() * 2 + usize::from(key.hidden), key.name), (value.len(), value)] {
-        bytes.extend_from_slice(postcard::to_slice(&head, &mut [0; 10]).expect("a varint fits in ten bytes"));
-        bytes.extend_from_slice(field);
+fn append(bytes: &mut Buffer, key: Key, envelope: Envelope, value: &[u8]) {
+    let header = Some((key.hidden, envelope)).filter(|header| *header != Header::default());
+    append_field(bytes, &(key.name.len() * 2 + usize::from(header.is_some())));
+    bytes.extend_from_slice(key.name);
+    if let Some(header) = header {
+        append_field(bytes, &header);
     }
+    append_field(bytes, &value.len());
+    bytes.extend_from_slice(value);
+}
+
+fn append_field(bytes: &mut Buffer, field: &impl serde::Serialize) {
+    bytes.extend_from_slice(postcard::to_slice(field, &mut [0; 32]).expect("a varint or a header fits"));
 }
 
 /// The keys that a transaction has named, kept so that an operator can be shown more than hashes.
@@ -140,22 +156,41 @@ impl Names {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Kind;
+
+    const FULLEST: Envelope = Envelope { kind: Kind::Hash, expires: Some(i64::MIN), mark: Some([255; 8]) };
+
+    fn plain(value: &[u8]) -> Option<(Envelope, &[u8])> {
+        Some((Envelope::default(), value))
+    }
+
+    fn stored<'a>(bucket: &'a [u8], key: Key) -> Option<(Envelope, &'a [u8])> {
+        find(bucket, key).unwrap().map(|(envelope, place)| (envelope, &bucket[place]))
+    }
 
     #[test]
     fn a_hidden_key_and_a_plain_one_of_the_same_name_stay_apart() {
-        let (plain, hidden) = (Key::plain("k"), Key { name: b"k", hidden: true });
-        let bucket = replace(&replace(&[], plain, Some(b"")).unwrap(), hidden, Some(b"secret")).unwrap();
-        assert_eq!(&bucket[find(&bucket, plain).unwrap().unwrap()], b"");
-        assert_eq!(&bucket[find(&bucket, hidden).unwrap().unwrap()], b"secret");
-        let emptied = replace(&replace(&bucket, plain, None).unwrap(), hidden, None).unwrap();
+        let (open, hidden) = (Key::plain("k"), Key { name: b"k", hidden: true });
+        let bucket =
+            replace(&replace(&[], open, Some((FULLEST, b""))).unwrap(), hidden, plain(b"secret")).unwrap();
+        assert_eq!(stored(&bucket, open), Some((FULLEST, &b""[..])));
+        assert_eq!(stored(&bucket, hidden), plain(b"secret"));
+        let emptied = replace(&replace(&bucket, open, None).unwrap(), hidden, None).unwrap();
         assert_eq!(emptied, Value::ABSENT);
     }
 
     #[test]
+    fn plain_bytes_pay_for_no_envelope() {
+        assert_eq!(&*replace(&[], Key::plain("k"), plain(b"value")).unwrap(), b"\x02k\x05value");
+    }
+
+    #[test]
     fn a_cut_off_bucket_is_an_error() {
-        let bucket = replace(&[], Key::plain("berth"), Some(&[7; 300])).unwrap();
-        for length in 1..bucket.len() {
-            assert!(find(&bucket[..length], Key::plain("berth")).is_err());
+        for envelope in [Envelope::default(), FULLEST] {
+            let bucket = replace(&[], Key::plain("berth"), Some((envelope, &[7; 300]))).unwrap();
+            for length in 1..bucket.len() {
+                assert!(find(&bucket[..length], Key::plain("berth")).is_err());
+            }
         }
     }
 }

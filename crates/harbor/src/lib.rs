@@ -44,6 +44,7 @@ compile_error!("Harbor's driver needs Linux: it is built on epoll, timerfd and d
 pub mod config;
 mod disk;
 mod driver;
+mod envelope;
 mod error;
 mod handle;
 mod inspect;
@@ -56,9 +57,11 @@ mod scan;
 mod sys;
 pub mod tls;
 mod transaction;
+mod typed;
 
 pub use config::{Config, NodeConfig};
 pub use disk::DISK_VERSION;
+pub use envelope::{Envelope, Kind};
 pub use error::{Error, Result};
 pub use handle::Harbor;
 pub use harbor_core::client::{

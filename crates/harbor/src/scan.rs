@@ -1,8 +1,9 @@
 //! Walking over all keys: live scans, snapshots and backups.
 
+use crate::envelope::unix_millis;
 use crate::keys::{self, Key};
 use crate::restore::{self, Gate};
-use crate::{Error, Failure, Harbor, Result};
+use crate::{Envelope, Error, Failure, Harbor, Kind, Result};
 use harbor_core::ledger::{self, Scan};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub struct Entry {
     pub key: Vec<u8>,
     pub value: Vec<u8>,
+    pub envelope: Envelope,
     /// One of the library's own, such as a token's receipt. Only [`Harbor::backup`] lists these.
     pub hidden: bool,
 }
@@ -31,14 +33,42 @@ pub struct Page {
 pub struct Snapshot {
     harbor: Harbor,
     next: Option<Scan>,
-    with_hidden: bool,
+    listing: Listing,
+}
+
+/// Which entries a walk returns.
+#[derive(Clone, Copy)]
+enum Listing {
+    /// Those that a transaction would find at this Unix time. It must be taken before the state that it judges,
+    /// or a key that has been renewed since would count as expired.
+    Values { now: i64 },
+    /// Placeholders and expired keys too.
+    Stored,
+    /// Hidden keys too, but no placeholders. Expired keys go with their expiry, so that no clock has a say.
+    Backup,
+}
+
+impl Listing {
+    fn shows(self, key: Key, envelope: Envelope) -> bool {
+        let is_value = envelope.kind != Kind::Placeholder;
+        match self {
+            Listing::Values { now } => !key.hidden && is_value && !envelope.has_expired(now),
+            Listing::Stored => !key.hidden,
+            Listing::Backup => is_value,
+        }
+    }
 }
 
 impl Harbor {
     /// Blocks for a page of about `count` entries. The first cursor is 0, and any node can go on from the next.
     /// A whole walk returns every key that exists throughout it, but is not one consistent state.
     pub fn scan(&self, cursor: u64, count: usize) -> Result<Page> {
-        self.page(Scan::Live { cursor }, count.max(1), false)
+        self.page(Scan::Live { cursor }, count.max(1), Listing::Values { now: unix_millis() })
+    }
+
+    /// Like [`Harbor::scan`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.
+    pub fn scan_stored(&self, cursor: u64, count: usize) -> Result<Page> {
+        self.page(Scan::Live { cursor }, count.max(1), Listing::Stored)
     }
 
     /// ```
@@ -50,26 +80,35 @@ impl Harbor {
     /// # Ok::<(), harbor::Error>(())
     /// ```
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot { harbor: self.clone(), next: Some(Scan::Snapshot), with_hidden: false }
+        Snapshot {
+            harbor: self.clone(),
+            next: Some(Scan::Snapshot),
+            listing: Listing::Values { now: unix_millis() },
+        }
+    }
+
+    /// Like [`Harbor::snapshot`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.
+    pub fn snapshot_stored(&self) -> Snapshot {
+        Snapshot { listing: Listing::Stored, ..self.snapshot() }
     }
 
     /// A snapshot that includes the hidden keys.
     pub fn backup(&self) -> Snapshot {
-        Snapshot { with_hidden: true, ..self.snapshot() }
+        Snapshot { listing: Listing::Backup, ..self.snapshot() }
     }
 
-    fn page(&self, scan: Scan, count: usize, with_hidden: bool) -> Result<Page> {
+    fn page(&self, scan: Scan, count: usize, listing: Listing) -> Result<Page> {
         Gate::wait(self.shared(), self.shared().timing.give_up_after)?;
         let ledger::Page { objects, cursor } = self.objects(scan, count)?;
         let mut entries = Vec::with_capacity(objects.len());
         for (_, bucket) in &objects {
             for entry in keys::entries(bucket) {
-                let (key @ Key { name, hidden }, place) = entry?;
+                let (key @ Key { name, hidden }, envelope, place) = entry?;
                 if key == restore::MARK {
                     return Err(Error::Restoring);
                 }
-                if with_hidden || !hidden {
-                    entries.push(Entry { key: name.into(), value: bucket[place].into(), hidden });
+                if listing.shows(key, envelope) {
+                    entries.push(Entry { key: name.into(), value: bucket[place].into(), envelope, hidden });
                 }
             }
         }
@@ -106,7 +145,7 @@ impl Iterator for Snapshot {
     type Item = Result<Vec<Entry>>;
 
     fn next(&mut self) -> Option<Result<Vec<Entry>>> {
-        let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE, self.with_hidden);
+        let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE, self.listing);
         self.next =
             page.as_ref().ok().and_then(|page| page.cursor).map(|cursor| Scan::SnapshotFrom { cursor });
         Some(page.map(|page| page.entries))

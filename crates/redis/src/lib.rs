@@ -14,7 +14,7 @@
 //! | `resp` | Bytes to requests, replies to bytes |
 //! | `session` | One connection's state: login, `MULTI`, `WATCH` and its turns. Turns requests into transactions |
 //! | `commands`, `script` | What runs inside a transaction |
-//! | `keyspace` | Types, expiry and write marks, on top of the library's bytes |
+//! | `keyspace` | Expiry, write marks, lists and hashes, on top of the library's envelopes |
 //!
 //! Invariant: a reply that depends on any key is sent only once what it reveals is durable. That holds for
 //! errors too, so inside a transaction an error is an ordinary result, and waits for the commit.

@@ -8,7 +8,7 @@ mod gate;
 pub(crate) use gate::Gate;
 
 use crate::keys::Key;
-use crate::{Entry, Error, Harbor, Mode, Result, Transaction, Tx};
+use crate::{Entry, Envelope, Error, Harbor, Mode, Result, Transaction, Tx};
 use std::time::Duration;
 
 /// Its value is the id of the backup that is being restored.
@@ -72,7 +72,8 @@ impl Restore<'_> {
     /// [`Harbor::expect_restore`] on the others that are running.
     pub fn begin(&self) -> Result<()> {
         let id = self.id.to_le_bytes();
-        with_mark(self.harbor.transaction(), Mode::Write).run(move |tx| tx.write(MARK, Some(&id)))?;
+        with_mark(self.harbor.transaction(), Mode::Write)
+            .run(move |tx| tx.write(MARK, Some((Envelope::default(), &id))))?;
         self.harbor.expect_restore();
         Ok(())
     }
@@ -83,9 +84,9 @@ impl Restore<'_> {
         let (id, mut transaction) = (self.id, with_mark(self.harbor.transaction(), Mode::Read));
         entries.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
         transaction.run(move |tx| match read_mark(tx)? {
-            Some(mark) if mark == id => {
-                entries.iter().try_for_each(|entry| tx.write(entry.as_key(), Some(&entry.value)))
-            }
+            Some(mark) if mark == id => entries
+                .iter()
+                .try_for_each(|entry| tx.write(entry.as_key(), Some((entry.envelope, &entry.value)))),
             _ => Err(superseded()),
         })
     }
@@ -107,7 +108,7 @@ fn with_mark(mut transaction: Transaction<'_>, mode: Mode) -> Transaction<'_> {
 }
 
 fn read_mark(tx: &mut Tx) -> Result<Option<u64>> {
-    Ok(tx.decoded(MARK, Mode::Read)?.map(u64::from_le_bytes))
+    Ok(tx.read_record(MARK, Mode::Read)?.map(u64::from_le_bytes))
 }
 
 fn superseded() -> Error {

@@ -6,6 +6,7 @@ pub(crate) mod run;
 pub(crate) mod stack;
 pub(crate) mod token;
 mod tx;
+mod values;
 
 pub use object::{Bytes, Object};
 pub use pending::Pending;

@@ -6,15 +6,15 @@
 //! Receipts lie in a fixed number of hidden objects, the *drawers*. The node that wrote one removes it when it
 //! expires. Should that node die first, the next user of the drawer does, so leftovers cannot pile up.
 
-use super::{Pending, Transaction, Tx, tx};
+use super::{Pending, Transaction, Tx};
 use crate::driver::{Input, Shared};
 use crate::keys::Key;
-use crate::{Mode, Result, Trace};
+use crate::{Envelope, Kind, Mode, Result, Trace, typed};
 use harbor_core::Time;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 const DRAWERS: u32 = 1 << 22;
 /// Receipts that one node undertakes to remove. Any beyond are left to the next user of their drawer.
@@ -51,7 +51,9 @@ pub struct Idempotent<'a> {
 #[derive(Serialize, Deserialize)]
 struct Receipt {
     digest: [u8; 32],
-    expires: SystemTime,
+    /// In Unix milliseconds.
+    expires: i64,
+    kind: Kind,
     result: Vec<u8>,
 }
 
@@ -97,16 +99,21 @@ impl<'a> Idempotent<'a> {
         let retention = self.transaction.shared.config.settings.token_retention();
         let shared = Arc::downgrade(self.transaction.shared);
         let once = move |tx: &mut Tx| {
+            let misfit = |problem| Key::plain("the token's result").misfit(problem);
             let mut receipts = drawer.open(tx)?;
             if let Some(receipt) = receipts.iter().find(|receipt| receipt.digest == digest) {
-                return tx::decode(Key::plain("the token's stored result"), &receipt.result);
+                return typed::decode(receipt.kind, &receipt.result).map_err(misfit);
             }
             let value = body(tx)?;
-            let result = postcard::to_stdvec(&value)
-                .map_err(|error| Key::plain("the token's result").misfit(error))?;
-            let now = SystemTime::now();
+            let (kind, result) = typed::encode(&value).map_err(misfit)?;
+            let now = tx.unix_millis();
             receipts.retain(|receipt| receipt.expires > now);
-            receipts.push(Receipt { digest, expires: now + retention, result });
+            receipts.push(Receipt {
+                digest,
+                expires: now.saturating_add(retention.as_millis() as i64),
+                kind,
+                result,
+            });
             drawer.close(tx, &receipts).map(|()| value)
         };
         self.transaction.submit(once, move |result, trace| {
@@ -128,16 +135,16 @@ impl Drawer {
     }
 
     fn open(self, tx: &mut Tx) -> Result<Vec<Receipt>> {
-        Ok(tx.decoded(self.key(), Mode::Write)?.unwrap_or_default())
+        Ok(tx.read_record(self.key(), Mode::Write)?.unwrap_or_default())
     }
 
     fn close(self, tx: &mut Tx, receipts: &[Receipt]) -> Result<()> {
         let bytes = postcard::to_stdvec(receipts).map_err(|error| self.key().misfit(error))?;
-        tx.write(self.key(), Some(&bytes[..]).filter(|_| !receipts.is_empty()))
+        tx.write(self.key(), Some((Envelope::default(), &bytes[..])).filter(|_| !receipts.is_empty()))
     }
 
     fn tidy(self, tx: &mut Tx) -> Result<()> {
-        let (mut receipts, now) = (self.open(tx)?, SystemTime::now());
+        let (mut receipts, now) = (self.open(tx)?, tx.unix_millis());
         let before = receipts.len();
         receipts.retain(|receipt| receipt.expires > now);
         if receipts.len() < before { self.close(tx, &receipts) } else { Ok(()) }

@@ -1,12 +1,11 @@
 //! What a body sees: one consistent state, with its own writes on top.
 
+use super::Bytes;
 use super::run::{Leash, Pause, Yielder};
-use super::{Bytes, Object};
 use crate::keys::{self, Hasher, Key, Names};
-use crate::{Error, Failure, MAX_OBJECT_BYTES, Mode, Result};
+use crate::{Envelope, Error, Failure, MAX_OBJECT_BYTES, Mode, Result};
 use harbor_core::client::{Objects, Step, Want, Wants};
 use harbor_core::{ObjectId, Value};
-use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -22,6 +21,8 @@ pub struct Tx {
     leash: Arc<Leash>,
     /// Sorted by id.
     slots: Vec<Slot>,
+    /// By which this run judges expiry, once it has met a key that expires.
+    pub(super) frozen_time: Option<i64>,
 }
 
 struct Slot {
@@ -33,48 +34,14 @@ struct Slot {
 }
 
 impl Tx {
-    /// `None` if the object does not exist.
-    pub fn get<T: DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
-        self.decoded(Key::plain(object), Mode::Read)
+    /// This node's wall clock, by which keys and tokens expire.
+    pub fn unix_millis(&self) -> i64 {
+        crate::envelope::unix_millis()
     }
 
-    /// Like [`Tx::get`], for an object that the body will go on to write. Where it was not declared, this
-    /// fetches the writable version, and not a copy first.
-    pub fn get_for_update<T: DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
-        self.decoded(Key::plain(object), Mode::Write)
-    }
-
-    pub fn set<T: Serialize>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
-        let key = Key::plain(object);
-        self.write(key, Some(&postcard::to_stdvec(value).map_err(|error| key.misfit(error))?))
-    }
-
-    /// Returns whether it existed.
-    pub fn delete<T>(&mut self, object: &Object<T>) -> Result<bool> {
-        self.delete_raw(object)
-    }
-
-    pub fn get_raw(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.read(Key::plain(&key), Mode::Read)
-    }
-
-    pub fn get_raw_for_update(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.read(Key::plain(&key), Mode::Write)
-    }
-
-    /// An empty value is a value. Key and value, with up to 6 bytes of ours, must fit in [`MAX_OBJECT_BYTES`].
-    pub fn set_raw(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
-        self.write(Key::plain(&key), Some(value.as_ref()))
-    }
-
-    /// Returns whether it existed.
-    pub fn delete_raw(&mut self, key: impl AsRef<[u8]>) -> Result<bool> {
-        let key = Key::plain(&key);
-        let existed = self.read(key, Mode::Write)?.is_some();
-        if existed {
-            self.write(key, None)?;
-        }
-        Ok(existed)
+    /// Draws a number, such as for a [mark](Envelope::mark). It is not fit for secrets.
+    pub fn random(&mut self) -> u64 {
+        fastrand::u64(..)
     }
 
     /// Whether using this key would need no trip.
@@ -143,7 +110,7 @@ impl Tx {
     /// # Safety
     /// It must not outlive the yielder.
     pub(super) unsafe fn new(yielder: &Yielder, hasher: Hasher, leash: Arc<Leash>, objects: Objects) -> Tx {
-        Tx { yielder, hasher, leash, slots: slots_of(objects) }
+        Tx { yielder, hasher, leash, slots: slots_of(objects), frozen_time: None }
     }
 
     fn suspend(&mut self, pause: Pause) -> Result<Objects> {
@@ -160,23 +127,30 @@ impl Tx {
         Step::Finished { read, writes }
     }
 
-    pub(crate) fn decoded<T: DeserializeOwned>(&mut self, key: Key, mode: Mode) -> Result<Option<T>> {
-        self.read(key, mode)?.map(|bytes| decode(key, &bytes)).transpose()
-    }
-
-    fn read(&mut self, key: Key, mode: Mode) -> Result<Option<Bytes>> {
+    pub(crate) fn read(&mut self, key: Key, mode: Mode) -> Result<Option<(Envelope, Bytes)>> {
         let bucket = self.slot(key, mode)?.current();
-        Ok(keys::find(bucket, key)?.map(|place| Bytes { bucket: bucket.clone(), place }))
+        Ok(keys::find(bucket, key)?
+            .map(|(envelope, place)| (envelope, Bytes { bucket: bucket.clone(), place })))
     }
 
-    pub(crate) fn write(&mut self, key: Key, value: Option<&[u8]>) -> Result<()> {
+    pub(crate) fn write(&mut self, key: Key, stored: Option<(Envelope, &[u8])>) -> Result<()> {
         let slot = self.slot(key, Mode::Write)?;
-        let bucket = keys::replace(slot.current(), key, value)?;
+        let bucket = keys::replace(slot.current(), key, stored)?;
         if bucket.len() > MAX_OBJECT_BYTES {
             return Err(Failure::TooLarge.into());
         }
         slot.written = Some(bucket);
         Ok(())
+    }
+
+    /// Reads one of the library's own records, which lie under hidden keys.
+    pub(crate) fn read_record<T: serde::de::DeserializeOwned>(
+        &mut self,
+        key: Key,
+        mode: Mode,
+    ) -> Result<Option<T>> {
+        let decode = |(_, bytes): (_, Bytes)| postcard::from_bytes(&bytes).map_err(|error| key.misfit(error));
+        self.read(key, mode)?.map(decode).transpose()
     }
 
     fn slot(&mut self, key: Key, mode: Mode) -> Result<&mut Slot> {
@@ -231,13 +205,4 @@ impl Slot {
 
 fn slots_of(objects: Objects) -> Vec<Slot> {
     objects.into_iter().map(|(id, given)| Slot { id, given, read: false, written: None }).collect()
-}
-
-/// Bytes left over are an error too: they are the only sign of most wrong types.
-pub(super) fn decode<T: DeserializeOwned>(key: Key, bytes: &[u8]) -> Result<T> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        Ok(_) => Err(key.misfit("it holds more than the type has room for")),
-        Err(error) => Err(key.misfit(error)),
-    }
 }

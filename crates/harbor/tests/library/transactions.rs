@@ -57,7 +57,7 @@ fn a_body_sees_its_own_writes_across_discoveries() {
 fn a_wrong_type_and_each_size_limit_are_errors_that_change_nothing() {
     let cluster = one_node();
     let harbor = &cluster.nodes[0];
-    harbor.atomically(|tx| tx.set(&Object::new("name"), &"Aurora")).unwrap();
+    harbor.atomically(|tx| tx.set(&Object::new("name"), &"Aurora".to_owned())).unwrap();
     assert!(
         matches!(harbor.atomically(|tx| add(tx, "name", 1)), Err(Error::Encoding { key, .. }) if key == "name")
     );

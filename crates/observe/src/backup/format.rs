@@ -6,14 +6,14 @@
 //!
 //! Each checksum runs on from the one before, so a frame that is missing, repeated, out of place or from
 //! another backup shows like any other damage. A file is complete only if it stops right after `End`.
-//! It holds keys and values, and nothing of the cluster's size, secret or shards.
+//! It holds keys, values and their envelopes, and nothing of the cluster's size, secret or shards.
 
 use anyhow::{Context, Result, bail, ensure};
 use harbor::Entry;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 
-const MAGIC: &[u8] = b"Harbor backup, format 1\n";
+const MAGIC: &[u8] = b"Harbor backup, format 2\n";
 /// Far above any frame that we write; a damaged length must not make us read without bound.
 const MAX_FRAME_BYTES: u32 = 64 << 20;
 
@@ -104,9 +104,11 @@ fn run_on(checksum: u32, payload: &[u8]) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use harbor::{Envelope, Kind};
 
     fn entry(key: &str) -> Entry {
-        Entry { key: key.into(), value: b"value".into(), hidden: false }
+        let envelope = Envelope { kind: Kind::List, expires: Some(1 << 40), mark: Some([7; 8]) };
+        Entry { key: key.into(), value: b"value".into(), envelope, hidden: false }
     }
 
     fn frames() -> Vec<Vec<u8>> {

@@ -2,7 +2,7 @@
 
 use super::args::{Options, integer};
 use crate::error::{NO_SUCH_KEY, Outcome, SYNTAX};
-use crate::keyspace::Keyspace;
+use crate::keyspace::{Keyspace, type_name};
 use crate::resp::{Arg, Reply};
 
 pub fn del(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -15,7 +15,7 @@ pub fn exists(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 }
 
 pub fn type_of(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    Ok(Reply::Status(keyspace.get(&args[1])?.map_or("none", |entry| entry.kind.name()).into()))
+    Ok(Reply::Status(keyspace.get(&args[1])?.map_or("none", |entry| type_name(entry.kind)).into()))
 }
 
 pub fn rename(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {

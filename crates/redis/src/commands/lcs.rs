@@ -2,7 +2,7 @@
 
 use super::args::{Options, integer};
 use crate::error::{Outcome, SYNTAX};
-use crate::keyspace::{Keyspace, Kind};
+use crate::keyspace::Keyspace;
 use crate::resp::{Arg, Reply};
 
 /// The table has a cell for each pair of positions.
@@ -16,7 +16,7 @@ struct Run {
 
 pub fn lcs(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let mut string = |key| match keyspace.get(key)? {
-        Some(entry) if entry.kind != Kind::String => {
+        Some(entry) if !entry.kind.is_string() => {
             Err("ERR The specified keys must contain string values".into())
         }
         entry => Outcome::Ok(entry.map(|entry| entry.data).unwrap_or_default()),

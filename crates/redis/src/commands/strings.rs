@@ -112,7 +112,7 @@ pub fn getex(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 pub fn mget(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let mut room = limits::REPLY_BYTES;
     let values = args[1..].iter().map(|key| {
-        let entry = keyspace.get(key)?.filter(|entry| entry.kind == Kind::String);
+        let entry = keyspace.get(key)?.filter(|entry| entry.kind.is_string());
         let value = Reply::bulk_or_nil(entry.as_ref().map(|entry| &*entry.data));
         room = room.checked_sub(value.weight()).ok_or(REPLY_TOO_LARGE)?;
         Ok(value)
@@ -179,7 +179,7 @@ pub fn setrange(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 
 pub fn increase(keyspace: &mut Keyspace, key: &[u8], increment: i64) -> Outcome {
     let sum = add(string(keyspace, key)?.map_or(Ok(0), |data| integer(&data))?, increment)?;
-    keyspace.update(Kind::String, key, sum.to_string().into_bytes()).map(|()| Reply::Integer(sum))
+    keyspace.update(Kind::Integer, key, sum.to_string().into_bytes()).map(|()| Reply::Integer(sum))
 }
 
 pub fn incrby(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {

@@ -1,14 +1,15 @@
 //! Redis's keys, as one run of a transaction sees them.
 //!
-//! This adds three things to the library's bytes: types, expiry, and writes that can be taken back one
-//! command at a time. An expired key is deleted by whichever transaction first meets it, so that once a
+//! This adds two things to the library's values and envelopes: marks for `WATCH`, and writes that can be taken back
+//! one command at a time. An expired key is deleted by whichever transaction first meets it, so that once a
 //! client has seen it gone, no node with a slower clock can bring it back.
 
 mod entry;
 mod key_set;
 mod packed;
 
-pub use entry::{Data, Entry, Kind, Mark};
+pub use entry::{Data, Entry, Mark, type_name};
+pub use harbor::Kind;
 pub use key_set::KeySet;
 pub use packed::Packed;
 
@@ -20,7 +21,7 @@ use std::time::{Duration, SystemTime};
 
 /// Keys that begin so hold scripts and receipts. Clients can neither name nor list them.
 const RESERVED: &[u8] = b"\xffharbor:";
-/// Room for an entry's header and the library's framing.
+/// Room for an envelope and the library's framing.
 const ENTRY_OVERHEAD: usize = 64;
 
 pub struct Keyspace<'a> {
@@ -41,13 +42,15 @@ pub struct Keyspace<'a> {
 struct Layer {
     writes: BTreeMap<Vec<u8>, Option<Entry>>,
     bytes: usize,
+    /// Whether any of them is more than a mark or a placeholder.
+    noticeable: bool,
 }
 
 impl<'a> Keyspace<'a> {
     pub fn new(tx: &'a mut Tx) -> Keyspace<'a> {
         Keyspace {
+            now: tx.unix_millis(),
             tx,
-            now: unix_millis(),
             read_only: false,
             rehearses: false,
             layers: vec![Layer::default()],
@@ -62,7 +65,7 @@ impl<'a> Keyspace<'a> {
 
     pub fn get_as(&mut self, kind: Kind, key: &[u8]) -> Outcome<Option<Entry>> {
         match self.get(key)? {
-            Some(entry) if entry.kind != kind => Err(WRONG_TYPE.into()),
+            Some(entry) if type_name(entry.kind) != type_name(kind) => Err(WRONG_TYPE.into()),
             entry => Ok(entry),
         }
     }
@@ -75,7 +78,7 @@ impl<'a> Keyspace<'a> {
     /// Writes an entry under a new mark, even if nothing else about it changed.
     pub fn put(&mut self, key: &[u8], entry: Entry) -> Outcome<()> {
         check_size(key.len() + entry.data.len())?;
-        let entry = Entry { mark: Mark::fresh(), ..entry };
+        let entry = Entry { mark: Mark::draw(self.tx), ..entry };
         self.write(key, Some(entry).filter(|entry| !entry.has_expired(self.now)))
     }
 
@@ -107,19 +110,27 @@ impl<'a> Keyspace<'a> {
         Ok(self.load(key)?.map(|entry| entry.mark))
     }
 
-    /// Like `mark`, but gives a missing key a placeholder. Without one, a key that is made and deleted
-    /// again would look untouched.
+    /// Like `mark`, but first gives a mark to a key that has none: one that the Rust library wrote, or one that is
+    /// missing, which gets a placeholder. Otherwise a key that is changed and changed back would look untouched.
     pub fn watch(&mut self, key: &[u8]) -> Outcome<Option<Mark>> {
-        let old = self.load(key)?;
+        let lease = Some(self.after(limits::PLACEHOLDER_LEASE));
         let renew_by = Some(self.after(limits::PLACEHOLDER_LEASE / 2));
-        let wants_lease =
-            old.as_ref().is_none_or(|old| old.kind == Kind::Placeholder && old.expires < renew_by);
-        if wants_lease && !self.read_only {
-            check_size(key.len())?;
-            let old = old.unwrap_or_else(|| Entry::new(Kind::Placeholder, Vec::new(), None));
-            self.write(key, Some(Entry { expires: Some(self.after(limits::PLACEHOLDER_LEASE)), ..old }))?;
+        let mut entry = match self.load(key)? {
+            Some(old) if old.mark == Mark::NONE => old,
+            old if self.read_only => return Ok(old.map(|old| old.mark)),
+            None => Entry::new(Kind::Placeholder, Vec::new(), lease),
+            Some(old) if old.kind == Kind::Placeholder && old.expires < renew_by => {
+                Entry { expires: lease, ..old }
+            }
+            Some(old) => return Ok(Some(old.mark)),
+        };
+        check_size(key.len() + entry.data.len())?;
+        if entry.mark == Mark::NONE {
+            entry.mark = Mark::draw(self.tx);
         }
-        self.mark(key)
+        let mark = entry.mark;
+        self.top().insert(key.to_vec(), Some(entry));
+        Ok(Some(mark))
     }
 
     /// Runs `work`, and takes its writes back if it fails.
@@ -157,15 +168,11 @@ impl<'a> Keyspace<'a> {
 
     /// Gives the writes to the library. Returns whether any of them is one that a client could notice.
     pub fn finish(mut self) -> harbor::Result<bool> {
-        let mut noticeable = self.met_expired;
-        for (key, entry) in std::mem::take(&mut self.top().writes) {
-            noticeable |= entry.as_ref().is_none_or(|entry| entry.kind != Kind::Placeholder);
-            match entry {
-                Some(entry) => self.tx.set_raw(key, entry.encode())?,
-                None => drop(self.tx.delete_raw(key)?),
-            }
+        let Layer { writes, noticeable, .. } = std::mem::take(self.top());
+        for (key, entry) in writes {
+            self.tx.set_stored(key, entry.as_ref().map(|entry| (entry.envelope(), &*entry.data)))?;
         }
-        Ok(noticeable)
+        Ok(noticeable || self.met_expired)
     }
 
     fn load(&mut self, key: &[u8]) -> Outcome<Option<Entry>> {
@@ -173,9 +180,9 @@ impl<'a> Keyspace<'a> {
         if let Some(written) = self.layers.iter().rev().find_map(|layer| layer.writes.get(key)) {
             return Ok(written.clone());
         }
-        let entry = self.tx.get_raw(key)?.map(Entry::decode);
+        let entry = self.tx.get_stored(key)?.map(Entry::stored);
         if entry.as_ref().is_some_and(|entry| entry.has_expired(self.now)) {
-            self.tx.delete_raw(key)?;
+            self.tx.set_stored(key, None)?;
             self.met_expired = true;
             return Ok(None);
         }
@@ -184,6 +191,7 @@ impl<'a> Keyspace<'a> {
 
     fn write(&mut self, key: &[u8], entry: Option<Entry>) -> Outcome<()> {
         self.top().insert(key.to_vec(), entry);
+        self.top().noticeable = true;
         // The library has the exact count, but only at the end. A script must be stopped sooner.
         if self.written_bytes() > 2 * MAX_WRITE_BYTES {
             return Err(harbor::Error::from(harbor::Failure::TooLarge).into());
@@ -201,6 +209,7 @@ impl Layer {
         if self.writes.is_empty() {
             *self = newer;
         } else {
+            self.noticeable |= newer.noticeable;
             newer.writes.into_iter().for_each(|(key, entry)| self.insert(key, entry));
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! The buffer is a count, then each item with its length both before and after it. So either end is reached
 //! without decoding the rest, and a push or a pop costs one copy of memory, however many items there are.
-//! A malformed buffer, which only a user of the Rust library could write, just ends early.
+//! A malformed buffer, which only `Tx::set_stored` could write, just ends early.
 
 use super::Data;
 use std::ops::Range;

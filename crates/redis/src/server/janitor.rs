@@ -50,7 +50,7 @@ impl Janitor {
 fn walk(harbor: &Harbor, stopped: &mpsc::Receiver<()>) {
     let (mut cursor, mut rest) = (0, Duration::ZERO);
     while stopped.recv_timeout(rest) == Err(RecvTimeoutError::Timeout) {
-        let Ok(page) = harbor.scan(cursor, PAGE) else {
+        let Ok(page) = harbor.scan_stored(cursor, PAGE) else {
             rest = REST_AFTER_PASS;
             continue;
         };

@@ -3,7 +3,7 @@
 use crate::commands::args::is;
 use crate::commands::filter::{Filter, Glob, page, parse_cursor};
 use crate::error::{Outcome, REPLY_TOO_LARGE, SYNTAX};
-use crate::keyspace::{Entry, Keyspace, Kind, is_reserved, reserved_key, unix_millis};
+use crate::keyspace::{Keyspace, Kind, is_reserved, reserved_key, type_name, unix_millis};
 use crate::resp::{Arg, Reply};
 use crate::{limits, script};
 use harbor::Harbor;
@@ -22,11 +22,11 @@ pub fn scan(harbor: &Harbor, args: &[Arg]) -> Outcome {
         else {
             break;
         };
-        let page = harbor.scan(from, left)?;
+        let page = harbor.scan_stored(from, left)?;
         let seen = visible(harbor, page.entries)?;
         (cursor, left) = (page.cursor, left.saturating_sub(seen.len()));
         let found = seen.into_iter().filter(|(key, kind)| {
-            filter.pattern.matches(key) && filter.kind.is_none_or(|wanted| is(wanted, kind.name()))
+            filter.pattern.matches(key) && filter.kind.is_none_or(|wanted| is(wanted, type_name(*kind)))
         });
         keys.extend(found.map(|(key, _)| key));
     }
@@ -37,7 +37,7 @@ pub fn keys(harbor: &Harbor, args: &[Arg]) -> Outcome {
     let pattern = Glob::new(&args[1])?;
     let (mut keys, mut room) = (Vec::new(), limits::REPLY_BYTES);
     catch_up(harbor)?;
-    for page in harbor.snapshot() {
+    for page in harbor.snapshot_stored() {
         for (key, _) in visible(harbor, page?)?.into_iter().filter(|(key, _)| pattern.matches(key)) {
             room = room.checked_sub(key.len() + Reply::OVERHEAD).ok_or(REPLY_TOO_LARGE)?;
             keys.push(Reply::Bulk(key));
@@ -48,7 +48,11 @@ pub fn keys(harbor: &Harbor, args: &[Arg]) -> Outcome {
 
 pub fn dbsize(harbor: &Harbor, _: &[Arg]) -> Outcome {
     catch_up(harbor)?;
-    harbor.snapshot().map(|page| Ok(visible(harbor, page?)?.len())).sum::<Outcome<_>>().map(Reply::count)
+    harbor
+        .snapshot_stored()
+        .map(|page| Ok(visible(harbor, page?)?.len()))
+        .sum::<Outcome<_>>()
+        .map(Reply::count)
 }
 
 pub fn flushall(harbor: &Harbor, args: &[Arg]) -> Outcome {
@@ -75,7 +79,7 @@ fn delete_all(harbor: &Harbor, doomed: impl Fn(&[u8]) -> bool) -> Outcome {
     // By now some keys may be gone, and `TRYAGAIN` would promise that none is.
     let partly = |error| format!("UNKNOWN some keys may have been deleted and some not: {error}");
     while let Some(from) = cursor {
-        let page = harbor.scan(from, limits::BATCH_SIZE).map_err(partly)?;
+        let page = harbor.scan_stored(from, limits::BATCH_SIZE).map_err(partly)?;
         let keys: Vec<Arg> =
             page.entries.into_iter().map(|entry| entry.key).filter(|key| doomed(key)).collect();
         for_each_key(harbor, &keys, |keyspace, key| keyspace.delete(key).map(drop)).map_err(partly)?;
@@ -100,11 +104,8 @@ fn visible(harbor: &Harbor, page: Vec<harbor::Entry>) -> harbor::Result<Vec<(Arg
 /// Deletes a page's expired keys, and returns the others.
 pub fn reclaim(harbor: &Harbor, page: Vec<harbor::Entry>) -> harbor::Result<Vec<(Arg, Kind)>> {
     let (now, mut alive, mut expired) = (unix_millis(), Vec::new(), Vec::new());
-    for harbor::Entry { key, value, .. } in page {
-        match Entry::header(&value) {
-            Some((_, _, Some(expires))) if expires < now => expired.push(key),
-            header => alive.push((key, header.map_or(Kind::String, |(kind, ..)| kind))),
-        }
+    for harbor::Entry { key, envelope, .. } in page {
+        if envelope.has_expired(now) { expired.push(key) } else { alive.push((key, envelope.kind)) }
     }
     // To look at a key deletes it if it is still expired, and spares it if it has been written since.
     for_each_key(harbor, &expired, |keyspace, key| keyspace.get(key).map(drop))?;

@@ -105,7 +105,7 @@ fn the_read_that_finds_a_key_expired_deletes_it() {
     // A failing script must not take the deletion back with its own writes.
     let look = ["EVAL", "error(tostring(redis.call('get', 'berth')), 0)", "0"];
     eventually("it expires", || client.call(&look).starts_with("-ERR false"));
-    assert!(cluster.nodes[0].atomically(|tx| tx.get_raw("berth")).unwrap().is_none());
+    assert!(cluster.nodes[0].atomically(|tx| tx.get_stored("berth")).unwrap().is_none());
 }
 
 #[test]

@@ -1,0 +1,105 @@
+//! Reading and writing values: typed, as bytes, or with their envelopes.
+//!
+//! A placeholder, and a key past its time, read as missing. The run that meets an expired key deletes it, so that
+//! once that is committed, no node with a slower clock shows the key again.
+
+use super::{Bytes, Object, Tx};
+use crate::keys::Key;
+use crate::{Envelope, Kind, Mode, Result, typed};
+use serde::{Serialize, de::DeserializeOwned};
+
+impl Tx {
+    /// `None` if the object does not exist.
+    pub fn get<T: DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
+        self.typed(Key::plain(object), Mode::Read)
+    }
+
+    /// Like [`Tx::get`], for an object that the body will go on to write. Where it was not declared, this
+    /// fetches the writable version, and not a copy first.
+    pub fn get_for_update<T: DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
+        self.typed(Key::plain(object), Mode::Write)
+    }
+
+    /// Fails if the value could not be read back. Like every write, it ends any expiry that Redis gave the key.
+    pub fn set<T: Serialize + DeserializeOwned>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
+        let key = Key::plain(object);
+        let (kind, bytes) = typed::encode(value).map_err(|problem| key.misfit(problem))?;
+        self.write(key, Some((Envelope::of(kind), &bytes)))
+    }
+
+    /// Returns whether it existed.
+    pub fn delete<T>(&mut self, object: &Object<T>) -> Result<bool> {
+        self.delete_raw(object)
+    }
+
+    /// The bytes of a string, or the digits of an integer. A value of any other [`Kind`] is an error.
+    pub fn get_raw(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
+        self.string(Key::plain(&key), Mode::Read)
+    }
+
+    pub fn get_raw_for_update(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
+        self.string(Key::plain(&key), Mode::Write)
+    }
+
+    /// An empty value is a value. Key and value, with up to 6 bytes of ours, must fit in
+    /// [`MAX_OBJECT_BYTES`](crate::MAX_OBJECT_BYTES).
+    pub fn set_raw(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
+        self.write(Key::plain(&key), Some((Envelope::default(), value.as_ref())))
+    }
+
+    /// Returns whether it existed.
+    pub fn delete_raw(&mut self, key: impl AsRef<[u8]>) -> Result<bool> {
+        let key = Key::plain(&key);
+        let existed = self.value(key, Mode::Write)?.is_some();
+        if existed {
+            self.write(key, None)?;
+        }
+        Ok(existed)
+    }
+
+    /// Whatever is stored under a key, even if it is a placeholder or has expired.
+    pub fn get_stored(&mut self, key: impl AsRef<[u8]>) -> Result<Option<(Envelope, Bytes)>> {
+        self.read(Key::plain(&key), Mode::Read)
+    }
+
+    /// Stores exactly this, or with `None` removes whatever is stored.
+    pub fn set_stored(&mut self, key: impl AsRef<[u8]>, stored: Option<(Envelope, &[u8])>) -> Result<()> {
+        let key = Key::plain(&key);
+        // Removing nothing is no write, and costs the log nothing.
+        if stored.is_some() || self.read(key, Mode::Write)?.is_some() {
+            self.write(key, stored)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn typed<T: DeserializeOwned>(&mut self, key: Key, mode: Mode) -> Result<Option<T>> {
+        let Some((kind, bytes)) = self.value(key, mode)? else { return Ok(None) };
+        typed::decode(kind, &bytes).map(Some).map_err(|problem| key.misfit(problem))
+    }
+
+    fn string(&mut self, key: Key, mode: Mode) -> Result<Option<Bytes>> {
+        match self.value(key, mode)? {
+            Some((kind, _)) if !kind.is_string() => {
+                Err(key.misfit(format!("it is of the kind {kind:?}, and not a string of bytes")))
+            }
+            value => Ok(value.map(|(_, bytes)| bytes)),
+        }
+    }
+
+    fn value(&mut self, key: Key, mode: Mode) -> Result<Option<(Kind, Bytes)>> {
+        match self.read(key, mode)? {
+            Some((Envelope { kind: Kind::Placeholder, .. }, _)) | None => Ok(None),
+            Some((envelope, _)) if envelope.expires.is_some() && envelope.has_expired(self.frozen_time()) => {
+                self.write(key, None).map(|()| None)
+            }
+            Some((envelope, bytes)) => Ok(Some((envelope.kind, bytes))),
+        }
+    }
+
+    /// The clock is read once in a run at most, so that no key expires between two reads of it.
+    fn frozen_time(&mut self) -> i64 {
+        let now = self.frozen_time.unwrap_or_else(|| self.unix_millis());
+        *self.frozen_time.insert(now)
+    }
+}
