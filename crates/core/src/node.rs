@@ -6,7 +6,7 @@ use crate::detours::{self, Detour, Detours, Errand};
 use crate::disk::{File, Op, OpId, OpResult};
 use crate::inspect::{Counters, HotObject, Sighting, Status};
 use crate::io::Io;
-use crate::ledger::{self, Cut, Ledger, Page, Scan, ScanId};
+use crate::ledger::{self, Cut, Ledger, Page, Scan, ScanFailure, ScanId};
 use crate::post::{Batch, Body, Message};
 use crate::probes::{self, Probes};
 use crate::roles::Roles;
@@ -31,6 +31,7 @@ pub struct Node {
     ledger: Ledger,
     view: Option<Arc<View>>,
     member: custody::member::Member,
+    scans: ledger::Asker,
     /// `None` until the view is live.
     roles: Option<Roles>,
     probes: Probes,
@@ -60,8 +61,8 @@ pub enum Effect {
     Send(NodeId, Packet),
     Disk(OpId, File, Op),
     Client(Call),
-    /// The answer to [`Node::scan`]. `None`: the cluster changed or is out of reach, so ask again.
-    Page(ScanId, Option<Page>),
+    /// The answer to [`Node::scan`].
+    Page(ScanId, Result<Page, ScanFailure>),
     /// Memory that would take long to free. Drop it on another thread.
     Discard(Box<dyn std::any::Any + Send>),
     /// The node cannot safely go on. Stop it, and tell the operator this.
@@ -78,6 +79,7 @@ impl Node {
             ledger,
             view: None,
             member: Default::default(),
+            scans: Default::default(),
             roles: None,
             probes: Probes::default(),
             detours: Detours::default(),
@@ -198,9 +200,16 @@ impl Node {
         self.member.body_stepped(&mut self.io, run, step);
     }
 
+    /// Answered by [`Effect::Page`], with all that was acknowledged anywhere before this call.
     pub fn scan(&mut self, now: Time, scan: Scan, max_objects: usize) -> ScanId {
         self.io.advance(now);
-        self.ledger.scan(&mut self.io, scan, max_objects)
+        self.scans.ask(&mut self.io, scan, max_objects)
+    }
+
+    /// Frees a snapshot before its last page.
+    pub fn end_snapshot(&mut self, now: Time, cursor: u64) {
+        self.io.advance(now);
+        self.scans.end_snapshot(&mut self.io, cursor);
     }
 
     /// No duration affects safety, so the driver may change them at any time.
@@ -217,7 +226,7 @@ impl Node {
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.io.advance(now);
         let wake = loop {
-            let mut wake = self.views.tick(&mut self.io).min(self.member.tick(&mut self.io));
+            let mut wake = self.views.tick(&mut self.io).min(self.tick_member());
             wake = wake.min(self.ledger.tick(&mut self.io));
             if let Some(roles) = self.roles.as_mut().filter(|_| !self.io.halted) {
                 wake = wake.min(roles.tick(&mut self.io, &self.ledger));
@@ -233,6 +242,17 @@ impl Node {
         let wake = wake.min(self.mind_detours(&effects[flushed..]));
         effects.append(&mut self.io.effects);
         self.io.in_drivers_time(wake)
+    }
+
+    /// Scans share the member's session with its hub, and its patience.
+    fn tick_member(&mut self) -> Time {
+        self.member.scans_wait = self.scans.is_waiting();
+        let wake = self.member.tick(&mut self.io);
+        if self.member.patience.has_run_out() {
+            self.scans.give_up(&mut self.io);
+        }
+        self.scans.follow(&mut self.io, self.member.session());
+        wake
     }
 
     fn mind_detours(&mut self, sent: &[Effect]) -> Time {
@@ -357,6 +377,7 @@ impl Node {
         match (message, &mut self.roles) {
             (Message::Probe(message), _) => self.probes.receive(io, from, message),
             _ if io.halted => {}
+            (Message::Ledger(ledger::Message::Page(answer)), _) => self.scans.receive(io, *answer),
             (
                 Message::Ledger(ledger::Message::Closed { round, writes }),
                 Some(Roles { hub: Some(hub), .. }),

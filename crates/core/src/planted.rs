@@ -7,6 +7,7 @@ pub enum Bug {
     AcknowledgeOneShort,
     SkipSeal,
     SkipSync,
+    ScanWithoutRound,
     // Views
     TrustRestartedNode,
     // Custody

@@ -25,6 +25,9 @@ pub enum Error {
     /// See [`Restore`](crate::Restore).
     #[error("the cluster holds only part of a backup; wait for the restore to end, or run it again")]
     Restoring,
+    /// See [`Snapshot`](crate::Snapshot).
+    #[error("the snapshot ended, with a change of view, a broken link or a minute of disuse; take a new one")]
+    SnapshotLost,
     #[error("{0}")]
     Config(String),
     /// The data directory is foreign, damaged, in use, or of another version.
@@ -52,7 +55,12 @@ impl Error {
 
     /// Whether the transaction changed nothing, and may well succeed if submitted again.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Error::Failed(Failure::Overloaded | Failure::Unavailable) | Error::Restoring)
+        matches!(
+            self,
+            Error::Failed(Failure::Overloaded | Failure::Unavailable)
+                | Error::Restoring
+                | Error::SnapshotLost
+        )
     }
 
     /// For `map_err`.

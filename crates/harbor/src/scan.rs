@@ -4,12 +4,11 @@ use crate::envelope::unix_millis;
 use crate::keys::{self, Key};
 use crate::restore::{self, Gate};
 use crate::{Envelope, Error, Failure, Harbor, Kind, Result};
-use harbor_core::ledger::{self, Scan};
+use harbor_core::ledger::{self, Scan, ScanFailure};
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 const SNAPSHOT_PAGE: usize = 4096;
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -28,8 +27,11 @@ pub struct Page {
     pub cursor: Option<u64>,
 }
 
-/// One consistent state of all keys, page by page. It is the state at the first page, and each page blocks.
-/// A change of view ends it with an error: take a new one.
+/// One consistent state of all keys, page by page. Each page blocks. It is the state at some moment while the first
+/// did, so it has all that any node had acknowledged by then.
+///
+/// It lives in other nodes' memory until it is read to its end or dropped. A change of view, or a minute of disuse,
+/// ends it with [`Error::SnapshotLost`]. A cell has 16 at once, and the first page of any other waits.
 pub struct Snapshot {
     harbor: Harbor,
     next: Option<Scan>,
@@ -49,6 +51,22 @@ enum Listing {
 }
 
 impl Listing {
+    fn entries(self, page: &ledger::Page) -> Result<Vec<Entry>> {
+        let mut entries = Vec::with_capacity(page.objects.len());
+        for (_, bucket) in &page.objects {
+            for entry in keys::entries(bucket) {
+                let (key @ Key { name, hidden }, envelope, place) = entry?;
+                if key == restore::MARK {
+                    return Err(Error::Restoring);
+                }
+                if self.shows(key, envelope) {
+                    entries.push(Entry { key: name.into(), value: bucket[place].into(), envelope, hidden });
+                }
+            }
+        }
+        Ok(entries)
+    }
+
     fn shows(self, key: Key, envelope: Envelope) -> bool {
         let is_value = envelope.kind != Kind::Placeholder;
         match self {
@@ -62,13 +80,16 @@ impl Listing {
 impl Harbor {
     /// Blocks for a page of about `count` entries. The first cursor is 0, and any node can go on from the next.
     /// A whole walk returns every key that exists throughout it, but is not one consistent state.
+    ///
+    /// Like a transaction, a page has all that any node acknowledged before the call, waits out a change of view,
+    /// and fails on a node that is cut off.
     pub fn scan(&self, cursor: u64, count: usize) -> Result<Page> {
-        self.page(Scan::Live { cursor }, count.max(1), Listing::Values { now: unix_millis() })
+        self.live_page(cursor, count, Listing::Values { now: unix_millis() })
     }
 
     /// Like [`Harbor::scan`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.
     pub fn scan_stored(&self, cursor: u64, count: usize) -> Result<Page> {
-        self.page(Scan::Live { cursor }, count.max(1), Listing::Stored)
+        self.live_page(cursor, count, Listing::Stored)
     }
 
     /// ```
@@ -80,57 +101,39 @@ impl Harbor {
     /// # Ok::<(), harbor::Error>(())
     /// ```
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot {
-            harbor: self.clone(),
-            next: Some(Scan::Snapshot),
-            listing: Listing::Values { now: unix_millis() },
-        }
+        Snapshot::new(self, Listing::Values { now: unix_millis() })
     }
 
     /// Like [`Harbor::snapshot`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.
     pub fn snapshot_stored(&self) -> Snapshot {
-        Snapshot { listing: Listing::Stored, ..self.snapshot() }
+        Snapshot::new(self, Listing::Stored)
     }
 
     /// A snapshot that includes the hidden keys.
     pub fn backup(&self) -> Snapshot {
-        Snapshot { listing: Listing::Backup, ..self.snapshot() }
+        Snapshot::new(self, Listing::Backup)
     }
 
-    fn page(&self, scan: Scan, count: usize, listing: Listing) -> Result<Page> {
-        Gate::wait(self.shared(), self.shared().timing.give_up_after)?;
-        let ledger::Page { objects, cursor } = self.objects(scan, count)?;
-        let mut entries = Vec::with_capacity(objects.len());
-        for (_, bucket) in &objects {
-            for entry in keys::entries(bucket) {
-                let (key @ Key { name, hidden }, envelope, place) = entry?;
-                if key == restore::MARK {
-                    return Err(Error::Restoring);
-                }
-                if listing.shows(key, envelope) {
-                    entries.push(Entry { key: name.into(), value: bucket[place].into(), envelope, hidden });
-                }
-            }
-        }
-        Ok(Page { entries, cursor })
+    fn live_page(&self, cursor: u64, count: usize, listing: Listing) -> Result<Page> {
+        let page = self.page(Scan::Live { cursor }, count.max(1))?;
+        Ok(Page { entries: listing.entries(&page)?, cursor: page.cursor })
     }
 
-    fn objects(&self, scan: Scan, count: usize) -> Result<ledger::Page> {
-        let (shared, start) = (self.shared(), Instant::now());
-        let unavailable = || Error::from(Failure::Unavailable);
+    fn page(&self, scan: Scan, count: usize) -> Result<ledger::Page> {
+        Gate::wait(self.shared(), Duration::MAX)?;
         loop {
             let (answer, answered) = std::sync::mpsc::sync_channel(1);
-            shared.visit(|driver, now| {
+            self.shared().visit(|driver, now| {
                 let id = driver.node_mut().scan(now, scan.clone(), count);
                 driver.scans.insert(id, answer);
             });
-            if let Some(page) = answered.recv().map_err(|_| unavailable())? {
-                return Ok(page);
+            match answered.recv().unwrap_or(Err(ScanFailure::Unavailable)) {
+                Ok(page) => return Ok(page),
+                Err(ScanFailure::Unavailable) => return Err(Failure::Unavailable.into()),
+                // Nobody has seen any of it.
+                Err(ScanFailure::SnapshotLost) if scan == Scan::Snapshot => {}
+                Err(ScanFailure::SnapshotLost) => return Err(Error::SnapshotLost),
             }
-            if matches!(scan, Scan::SnapshotFrom { .. }) || start.elapsed() > shared.timing.give_up_after {
-                return Err(unavailable());
-            }
-            std::thread::sleep(RETRY_PAUSE);
         }
     }
 }
@@ -145,9 +148,28 @@ impl Iterator for Snapshot {
     type Item = Result<Vec<Entry>>;
 
     fn next(&mut self) -> Option<Result<Vec<Entry>>> {
-        let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE, self.listing);
-        self.next =
-            page.as_ref().ok().and_then(|page| page.cursor).map(|cursor| Scan::SnapshotFrom { cursor });
-        Some(page.map(|page| page.entries))
+        let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE);
+        Some(page.and_then(|page| {
+            self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
+            self.listing.entries(&page).inspect_err(|_| self.end())
+        }))
+    }
+}
+
+impl Snapshot {
+    fn new(harbor: &Harbor, listing: Listing) -> Snapshot {
+        Snapshot { harbor: harbor.clone(), next: Some(Scan::Snapshot), listing }
+    }
+
+    fn end(&mut self) {
+        if let Some(Scan::SnapshotFrom { cursor }) = self.next.take() {
+            self.harbor.shared().visit(|driver, now| driver.node_mut().end_snapshot(now, cursor));
+        }
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        self.end();
     }
 }

@@ -37,6 +37,7 @@ caught! {
     acknowledging_one_fragment_short: AcknowledgeOneShort,
     skipping_the_seal: SkipSeal,
     skipping_a_sync: SkipSync,
+    scanning_without_a_round: ScanWithoutRound,
     trusting_a_restarted_node: TrustRestartedNode,
     accepting_a_fenced_record: AcceptFencedRecord,
     accepting_a_revoked_record: AcceptRevokedRecord,

@@ -21,6 +21,7 @@ pub(crate) enum Message {
     Root(ToRoot),
     Loader(ToLoader),
     Scan(Scanning),
+    Page(Box<Answer>),
     /// From a home or deputy that lacks a shard's table, to a node that has it.
     Copy(Box<CopyRequest>),
     Copied(Box<Copied>),
@@ -196,28 +197,46 @@ pub(crate) struct Copied {
 /// A scan goes from the asker to its hub, on to a home, and back the same way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Scanning {
-    Ask {
-        id: ScanId,
-        scan: Scan,
-        max_objects: usize,
-    },
+    Ask(Question),
+    /// From the asker to its hub: it has no more use for this snapshot.
+    Release(u32),
     Read(Box<Read>),
+    /// `None` if the snapshot is gone.
     Found(Box<Read>, Option<Box<Page>>),
-    Answer(ScanId, Option<Box<Page>>),
     /// From a hub to every home: keep the state as of this round, which the hub has not closed yet.
     Pin(u32, Round),
     Unpin(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Question {
+    pub id: ScanId,
+    pub scan: Scan,
+    pub max_objects: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Read {
     pub asker: NodeId,
     pub id: ScanId,
+    pub hub: NodeId,
+    /// Where the page begins, and where this home's part of it does.
+    pub start: ObjectId,
     pub from: ObjectId,
     pub max_objects: usize,
-    /// The home answers once it has applied this round.
+    /// A home answers once it has applied this round.
     pub after: Round,
     pub pin: Option<u32>,
+    /// By the homes of earlier shards.
+    pub found: Vec<(ObjectId, Value)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub id: ScanId,
+    pub pin: Option<u32>,
+    /// `None` if the snapshot is gone.
+    pub page: Option<Page>,
 }
 
 macro_rules! addressed {
@@ -235,6 +254,7 @@ addressed! {
     Root(ToRoot),
     Loader(ToLoader),
     Scan(Scanning),
+    Page(Answer),
     Copy(CopyRequest),
     Copied(Copied),
 }

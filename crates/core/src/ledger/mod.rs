@@ -27,12 +27,13 @@ mod store;
 
 pub use history::{Cut, History};
 pub(crate) use message::{Message, Write};
-pub use scan::{Page, Scan, ScanId};
+pub(crate) use scan::Asker;
+pub use scan::{Page, Scan, ScanFailure, ScanId};
 
 use crate::disk::{File, OpId};
 use crate::io::Io;
 use crate::views::View;
-use crate::{Effect, NodeId, ObjectId, Round, Time, Value};
+use crate::{NodeId, ObjectId, Round, Time, Value};
 use deputy::Deputy;
 use history::Tag;
 use keeper::Keeper;
@@ -51,7 +52,6 @@ pub(crate) struct Ledger {
     keeper: Keeper,
     replicas: Replicas,
     roles: Option<Roles>,
-    scans_begun: u64,
 }
 
 /// All that ends with the view.
@@ -85,16 +85,13 @@ pub struct Status {
 
 impl Ledger {
     pub fn new(io: &mut Io, files: &[(File, u64)]) -> Ledger {
-        Ledger { keeper: Keeper::new(io, files), replicas: Replicas::default(), roles: None, scans_begun: 0 }
+        Ledger { keeper: Keeper::new(io, files), replicas: Replicas::default(), roles: None }
     }
 
     /// Seals older views and starts recovery, which ends in [`Ledger::take_cut`] on one node.
     pub fn enter(&mut self, io: &mut Io, view: &Arc<View>) {
-        if let Some(mut old) = self.roles.take() {
-            old.scans.fail_all(io);
-            if let Some(progress) = old.steward.and_then(|steward| steward.hub.progress()) {
-                self.keeper.note(progress);
-            }
+        if let Some(progress) = self.roles.take().and_then(|old| old.steward?.hub.progress()) {
+            self.keeper.note(progress);
         }
         let (live, durable) =
             view.previous.as_ref().map(|cut| (cut.history.tag(), cut.progress().durable)).unwrap_or_default();
@@ -158,8 +155,8 @@ impl Ledger {
                 }
             }
             (Message::Scan(message), steward) => {
-                let rounds = steward.as_ref().and_then(|steward| steward.rounds());
-                scans.receive(io, view, replicas, rounds, from, message);
+                let closed = steward.as_ref().and_then(|steward| Some(steward.rounds()?.closed));
+                scans.receive(io, view, replicas, closed, from, message);
             }
             (Message::Copy(request), _) => {
                 let copied = replicas.copy(io, view.shards.len(), &request);
@@ -182,9 +179,7 @@ impl Ledger {
         if let Some(steward) = &mut roles.steward {
             steward.hub.link_broken(io, peer);
         }
-        if peer == hub_of(&roles.view, io.me) {
-            roles.scans.fail_all(io);
-        }
+        roles.scans.hub.end(io, &roles.view, |_, snapshot| snapshot.asker == peer);
     }
 
     pub fn disk_done(&mut self, io: &mut Io, op: OpId, data: Vec<u8>) {
@@ -204,7 +199,10 @@ impl Ledger {
             wake = wake.min(steward.tick(io, view, &mut self.replicas, self.keeper.store()));
         }
         if *live {
-            wake = wake.min(deputy.tick(io, view)).min(scans.tick(io, view, &self.replicas));
+            wake = wake.min(deputy.tick(io, view));
+        }
+        if let Some(rounds) = steward.as_ref().and_then(|steward| steward.rounds()) {
+            wake = wake.min(scans.tick(io, view, &self.replicas, rounds.closed));
         }
         wake
     }
@@ -217,8 +215,7 @@ impl Ledger {
     /// On a hub: whether the ledger wants another round for its own upkeep, though no transaction does.
     pub fn wants_round(&self) -> bool {
         let Some((roles, steward)) = self.roles.as_ref().zip(self.steward()) else { return false };
-        steward.wants_round()
-            || steward.rounds().is_some_and(|rounds| roles.scans.waits_for_round_after(rounds.closed))
+        steward.wants_round() || steward.rounds().is_some_and(|rounds| roles.scans.hub.wanted > rounds.closed)
     }
 
     /// On a hub: whether some home is over `Settings::memory_limit`.
@@ -231,18 +228,6 @@ impl Ledger {
         let view = &self.roles.as_ref().filter(|roles| roles.live).expect("reads wait for a live view").view;
         let replica = self.replicas.get(view.shard_of(object), view.shards.len());
         replica.expect("only an object's home reads it").read(object)
-    }
-
-    /// Answered by `Effect::Page`; with `None` if the view ends first or this node is cut off.
-    pub fn scan(&mut self, io: &mut Io, scan: Scan, max_objects: usize) -> ScanId {
-        // Counted from the incarnation, so that an answer meant for an earlier one matches nothing.
-        self.scans_begun += 1;
-        let id = ScanId((io.incarnation.0 >> 1) + self.scans_begun);
-        match self.roles.as_mut().filter(|roles| roles.live) {
-            Some(roles) => roles.scans.ask(io, &roles.view, id, scan, max_objects),
-            None => io.effects.push(Effect::Page(id, None)),
-        }
-        id
     }
 
     pub fn status(&self) -> Status {

@@ -7,7 +7,6 @@ use super::hub::Hub;
 use super::message::{Message, ToHub, ToLoader, ToMember, ToRoot};
 use super::recovery::Loader;
 use super::replica::Replicas;
-use super::scan::Rounds;
 use super::store::Store;
 use crate::io::Io;
 use crate::views::View;
@@ -25,6 +24,13 @@ pub(super) struct Steward {
     /// The last round halved them. Only another round can tell all homes, and so let the log shrink.
     shrunk: bool,
     bloated: bool,
+}
+
+/// How far a hub of a live view has come.
+#[derive(Clone, Copy)]
+pub(super) struct Rounds {
+    pub durable: Round,
+    pub closed: Round,
 }
 
 enum Phase {

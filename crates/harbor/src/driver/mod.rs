@@ -25,7 +25,7 @@ use crate::sys::{Epoll, Events};
 use crate::transaction::token::Reaper;
 use crate::{Error, Result, View};
 use crew::{Crew, Job, Watchdog};
-use harbor_core::ledger::{Page, ScanId};
+use harbor_core::ledger::{Page, ScanFailure, ScanId};
 use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
 use milestones::Milestones;
 use pacer::Pacer;
@@ -68,7 +68,7 @@ pub(crate) struct Driver {
     pub runs: Runs,
     pub crew: Crew,
     pub diary: Diary,
-    pub scans: FxHashMap<ScanId, SyncSender<Option<Page>>>,
+    pub scans: FxHashMap<ScanId, SyncSender<Result<Page, ScanFailure>>>,
     id: NodeId,
     clock: Clock,
     inbox: Arc<Inbox>,

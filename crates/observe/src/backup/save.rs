@@ -90,9 +90,6 @@ fn send_frames(harbor: &Harbor, mut send: impl FnMut(Frame) -> Option<()>) -> Op
     for page in harbor.backup() {
         let page = match page {
             Ok(page) => page,
-            Err(harbor::Error::Failed(_)) => {
-                return send(Frame::Failed("the view changed, or the node was cut off".into()));
-            }
             Err(error) => return send(Frame::Failed(error.to_string())),
         };
         for entry in page {

@@ -1,96 +1,136 @@
-//! Takes snapshots while the traffic runs, and enters each in the history as one large reader.
+//! Walks over all objects while the traffic runs, and enters what each walk shows in the history. A snapshot is
+//! one large reader. A live page is a reader for each object in its range, between its question and its answer.
 
+use super::chaos::Chaos;
 use super::dice::Dice;
 use crate::World;
 use crate::clients::{Clients, Job, check_shadow, id_of, shadow_of};
 use fastrand::Rng;
-use harbor_core::ledger::{Scan, ScanId};
-use harbor_core::{NodeId, ObjectId, Value};
-use harbor_workload::{Micros, Outcome};
+use harbor_core::ledger::{Page, Scan, ScanFailure, ScanId};
+use harbor_core::{NodeId, ObjectId, Time, Value};
+use harbor_workload::{Micros, Seen};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 pub(super) struct Snapshots {
     rng: Rng,
     objects: u32,
     shadowed: u32,
-    walk: Option<Walk>,
+    walks: Vec<Walk>,
     pub completed: u64,
 }
 
 struct Walk {
     node: NodeId,
+    /// When the node's process began. The walk ends with it.
+    process: Time,
     scan: Scan,
-    /// The snapshot is no older than this.
-    fresh_as_of: Micros,
     asked: ScanId,
+    /// When the snapshot was asked for, or this page of a live walk.
+    since: Micros,
     found: BTreeMap<ObjectId, Value>,
 }
 
 impl Snapshots {
     pub fn new(rng: Rng, objects: u32, shadowed: u32) -> Snapshots {
-        Snapshots { rng, objects, shadowed, walk: None, completed: 0 }
+        Snapshots { rng, objects, shadowed, walks: Vec::new(), completed: 0 }
     }
 
     pub fn is_walking(&self) -> bool {
-        self.walk.is_some()
+        !self.walks.is_empty()
     }
 
-    /// Begins a walk, unless one is under way or the node has yet to acknowledge anything. A live walk counts
-    /// as a snapshot too, so ask for one only while nothing is written.
+    /// Perhaps begins a walk or two, on any nodes, cut off or not.
+    pub fn begin_some(&mut self, world: &mut World<Job>, clients: &Clients, nodes: &[NodeId]) {
+        while self.rng.bool() {
+            let (node, scan) =
+                (self.rng.pick(nodes), self.rng.pick(&[Scan::Snapshot, Scan::Live { cursor: 0 }]));
+            self.begin(world, clients, node, scan);
+        }
+    }
+
     pub fn begin(&mut self, world: &mut World<Job>, clients: &Clients, node: NodeId, scan: Scan) {
-        // A snapshot need only include what this process has acknowledged, and so all that came before that.
-        let started = clients.micros(world.started_at(node));
-        let log = clients.logs.get(usize::from(node.0)).into_iter().flatten().rev();
-        let last = log
-            .take_while(|record| record.submitted > started)
-            .find(|record| record.outcome == Outcome::Committed);
-        if let (None, Some(last), true) = (&self.walk, last, world.is_awake(node)) {
-            let asked = world.scan(node, scan.clone(), self.page_size());
-            self.walk = Some(Walk { node, scan, fresh_as_of: last.submitted, asked, found: BTreeMap::new() });
+        if world.is_awake(node) {
+            let (asked, since) =
+                (world.scan(node, scan.clone(), self.page_size()), clients.micros(world.now()));
+            let process = world.started_at(node);
+            self.walks.push(Walk { node, process, scan, asked, since, found: BTreeMap::new() });
         }
     }
 
-    pub fn tend(&mut self, world: &mut World<Job>, clients: &mut Clients) {
-        let Some(mut walk) = self.walk.take() else { return };
-        if !world.is_awake(walk.node) || clients.micros(world.started_at(walk.node)) > walk.fresh_as_of {
-            return;
-        }
-        match world.take_page(walk.node, walk.asked) {
-            None => self.walk = Some(walk),
-            Some(None) => {}
-            Some(Some(page)) => {
-                for (object, value) in page.objects {
-                    assert!(walk.found.insert(object, value).is_none(), "a snapshot lists {object:?} twice");
+    pub fn tend(&mut self, world: &mut World<Job>, clients: &mut Clients, chaos: &Chaos) {
+        for walk in std::mem::take(&mut self.walks) {
+            let node = walk.node;
+            if !world.is_up(node) || world.started_at(node) != walk.process {
+                continue;
+            }
+            match world.is_awake(node).then(|| world.take_page(node, walk.asked)).flatten() {
+                None => self.walks.push(walk),
+                Some(Ok(page)) => self.take(walk, page, world, clients),
+                Some(Err(ScanFailure::SnapshotLost)) => {
+                    assert!(!matches!(walk.scan, Scan::Live { .. }), "a live walk has no snapshot to lose");
                 }
-                let Some(cursor) = page.cursor else {
-                    return self.record(walk, clients.micros(world.now()), clients);
-                };
-                let next = if walk.scan == Scan::Snapshot {
-                    Scan::SnapshotFrom { cursor }
-                } else {
-                    Scan::Live { cursor }
-                };
-                walk.asked = world.scan(walk.node, next, self.page_size());
-                self.walk = Some(walk);
+                Some(Err(ScanFailure::Unavailable)) => assert!(
+                    !chaos.stayed_with_majority(node, world.now()),
+                    "{:?} is refused with no excuse, on node {node}",
+                    walk.scan
+                ),
             }
         }
     }
 
-    fn record(&mut self, mut walk: Walk, now: Micros, clients: &mut Clients) {
-        let generator = clients.generator(walk.node);
-        let mut run = generator.run(&generator.census(0..self.objects, now));
-        while let Some(access) = run.next_access() {
-            run.read(&walk.found.remove(&id_of(access.object)).unwrap_or_default());
+    fn take(&mut self, mut walk: Walk, page: Page, world: &mut World<Job>, clients: &mut Clients) {
+        let now = clients.micros(world.now());
+        for (object, value) in page.objects {
+            assert!(walk.found.insert(object, value).is_none(), "a walk lists {object:?} twice");
         }
-        for &seen in &run.seen()[..self.shadowed as usize] {
-            check_shadow(seen, &walk.found.remove(&shadow_of(seen.object)).unwrap_or_default());
+        if let Scan::Live { cursor: from } = walk.scan {
+            let is_covered = |object: &u32| {
+                let id = id_of(*object).0;
+                from <= id && page.cursor.is_none_or(|next| id < next)
+            };
+            for object in (0..self.objects).filter(is_covered) {
+                let seen = walk.read(object..object + 1, clients);
+                clients.note_revealed(walk.since, now, &seen);
+            }
         }
-        assert!(walk.found.is_empty(), "a snapshot lists objects that nobody wrote: {:?}", walk.found);
+        let Some(cursor) = page.cursor else { return self.finish(walk, now, clients) };
+        match walk.scan {
+            Scan::Live { .. } => (walk.scan, walk.since) = (Scan::Live { cursor }, now),
+            _ if self.rng.one_in(16) => return world.end_snapshot(walk.node, cursor),
+            _ => walk.scan = Scan::SnapshotFrom { cursor },
+        }
+        walk.asked = world.scan(walk.node, walk.scan.clone(), self.page_size());
+        self.walks.push(walk);
+    }
+
+    fn finish(&mut self, mut walk: Walk, now: Micros, clients: &mut Clients) {
+        if matches!(walk.scan, Scan::Live { .. }) {
+            (0..self.shadowed).for_each(|object| _ = walk.found.remove(&shadow_of(object)));
+        } else {
+            let seen = walk.read(0..self.objects, clients);
+            for &seen in &seen[..self.shadowed as usize] {
+                check_shadow(seen, &walk.found.remove(&shadow_of(seen.object)).unwrap_or_default());
+            }
+            clients.note_revealed(walk.since, now, &seen);
+        }
+        assert!(walk.found.is_empty(), "a walk lists objects that nobody wrote: {:?}", walk.found);
         self.completed += 1;
-        clients.note_revealed(walk.fresh_as_of, now, run.seen());
     }
 
     fn page_size(&mut self) -> usize {
         self.rng.scale(u64::from(self.objects / 8)..=u64::from(2 * self.objects)) as usize
+    }
+}
+
+impl Walk {
+    /// Takes these objects out of what it has found.
+    fn read(&mut self, objects: Range<u32>, clients: &Clients) -> Vec<Seen> {
+        let generator = clients.generator(self.node);
+        let mut run = generator.run(&generator.census(objects, self.since));
+        while let Some(access) = run.next_access() {
+            run.read(&self.found.remove(&id_of(access.object)).unwrap_or_default());
+        }
+        run.seen().to_vec()
     }
 }

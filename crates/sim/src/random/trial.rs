@@ -122,15 +122,14 @@ impl Trial {
         self.add_wave(4 * timing.suspect_after, 40);
         let lead = span.mul_f64(self.rng.f64()) + self.rng.span(ms(0)..=4 * timing.widest_rtt);
         self.run_for(lead);
-        if self.rng.one_in(3) {
-            self.begin_scan(Scan::Snapshot);
-        }
+        self.begin_scans();
         self.chaos.strike(&mut self.world, None);
         while self.rng.u32(..5) < 2 {
             self.ambush();
         }
         let rest = self.rng.span(ms(4)..=8 * timing.suspect_after);
         self.run_for(rest);
+        self.begin_scans();
     }
 
     /// Strikes just after some node has entered a view or taken a rare path. Those windows are too short to
@@ -186,15 +185,20 @@ impl Trial {
 
     fn count_everything(&mut self) {
         assert!(self.take_census(), "stuck: the census got no answer\n{}", self.world.describe());
-        let end = self.deadline();
-        self.run_until(end, ms(2), |trial| !trial.snapshots.is_walking());
-        let (before, scan) =
-            (self.snapshots.completed, self.rng.pick(&[Scan::Snapshot, Scan::Live { cursor: 0 }]));
+        self.finish_scans();
+        let (before, node) = (self.snapshots.completed, self.rng.pick(&self.chaos.living()));
+        let (scan, end) = (self.rng.pick(&[Scan::Snapshot, Scan::Live { cursor: 0 }]), self.deadline());
         while self.snapshots.completed == before {
-            assert!(self.world.now() < end, "stuck: {scan:?} got no answer\n{}", self.world.describe());
-            self.begin_scan(scan.clone());
+            assert!(self.world.now() < end, "stuck: {scan:?} never ends\n{}", self.world.describe());
+            self.snapshots.begin(&mut self.world, &self.clients, node, scan.clone());
             self.run_for(ms(2));
+            self.finish_scans();
         }
+    }
+
+    fn finish_scans(&mut self) {
+        let ended = self.run_until(self.deadline(), ms(2), |trial| !trial.snapshots.is_walking());
+        assert!(ended, "stuck: a scan got no answer\n{}", self.world.describe());
     }
 
     fn take_census(&mut self) -> bool {
@@ -247,9 +251,8 @@ impl Trial {
         }
     }
 
-    fn begin_scan(&mut self, scan: Scan) {
-        let node = self.rng.pick(&self.chaos.living());
-        self.snapshots.begin(&mut self.world, &self.clients, node, scan);
+    fn begin_scans(&mut self) {
+        self.snapshots.begin_some(&mut self.world, &self.clients, &self.chaos.living());
     }
 
     fn run_for(&mut self, span: Duration) {
@@ -271,7 +274,7 @@ impl Trial {
             self.chaos.tend(&mut self.world);
             let judge = Judge { settings: &self.settings, chaos: &self.chaos, calm_since: self.calm_since };
             self.clients.collect(&mut self.world, |ended| judge.examine(ended));
-            self.snapshots.tend(&mut self.world, &mut self.clients);
+            self.snapshots.tend(&mut self.world, &mut self.clients, &self.chaos);
         }
         true
     }

@@ -25,7 +25,7 @@ use fastrand::Rng;
 use harbor_core::client::{Call, RunId, Trace, TxnId};
 use harbor_core::disk::{File, OpId, OpResult};
 use harbor_core::inspect::Counters;
-use harbor_core::ledger::{Page, Scan, ScanId};
+use harbor_core::ledger::{Page, Scan, ScanFailure, ScanId};
 use harbor_core::views::{Command, Member};
 use harbor_core::{Effect, Lane, Node, NodeId, Packet, Time, ViewId};
 use network::{Arrival, Ends, Life, Network};
@@ -76,7 +76,7 @@ struct Process<B> {
     node: Node,
     started_at: Time,
     txns: FxHashMap<TxnId, Open<B>>,
-    pages: FxHashMap<ScanId, Option<Page>>,
+    pages: FxHashMap<ScanId, Result<Page, ScanFailure>>,
     /// While it is paused, what it will find when it resumes.
     backlog: Option<Vec<Input<B>>>,
     /// When it wants to be polled, and the earliest `Event::Wake` on the agenda.
@@ -178,7 +178,13 @@ impl<B: Body> World<B> {
         id
     }
 
-    pub fn take_page(&mut self, node: NodeId, scan: ScanId) -> Option<Option<Page>> {
+    pub fn end_snapshot(&mut self, node: NodeId, cursor: u64) {
+        let clock = self.clock(node);
+        self.process_mut(node).expect("the node is up").node.end_snapshot(clock, cursor);
+        self.poll_soon(node);
+    }
+
+    pub fn take_page(&mut self, node: NodeId, scan: ScanId) -> Option<Result<Page, ScanFailure>> {
         self.process_mut(node)?.pages.remove(&scan)
     }
 

@@ -44,6 +44,8 @@ pub(crate) struct Member {
     kept: Kept,
     intake: Intake,
     pub patience: Patience,
+    /// A scan tries that patience as an open transaction does.
+    pub scans_wait: bool,
     /// Whose grant each of the hub's turns is.
     grants: Map<u64, TxnId>,
     /// Relays that came before their grant, or after its end. The hub makes up for any that are dropped.
@@ -153,7 +155,7 @@ impl Member {
 
     /// Looks for overrun bodies and a stalled cluster. It goes early if the node is awake anyway.
     fn patrol(&mut self, io: &mut Io) -> Time {
-        if self.txns.is_empty() && !self.patience.has_run_out() {
+        if self.txns.is_empty() && !self.scans_wait && !self.patience.has_run_out() {
             self.last_patrol = None;
             self.patience.note_progress();
             return Time::NEVER;
@@ -303,6 +305,11 @@ impl Member {
 impl Member {
     pub fn is_serving(&self) -> bool {
         self.session.stage() == Stage::Serving && !self.patience.has_run_out()
+    }
+
+    /// Its hub, and a number that changes whenever a message between the two may have been lost.
+    pub fn session(&self) -> Option<(NodeId, u32)> {
+        self.session.id()
     }
 
     pub fn open_count(&self) -> usize {

@@ -52,7 +52,7 @@ impl Patience {
         std::mem::take(&mut self.probe_is_due)
     }
 
-    pub(super) fn has_run_out(&self) -> bool {
+    pub fn has_run_out(&self) -> bool {
         self.ran_out
     }
 

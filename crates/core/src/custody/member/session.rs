@@ -42,6 +42,10 @@ impl Session {
         self.hub
     }
 
+    pub fn id(&self) -> Option<(NodeId, u32)> {
+        self.hub.filter(|_| self.stage != Stage::Attaching).map(|hub| (hub, self.attempt))
+    }
+
     pub fn stage(&self) -> Stage {
         self.stage
     }

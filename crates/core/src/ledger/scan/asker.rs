@@ -1,0 +1,63 @@
+//! The node that wants a page. Its questions wait as its transactions do: they outlast views, are put again in
+//! each new session with a hub, and fail only when the node takes itself for cut off.
+
+use super::{Scan, ScanFailure, ScanId, pin_of};
+use crate::io::Io;
+use crate::ledger::message::{Answer, Question, Scanning};
+use crate::{Effect, NodeId};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(crate) struct Asker {
+    begun: u64,
+    open: BTreeMap<ScanId, Question>,
+    /// The hub that has the open questions, and the number of the member's session with it.
+    session: Option<(NodeId, u32)>,
+}
+
+impl Asker {
+    pub fn ask(&mut self, io: &mut Io, scan: Scan, max_objects: usize) -> ScanId {
+        // Counted from the incarnation, so that an answer meant for an earlier one matches nothing.
+        self.begun += 1;
+        let id = ScanId((io.incarnation.0 >> 1) + self.begun);
+        let question = Question { id, scan, max_objects };
+        self.send(io, Scanning::Ask(question.clone()));
+        self.open.insert(id, question);
+        id
+    }
+
+    pub fn end_snapshot(&self, io: &mut Io, cursor: u64) {
+        self.send(io, Scanning::Release(pin_of(cursor)));
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    /// Any lost message ends the session, so this is the only resending that is needed.
+    pub fn follow(&mut self, io: &mut Io, session: Option<(NodeId, u32)>) {
+        if std::mem::replace(&mut self.session, session) != session {
+            self.open.values().for_each(|question| self.send(io, Scanning::Ask(question.clone())));
+        }
+    }
+
+    pub fn receive(&mut self, io: &mut Io, Answer { id, pin, page }: Answer) {
+        if self.open.remove(&id).is_some() {
+            io.effects.push(Effect::Page(id, page.ok_or(ScanFailure::SnapshotLost)));
+        } else if let Some(pin) = pin.filter(|_| page.is_some()) {
+            // The question was given up, or was put twice and began two snapshots.
+            self.send(io, Scanning::Release(pin));
+        }
+    }
+
+    pub fn give_up(&mut self, io: &mut Io) {
+        let open = std::mem::take(&mut self.open).into_keys();
+        io.effects.extend(open.map(|id| Effect::Page(id, Err(ScanFailure::Unavailable))));
+    }
+
+    fn send(&self, io: &mut Io, message: Scanning) {
+        if let Some((hub, _)) = self.session {
+            io.send_now(hub, message);
+        }
+    }
+}
