@@ -168,6 +168,15 @@ pub struct Limits {
     pub rounds_in_flight: u64,
     /// The size of one file of fragments.
     pub segment_bytes: u64,
+    /// How many bytes may be on their way at once, wherever large values flow. More wait.
+    pub window_bytes: usize,
+}
+
+impl Limits {
+    /// A turn or a record this light never waits for a window, so that large ones do not hold up small ones.
+    pub(crate) fn light_bytes(&self) -> usize {
+        self.window_bytes / 4096
+    }
 }
 
 impl Default for Limits {
@@ -179,6 +188,7 @@ impl Default for Limits {
             resting_bytes: 256 << 20,
             rounds_in_flight: 16,
             segment_bytes: 2 << 20,
+            window_bytes: 16 << 20,
         }
     }
 }

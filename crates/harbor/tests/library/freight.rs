@@ -56,15 +56,7 @@ fn large_objects_that_are_all_wanted_at_once_break_no_link() {
     let view = members[0].view().unwrap();
     let broken: Vec<_> = members.iter().map(|member| member.usage().links_broken).collect();
     let all: Vec<usize> = (0..OBJECTS).collect();
-    let mut left = all.clone();
-    while !left.is_empty() {
-        let unwritten =
-            burst(&members[1], &left, write).into_iter().filter_map(|(number, result)| match result {
-                Err(Error::Failed(Failure::Overloaded)) => Some(number),
-                result => result.map(|()| None).unwrap(),
-            });
-        left = unwritten.collect();
-    }
+    burst(&members[1], &all, write).into_iter().for_each(|(_, result)| result.unwrap());
     for member in &members {
         burst(member, &all, check).into_iter().for_each(|(_, result)| result.unwrap());
     }

@@ -7,8 +7,6 @@
 use crate::Time;
 use std::time::Duration;
 
-/// Writes that are recorded and not yet durable, at most.
-const MAX_BYTES: usize = 64 << 20;
 const PERIOD: Duration = Duration::from_millis(500);
 /// Overload is a long queue that has grown in so many periods in a row. A stall or a burst makes only one step,
 /// and a new view, whose hubs begin with nothing, a few more.
@@ -22,7 +20,6 @@ const LEAST_WINDOW: usize = 32;
 pub(super) struct Intake {
     /// How many may be open. `None` when there is no overload.
     window: Option<usize>,
-    bytes: usize,
     period_began: Time,
     commits: usize,
     refused: bool,
@@ -35,28 +32,16 @@ impl Intake {
     pub fn has_room(&mut self, open: usize, limit: usize) -> bool {
         let room = open < self.window.unwrap_or(usize::MAX).min(limit);
         self.refused |= !room;
-        room && self.has_room_for_writes()
-    }
-
-    pub fn has_room_for_writes(&self) -> bool {
-        self.bytes < MAX_BYTES
+        room
     }
 
     /// A new session. The wait for it says nothing of load.
     pub fn restart(&mut self, now: Time) {
-        *self = Intake { window: self.window, bytes: self.bytes, period_began: now, ..Intake::default() };
+        *self = Intake { window: self.window, period_began: now, ..Intake::default() };
     }
 
     pub fn note_commit(&mut self) {
         self.commits += 1;
-    }
-
-    pub fn note_bytes_recorded(&mut self, bytes: usize) {
-        self.bytes += bytes;
-    }
-
-    pub fn note_bytes_settled(&mut self, bytes: usize) {
-        self.bytes -= bytes;
     }
 
     /// Returns whether overload has just begun.

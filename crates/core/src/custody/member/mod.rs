@@ -6,6 +6,7 @@
 //! | [`running`] | (no state) the loop that takes a transaction from request to record |
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`kept`] | the objects that it may use without asking |
+//! | [`budget`] | the bytes that it has written and that are not yet durable |
 //! | [`intake`] | whether to accept more work |
 //! | [`strain`] | how far the tour has fallen behind |
 //! | [`patience`] | when to take itself for cut off, and give up |
@@ -13,6 +14,7 @@
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
 //! hub, or after a view change the log, has said that its record never will be.
 
+mod budget;
 mod intake;
 mod kept;
 mod patience;
@@ -28,6 +30,7 @@ use crate::io::Io;
 use crate::planted::Bug;
 use crate::table::Map;
 use crate::{Effect, NodeId, ObjectId, Time, Value};
+use budget::Budget;
 use intake::Intake;
 use kept::Kept;
 use patience::Patience;
@@ -42,6 +45,7 @@ pub(crate) struct Member {
     last_txn: u64,
     session: Session,
     kept: Kept,
+    budget: Budget,
     intake: Intake,
     pub patience: Patience,
     /// A scan tries that patience as an open transaction does.
@@ -144,13 +148,19 @@ impl Member {
     pub fn tick(&mut self, io: &mut Io) -> Time {
         while let Some(&(_, id)) = self.sleepers.first().filter(|(due, _)| *due <= io.now) {
             self.sleepers.pop_first();
-            if let Some(txn) = self.txns.get_mut(&id) {
-                txn.hold = Hold::Nothing;
-                self.proceed(io, id);
-            }
+            self.wake(io, id);
+        }
+        while let Some(id) = self.budget.next(&io.settings.limits) {
+            self.wake(io, id);
         }
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
         sleepers.min(self.session.tick(io)).min(self.patrol(io))
+    }
+
+    fn wake(&mut self, io: &mut Io, id: TxnId) {
+        let Some(txn) = self.txns.get_mut(&id) else { return self.budget.release(id) };
+        txn.hold = Hold::Nothing;
+        self.proceed(io, id);
     }
 
     /// Looks for overrun bodies and a stalled cluster. It goes early if the node is awake anyway.
@@ -270,7 +280,7 @@ impl Member {
 
     fn finish(&mut self, io: &mut Io, id: TxnId, result: Result<(), Failure>) {
         let mut txn = self.txns.remove(&id).expect("a transaction ends once");
-        self.intake.note_bytes_settled(txn.recorded_bytes);
+        self.budget.release(id);
         *(if result.is_ok() { &mut io.counters.committed } else { &mut io.counters.failed }) += 1;
         io.effects.push(Effect::Client(Call::Done(id, result, txn.close_trace(io.now))));
     }

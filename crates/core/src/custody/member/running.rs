@@ -3,8 +3,9 @@
 //! A declared transaction goes round once: ask, run, report. A body that discovers an object hands its turn
 //! back and asks for the larger set, so it never holds one object while it waits for another.
 //!
-//! The bound on retries: a turn is revoked twice at most, and a relay is risked only on a first try. Every
-//! other retry is a conflict of a body that strayed, and retry [`PINNED_FROM`] runs under the pin token.
+//! The bound on retries: a turn is revoked twice at most, and a relay is risked only on a first try. A wait
+//! for the budget may cost one more. Every other retry is a conflict of a body that strayed, and retry
+//! [`PINNED_FROM`] runs under the pin token.
 //! `journal/discovery.md` has the whole argument.
 
 use super::Member;
@@ -158,14 +159,15 @@ impl Member {
         if self.memory_full && bytes > replaced.sum() {
             return self.fail(io, id, Failure::OutOfMemory);
         }
-        // A burst is accepted before anyone knows what it will write, and must not overflow the link.
-        if bytes > txn.recorded_bytes && !self.intake.has_room_for_writes() {
-            return self.fail(io, id, Failure::Overloaded);
+        // Those who have a share may be waiting for the pin token, so its holder must not wait for them.
+        if !txn.pins && !self.budget.take_or_queue(&io.settings.limits, id, bytes) {
+            io.reached("member: a record waits for the budget");
+            self.let_go(io, id);
+            self.txn(id).hold = Hold::Asleep;
+            return;
         }
         let record = self.session.record(Some(id), writes.clone(), false);
         txn.record = Some(record.number);
-        self.intake.note_bytes_settled(std::mem::replace(&mut txn.recorded_bytes, bytes));
-        self.intake.note_bytes_recorded(bytes);
         let pins = txn.pins;
         match std::mem::replace(&mut txn.hold, Hold::Reported) {
             Hold::Turn(turn) => self.end_turn(io, turn, Some(record)),

@@ -29,7 +29,6 @@ pub(super) struct Txn {
     pub run: Option<Run>,
     /// The number of its unsettled record.
     pub record: Option<u64>,
-    pub recorded_bytes: usize,
     asks: u32,
     runs: u32,
     revocations: u8,
@@ -48,7 +47,7 @@ pub(super) struct Txn {
 
 pub(super) enum Hold {
     Nothing,
-    /// It waits out a delay before it asks again.
+    /// It waits out a delay, or for a share of the budget, before it asks again.
     Asleep,
     Asked,
     Turn(Turn),
@@ -106,7 +105,6 @@ impl Txn {
             hold: Hold::Nothing,
             run: None,
             record: None,
-            recorded_bytes: 0,
             asks: 0,
             runs: 0,
             revocations: 0,
