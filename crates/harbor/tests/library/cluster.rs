@@ -153,3 +153,20 @@ fn a_watcher_is_told_of_the_present_view_and_the_next() {
     cluster.nodes[root].halt();
     while told.recv_timeout(PATIENCE).unwrap() == first.root {}
 }
+
+#[test]
+fn an_isolated_hub_serves_no_stale_scan() {
+    let cluster = Cluster::start(3, |config, _| {
+        config.test_cluster = true;
+        config.settings.give_up_after_ms = Some(3000.0);
+    });
+    let hub = usize::from(cluster.nodes[0].view().unwrap().cells[0].hub.0);
+    let (alone, other) = (&cluster.nodes[hub], &cluster.nodes[(hub + 1) % 3]);
+    alone.atomically(|tx| tx.set_raw("berth", "Aurora")).unwrap();
+    alone.inject(Fault::Isolate { nodes: vec![alone.id()] }).unwrap();
+    eventually(|| other.atomically(|tx| tx.set_raw("berth", "Borealis")).is_ok());
+    let stale = alone.scan(0, 100);
+    assert!(matches!(stale, Err(Error::Failed(Failure::Unavailable))), "{stale:?}");
+    alone.inject(Fault::Heal).unwrap();
+    eventually(|| alone.scan(0, 100).is_ok_and(|page| page.entries[0].value == b"Borealis"));
+}

@@ -165,6 +165,17 @@ fn a_scan_finds_every_key_and_a_snapshot_ignores_later_writes() {
 }
 
 #[test]
+fn dropped_snapshots_hold_up_no_other() {
+    let cluster = one_node();
+    let harbor = cluster.nodes[0].clone();
+    harbor.atomically(|tx| (0..5000).try_for_each(|key| tx.set_raw(key.to_string(), "x"))).unwrap();
+    // Any that were kept would be freed only by lying idle, for a minute each time that the room is full.
+    let (tell, told) = mpsc::channel();
+    std::thread::spawn(move || tell.send((0..64).all(|_| harbor.snapshot().next().unwrap().is_ok())));
+    assert_eq!(told.recv_timeout(PATIENCE), Ok(true));
+}
+
+#[test]
 fn a_receipt_is_hidden_and_moves_with_a_backup() {
     let (old, new) = (one_node(), one_node());
     let pay =

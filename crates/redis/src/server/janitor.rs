@@ -4,6 +4,7 @@
 //! finds much to delete. It keeps no list of keys, so nothing is lost with it, and a write pays nothing
 //! for having an expiry. No answer depends on it.
 
+use crate::keyspace::unix_millis;
 use crate::session::walks::reclaim;
 use harbor::Harbor;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -12,8 +13,9 @@ use std::time::{Duration, Instant};
 
 /// How often each node looks whether the job has become its own.
 const ROLL_CALL: Duration = Duration::from_secs(5);
-const PAGE: usize = 256;
-const REST_AFTER_PAGE: Duration = Duration::from_millis(100);
+/// Each page costs the cluster a round, so they are large and few.
+const PAGE: usize = 2560;
+const REST_AFTER_PAGE: Duration = Duration::from_secs(1);
 const REST_AFTER_PASS: Duration = Duration::from_secs(2);
 /// There is no rest after a page on which one key in this many had expired.
 const HURRY_AT: usize = 20;
@@ -56,7 +58,7 @@ fn walk(harbor: &Harbor, stopped: &mpsc::Receiver<()>) {
         };
         let seen = page.entries.len();
         // What cannot be deleted now is left for the next pass.
-        let expired = reclaim(harbor, page.entries).map_or(0, |alive| seen - alive.len());
+        let expired = reclaim(harbor, page.entries, unix_millis()).map_or(0, |alive| seen - alive.len());
         (cursor, rest) = match page.cursor {
             Some(next) if expired * HURRY_AT > seen => (next, Duration::ZERO),
             Some(next) => (next, REST_AFTER_PAGE),

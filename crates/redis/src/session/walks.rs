@@ -1,12 +1,15 @@
 //! Commands over all keys. No transaction can hold every object, so these read what the homes hold.
+//!
+//! A page is a past state, and its keys may have been renewed since. So it is judged by a clock that was read before
+//! it was asked for, and a key is left out as expired only once a transaction has found it gone.
 
 use crate::commands::args::is;
 use crate::commands::filter::{Filter, Glob, page, parse_cursor};
-use crate::error::{Outcome, REPLY_TOO_LARGE, SYNTAX};
-use crate::keyspace::{Keyspace, Kind, is_reserved, reserved_key, type_name, unix_millis};
+use crate::error::{Error, Outcome, REPLY_TOO_LARGE, SYNTAX};
+use crate::keyspace::{Keyspace, Kind, is_reserved, type_name, unix_millis};
 use crate::resp::{Arg, Reply};
 use crate::{limits, script};
-use harbor::Harbor;
+use harbor::{Failure, Harbor};
 
 /// One `SCAN` looks at this many keys at most, whatever its `COUNT`...
 const LARGEST_PAGE: usize = 10_000;
@@ -16,14 +19,14 @@ const PAGES_PER_SCAN: usize = 32;
 pub fn scan(harbor: &Harbor, args: &[Arg]) -> Outcome {
     let (mut cursor, filter) = (Some(parse_cursor(&args[1])?), Filter::parse(&args[2..])?);
     let (mut keys, mut left) = (Vec::new(), filter.count.min(LARGEST_PAGE));
-    catch_up(harbor)?;
     for _ in 0..PAGES_PER_SCAN {
         let Some(from) = cursor.filter(|_| left > 0 && crate::resp::weight(&keys) < limits::BATCH_BYTES)
         else {
             break;
         };
+        let asked = unix_millis();
         let page = harbor.scan_stored(from, left)?;
-        let seen = visible(harbor, page.entries)?;
+        let seen = visible(harbor, page.entries, asked)?;
         (cursor, left) = (page.cursor, left.saturating_sub(seen.len()));
         let found = seen.into_iter().filter(|(key, kind)| {
             filter.pattern.matches(key) && filter.kind.is_none_or(|wanted| is(wanted, type_name(*kind)))
@@ -35,24 +38,39 @@ pub fn scan(harbor: &Harbor, args: &[Arg]) -> Outcome {
 
 pub fn keys(harbor: &Harbor, args: &[Arg]) -> Outcome {
     let pattern = Glob::new(&args[1])?;
-    let (mut keys, mut room) = (Vec::new(), limits::REPLY_BYTES);
-    catch_up(harbor)?;
-    for page in harbor.snapshot_stored() {
-        for (key, _) in visible(harbor, page?)?.into_iter().filter(|(key, _)| pattern.matches(key)) {
-            room = room.checked_sub(key.len() + Reply::OVERHEAD).ok_or(REPLY_TOO_LARGE)?;
-            keys.push(Reply::Bulk(key));
+    let (keys, _) = fold_all_keys(harbor, (Vec::new(), limits::REPLY_BYTES), |(keys, room), key| {
+        if pattern.matches(&key) {
+            *room = room.checked_sub(key.len() + Reply::OVERHEAD).ok_or(REPLY_TOO_LARGE)?;
+            keys.push(key);
         }
-    }
-    Ok(Reply::Array(keys))
+        Ok(())
+    })?;
+    Ok(Reply::Array(keys.into_iter().map(Reply::Bulk).collect()))
 }
 
 pub fn dbsize(harbor: &Harbor, _: &[Arg]) -> Outcome {
-    catch_up(harbor)?;
-    harbor
-        .snapshot_stored()
-        .map(|page| Ok(visible(harbor, page?)?.len()))
-        .sum::<Outcome<_>>()
-        .map(Reply::count)
+    let count = fold_all_keys(harbor, 0, |count, _| {
+        *count += 1;
+        Ok(())
+    });
+    count.map(Reply::count)
+}
+
+/// Goes over the keys of one snapshot. If a change of view ends that, it starts over with another.
+fn fold_all_keys<T: Clone>(
+    harbor: &Harbor,
+    start: T,
+    add: impl Fn(&mut T, Arg) -> Outcome<()>,
+) -> Outcome<T> {
+    loop {
+        let (mut sum, asked) = (start.clone(), unix_millis());
+        let walked = harbor.snapshot_stored().try_for_each(|page| {
+            visible(harbor, page?, asked)?.into_iter().try_for_each(|(key, _)| add(&mut sum, key))
+        });
+        if !matches!(walked, Err(Error::Harbor(harbor::Error::SnapshotLost))) {
+            return walked.map(|()| sum);
+        }
+    }
 }
 
 pub fn flushall(harbor: &Harbor, args: &[Arg]) -> Outcome {
@@ -74,56 +92,124 @@ fn has_only_a_flush_mode(options: &[Arg]) -> bool {
 
 /// A page at a time, each in a transaction of its own.
 fn delete_all(harbor: &Harbor, doomed: impl Fn(&[u8]) -> bool) -> Outcome {
-    catch_up(harbor)?;
-    let mut cursor = Some(0);
-    // By now some keys may be gone, and `TRYAGAIN` would promise that none is.
+    // From the first deletion on, `TRYAGAIN` would be a lie.
     let partly = |error| format!("UNKNOWN some keys may have been deleted and some not: {error}");
-    while let Some(from) = cursor {
-        let page = harbor.scan_stored(from, limits::BATCH_SIZE).map_err(partly)?;
-        let keys: Vec<Arg> =
-            page.entries.into_iter().map(|entry| entry.key).filter(|key| doomed(key)).collect();
-        for_each_key(harbor, &keys, |keyspace, key| keyspace.delete(key).map(drop)).map_err(partly)?;
-        cursor = page.cursor;
+    let mut page = harbor.scan_stored(0, limits::BATCH_SIZE)?;
+    loop {
+        let keys = page.entries.into_iter().map(|entry| entry.key).filter(|key| doomed(key));
+        for_each_key(harbor, &Vec::from_iter(keys), |keyspace, key| keyspace.delete(key)).map_err(partly)?;
+        let Some(from) = page.cursor else { return Ok(Reply::OK) };
+        page = harbor.scan_stored(from, limits::BATCH_SIZE).map_err(partly)?;
     }
-    Ok(Reply::OK)
 }
 
-/// A scan is as fresh as what its node has acknowledged. Once this transaction is, that includes all that
-/// any node acknowledged before the command arrived. On a node that is cut off, it fails.
-fn catch_up(harbor: &Harbor) -> harbor::Result<()> {
-    let key = reserved_key("nothing", b"");
-    harbor.transaction().reads([&key]).run(move |tx| tx.get_raw(&key).map(drop))
-}
-
-/// The keys of a page that clients can see. Those that it leaves out as expired are deleted first.
-fn visible(harbor: &Harbor, page: Vec<harbor::Entry>) -> harbor::Result<Vec<(Arg, Kind)>> {
-    let alive = reclaim(harbor, page)?.into_iter();
+/// The keys of a page that clients can see.
+fn visible(harbor: &Harbor, page: Vec<harbor::Entry>, asked: i64) -> harbor::Result<Vec<(Arg, Kind)>> {
+    let alive = reclaim(harbor, page, asked)?.into_iter();
     Ok(alive.filter(|(key, kind)| *kind != Kind::Placeholder && !is_reserved(key)).collect())
 }
 
-/// Deletes a page's expired keys, and returns the others.
-pub fn reclaim(harbor: &Harbor, page: Vec<harbor::Entry>) -> harbor::Result<Vec<(Arg, Kind)>> {
-    let (now, mut alive, mut expired) = (unix_millis(), Vec::new(), Vec::new());
+/// Deletes those of a page's keys that had expired when it was `asked` for, and returns the others.
+pub fn reclaim(harbor: &Harbor, page: Vec<harbor::Entry>, asked: i64) -> harbor::Result<Vec<(Arg, Kind)>> {
+    let (mut alive, mut expired) = (Vec::new(), Vec::new());
     for harbor::Entry { key, envelope, .. } in page {
-        if envelope.has_expired(now) { expired.push(key) } else { alive.push((key, envelope.kind)) }
+        if envelope.has_expired(asked) { expired.push(key) } else { alive.push((key, envelope.kind)) }
     }
     // To look at a key deletes it if it is still expired, and spares it if it has been written since.
-    for_each_key(harbor, &expired, |keyspace, key| keyspace.get(key).map(drop))?;
+    let kinds =
+        for_each_key(harbor, &expired, |keyspace, key| Ok(keyspace.get(key)?.map(|entry| entry.kind)))?;
+    alive.extend(expired.into_iter().zip(kinds).filter_map(|(key, kind)| Some((key, kind?))));
     Ok(alive)
 }
 
-fn for_each_key(
+/// Acts in as many transactions as it takes. The values may have grown since they were listed.
+fn for_each_key<T: Send + 'static>(
     harbor: &Harbor,
     keys: &[Arg],
-    act: fn(&mut Keyspace, &[u8]) -> Outcome<()>,
-) -> harbor::Result<()> {
-    keys.chunks(limits::BATCH_SIZE).map(<[_]>::to_vec).try_for_each(|keys| {
-        harbor.transaction().writes(&keys).run(move |tx| {
+    act: fn(&mut Keyspace, &[u8]) -> Outcome<T>,
+) -> harbor::Result<Vec<T>> {
+    let (mut results, mut size) = (Vec::new(), limits::BATCH_SIZE);
+    while results.len() < keys.len() {
+        let batch = Vec::from_iter(keys[results.len()..].iter().take(size).cloned());
+        let tried = batch.len();
+        let done = harbor.transaction().writes(&batch).run(move |tx| {
             let mut keyspace = Keyspace::new(tx);
-            crate::error::settle(
-                keys.iter().try_for_each(|key| act(&mut keyspace, key)).map(|()| Reply::OK),
-            )?;
-            keyspace.finish().map(drop)
-        })
-    })
+            match batch.iter().map(|key| act(&mut keyspace, key)).collect::<Outcome<Vec<T>>>() {
+                Ok(results) => keyspace.finish().map(|_| results),
+                Err(Error::Harbor(error)) => Err(error),
+                Err(Error::Refused(text)) => Err(harbor::Error::abort(text)),
+            }
+        });
+        match done {
+            Err(harbor::Error::Failed(Failure::TooLarge)) if tried > 1 => size = tried / 2,
+            done => results.extend(done?),
+        }
+    }
+    Ok(results)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbor::Envelope;
+    use std::sync::Once;
+    use std::time::Duration;
+
+    fn store(harbor: &Harbor, keys: &[Arg], expires: Option<i64>, bytes: usize) {
+        let (keys, envelope) = (keys.to_vec(), Envelope { expires, ..Envelope::default() });
+        let stored = harbor.transaction().writes(&keys).run(move |tx| {
+            keys.iter().try_for_each(|key| tx.set_stored(key, Some((envelope, &vec![b'x'; bytes][..]))))
+        });
+        stored.unwrap();
+    }
+
+    fn names(count: usize) -> Vec<Arg> {
+        (0..count).map(|number| format!("lease:{number}").into()).collect()
+    }
+
+    fn page_of_all(harbor: &Harbor) -> Vec<harbor::Entry> {
+        harbor.snapshot_stored().flat_map(Result::unwrap).collect()
+    }
+
+    #[test]
+    fn a_walk_that_outlasts_its_keys_lists_them_all() {
+        let dir = tempfile::tempdir().unwrap();
+        let (harbor, leases) = (Harbor::open(dir.path()).unwrap(), names(5000));
+        // A machine that is too slow to begin the walk in time tries again with a longer lease.
+        for lease in (0..).map(|doublings| 200 << doublings) {
+            let (expires, dawdle) = (unix_millis() + lease, Once::new());
+            store(&harbor, &leases, Some(expires), 1);
+            let walked = fold_all_keys(&harbor, (0, false), |(count, began_in_time), _| {
+                dawdle.call_once(|| {
+                    *began_in_time = unix_millis() < expires;
+                    std::thread::sleep(Duration::from_millis(lease as u64));
+                });
+                *count += 1;
+                Ok(())
+            });
+            if let (count, true) = walked.unwrap() {
+                return assert_eq!(count, leases.len());
+            }
+        }
+    }
+
+    #[test]
+    fn a_key_that_was_renewed_after_its_page_is_listed_and_spared() {
+        let dir = tempfile::tempdir().unwrap();
+        let (harbor, leases) = (Harbor::open(dir.path()).unwrap(), names(2));
+        store(&harbor, &leases, Some(1), 1);
+        let page = page_of_all(&harbor);
+        store(&harbor, &leases[..1], None, 1);
+        assert_eq!(visible(&harbor, page, unix_millis()).unwrap(), [(leases[0].clone(), Kind::String)]);
+        assert_eq!(page_of_all(&harbor).len(), 1);
+    }
+
+    #[test]
+    fn keys_that_have_outgrown_one_transaction_take_several() {
+        let dir = tempfile::tempdir().unwrap();
+        let (harbor, keys) = (Harbor::open(dir.path()).unwrap(), names(70));
+        keys.chunks(10).for_each(|keys| store(&harbor, keys, None, 1_000_000));
+        assert_eq!(for_each_key(&harbor, &keys, |keyspace, key| keyspace.delete(key)).unwrap(), [true; 70]);
+        assert_eq!(page_of_all(&harbor), []);
+    }
 }

@@ -3,6 +3,9 @@
 use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
 use harbor::{Fault, NodeId};
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 fn cluster() -> Cluster {
     Cluster::start_with(5, |config, _| config.settings.give_up_after_ms = Some(2000.0))
@@ -109,4 +112,32 @@ fn clients_that_resend_their_tokens_elsewhere_count_exactly() {
         }
     });
     assert_eq!(insist(&mut cluster.client(0), "GET moves"), "\"500\"");
+}
+
+#[test]
+fn a_change_of_view_ends_no_command_over_all_keys_on_a_node_that_stays() {
+    const KEYS: usize = 40_000;
+    let cluster = Cluster::start(5);
+    let hub = usize::from(cluster.nodes[0].view().unwrap().cells[0].hub.0);
+    let mut clients = [(); 4].map(|()| cluster.client(hub + 1));
+    let pairs = Vec::from_iter((0..KEYS).map(|key| format!("k{key} x")));
+    pairs
+        .chunks(5000)
+        .for_each(|pairs| assert_eq!(clients[0].ask(&format!("MSET {}", pairs.join(" "))), "+OK"));
+    let (has_left, begun) = (AtomicBool::new(false), Barrier::new(clients.len() + 1));
+    std::thread::scope(|scope| {
+        for client in &mut clients {
+            scope.spawn(|| {
+                begun.wait();
+                while !has_left.load(SeqCst) {
+                    client.converse(&format!("DBSIZE -> :{KEYS}\nKEYS k7 -> *[\"k7\"]"));
+                }
+            });
+        }
+        begun.wait();
+        std::thread::sleep(Duration::from_millis(100));
+        let left = cluster.nodes[hub].shutdown();
+        has_left.store(true, SeqCst);
+        left.unwrap();
+    });
 }
