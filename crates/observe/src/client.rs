@@ -1,6 +1,6 @@
 //! The asking end of the admin channel.
 
-use crate::server::token_for;
+use crate::server::{CHALLENGE_PATH, HOOKS_PATH, signature_for, token_for};
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use futures_util::future::{join_all, select_ok};
@@ -87,7 +87,16 @@ impl Client {
 
     /// Posts, and returns the body of a successful answer as it arrives.
     pub(crate) async fn open(&self, node: NodeId, path: &str, body: Bytes) -> Result<Incoming> {
-        self.send(&mut self.connect(node).await?, node, Method::POST, path, body).await
+        let mut connection = self.connect(node).await?;
+        let mut request = self.request(node, Method::POST, path, body.clone())?;
+        if !path.starts_with(HOOKS_PATH) {
+            let mut ask = self.request(node, Method::GET, CHALLENGE_PATH, Bytes::new())?;
+            ask.headers_mut().remove(header::CONNECTION);
+            let challenge = read_all(send(&mut connection, ask).await?).await?;
+            let signature = signature_for(&self.config, node, str::from_utf8(&challenge)?, path, &body);
+            request.headers_mut().insert(header::AUTHORIZATION, signature.try_into()?);
+        }
+        send(&mut connection, request).await
     }
 
     /// Looking twice does no harm, so if a kept connection turns out dead, a new one is tried.
@@ -102,7 +111,8 @@ impl Client {
     }
 
     async fn look_over(&self, mut connection: Connection, node: NodeId, path: &str) -> Result<Bytes> {
-        let body = read_all(self.send(&mut connection, node, Method::GET, path, Bytes::new()).await?).await?;
+        let request = self.request(node, Method::GET, path, Bytes::new())?;
+        let body = read_all(send(&mut connection, request).await?).await?;
         if let Some(idle) = &self.idle {
             idle.lock().insert(node, connection);
         }
@@ -118,27 +128,14 @@ impl Client {
         }
     }
 
-    async fn send(
-        &self,
-        connection: &mut Connection,
-        node: NodeId,
-        method: Method,
-        path: &str,
-        body: Bytes,
-    ) -> Result<Incoming> {
+    fn request(&self, node: NodeId, method: Method, path: &str, body: Bytes) -> Result<Request<Full<Bytes>>> {
         let request = Request::builder()
             .method(method)
             .uri(path)
             .header(header::HOST, self.address_of(node)?)
             .header(header::CONNECTION, if self.idle.is_some() { "keep-alive" } else { "close" })
-            .header(header::AUTHORIZATION, format!("Bearer {}", token_for(&self.config, node)))
-            .body(Full::new(body))?;
-        connection.ready().await?;
-        let response = connection.send_request(request).await?;
-        if !response.status().is_success() {
-            bail!("{}", String::from_utf8_lossy(&read_all(response.into_body()).await?).trim_end());
-        }
-        Ok(response.into_body())
+            .header(header::AUTHORIZATION, format!("Bearer {}", token_for(&self.config, node)));
+        Ok(request.body(Full::new(body))?)
     }
 
     fn address_of(&self, node: NodeId) -> Result<&str> {
@@ -150,6 +147,15 @@ async fn speak_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static
     let (connection, pump) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(pump);
     Ok(connection)
+}
+
+async fn send(connection: &mut Connection, request: Request<Full<Bytes>>) -> Result<Incoming> {
+    connection.ready().await?;
+    let response = connection.send_request(request).await?;
+    if !response.status().is_success() {
+        bail!("{}", String::from_utf8_lossy(&read_all(response.into_body()).await?).trim_end());
+    }
+    Ok(response.into_body())
 }
 
 async fn read_all(body: Incoming) -> Result<Bytes> {

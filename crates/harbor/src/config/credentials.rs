@@ -36,6 +36,17 @@ impl Secret {
         tag.as_ref().try_into().expect("SHA-256 gives 32 bytes")
     }
 
+    /// Shows, to anyone else who has the secret, that `message` comes from one who has it too.
+    pub fn sign(&self, purpose: &str, message: &[u8]) -> [u8; 32] {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.derive(purpose)), message);
+        tag.as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    }
+
+    /// Checks what [`Secret::sign`] made, in constant time.
+    pub fn signed(&self, purpose: &str, message: &[u8], signature: &[u8]) -> bool {
+        hmac::verify(&hmac::Key::new(hmac::HMAC_SHA256, &self.derive(purpose)), message, signature).is_ok()
+    }
+
     /// Safe to show, and enough to notice that two secrets differ.
     pub(crate) fn fingerprint(&self) -> [u8; 8] {
         *self.derive("fingerprint").first_chunk().expect("8 bytes of 32")
@@ -120,7 +131,8 @@ impl fmt::Debug for User {
     }
 }
 
-pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
+/// From the operating system, and so fit for keys and challenges.
+pub fn random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     ring::rand::SystemRandom::new().fill(&mut bytes).expect("the operating system gives random bytes");
     bytes

@@ -16,10 +16,11 @@
 //! ```
 
 mod credentials;
+mod descriptors;
 mod tuning;
 
-pub(crate) use credentials::random_bytes;
-pub use credentials::{ClusterId, Role, Secret, Tls, User};
+pub use credentials::{ClusterId, Role, Secret, Tls, User, random_bytes};
+pub use descriptors::ConnectionLimits;
 pub use tuning::{Network, RoundTrips, Tuning};
 
 use crate::Error;

@@ -6,8 +6,10 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::{Deref, DerefMut};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::time::Duration;
 
 const ZEROS_AT_ONCE: usize = 1 << 20;
+const DESCRIPTOR_WAIT: Duration = Duration::from_millis(200);
 
 /// An open file whose name is durable.
 pub(super) struct Handle {
@@ -55,7 +57,16 @@ fn open<'a>(
     let open = |flags| {
         let mut options = fs::File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600).custom_flags(flags);
-        options.open(directory.path_of(name))
+        loop {
+            match options.open(directory.path_of(name)) {
+                // The program around the node has used up the descriptors. That says nothing about the disk.
+                Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
+                    tracing::warn!("waiting to open a file: {error}");
+                    std::thread::sleep(DESCRIPTOR_WAIT);
+                }
+                opened => return opened,
+            }
+        }
     };
     let (file, direct) = match matches!(name, File::Segment(_)).then(|| open(libc::O_DIRECT)) {
         Some(Ok(file)) => (file, true),

@@ -2,10 +2,11 @@
 
 use super::conditions::Owed;
 use super::frame;
-use super::greeting::{self, Hello, MAX_GREETING};
+use super::greeting::{Challenge, Greeting, Hello, MAX_GREETING};
 use super::link::{LinkId, MAX_FRAME, Route, Token, resting_capacity};
 use super::socket::Socket;
 use super::{FIRST_CONNECTION, LISTENER, Net, Reminder};
+use crate::config::random_bytes;
 use crate::sys::{READABLE, WRITABLE};
 use harbor_core::{Packet, Time};
 use std::cmp::Reverse;
@@ -13,11 +14,10 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
-const MAX_STRANGERS: usize = 2048;
 /// How a TLS server's answer to plain text begins. It is too short to be parsed as a frame.
 const TLS_ALERT: [u8; 2] = [21, 3];
 const ACCEPT_AT_ONCE: usize = 64;
-/// How long callers are left in the kernel's queue when the node has no room for them.
+/// How long callers are left in the kernel's queue when the process has no descriptor for them.
 const DEAF_FOR: Duration = Duration::from_millis(50);
 
 pub(super) struct Connection {
@@ -25,11 +25,21 @@ pub(super) struct Connection {
     /// Known from the start if we dialled, and otherwise from the greeting.
     link: Option<LinkId>,
     greeted: bool,
+    /// What the other end's hello must answer, unless it is vouched for.
+    our_challenge: Option<Challenge>,
+    their_challenge: Option<Challenge>,
     /// What is left to write of our own greeting.
     preamble: Vec<u8>,
     /// The start of a frame whose end has not come.
     backlog: Vec<u8>,
     pub blocked: bool,
+}
+
+impl Connection {
+    /// Until that comes we cannot say hello, and so can send no packet.
+    fn awaits_challenge(&self) -> bool {
+        self.our_challenge.is_some() && self.their_challenge.is_none()
+    }
 }
 
 /// Why a connection ends.
@@ -68,18 +78,20 @@ impl Net {
     fn accept(&mut self, now: Time, listener: usize) {
         for _ in 0..ACCEPT_AT_ONCE {
             let Some(listener) = self.listeners.get(listener) else { return };
-            let caller = match self.strangers {
-                ..MAX_STRANGERS => listener.accept(),
-                _ => Err(io::Error::other("too many callers have yet to greet")),
-            };
-            match caller.map(|(stream, _)| self.open(now, stream, None)) {
-                Ok(opened) => self.strangers += usize::from(opened.is_ok()),
+            match listener.accept().map(|(stream, _)| self.open(now, stream, None)) {
+                Ok(opened) => self.strangers.extend(opened),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) => {
                     tracing::warn!("cannot accept a peer: {error}");
                     self.reminders.push(Reverse((now + DEAF_FOR, Reminder::Listen)));
                     return self.set_listening(false);
                 }
+            }
+            // A newcomer always gets in, or idle connections could keep every peer out.
+            if self.strangers.len() > self.most_strangers
+                && let Some(&oldest) = self.strangers.first()
+            {
+                self.close_if_silent(now, oldest);
             }
         }
     }
@@ -100,11 +112,18 @@ impl Net {
         self.last_token += 1;
         let token = self.last_token;
         self.epoll.add(&socket, token, READABLE)?;
-        let preamble = dialled.map_or_else(Vec::new, |id| self.hello(id, true));
+        let our_challenge = (!socket.is_vouched_for()).then(random_bytes);
+        let preamble = match (dialled, our_challenge) {
+            (Some(_), Some(challenge)) => Greeting::Challenge(challenge).encode(),
+            (Some(id), None) => self.hello(id, true, None),
+            (None, _) => Vec::new(),
+        };
         let connection = Connection {
             socket,
             link: dialled,
             greeted: false,
+            our_challenge,
+            their_challenge: None,
             preamble,
             backlog: Vec::new(),
             blocked: false,
@@ -114,14 +133,10 @@ impl Net {
         Ok(token)
     }
 
-    fn hello(&mut self, (to, lane): LinkId, sending: bool) -> Vec<u8> {
+    fn hello(&mut self, (to, lane): LinkId, sending: bool, challenge: Option<Challenge>) -> Vec<u8> {
         self.last_token += 1;
-        greeting::encode(&Ok(Hello {
-            speaker: self.me,
-            to,
-            lane,
-            stream: sending.then_some(self.last_token),
-        }))
+        let hello = Hello { speaker: self.me, to, lane, stream: sending.then_some(self.last_token) };
+        Greeting::signed(hello, &self.config.secret, challenge).encode()
     }
 
     pub(super) fn write(&mut self, now: Time, token: Token) {
@@ -140,6 +155,7 @@ impl Net {
         let link = connection.link.and_then(|id| self.links.get_mut(&id));
         if let Some(link) = link.filter(|link| link.route.connection() == Some(token))
             && connection.preamble.is_empty()
+            && !connection.awaits_challenge()
             && !blocked
         {
             let taken;
@@ -183,7 +199,11 @@ impl Net {
                 backlog.shrink_to(resting_capacity(self.connections.len()));
             }
         }
-        self.connections.get_mut(&token).ok_or(Hangup::Quietly)?.backlog = backlog;
+        let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
+        if !connection.greeted && connection.socket.handshake_is_too_long() {
+            return Err(Hangup::Because("its TLS handshake is too long".into()));
+        }
+        connection.backlog = backlog;
         Ok(())
     }
 
@@ -234,30 +254,50 @@ impl Net {
 
     fn take_greeting(&mut self, now: Time, token: Token, payload: &[u8]) -> Result<(), Hangup> {
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
-        let hello = greeting::decode(payload, &self.me).and_then(|hello| match hello.speaker.id {
-            peer if !connection.socket.may_be(peer) => {
-                Err(format!("node {peer} showed another node's certificate"))
+        let greeting = Greeting::decode(payload, &self.me, &self.config.secret, connection.our_challenge);
+        let mut reason = match greeting {
+            Ok(Greeting::Challenge(theirs)) if connection.awaits_challenge() => {
+                return self.take_challenge(token, theirs);
             }
-            peer if connection.link.is_some_and(|id| id != (peer, hello.lane)) => {
-                Err("the wrong node answered".into())
-            }
-            _ => Ok(hello),
-        });
-        let hello = hello.map_err(|mut reason| {
-            // The reason may be a stranger's words, and is bound for a log.
-            reason = reason
-                .chars()
-                .filter(|letter| *letter == ' ' || letter.is_ascii_graphic())
-                .take(400)
-                .collect();
-            if connection.link.is_none() {
-                let _ = connection.socket.write(&greeting::encode(&Err(reason.clone())));
-            }
-            Hangup::Because(reason)
-        })?;
+            Ok(Greeting::Challenge(_)) => "a greeting is out of turn".into(),
+            Ok(Greeting::Hello(hello, _)) => match hello.speaker.id {
+                peer if !connection.socket.may_be(peer) => {
+                    format!("node {peer} showed another node's certificate")
+                }
+                peer if connection.link.is_some_and(|id| id != (peer, hello.lane)) => {
+                    "the wrong node answered".into()
+                }
+                _ => return self.take_hello(now, token, &hello),
+            },
+            Ok(Greeting::Refusal(reason)) | Err(reason) => reason,
+        };
+        // The reason may be a stranger's words, and is bound for a log.
+        reason.retain(|letter| letter == ' ' || letter.is_ascii_graphic());
+        reason.truncate(400);
+        if connection.link.is_none() {
+            let _ = connection.socket.write(&Greeting::Refusal(reason.clone()).encode());
+        }
+        Err(Hangup::Because(reason))
+    }
+
+    fn take_challenge(&mut self, token: Token, theirs: Challenge) -> Result<(), Hangup> {
+        let connection = self.connections.get(&token).ok_or(Hangup::Quietly)?;
+        let answer = match connection.link {
+            Some(dialled) => self.hello(dialled, true, Some(theirs)),
+            None => Greeting::Challenge(connection.our_challenge.ok_or(Hangup::Quietly)?).encode(),
+        };
+        let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
+        connection.their_challenge = Some(theirs);
+        connection.preamble.extend(answer);
+        Ok(())
+    }
+
+    fn take_hello(&mut self, now: Time, token: Token, hello: &Hello) -> Result<(), Hangup> {
+        let connection = self.connections.get(&token).ok_or(Hangup::Quietly)?;
+        let challenge = connection.their_challenge;
         let id = (hello.speaker.id, hello.lane);
         let (dialled, same_machine) = (connection.link.is_some(), connection.socket.is_within_this_machine());
-        self.note_stream(now, token, id, &hello)?;
+        self.note_stream(now, token, id, hello)?;
         let link = self.links.entry(id).or_default();
         (link.place, link.same_machine, link.failures) = (hello.speaker.place, same_machine, 0);
         self.refusal.take_if(|(peer, _)| *peer == id.0);
@@ -265,11 +305,11 @@ impl Net {
         if adopted {
             link.route = Route::Accepted(token);
         }
-        let reply = if dialled { Vec::new() } else { self.hello(id, adopted) };
+        let reply = if dialled { Vec::new() } else { self.hello(id, adopted, challenge) };
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
         (connection.link, connection.greeted) = (Some(id), true);
         connection.preamble.extend(reply);
-        self.strangers -= usize::from(!dialled);
+        self.strangers.remove(&token);
         Ok(())
     }
 
@@ -297,7 +337,7 @@ impl Net {
     pub(super) fn close_if_silent(&mut self, now: Time, token: Token) {
         // Perhaps it was this node that stood still.
         if self.connections.get(&token).is_some_and(|connection| !connection.greeted) {
-            self.read(now, token);
+            self.ready(now, token, READABLE);
         }
         if self.connections.get(&token).is_some_and(|connection| !connection.greeted) {
             self.close(now, token, Hangup::Quietly);
@@ -311,7 +351,7 @@ impl Net {
             Hangup::Because(trouble) => Some(trouble),
         };
         let Some(id) = connection.link else {
-            self.strangers -= 1;
+            self.strangers.remove(&token);
             if let Some(trouble) = trouble {
                 self.callers_refused += 1;
                 if self.callers_refused.is_power_of_two() {

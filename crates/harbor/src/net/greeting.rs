@@ -1,16 +1,25 @@
-//! The first frame each way on a connection: who speaks, or why it will not.
+//! The first frames each way on a connection: who speaks, or why it will not.
+//!
+//! Each end sends a hello, signed with the cluster's secret. Over TLS or a Unix socket that is all, for a certificate
+//! or the kernel vouches for the other end. Plain TCP can be overheard and replayed, so there each end first sends a
+//! challenge, and the other's signature must cover it:
+//!
+//! ```text
+//! caller: challenge             hello, packets...
+//! called:            challenge                     hello, packets...
+//! ```
 
 use super::conditions::Place;
 use super::frame;
-use crate::config::ClusterId;
+use crate::config::{ClusterId, Secret};
 use harbor_core::{Incarnation, Lane, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Raise this with any change to what nodes send each other.
-pub const WIRE_VERSION: u32 = 11;
-/// All that a stranger can make a node hold.
+pub const WIRE_VERSION: u32 = 12;
 pub(super) const MAX_GREETING: usize = 1024;
 const MAGIC: [u8; 6] = *b"harbor";
+const PURPOSE: &str = "hello between nodes";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Hello {
@@ -24,48 +33,77 @@ pub(super) struct Hello {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub cluster: ClusterId,
-    pub secret_fingerprint: [u8; 8],
     pub id: NodeId,
     pub incarnation: Incarnation,
     pub place: Place,
 }
 
-/// A hello, or the reason for hanging up.
-pub(super) type Greeting = Result<Hello, String>;
+/// Random, and used once.
+pub(super) type Challenge = [u8; 16];
 
-pub(super) fn encode(greeting: &Greeting) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::encode(&mut bytes, &(MAGIC, WIRE_VERSION, greeting), MAX_GREETING).expect("greetings are short");
-    bytes
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Greeting {
+    Hello(Hello, [u8; 32]),
+    /// The reason for hanging up.
+    Refusal(String),
+    Challenge(Challenge),
 }
 
-/// An error says why the two nodes cannot talk, in words that make sense in the log of either.
-pub(super) fn decode(payload: &[u8], me: &Identity) -> Greeting {
-    let Ok(((MAGIC, version), rest)) = postcard::take_from_bytes::<([u8; 6], u32)>(payload) else {
-        return Err("one end does not speak Harbor's protocol for nodes".into());
-    };
-    if version != WIRE_VERSION {
-        return Err(format!(
-            "node {} speaks wire version {WIRE_VERSION} and its peer speaks {version}; run one release on all nodes",
-            me.id
-        ));
+impl Greeting {
+    /// `challenge` is the other end's.
+    pub fn signed(hello: Hello, secret: &Secret, challenge: Option<Challenge>) -> Greeting {
+        let signature = secret.sign(PURPOSE, &hello.with(challenge));
+        Greeting::Hello(hello, signature)
     }
-    let hello = postcard::from_bytes::<Greeting>(rest).map_err(|_| "a greeting is malformed")??;
-    let peer = &hello.speaker;
-    if peer.cluster != me.cluster {
-        Err(format!(
-            "node {} belongs to cluster {}, and node {} to cluster {}; check the `peer` addresses",
-            me.id, me.cluster, peer.id, peer.cluster
-        ))
-    } else if peer.secret_fingerprint != me.secret_fingerprint {
-        Err(format!("nodes {} and {} were given different values of `secret`", me.id, peer.id))
-    } else if hello.to != me.id || peer.id == me.id {
-        Err(format!(
-            "node {} called node {} and reached node {}; check the `peer` addresses",
-            peer.id, hello.to, me.id
-        ))
-    } else {
-        Ok(hello)
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        frame::encode(&mut bytes, &(MAGIC, WIRE_VERSION, self), MAX_GREETING).expect("greetings are short");
+        bytes
+    }
+
+    /// A hello that it returns is from a node of this cluster, and answers our `challenge`. An error says why the
+    /// two nodes cannot talk, in words that make sense in the log of either.
+    pub fn decode(
+        payload: &[u8],
+        me: &Identity,
+        secret: &Secret,
+        challenge: Option<Challenge>,
+    ) -> Result<Greeting, String> {
+        let Ok(((MAGIC, version), rest)) = postcard::take_from_bytes::<([u8; 6], u32)>(payload) else {
+            return Err("one end does not speak Harbor's protocol for nodes".into());
+        };
+        if version != WIRE_VERSION {
+            return Err(format!(
+                "node {} speaks wire version {WIRE_VERSION} and its peer speaks {version}; run one release on all nodes",
+                me.id
+            ));
+        }
+        let greeting = postcard::from_bytes(rest).map_err(|_| "a greeting is malformed")?;
+        let Greeting::Hello(hello, signature) = &greeting else { return Ok(greeting) };
+        let peer = &hello.speaker;
+        if peer.cluster != me.cluster {
+            Err(format!(
+                "node {} belongs to cluster {}, and node {} to cluster {}; check the `peer` addresses",
+                me.id, me.cluster, peer.id, peer.cluster
+            ))
+        } else if !secret.signed(PURPOSE, &hello.with(challenge), signature) {
+            Err(format!("nodes {} and {} were given different values of `secret`", me.id, peer.id))
+        } else if hello.to != me.id || peer.id == me.id {
+            Err(format!(
+                "node {} called node {} and reached node {}; check the `peer` addresses",
+                peer.id, hello.to, me.id
+            ))
+        } else {
+            Ok(greeting)
+        }
+    }
+}
+
+impl Hello {
+    /// What its signature covers.
+    fn with(&self, challenge: Option<Challenge>) -> Vec<u8> {
+        postcard::to_stdvec(&(self, challenge)).expect("it is plain data")
     }
 }
 
@@ -75,20 +113,25 @@ mod tests {
 
     /// What a stranger can reach. Set `HARBOR_FUZZ_INPUTS` for a longer run.
     #[test]
-    fn mangled_greetings_are_refused_or_keep_their_credentials() {
+    fn mangled_greetings_are_refused_or_keep_their_meaning() {
         let identity = |id| Identity {
             cluster: ClusterId([1; 8]),
-            secret_fingerprint: [2; 8],
             id: NodeId(id),
             incarnation: Incarnation(3),
             place: Place::default(),
         };
+        let (secret, challenge) = (Secret::random(), Some([2; 16]));
         let hello = Hello { speaker: identity(0), to: NodeId(1), lane: Lane::Data, stream: Some(300) };
-        let seeds = [encode(&Ok(hello)), encode(&Err("no".into()))];
+        let seeds = [
+            Greeting::signed(hello.clone(), &secret, challenge),
+            Greeting::Refusal("no".into()),
+            Greeting::Challenge([4; 16]),
+        ];
+        let seeds = seeds.map(|greeting| greeting.encode());
         let inputs = std::env::var("HARBOR_FUZZ_INPUTS").map_or(200_000, |count| count.parse().unwrap());
         let (mut rng, mut accepted) = (fastrand::Rng::with_seed(1), 0);
         for input in 0..inputs {
-            let mut bytes = seeds[input % 2].clone();
+            let mut bytes = seeds[input % seeds.len()].clone();
             for _ in 0..rng.u8(1..4) {
                 let (at, byte) = (rng.usize(..bytes.len()), rng.u8(..));
                 match rng.u8(..3) {
@@ -99,8 +142,10 @@ mod tests {
             }
             let _ = frame::decode(&bytes, MAX_GREETING);
             // An attacker would get the checksum right.
-            if decode(&bytes[frame::HEADER..], &identity(1)).is_ok() {
-                assert!(bytes.windows(8).any(|window| window == [2; 8]));
+            if let Ok(Greeting::Hello(heard, _)) =
+                Greeting::decode(&bytes[frame::HEADER..], &identity(1), &secret, challenge)
+            {
+                assert_eq!(heard.with(None), hello.with(None));
                 accepted += 1;
             }
         }

@@ -35,7 +35,7 @@ use harbor_core::{Incarnation, Lane, NodeId, Packet, Time};
 use link::{Link, LinkId, Route, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::sync::Arc;
@@ -61,8 +61,9 @@ pub(crate) struct Net {
     links: FxHashMap<LinkId, Link>,
     connections: FxHashMap<Token, Connection>,
     last_token: Token,
-    /// Accepted connections that have not yet said who they are.
-    strangers: usize,
+    /// Accepted connections that have not yet said who they are, oldest first.
+    strangers: BTreeSet<Token>,
+    most_strangers: usize,
     callers_refused: u64,
     /// Never cancelled: each checks, when it fires, whether there is still anything to do.
     reminders: BinaryHeap<Reverse<(Time, Reminder)>>,
@@ -114,13 +115,12 @@ impl Net {
         on_resolved: impl Fn(Resolved) + Send + Sync + 'static,
     ) -> Result<Net> {
         let place = Place { site: node.site, rack: node.rack };
-        let secret_fingerprint = config.secret.fingerprint();
         let listen = |address| {
             listen_for_peers(address, config.settings.local_sockets(), &epoll)
                 .map_err(Error::io(format!("cannot listen on {address}")))
         };
         Ok(Net {
-            me: Identity { cluster: config.cluster, secret_fingerprint, id: node.id, incarnation, place },
+            me: Identity { cluster: config.cluster, id: node.id, incarnation, place },
             tls: config.tls.as_ref().map(|tls| tls::Mutual::load(tls, node.id)).transpose()?,
             listeners: node.peer.as_deref().map(listen).transpose()?.unwrap_or_default(),
             conditions: Conditions::new(place, config.network),
@@ -129,7 +129,8 @@ impl Net {
             links: FxHashMap::default(),
             connections: FxHashMap::default(),
             last_token: FIRST_CONNECTION,
-            strangers: 0,
+            strangers: BTreeSet::new(),
+            most_strangers: config.connection_limits().peer,
             callers_refused: 0,
             reminders: BinaryHeap::new(),
             unflushed: Vec::new(),

@@ -11,10 +11,14 @@ use std::os::fd::{AsRawFd, RawFd};
 
 /// The rest of a frame this long is read straight into place. A greeting is shorter, so no stranger is given the room.
 const LARGE_BACKLOG: usize = 4 * MAX_GREETING;
+/// What a caller may send over TLS before its greeting is whole: a chain of certificates, and one full record.
+const MAX_HANDSHAKE: usize = 28 << 10;
 
 pub(super) struct Socket {
     stream: socket2::Socket,
     tls: Option<Box<rustls::Connection>>,
+    /// Bytes that have come off the wire for TLS, which holds on to them until a message is whole.
+    tls_received: usize,
 }
 
 impl Socket {
@@ -25,7 +29,16 @@ impl Socket {
     ) -> io::Result<Socket> {
         transport::configure(&stream)?;
         let tls = tls.map(|tls| tls.session(calling)).transpose().map_err(io::Error::other)?;
-        Ok(Socket { stream, tls: tls.map(Box::new) })
+        Ok(Socket { stream, tls: tls.map(Box::new), tls_received: 0 })
+    }
+
+    /// Whether a certificate, or the kernel, says who is at the other end.
+    pub fn is_vouched_for(&self) -> bool {
+        self.tls.is_some() || transport::is_own_user(&self.stream)
+    }
+
+    pub fn handshake_is_too_long(&self) -> bool {
+        self.tls_received > MAX_HANDSHAKE
     }
 
     /// Whether the other end may call itself node `id`.
@@ -52,6 +65,7 @@ impl Socket {
             backlog.extend_from_slice(bytes);
             return Ok(None);
         };
+        self.tls_received += count;
         while !bytes.is_empty() {
             if session.read_tls(&mut bytes)? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());

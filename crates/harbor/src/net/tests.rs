@@ -338,6 +338,68 @@ fn a_node_without_the_right_certificate_is_refused() {
     assert!(impostor.refusal().contains("another node's certificate") && b.heard.is_empty());
 }
 
+/// Node 0 sends packet 7 to node 1 by way of someone who listens in. Returns all that node 0 said.
+fn overhear(config: &Config) -> Vec<u8> {
+    let (tap, mut tapped) = (TcpListener::bind("127.0.0.1:0").unwrap(), config.clone());
+    tapped.nodes[1].peer = Some(tap.local_addr().unwrap().to_string());
+    let (mut a, mut b) = (End::new(&tapped, 0), End::new(config, 1));
+    a.send(7);
+    let mut caller = tap.accept().unwrap().0;
+    let mut called = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
+    let pass = |from: &mut TcpStream, to: &mut TcpStream| {
+        let mut bytes = Vec::new();
+        from.set_nonblocking(true).and_then(|()| from.read_to_end(&mut bytes)).unwrap_err();
+        to.write_all(&bytes).map(|()| bytes).unwrap()
+    };
+    let mut overheard = Vec::new();
+    while b.heard != [Some(7)] {
+        a.step();
+        b.step();
+        overheard.extend(pass(&mut caller, &mut called));
+        pass(&mut called, &mut caller);
+    }
+    overheard
+}
+
+#[test]
+fn a_conversation_that_was_overheard_cannot_be_replayed() {
+    let config = cluster();
+    let overheard = overhear(&config);
+    let mut b = End::new(&config, 1);
+    let mut impostor = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
+    impostor.write_all(&overheard).unwrap();
+    while b.net.callers_refused == 0 && b.heard.is_empty() {
+        b.step();
+    }
+    assert_eq!(b.heard, []);
+}
+
+#[test]
+fn silent_strangers_make_way_for_a_peer() {
+    let config = cluster();
+    let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    b.net.most_strangers = 8;
+    // Time stands still, so nobody is dropped for being late.
+    b.clock = Clock::starting_in(Duration::from_secs(3600));
+    let _silent = [(); 100].map(|()| TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap());
+    a.send(1);
+    run_until(&mut a, &mut b, |_, b| b.heard == [Some(1)]);
+    assert!(b.net.connection_count() <= 9);
+}
+
+#[test]
+fn a_stranger_cannot_pile_up_a_long_handshake() {
+    let mut config = cluster();
+    let _certificates = with_tls(&mut config);
+    let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    b.clock = Clock::starting_in(Duration::from_secs(3600));
+    let mut stranger = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
+    // Two TLS records of 16,000 bytes each, with the start of a hello that claims to have 65,000.
+    let record = [&[22, 3, 1, 0x3e, 0x80, 1, 0, 0xfd, 0xe8][..], &[0; 15_996]].concat();
+    stranger.write_all(&record.repeat(2)).unwrap();
+    run_until(&mut a, &mut b, |_, b| b.net.callers_refused == 1);
+}
+
 #[test]
 fn another_wire_version_is_told_so() {
     let config = cluster();
@@ -356,17 +418,18 @@ fn another_wire_version_is_told_so() {
 
 #[test]
 fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
-    let config = cluster();
+    // Over a Unix socket there is no challenge, so the caller's whole part can be written beforehand.
+    let [_, config] = both_kinds();
     let (a, mut b) = (End::new(&config, 0), End::new(&config, 1));
     let mut rng = fastrand::Rng::with_seed(1);
     for stream in 1..=200 {
         let hello =
             greeting::Hello { speaker: a.net.me, to: NodeId(1), lane: Lane::Data, stream: Some(stream) };
-        let mut bytes = greeting::encode(&Ok(hello));
+        let mut bytes = greeting::Greeting::signed(hello, &config.secret, None).encode();
         frame::encode(&mut bytes, &(None::<u64>, packet(stream)), 99).unwrap();
         let damaged = rng.usize(..bytes.len());
         bytes[damaged] ^= rng.u8(1..);
-        let mut caller = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
+        let mut caller = transport::dial_neighbour(config.nodes[1].peer.as_ref().unwrap()).unwrap();
         caller.write_all(&bytes).unwrap();
         caller.shutdown(std::net::Shutdown::Write).unwrap();
         let seen = b.net.last_token;
@@ -375,7 +438,7 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
         }
     }
     assert!(b.heard.iter().all(Option::is_none));
-    assert_eq!(b.net.strangers, 0);
+    assert!(b.net.strangers.is_empty());
 }
 
 /// The figures of `journal/injected-delay.md`: `cargo test --release -p harbor -- --ignored --nocapture`.

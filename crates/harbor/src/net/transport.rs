@@ -34,7 +34,13 @@ pub(super) fn dial_neighbour(address: &str) -> Option<Socket> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None).ok()?;
     socket.connect(&name_of(address).ok()?).ok()?;
     // Any user may take any name, that of a node on another machine too.
-    (socket_peercred(&socket).ok()?.uid == rustix::process::geteuid()).then_some(socket)
+    is_own_user(&socket).then_some(socket)
+}
+
+/// Whether this is a Unix socket to a process of the same user, which could read the cluster's secret anyway.
+pub(super) fn is_own_user(socket: &Socket) -> bool {
+    socket.domain().is_ok_and(|domain| domain == Domain::UNIX)
+        && socket_peercred(socket).is_ok_and(|peer| peer.uid == rustix::process::geteuid())
 }
 
 pub(super) fn listen_for_neighbours(address: &str) -> io::Result<Socket> {

@@ -7,7 +7,7 @@ mod access;
 mod page;
 mod routes;
 
-pub(crate) use access::token_for;
+pub(crate) use access::{CHALLENGE_PATH, HOOKS_PATH, signature_for, token_for};
 
 use crate::survey::Watch;
 use access::{Access, access_of};
@@ -16,11 +16,11 @@ use harbor::Harbor;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -28,7 +28,6 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsAcceptor;
 
-const MAX_CONNECTIONS: usize = 128;
 /// How long a connection may take over its handshake, or sit between requests.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -45,8 +44,13 @@ pub type Hook = Arc<dyn Fn(&[u8]) -> Result<Vec<u8>, String> + Send + Sync>;
 /// One open connection.
 struct Guest {
     task: JoinHandle<Result<()>>,
-    /// Whether it has shown credentials.
-    is_known: Arc<AtomicBool>,
+    standing: Arc<Mutex<Standing>>,
+}
+
+/// What a connection's last request has left behind.
+struct Standing {
+    access: Access,
+    challenge: Option<String>,
 }
 
 impl Endpoint {
@@ -65,7 +69,7 @@ impl Endpoint {
     pub async fn serve(self, listener: std::net::TcpListener) -> Result<Infallible> {
         listener.set_nonblocking(true)?;
         let (listener, endpoint) = (TcpListener::from_std(listener)?, Arc::new(self));
-        let mut guests = Vec::<Guest>::new();
+        let (mut guests, room) = (Vec::<Guest>::new(), endpoint.harbor.config().connection_limits().http);
         loop {
             let accepted = listener.accept().await;
             let Ok((stream, _)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept HTTP"))
@@ -75,38 +79,36 @@ impl Endpoint {
             };
             // A newcomer always gets in, or idle connections could make a healthy node look dead.
             guests.retain(|guest| !guest.task.is_finished());
-            if guests.len() == MAX_CONNECTIONS {
-                let oldest_stranger = guests.iter().position(|guest| !guest.is_known.load(Relaxed));
-                guests.remove(oldest_stranger.unwrap_or(0)).task.abort();
+            if guests.len() == room {
+                let oldest_of_the_lowliest = (0..room).min_by_key(|&at| guests[at].standing.lock().access);
+                guests.remove(oldest_of_the_lowliest.unwrap_or(0)).task.abort();
             }
-            let is_known = Arc::new(AtomicBool::new(false));
-            guests.push(Guest {
-                task: tokio::spawn(endpoint.clone().greet(stream, is_known.clone())),
-                is_known,
-            });
+            let standing = Arc::new(Mutex::new(Standing { access: Access::Stranger, challenge: None }));
+            guests.push(Guest { task: tokio::spawn(endpoint.clone().greet(stream, standing.clone())), standing });
             tokio::task::yield_now().await;
         }
     }
 
-    async fn greet(self: Arc<Self>, stream: TcpStream, is_known: Arc<AtomicBool>) -> Result<()> {
+    async fn greet(self: Arc<Self>, stream: TcpStream, standing: Arc<Mutex<Standing>>) -> Result<()> {
         stream.set_nodelay(true)?;
         match &self.tls {
             Some(tls) => {
-                self.converse(tokio::time::timeout(PATIENCE, tls.accept(stream)).await??, &is_known).await
+                self.converse(tokio::time::timeout(PATIENCE, tls.accept(stream)).await??, &standing).await
             }
-            None => self.converse(stream, &is_known).await,
+            None => self.converse(stream, &standing).await,
         }
     }
 
     async fn converse(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        is_known: &AtomicBool,
+        standing: &Mutex<Standing>,
     ) -> Result<()> {
         let service = service_fn(|request| async {
-            let access = access_of(request.headers(), self.harbor.config(), self.harbor.id());
-            is_known.store(access != Access::Stranger, Relaxed);
-            Ok::<_, Infallible>(self.answer(request, access).await)
+            let challenge = standing.lock().challenge.take();
+            let access = access_of(&request, self.harbor.config(), self.harbor.id(), challenge);
+            standing.lock().access = access;
+            Ok::<_, Infallible>(self.answer(request, standing).await)
         });
         http1::Builder::new()
             .timer(TokioTimer::new())

@@ -1,7 +1,7 @@
 //! Everything that the HTTP port serves, and to whom.
 
-use super::access::Access;
-use super::{Endpoint, page, with_node};
+use super::access::{Access, CHALLENGE_PATH, HOOKS_PATH, digest_of, new_challenge};
+use super::{Endpoint, Standing, page, with_node};
 use crate::survey::{NodeReport, Slow};
 use crate::{backup, metrics, words};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -12,6 +12,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
+use parking_lot::Mutex;
 use serde::Serialize;
 use std::convert::Infallible;
 
@@ -22,13 +23,20 @@ const BINARY: &str = "application/octet-stream";
 type Response = hyper::Response<BoxBody<Bytes, Infallible>>;
 
 impl Endpoint {
-    pub(super) async fn answer(&self, request: Request<Incoming>, access: Access) -> Response {
+    pub(super) async fn answer(&self, request: Request<Incoming>, standing: &Mutex<Standing>) -> Response {
+        let access = standing.lock().access;
         let answer = match (request.method(), request.uri().path(), access) {
             (&Method::GET, "/health", _) => self.health().await,
             (&Method::GET, "/ready", _) => self.readiness().await,
-            (_, _, Access::Stranger) => Ok(challenge()),
+            (_, _, Access::Stranger) => Ok(unauthorized()),
+            (&Method::GET, CHALLENGE_PATH, _) => {
+                Ok(reply(TEXT, standing.lock().challenge.insert(new_challenge()).clone()))
+            }
             (&Method::GET, path, _) => self.look(path, request.uri().query().unwrap_or("")).await,
-            (&Method::POST, _, Access::Operator) => self.act(request).await,
+            (&Method::POST, _, Access::Operator(digest)) => self.act(request, digest).await,
+            (&Method::POST, path, Access::TokenHolder) if path.starts_with(HOOKS_PATH) => {
+                self.call_hook(request).await
+            }
             _ => Ok(plain(StatusCode::FORBIDDEN, "this port is read-only, except to the `harbor` command")),
         };
         answer.unwrap_or_else(|error| plain(StatusCode::SERVICE_UNAVAILABLE, &format!("{error:#}")))
@@ -78,10 +86,10 @@ impl Endpoint {
         }
     }
 
-    async fn act(&self, request: Request<Incoming>) -> Result<Response> {
+    async fn act(&self, request: Request<Incoming>, signed_digest: [u8; 32]) -> Result<Response> {
         let (head, body) = request.into_parts();
-        let body =
-            Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(|error| anyhow!(error))?.to_bytes();
+        let body = read(body).await?;
+        ensure!(digest_of(&body) == signed_digest, "the request was changed on its way");
         match head.uri.path() {
             "/api/command" => {
                 let command: Command = serde_json::from_slice(&body)?;
@@ -93,15 +101,17 @@ impl Endpoint {
                 BINARY,
                 with_node(&self.harbor, move |harbor| backup::take_step(harbor, &body)).await??,
             )),
-            path => match path.strip_prefix("/api/test/").and_then(|name| self.hooks.get(name)).cloned() {
-                Some(hook) => {
-                    ensure!(self.harbor.config().test_cluster, "only a test cluster obeys this");
-                    let answer = tokio::task::spawn_blocking(move || hook(&body)).await?;
-                    Ok(reply(BINARY, answer.map_err(|problem| anyhow!(problem))?))
-                }
-                None => Ok(not_found()),
-            },
+            _ => Ok(not_found()),
         }
+    }
+
+    async fn call_hook(&self, request: Request<Incoming>) -> Result<Response> {
+        let name = &request.uri().path()[HOOKS_PATH.len()..];
+        let Some(hook) = self.hooks.get(name).cloned() else { return Ok(not_found()) };
+        ensure!(self.harbor.config().test_cluster, "only a test cluster obeys this");
+        let body = read(request.into_body()).await?;
+        let answer = tokio::task::spawn_blocking(move || hook(&body)).await?;
+        Ok(reply(BINARY, answer.map_err(|problem| anyhow!(problem))?))
     }
 
     async fn report<T: Serialize + Send + 'static>(
@@ -112,12 +122,16 @@ impl Endpoint {
     }
 }
 
+async fn read(body: Incoming) -> Result<Bytes> {
+    Ok(Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(|error| anyhow!(error))?.to_bytes())
+}
+
 fn parameter(query: &str, name: &str) -> Result<String> {
     let found = form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == name);
     Ok(found.with_context(|| format!("the parameter `{name}` is missing"))?.1.into_owned())
 }
 
-fn challenge() -> Response {
+fn unauthorized() -> Response {
     let mut response = plain(StatusCode::UNAUTHORIZED, "this needs the credentials of this node's cluster");
     response
         .headers_mut()

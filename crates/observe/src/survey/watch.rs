@@ -52,6 +52,8 @@ pub(crate) struct Watch {
     client: Mutex<Option<(Option<SystemTime>, Client)>>,
     /// Held throughout a survey, so that any number of viewers cost the cluster no more than one.
     past: Mutex<Past>,
+    /// Held throughout a `why`, which takes a connection to every role holder.
+    asking_why: Mutex<()>,
     hot: Arc<Mutex<HotList>>,
 }
 
@@ -65,10 +67,11 @@ struct Past {
 
 impl Watch {
     pub fn new(config_file: Option<PathBuf>) -> Watch {
-        Watch { config_file, client: Mutex::default(), past: Mutex::default(), hot: Arc::default() }
+        Watch { config_file, client: Mutex::default(), past: Mutex::default(), asking_why: Mutex::default(), hot: Arc::default() }
     }
 
     pub async fn why(&self, harbor: &Harbor, key: Vec<u8>) -> Result<Why> {
+        let _turn = self.asking_why.lock().await;
         let view = with_node(harbor, Harbor::view).await?.context("this node is in no view yet")?;
         Ok(Why::ask(&self.client(harbor).await?, &view, &key, harbor.object_id(&key)).await)
     }
