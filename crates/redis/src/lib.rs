@@ -10,7 +10,7 @@
 //!
 //! | Part | Does |
 //! |---|---|
-//! | `server` | Accepts connections, gives each a thread, bounds their buffers; reclaims expired keys |
+//! | `server` | Accepts connections, serves them on a few threads, bounds their buffers; reclaims expired keys |
 //! | `resp` | Bytes to requests, replies to bytes |
 //! | `session` | One connection's state: login, `MULTI`, `WATCH` and its turns. Turns requests into transactions |
 //! | `commands`, `script` | What runs inside a transaction |
@@ -19,6 +19,7 @@
 //! Invariant: a reply that depends on any key is sent only once what it reveals is durable. That holds for
 //! errors too, so inside a transaction an error is an ordinary result, and waits for the commit.
 
+mod allowance;
 mod commands;
 mod error;
 mod keyspace;

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 const MIB: usize = 1 << 20;
 
-/// Fewer if the process may not open twice as many files: clients must not take the node's last descriptor.
-pub const CONNECTIONS: usize = 10_000;
 /// How long a connection may stay without a password, where one is needed.
 pub const LOGIN_TIME: Duration = Duration::from_secs(10);
 /// One request before login.
 pub const LOGIN_BYTES: usize = 16 << 10;
+/// What a connection may send and be sent before login, whatever the others do...
+pub const OWN_STRANGER_BYTES: usize = 4 << 10;
+/// ...and all such connections together beyond that.
+pub const SHARED_STRANGER_BYTES: usize = 4 * MIB;
 /// One inline command.
 pub const LINE_BYTES: usize = 64 << 10;
 /// One request, or all of a `MULTI` block. Far above what an object holds, so that a value that is too
@@ -38,6 +40,10 @@ pub const BATCH_TIME: Duration = Duration::from_millis(5);
 /// Compiling cannot be interrupted, and its worst case is quadratic.
 pub const SCRIPT_BYTES: usize = 128 << 10;
 pub const SCRIPT_MEMORY: usize = 64 * MIB;
+/// What a script may hold while it waits for keys, whatever the others do...
+pub const OWN_SCRIPT_MEMORY: usize = 256 << 10;
+/// ...and all scripts of a process together beyond that.
+pub const SHARED_SCRIPT_MEMORY: usize = 1024 * MIB;
 /// Not counting time spent waiting for objects.
 pub const SCRIPT_TIME: Duration = Duration::from_secs(1);
 /// How often a script is rehearsed to find its undeclared keys, for how long, and how many it may guess each time.

@@ -9,4 +9,5 @@ mod memory;
 mod observe;
 mod page;
 mod security;
+mod strangers;
 mod support;

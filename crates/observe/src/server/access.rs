@@ -38,7 +38,13 @@ pub(super) fn new_challenge() -> String {
 }
 
 /// The `Authorization` of a change. It names the body's digest, so that no stranger's body need be read.
-pub(crate) fn signature_for(config: &Config, node: NodeId, challenge: &str, path: &str, body: &[u8]) -> String {
+pub(crate) fn signature_for(
+    config: &Config,
+    node: NodeId,
+    challenge: &str,
+    path: &str,
+    body: &[u8],
+) -> String {
     let digest = hex::encode(digest_of(body));
     let signature = config.secret.sign(PURPOSE, signed_text(node, challenge, path, &digest).as_bytes());
     format!("Signed {digest}:{}", hex::encode(signature))
@@ -125,7 +131,9 @@ mod tests {
         let right = signed(0, "fresh", "/path");
         check(&config, AUTHORIZATION, &right, Access::Operator(digest_of(b"body")));
         let other_body = right.replace(&hex::encode(digest_of(b"body")), &hex::encode(digest_of(b"other")));
-        for wrong in [signed(1, "fresh", "/path"), signed(0, "old", "/path"), signed(0, "fresh", "/"), other_body] {
+        for wrong in
+            [signed(1, "fresh", "/path"), signed(0, "old", "/path"), signed(0, "fresh", "/"), other_body]
+        {
             check(&config, AUTHORIZATION, &wrong, Access::Stranger);
         }
     }

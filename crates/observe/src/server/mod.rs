@@ -84,7 +84,10 @@ impl Endpoint {
                 guests.remove(oldest_of_the_lowliest.unwrap_or(0)).task.abort();
             }
             let standing = Arc::new(Mutex::new(Standing { access: Access::Stranger, challenge: None }));
-            guests.push(Guest { task: tokio::spawn(endpoint.clone().greet(stream, standing.clone())), standing });
+            guests.push(Guest {
+                task: tokio::spawn(endpoint.clone().greet(stream, standing.clone())),
+                standing,
+            });
             tokio::task::yield_now().await;
         }
     }

@@ -67,7 +67,13 @@ struct Past {
 
 impl Watch {
     pub fn new(config_file: Option<PathBuf>) -> Watch {
-        Watch { config_file, client: Mutex::default(), past: Mutex::default(), asking_why: Mutex::default(), hot: Arc::default() }
+        Watch {
+            config_file,
+            client: Mutex::default(),
+            past: Mutex::default(),
+            asking_why: Mutex::default(),
+            hot: Arc::default(),
+        }
     }
 
     pub async fn why(&self, harbor: &Harbor, key: Vec<u8>) -> Result<Why> {

@@ -1,5 +1,6 @@
 //! Between Lua's values and Redis's, by Redis's rules.
 
+use super::guard::Guard;
 use crate::error::{Error, Outcome, REPLY_TOO_LARGE};
 use crate::limits;
 use crate::resp::{Arg, Protocol, Reply};
@@ -24,12 +25,14 @@ pub fn to_args(values: MultiValue) -> Outcome<Vec<Arg>> {
 }
 
 /// What `redis.call` returns.
-pub fn to_lua(lua: &Lua, reply: Reply, protocol: Protocol) -> mlua::Result<Value> {
+pub fn to_lua(lua: &Lua, guard: &Guard, reply: Reply, protocol: Protocol) -> mlua::Result<Value> {
     let resp3 = protocol == Protocol::Resp3;
     let tagged = |tag: &str, value: Value| lua.create_table_from([(tag, value)]).map(Value::Table);
     let sequence = |items: &mut dyn Iterator<Item = Reply>| {
         let table = lua.create_table()?;
-        (1..).zip(items).try_for_each(|(index, item)| table.raw_set(index, to_lua(lua, item, protocol)?))?;
+        (1..)
+            .zip(items)
+            .try_for_each(|(index, item)| table.raw_set(index, to_lua(lua, guard, item, protocol)?))?;
         Ok(Value::Table(table))
     };
     let pairs = |items: Vec<Reply>| {
@@ -41,13 +44,13 @@ pub fn to_lua(lua: &Lua, reply: Reply, protocol: Protocol) -> mlua::Result<Value
         Reply::Error(text) => tagged("err", lua.pack(text)?),
         Reply::Integer(number) => Ok(Value::Number(number as f64)),
         Reply::Boolean(yes) => Ok(Value::Boolean(yes)),
-        Reply::Bulk(bytes) => lua.create_string(bytes).map(Value::String),
+        Reply::Bulk(bytes) => string(lua, guard, &bytes),
         Reply::Double(text) | Reply::Text(text) => lua.pack(text),
         Reply::Nil | Reply::NilArray => Ok(if resp3 { Value::Nil } else { Value::Boolean(false) }),
         Reply::Map(items) if resp3 => {
             let map = lua.create_table()?;
             for [key, value] in pairs(items) {
-                map.raw_set(to_lua(lua, key, protocol)?, to_lua(lua, value, protocol)?)?;
+                map.raw_set(to_lua(lua, guard, key, protocol)?, to_lua(lua, guard, value, protocol)?)?;
             }
             tagged("map", Value::Table(map))
         }
@@ -56,6 +59,12 @@ pub fn to_lua(lua: &Lua, reply: Reply, protocol: Protocol) -> mlua::Result<Value
             sequence(&mut items.into_iter())
         }
     }
+}
+
+/// Lua keeps all strings in one hash table, and a client can choose many that collide. So this watches the clock.
+pub fn string(lua: &Lua, guard: &Guard, bytes: &[u8]) -> mlua::Result<Value> {
+    guard.check()?;
+    lua.create_string(bytes).map(Value::String)
 }
 
 /// What a script returns. Tables may share parts, or hold themselves, so both size and depth are bounded.

@@ -5,7 +5,7 @@
 local natives, cjson = ...
 local find, caught, fail, note_line, setresp, sha1hex, draw, seed = unpack(natives)
 local error, pcall, select, tonumber, type = error, pcall, select, tonumber, type
-local rep, sub, unpack = string.rep, string.sub, unpack
+local rep, sub = string.rep, string.sub
 local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
 local real_xpcall = xpcall
 
@@ -86,7 +86,6 @@ function table.insert(list, ...)
   insert(list, ...)
 end
 function table.remove(list, at) bounded(#list) return remove(list, at) end
-function _G.unpack(list, first, last) bounded(first) bounded(last) return unpack(list, first, last) end
 local function ascending(a, b) return a < b end
 function table.sort(list, before)
   sort(list, before and function(a, b) return before(a, b) end or ascending)
@@ -125,7 +124,7 @@ getmetatable('').__metatable = false
 local functions = setmetatable({
   _VERSION = _VERSION, assert = assert, error = error, getmetatable = getmetatable, ipairs = ipairs, next = next,
   pairs = pairs, pcall = _G.pcall, rawequal = rawequal, rawget = rawget, rawset = rawset, select = select,
-  setmetatable = setmetatable, tonumber = tonumber, tostring = tostring, type = type, unpack = _G.unpack,
+  setmetatable = setmetatable, tonumber = tonumber, tostring = tostring, type = type, unpack = unpack,
   xpcall = xpcall,
 }, {
   __index = function(_, name)

@@ -6,6 +6,7 @@
 use super::caller::{Caller, Raised};
 use super::guard::{Guard, OUT_OF_MEMORY};
 use super::{cjson, convert, digest, pattern};
+use crate::allowance::Pool;
 use crate::error::Outcome;
 use crate::limits;
 use crate::resp::{Arg, Protocol};
@@ -14,6 +15,7 @@ use mlua::{Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Va
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
+use std::sync::{Arc, LazyLock};
 
 const NAME: &str = "@user_script";
 /// Few, because one instruction may copy many megabytes.
@@ -21,6 +23,11 @@ const INSTRUCTIONS_PER_CHECK: u32 = 100;
 /// A state that has grown beyond either is not kept.
 const KEPT_BYTES: usize = 1 << 20;
 const KEPT_SCRIPTS: usize = 64;
+const NO_SHARED_MEMORY: &str =
+    "OOM this node's scripts together are over their memory limit, and this one changed nothing";
+
+static WAITING_SCRIPTS: LazyLock<Arc<Pool>> =
+    LazyLock::new(|| Pool::new(limits::OWN_SCRIPT_MEMORY, limits::SHARED_SCRIPT_MEMORY));
 
 pub struct Sandbox {
     /// What the prelude returned: it calls a script with globals of its own.
@@ -112,14 +119,24 @@ impl Sandbox {
         let (lua, Run { guard, protocol, line, .. }) = (&self.lua, &*self.run);
         let table = |words: &[Arg]| {
             let table = lua.create_table_with_capacity(words.len(), 0)?;
-            words.iter().try_for_each(|word| table.raw_push(lua.create_string(word)?)).map(|()| table)
+            for word in words {
+                table.raw_push(convert::string(lua, guard, word)?)?;
+            }
+            Ok::<_, mlua::Error>(table)
+        };
+        // Any command may wait for a key, and thousands of scripts may wait at once.
+        let allowance = RefCell::new(WAITING_SCRIPTS.allowance());
+        let may_wait = |lua: &Lua| {
+            allowance.borrow_mut().resize(lua.used_memory()).map_err(|_| guard.stop(NO_SHARED_MEMORY.into()))
         };
         lua.scope(|scope| {
             let call = scope.create_function(|lua, args| {
-                convert::to_lua(lua, caller.call(guard, args)?, protocol.get())
+                may_wait(lua)?;
+                convert::to_lua(lua, guard, caller.call(guard, args)?, protocol.get())
             })?;
             let pcall = scope.create_function(|lua, args| {
-                convert::to_lua(lua, caller.pcall(guard, args)?, protocol.get())
+                may_wait(lua)?;
+                convert::to_lua(lua, guard, caller.pcall(guard, args)?, protocol.get())
             })?;
             match self.launch.call((script, table(keys)?, table(arguments)?, call, pcall))? {
                 (true, result) => Ok(Ok(result)),

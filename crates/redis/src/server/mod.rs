@@ -1,30 +1,31 @@
-//! Listening, and a thread for each connection.
+//! Listening, and serving connections on a few event loops.
 //!
-//! A thread each keeps a connection's code straight: it blocks for a commit, for its turn, or for a slow
-//! client, and blocks nobody else. A node without clients has one thread here, asleep.
+//! A node with few clients or none has one thread here, which listens and serves them all.
 
-mod allowance;
+mod connection;
 mod janitor;
+mod loops;
+mod places;
 mod socket;
 
+use crate::allowance::Pool;
 use crate::limits;
-use crate::session::{Service, Session};
-use allowance::Pool;
-use futures_lite::future::block_on;
+use crate::session::Service;
+use connection::Connection;
+use futures_lite::FutureExt;
 use harbor::tls::rustls::ServerConfig;
 use harbor::{Error, Harbor};
 use janitor::Janitor;
-use parking_lot::{Condvar, Mutex};
-use rustix::event::{PollFd, PollFlags};
-use socket::Socket;
-use std::collections::HashMap;
+use loops::Loops;
+use places::Places;
 use std::io::{self, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::net::UnixStream;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 
 /// How long a stopping server lets connections send the replies that they owe.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -32,18 +33,24 @@ const FAREWELL: Duration = Duration::from_secs(1);
 /// Dropping it stops listening, and closes every connection.
 pub struct Server {
     address: SocketAddr,
-    shared: Arc<Shared>,
-    /// Closing this wakes the listening thread.
-    listening: Option<(UnixStream, JoinHandle<()>)>,
+    /// Dropping the sender stops the thread.
+    listening: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
+/// What all connections use.
 struct Shared {
     service: Arc<Service>,
     tls: Option<Arc<ServerConfig>>,
     buffers: Arc<Pool>,
+    /// Apart, so that those who have not logged in can take nothing from those who have.
+    strangers_buffers: Arc<Pool>,
+}
+
+struct Listener {
+    shared: Arc<Shared>,
+    places: Arc<Places>,
     most_connections: usize,
-    connections: Mutex<HashMap<RawFd, Arc<TcpStream>>>,
-    connection_ended: Condvar,
+    loops: Loops,
 }
 
 /// Serves at the node's configured `resp` address, with its users and its TLS settings.
@@ -65,23 +72,19 @@ pub fn serve_on(harbor: &Harbor, listener: TcpListener) -> harbor::Result<Server
              Add a [[user]] with a password, or set `insecure = true` if the network is trusted"
         )));
     }
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
     let shared = Arc::new(Shared {
         service: Service::new(harbor),
         tls: harbor::tls::acceptor(config, harbor.id())?,
-        buffers: Pool::new(limits::SHARED_BUFFER_BYTES),
-        most_connections: files.map_or(usize::MAX, |files| files as usize / 2).min(limits::CONNECTIONS),
-        connections: Mutex::default(),
-        connection_ended: Condvar::new(),
+        buffers: Pool::new(limits::OWN_BUFFER_BYTES, limits::SHARED_BUFFER_BYTES),
+        strangers_buffers: Pool::new(limits::OWN_STRANGER_BYTES, limits::SHARED_STRANGER_BYTES),
     });
+    let most_connections = config.connection_limits().resp;
+    let server = Listener { shared, places: Arc::default(), most_connections, loops: Loops::default() };
     // The standard library's backlog of 128 would drop some of a pool's connections, for a second each.
     rustix::net::listen(&listener, 1024).map_err(|errno| cannot(errno.into()))?;
     listener.set_nonblocking(true).map_err(cannot)?;
-    let (stop, stopped) = UnixStream::pair().map_err(cannot)?;
-    let (for_thread, janitor) = (shared.clone(), Janitor::new(harbor));
-    let thread = thread::Builder::new().name("redis-listen".into());
-    let thread = thread.spawn(move || for_thread.listen(&listener, &stopped, janitor)).map_err(cannot)?;
-    Ok(Server { address, shared, listening: Some((stop, thread)) })
+    let listening = server.start(listener, Janitor::new(harbor)).map_err(cannot)?;
+    Ok(Server { address, listening: Some(listening) })
 }
 
 impl Server {
@@ -96,82 +99,71 @@ impl Drop for Server {
             drop(stop);
             let _ = thread.join();
         }
-        let mut connections = self.shared.connections.lock();
-        connections.values().for_each(|stream| drop(stream.shutdown(Shutdown::Read)));
-        self.shared.connection_ended.wait_while_for(&mut connections, |open| !open.is_empty(), FAREWELL);
-        connections.values().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));
     }
 }
 
-impl Shared {
-    fn listen(self: Arc<Self>, listener: &TcpListener, stopped: &UnixStream, mut janitor: Janitor) {
-        loop {
-            let mut waiting = [PollFd::new(listener, PollFlags::IN), PollFd::new(stopped, PollFlags::IN)];
-            let _ = socket::poll(&mut waiting, Some(janitor.tend()));
-            if !waiting[1].revents().is_empty() {
-                return;
+impl Listener {
+    fn start(
+        self,
+        socket: TcpListener,
+        janitor: Janitor,
+    ) -> io::Result<(oneshot::Sender<()>, JoinHandle<()>)> {
+        let ((stop, stopped), (started, start)) = (oneshot::channel(), sync_channel(1));
+        // The runtime lives on its thread alone: the caller may be inside one of its own.
+        let thread = thread::Builder::new().name("redis".into()).spawn(move || {
+            let served = loops::runtime().and_then(|runtime| {
+                runtime.block_on(async {
+                    let socket = tokio::net::TcpListener::from_std(socket)?;
+                    let _ = started.send(Ok(()));
+                    self.run(socket, janitor, stopped).await;
+                    Ok(())
+                })
+            });
+            let _ = started.try_send(served);
+        })?;
+        start.recv().map_err(io::Error::other)?.map(|()| (stop, thread))
+    }
+
+    async fn run(
+        mut self,
+        socket: tokio::net::TcpListener,
+        mut janitor: Janitor,
+        stopped: oneshot::Receiver<()>,
+    ) {
+        let tending = async {
+            loop {
+                sleep(janitor.tend()).await;
             }
-            match listener.accept() {
-                Ok((stream, _)) => self.admit(Arc::new(stream)),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+        };
+        async { _ = stopped.await }.or(tending).or(self.listen(socket)).await;
+        self.places.stop_reading();
+        let _ = timeout(FAREWELL, self.places.fewer_than(1)).await;
+    }
+
+    async fn listen(&mut self, socket: tokio::net::TcpListener) {
+        loop {
+            match socket.accept().await.and_then(|(stream, _)| stream.into_std()) {
+                Ok(stream) => self.admit(stream).await,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a Redis client");
-                    thread::sleep(Duration::from_millis(100));
+                    sleep(Duration::from_millis(100)).await;
                 }
             }
+            // A newcomer's login is read before a flood behind it can push it out.
+            tokio::task::yield_now().await;
         }
     }
 
-    fn admit(self: &Arc<Self>, stream: Arc<TcpStream>) {
-        let mut connections = self.connections.lock();
-        if connections.len() >= self.most_connections {
-            let _ = (&*stream).write_all(b"-ERR max number of clients reached\r\n");
-            return;
-        }
-        connections.insert(stream.as_raw_fd(), stream.clone());
-        drop(connections);
-        let place = Place(self.clone(), stream);
-        let spawned = thread::Builder::new().name("redis-client".into()).spawn(move || {
-            if let Err(error) = place.converse() {
-                tracing::debug!(%error, "a Redis connection ended");
+    async fn admit(&mut self, mut stream: TcpStream) {
+        if self.places.taken() >= self.most_connections {
+            if !self.places.evict_a_stranger() {
+                let _ = stream.write_all(b"-ERR max number of clients reached\r\n");
+                return;
             }
-        });
-        if let Err(error) = spawned {
-            tracing::warn!(%error, "cannot start a thread for a Redis client");
+            self.places.fewer_than(self.most_connections).await;
         }
-    }
-}
-
-/// A connection's place among those that are allowed. It is given up however the thread ends.
-struct Place(Arc<Shared>, Arc<TcpStream>);
-
-impl Place {
-    fn converse(&self) -> io::Result<()> {
-        let Place(shared, stream) = self;
-        let mut socket = Socket::new(stream, shared.tls.clone(), shared.buffers.allowance())?;
-        let (mut session, mut input) = (Session::new(&shared.service), Vec::new());
-        let mut held = shared.buffers.allowance();
-        let mut log_in_by = None;
-        loop {
-            log_in_by =
-                (!session.is_logged_in()).then(|| log_in_by.unwrap_or(Instant::now() + limits::LOGIN_TIME));
-            socket.receive(&mut input, log_in_by)?;
-            if input.is_empty() || block_on(session.receive(&input, &mut socket))?.is_break() {
-                break;
-            }
-            if held.resize(session.buffered()).is_err() {
-                socket.write_all(b"-OOM this node's clients together have too much unfinished input\r\n")?;
-                break;
-            }
-        }
-        drop(session);
-        socket.close()
-    }
-}
-
-impl Drop for Place {
-    fn drop(&mut self) {
-        self.0.connections.lock().remove(&self.1.as_raw_fd());
-        self.0.connection_ended.notify_all();
+        let stream = Arc::new(stream);
+        let place = self.places.take(stream.clone());
+        self.loops.deal(Connection { shared: self.shared.clone(), stream, place }, self.places.taken());
     }
 }

@@ -4,26 +4,32 @@
 //! stopped reading, both sides would wait for ever. So replies are buffered, up to a limit, and sent
 //! while we wait for more input.
 
-use super::allowance::Allowance;
+use crate::allowance::Allowance;
+use crate::host::Output;
 use crate::limits;
 use harbor::tls::rustls::{ServerConfig, ServerConnection};
-use rustix::event::{PollFd, PollFlags};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
+use std::mem::MaybeUninit;
 use std::net::TcpStream;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
-const CHUNK: usize = 16 << 10;
-/// What `receive` returns at most, give or take a chunk.
-const GULP: usize = 1 << 20;
+/// One read, at most.
+pub const CHUNK: usize = 16 << 10;
 
 /// Writing to it buffers a reply.
 pub struct Socket<'a> {
     stream: &'a TcpStream,
+    /// Tells of each change once. So we read and write until the socket says no more, and only then wait.
+    events: AsyncFd<BorrowedFd<'a>>,
+    may_have_input: bool,
     tls: Option<Box<ServerConnection>>,
     unsent: VecDeque<u8>,
     allowance: Allowance,
+    traffic: usize,
 }
 
 impl<'a> Socket<'a> {
@@ -32,45 +38,81 @@ impl<'a> Socket<'a> {
         tls: Option<Arc<ServerConfig>>,
         allowance: Allowance,
     ) -> io::Result<Socket<'a>> {
-        stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         // A client whose machine died must not keep its place for ever.
         rustix::net::sockopt::set_socket_keepalive(stream, true)?;
-        let tls = tls.map(ServerConnection::new).transpose().map_err(io::Error::other)?;
-        Ok(Socket { stream, tls: tls.map(Box::new), unsent: VecDeque::new(), allowance })
+        let tls = tls.map(ServerConnection::new).transpose().map_err(io::Error::other)?.map(Box::new);
+        // SAFETY: a borrowed descriptor stays open for as long as the borrow.
+        let events = unsafe { AsyncFd::register(stream.as_fd()) }?;
+        Ok(Socket {
+            stream,
+            events,
+            may_have_input: false,
+            tls,
+            unsent: VecDeque::new(),
+            allowance,
+            traffic: 0,
+        })
     }
 
-    /// Waits for input, sending replies meanwhile. It leaves `input` empty only if the client has finished.
-    pub fn receive(&mut self, input: &mut Vec<u8>, deadline: Option<Instant>) -> io::Result<()> {
-        input.clear();
-        input.shrink_to(CHUNK);
-        while input.is_empty() {
+    pub fn is_handshaking(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.is_handshaking())
+    }
+
+    /// The bytes that have come off the wire, and those of all replies.
+    pub fn traffic(&self) -> usize {
+        self.traffic
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.may_have_input
+    }
+
+    /// Waits for input, sending replies meanwhile, and then does as [`Socket::read_some`].
+    pub async fn receive(&mut self, input: &mut Vec<u8>) -> io::Result<bool> {
+        // A client that never stops sending must not keep the thread.
+        tokio::task::coop::consume_budget().await;
+        loop {
             self.send_some()?;
-            self.wait(if self.owes() { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN }, deadline)?;
-            while input.len() < GULP {
-                match self.read_some(input) {
-                    Ok(0) => return Ok(()),
-                    Ok(CHUNK) => {}
-                    Ok(_) if self.tls.is_some() => {}
-                    Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
-                    _ => break,
-                }
+            if self.may_have_input {
+                return self.read_some(input);
             }
+            self.wait(if self.owes() { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE })
+                .await?;
         }
-        Ok(())
     }
 
-    pub fn close(mut self) -> io::Result<()> {
-        self.flush()?;
+    /// Appends what one read yields, which may be nothing. False if the client has finished.
+    pub fn read_some(&mut self, input: &mut Vec<u8>) -> io::Result<bool> {
+        let before = input.len();
+        match self.read_once(input) {
+            Ok(count) => {
+                self.traffic += count;
+                // A short read has emptied the socket, but TLS does not say how much it asked for.
+                self.may_have_input = self.tls.is_some() || count == 0 || count >= CHUNK;
+                Ok(count > 0 || input.len() > before)
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.may_have_input = false;
+                Ok(true)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    pub async fn close(mut self) -> io::Result<()> {
+        self.send_until(|socket| !socket.owes()).await?;
         self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
-        self.flush()
+        self.send_until(|socket| !socket.owes()).await
     }
 
-    /// Appends what has arrived, and returns how many bytes came off the wire.
-    fn read_some(&mut self, input: &mut Vec<u8>) -> io::Result<usize> {
+    /// Returns how many bytes came off the wire.
+    fn read_once(&mut self, input: &mut Vec<u8>) -> io::Result<usize> {
         let Some(tls) = &mut self.tls else {
-            input.reserve(CHUNK);
-            return Ok(rustix::io::read(self.stream, rustix::buffer::spare_capacity(input))?.min(CHUNK));
+            let mut chunk = [MaybeUninit::uninit(); CHUNK];
+            let (bytes, _) = rustix::io::read(self.stream, &mut chunk)?;
+            input.extend_from_slice(bytes);
+            return Ok(bytes.len());
         };
         let count = tls.read_tls(&mut self.stream)?;
         let state = tls.process_new_packets().map_err(|error| {
@@ -107,45 +149,53 @@ impl<'a> Socket<'a> {
         self.allowance.resize(self.unsent.len())
     }
 
-    fn send_until(&mut self, done: impl Fn(&Self) -> bool) -> io::Result<()> {
-        let deadline = Instant::now() + limits::UNSENT_TIME;
+    async fn send_until(&mut self, done: impl Fn(&Self) -> bool) -> io::Result<()> {
+        let deadline = tokio::time::Instant::now() + limits::UNSENT_TIME;
         loop {
             self.send_some()?;
             if done(self) {
                 return Ok(());
             }
-            self.wait(PollFlags::OUT, Some(deadline))?;
+            tokio::time::timeout_at(deadline, self.wait(Interest::WRITABLE)).await??;
         }
     }
 
-    fn wait(&self, until: PollFlags, deadline: Option<Instant>) -> io::Result<()> {
-        let left = deadline
-            .map(|deadline| deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut));
-        poll(&mut [PollFd::new(self.stream, until)], left.transpose()?)
+    /// Waits for a change, and returns whether the client has closed its end.
+    async fn wait(&mut self, interest: Interest) -> io::Result<bool> {
+        let mut change = self.events.ready(interest).await?;
+        let ready = change.ready();
+        change.clear_ready();
+        self.may_have_input |= ready.is_readable();
+        Ok(ready.is_read_closed())
     }
 }
 
-impl crate::host::Output for Socket<'_> {}
+impl Output for Socket<'_> {
+    async fn has_room(&mut self) -> io::Result<()> {
+        tokio::task::coop::consume_budget().await;
+        if self.unsent.len() < limits::UNSENT_BYTES {
+            return Ok(());
+        }
+        self.send_until(|socket| socket.unsent.len() < limits::UNSENT_BYTES).await
+    }
+
+    async fn has_hung_up(&mut self) {
+        while let Ok(false) = self.wait(Interest::READABLE).await {}
+    }
+}
 
 impl Write for Socket<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let before = self.unsent.len();
         self.unsent.extend(bytes);
+        self.traffic += bytes.len();
         if self.unsent.len() / (4 * CHUNK) > before / (4 * CHUNK) {
-            self.send_until(|socket| socket.unsent.len() < limits::UNSENT_BYTES)?;
+            self.send_some()?;
         }
         Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.send_until(|socket| !socket.owes())
-    }
-}
-
-/// May return early.
-pub fn poll(waiting: &mut [PollFd], at_most: Option<Duration>) -> io::Result<()> {
-    match rustix::event::poll(waiting, at_most.and_then(|span| span.try_into().ok()).as_ref()) {
-        Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
-        Err(errno) => Err(errno.into()),
+        self.send_some()
     }
 }

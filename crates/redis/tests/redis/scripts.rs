@@ -104,6 +104,89 @@ fn nor_overflows_a_stack() {
     expect_failures(&scripts, "");
 }
 
+/// Lua allows 200 nested calls from C. Each of these spends them in its own way, and then does something deep.
+#[test]
+fn the_deepest_recursion_fits_a_body_s_stack() {
+    let descents = [
+        "table.sort({2, 1}, down)",
+        "tostring(setmetatable({}, {__tostring = down}))",
+        "local _ = setmetatable({}, {__index = down}).field",
+        "pcall(down)",
+    ];
+    let bottom = "pcall(cjson.encode, loop) pcall(cjson.decode, ('['):rep(200)) \
+                  pcall(string.find, ('a'):rep(200), ('a?'):rep(200)) pcall(redis.call, 'lcs', 'x', 'y')";
+    let cluster = Cluster::start(1);
+    for descent in descents {
+        let script = format!(
+            "local loop = {{}} loop[1] = loop \
+             local function down() {bottom} {descent} end pcall(down) return loop"
+        );
+        let reply = cluster.client(0).call(&["EVAL", &script, "0"]);
+        assert!(reply.starts_with("-ERR") && reply.contains("limit"), "{descent} gave {reply}");
+    }
+    for (open, close) in [("(", ")"), ("{", "}"), ("function() return ", " end"), ("1 .. ", "")] {
+        let script = format!("return {}1{}", open.repeat(1000), close.repeat(1000));
+        assert!(cluster.client(0).call(&["EVAL", &script, "0"]).contains("too many syntax levels"));
+    }
+}
+
+/// Makes `t` a table of some thousand entries whose length, to Lua, is just under 2^31.
+fn table_with_a_huge_border() -> String {
+    let mut keys = Vec::from_iter((0..22).map(|doublings| 1023u32 << doublings));
+    let (high, mut low) = (keys.pop().unwrap(), keys[20]);
+    while high - low > 1 {
+        low = low.midpoint(high);
+        keys.push(low);
+    }
+    let fields = String::from_iter(keys.iter().map(|key| format!("[{key}] = 1, ")));
+    format!(
+        "local a = {{}} for i = 1, 1022 do a[i] = 1 end local t = {{{fields} unpack(a)}} assert(#t > 2e9)"
+    )
+}
+
+/// `journal/lua-advisories.md` says which advisory each of these stands for.
+#[test]
+fn the_published_attacks_on_lua_fail() {
+    let huge = table_with_a_huge_border();
+    let attacks = [
+        (format!("{huge} unpack(t, -4194303)"), "too many results"),
+        ("unpack({1, 2, 3}, -2^31, 2^31 - 1)".into(), "too many results"),
+        ("unpack({1, 2, 3}, 0, 2^31 - 1)".into(), "too many results"),
+        (format!("{huge} table.insert(t, 1, 1)"), "out of bounds"),
+        (format!("{huge} table.remove(t, 1)"), "out of bounds"),
+        (format!("{huge} table.concat(t)"), "invalid value"),
+        (format!("{huge} table.sort(t, function() return false end)"), "time limit"),
+        (format!("local function f({}...) f() end f()", "p, ".repeat(190)), "limit"),
+        (format!("local text = [{}[", "=".repeat(100_000)), "unfinished long string"),
+        ("getmetatable('').__index = {}".into(), "attempt to index"),
+        ("setmetatable(cjson.null, {})".into(), "table expected"),
+        ("cjson.decode(('{\"a\":'):rep(1e5))".into(), "recursion limit"),
+        (
+            "local t = {} for i = 1, 7997 do t[i] = 'a' .. i end redis.call('del', 0, unpack(t))".into(),
+            "stack",
+        ),
+    ];
+    for (script, error) in attacks {
+        expect_failures(&[&script], error);
+    }
+    let absent = ["struct", "cmsgpack", "bit", "collectgarbage", "gcinfo", "setfenv", "module"];
+    expect_failures(&absent.map(|name| format!("return {name}")).each_ref().map(|s| &s[..]), "nonexistent");
+}
+
+#[test]
+fn arguments_that_collide_in_lua_s_string_table_count_toward_the_time_limit() {
+    // Of a string of 64 bytes, Lua hashes every third.
+    let colliding = |number: u32| {
+        let digits = format!("{number:06}");
+        format!("{:->64}", String::from_iter(digits.chars().flat_map(|digit| ['-', digit, '-'])) + "-")
+    };
+    let arguments = Vec::from_iter((0..250_000).map(colliding));
+    let mut request = vec!["EVAL", "return 1", "0"];
+    request.extend(arguments.iter().map(String::as_str));
+    let reply = Cluster::start(1).client(0).call(&request);
+    assert!(reply.contains("time limit of 1 s"), "{reply}");
+}
+
 #[test]
 fn a_node_serves_others_while_a_script_spins() {
     let cluster = Cluster::start(3);

@@ -1,0 +1,108 @@
+//! One connection from start to end: it reads, lets its session answer, and only then reads again.
+//!
+//! So a socket is not read while its commands wait, and a busy node holds its clients back through TCP.
+
+use super::Shared;
+use super::places::Place;
+use super::socket::{CHUNK, Socket};
+use crate::limits;
+use crate::session::Session;
+use std::io::{self, Write};
+use std::net::TcpStream;
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+use tokio::time::timeout;
+
+/// How much of a pipeline is read at once, at most.
+const GULP: usize = 1 << 20;
+
+pub struct Connection {
+    pub shared: Arc<Shared>,
+    pub stream: Arc<TcpStream>,
+    pub place: Place,
+}
+
+struct Conversation<'a> {
+    shared: &'a Shared,
+    socket: Socket<'a>,
+    session: Session,
+    /// Read, and not yet given to the session.
+    input: Vec<u8>,
+}
+
+impl Connection {
+    pub async fn serve(self) {
+        if let Err(error) = self.converse().await {
+            tracing::debug!(%error, "a Redis connection ended");
+        }
+    }
+
+    async fn converse(&self) -> io::Result<()> {
+        let shared = &*self.shared;
+        let socket = Socket::new(&self.stream, shared.tls.clone(), shared.buffers.allowance())?;
+        let session = Session::new(&shared.service);
+        let mut conversation = Conversation { shared, socket, session, input: Vec::new() };
+        let mut flow = timeout(limits::LOGIN_TIME, conversation.log_in()).await??;
+        if flow.is_continue() && !self.place.keep() {
+            return Ok(());
+        }
+        while flow.is_continue() && conversation.serve().await?.is_continue() {
+            flow = timeout(limits::LOGIN_TIME, conversation.log_in()).await??;
+        }
+        drop(conversation.session);
+        conversation.socket.close().await
+    }
+}
+
+impl Conversation<'_> {
+    /// Until the client has logged in. All that passes meanwhile, either way, is charged as if it were still
+    /// held: it may be, by TLS, by the parser or by the kernel.
+    async fn log_in(&mut self) -> io::Result<ControlFlow<()>> {
+        let Conversation { shared, socket, session, input } = self;
+        let (mut charged, traffic_before) = (shared.strangers_buffers.allowance(), socket.traffic());
+        while socket.is_handshaking() || !session.is_logged_in() {
+            if input.is_empty() && !socket.receive(input).await? {
+                return Ok(Break(()));
+            }
+            if !session.is_logged_in() {
+                // A line at a time: errors are far longer than what earns them, and what follows a login is no stranger's.
+                let line = memchr::memchr(b'\n', input).map_or(input.len(), |end| end + 1);
+                if session.receive(&input[..line], socket).await?.is_break() {
+                    return Ok(Break(()));
+                }
+                input.drain(..line);
+            }
+            if socket.is_handshaking() || !session.is_logged_in() {
+                charged.resize(socket.traffic() - traffic_before)?;
+            }
+        }
+        Ok(Continue(()))
+    }
+
+    /// Until the client leaves, or logs out.
+    async fn serve(&mut self) -> io::Result<ControlFlow<()>> {
+        let Conversation { shared, socket, session, input } = self;
+        let mut held = shared.buffers.allowance();
+        while session.is_logged_in() {
+            if input.is_empty() && !socket.receive(input).await? {
+                return Ok(Break(()));
+            }
+            // While its commands wait, a byte is held three times: here, by the parser, and as part of a request.
+            while input.len() < GULP
+                && socket.has_more()
+                && held.resize(session.buffered() + 3 * (input.len() + CHUNK)).is_ok()
+                && socket.read_some(input)?
+            {}
+            if session.receive(input, socket).await?.is_break() {
+                return Ok(Break(()));
+            }
+            input.clear();
+            input.shrink_to(CHUNK);
+            if held.resize(session.buffered()).is_err() {
+                socket.write_all(b"-OOM this node's clients together have too much unfinished input\r\n")?;
+                return Ok(Break(()));
+            }
+        }
+        Ok(Continue(()))
+    }
+}

@@ -1,0 +1,79 @@
+//! The connections that are open, and who must go when there is no room for another.
+
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use tokio::sync::Notify;
+
+#[derive(Default)]
+pub struct Places {
+    table: Mutex<Table>,
+    /// Only the listener waits for this.
+    freed: Notify,
+}
+
+/// Connections are numbered in the order of their coming.
+#[derive(Default)]
+struct Table {
+    last_number: u64,
+    open: BTreeMap<u64, Arc<TcpStream>>,
+    /// Those that have never logged in.
+    strangers: BTreeSet<u64>,
+}
+
+/// One connection's. It is given up however the connection ends.
+pub struct Place {
+    places: Arc<Places>,
+    number: u64,
+}
+
+impl Places {
+    pub fn taken(&self) -> usize {
+        self.table.lock().open.len()
+    }
+
+    /// The newcomer counts as a stranger.
+    pub fn take(self: &Arc<Self>, stream: Arc<TcpStream>) -> Place {
+        let mut table = self.table.lock();
+        table.last_number += 1;
+        let number = table.last_number;
+        table.open.insert(number, stream);
+        table.strangers.insert(number);
+        Place { places: self.clone(), number }
+    }
+
+    /// Hangs up on the oldest stranger, if there is one. Its place comes free a moment later.
+    pub fn evict_a_stranger(&self) -> bool {
+        let mut table = self.table.lock();
+        let oldest = table.strangers.pop_first();
+        oldest.inspect(|number| drop(table.open[number].shutdown(Shutdown::Both))).is_some()
+    }
+
+    /// Lets each connection answer what it has read, and then end.
+    pub fn stop_reading(&self) {
+        self.table.lock().open.values().for_each(|stream| drop(stream.shutdown(Shutdown::Read)));
+    }
+
+    pub async fn fewer_than(&self, count: usize) {
+        while self.taken() >= count {
+            self.freed.notified().await;
+        }
+    }
+}
+
+impl Place {
+    /// The client has logged in. False if it was evicted first.
+    pub fn keep(&self) -> bool {
+        self.places.table.lock().strangers.remove(&self.number)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut table = self.places.table.lock();
+        table.open.remove(&self.number);
+        table.strangers.remove(&self.number);
+        self.places.freed.notify_one();
+    }
+}
