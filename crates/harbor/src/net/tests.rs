@@ -86,6 +86,10 @@ impl End {
         }));
     }
 
+    fn was_greeted(&self) -> bool {
+        self.net.links.values().any(|link| link.receiving.is_some())
+    }
+
     fn refusal(&self) -> &str {
         self.net.refusal.as_ref().map_or("", |(_, reason)| reason)
     }
@@ -187,7 +191,7 @@ fn a_link_whose_queue_overflows_breaks_and_is_dialled_afresh() {
     let config = cluster();
     let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
     a.send(1);
-    run_until(&mut a, &mut b, |a, b| b.heard == [Some(1)] && a.net.traffic.bytes_received > 0);
+    run_until(&mut a, &mut b, |a, b| b.heard == [Some(1)] && a.was_greeted());
     let (lost, mut encoded) = (packet(2), Vec::new());
     frame::encode(&mut encoded, &(None::<u64>, &lost), 99).unwrap();
     for _ in 0..link::MAX_QUEUE / encoded.len() {
@@ -285,7 +289,7 @@ fn isolation_is_silent_and_healing_reports_the_loss() {
     a.net.inject(Time(0), Fault::Isolate { nodes: vec![NodeId(0)] });
     a.send(1);
     b.send(2);
-    run_until(&mut a, &mut b, |a, b| a.net.traffic.bytes_received > 0 && b.net.traffic.bytes_received > 0);
+    run_until(&mut a, &mut b, |a, b| a.was_greeted() && b.was_greeted());
     assert_eq!((&a.heard, &b.heard), (&vec![], &vec![]));
     a.net.inject(a.clock.now(), Fault::Heal);
     run_until(&mut a, &mut b, |a, b| a.heard == [None] && b.heard == [None]);
