@@ -8,6 +8,9 @@
 //!  Step::Need▼ │Resume              (a body that discovers its objects waits here)
 //! ```
 //!
+//! After a `Run` or a `Resume`, the driver says when a thread takes the body up ([`Node::body_begins`](crate::Node::body_begins)).
+//! Only from then until its next step is the body charged for its time.
+//!
 //! `Abandon` may come at any point after `Run`, and is followed by another `Run` or by `Done`.
 //! A committed transaction's result is that of its last run.
 
@@ -18,6 +21,8 @@ use std::time::Duration;
 
 /// Once failures stop, no transaction is retried more often than this. `journal/discovery.md` has the argument.
 pub const MAX_RETRIES: u8 = 8;
+/// So many bodies may be running or blocked at once on one node. One that waits for objects is neither.
+pub const MAX_BUSY_BODIES: usize = 32;
 /// The most that one object may hold.
 pub const MAX_OBJECT_BYTES: usize = 1 << 20;
 /// The most objects that one transaction may use.
@@ -59,7 +64,7 @@ pub type Objects = Vec<(ObjectId, Value)>;
 #[derive(Debug)]
 pub enum Call {
     /// Start the body. It may read any of these objects; they are one consistent state.
-    Run(RunId, Objects),
+    Run(RunId, Objects, Thread),
     /// Let a body go on after its `Need`. These objects replace those that it had: they include what it
     /// asked for, and all that it has read so far, unchanged.
     Resume(RunId, Objects),
@@ -67,6 +72,14 @@ pub enum Call {
     Abandon(RunId),
     /// The end. Nothing further is said of this transaction.
     Done(TxnId, Result<(), Failure>, Trace),
+}
+
+/// A run stays on the thread that began it, where a long body can hold it up until it has to start over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Thread {
+    Shared,
+    /// This run must not have to start over, so no other may use its thread. A cluster has one such at a time.
+    Own,
 }
 
 /// What a body did with its `Run` or `Resume`. `read` lists every object that the run has looked at so far.

@@ -194,6 +194,18 @@ impl Node {
         self.member.submit(&mut self.io, declared)
     }
 
+    /// A thread has come to a `Run` or a `Resume`. Returns false if the run is not to go on: its `Abandon` follows.
+    pub fn body_begins(&mut self, now: Time, run: RunId) -> bool {
+        self.io.advance(now);
+        self.member.body_begins(&mut self.io, run)
+    }
+
+    /// A body that has waited for something of its own now waits for its thread, as after a `Resume`.
+    pub fn body_woke(&mut self, now: Time, run: RunId) {
+        self.io.advance(now);
+        self.member.body_woke(&self.io, run);
+    }
+
     /// Reports what a body did with its `Run` or `Resume`.
     pub fn body_stepped(&mut self, now: Time, run: RunId, step: Step) {
         self.io.advance(now);

@@ -16,6 +16,8 @@ pub enum Bug {
     AcknowledgeBeforeDurable,
     RerunWithoutSettling,
     SkipRecanting,
+    /// A body that waits for objects keeps its thread, and one that waits for a thread is charged for it.
+    WaitOnThreads,
     // Directory
     WriteDespiteCopies,
     MergeEarly,

@@ -128,7 +128,7 @@ impl Cluster {
                         let read = operate(&mut self.disks[usize::from(id.0)], file, op);
                         node.disk_done(self.now, op_id, file, Ok(read));
                     }
-                    Effect::Client(Call::Run(run, objects) | Call::Resume(run, objects)) => {
+                    Effect::Client(Call::Run(run, objects, _) | Call::Resume(run, objects)) => {
                         self.play(&mut node, run, objects)
                     }
                     Effect::Client(Call::Done(_, result, _)) => self.commits += u64::from(result.is_ok()),
@@ -151,6 +151,7 @@ impl Cluster {
                 Step::Finished { writes: read.iter().map(|&object| (object, value.clone())).collect(), read }
             }
         };
+        node.body_begins(self.now, run);
         node.body_stepped(self.now, run, step);
     }
 }

@@ -22,6 +22,10 @@ pub enum Error {
     /// Seen only inside a body, which should pass it on with `?`: this run's result will not be used.
     #[error("this run of the body was abandoned")]
     Abandoned,
+    #[error("a transaction's body cannot submit another transaction, or wait for a node; use its `Tx`")]
+    Nested,
+    #[error("code on a node's own thread cannot wait for a node; use `submit`, or another thread")]
+    WouldBlockNode,
     /// See [`Restore`](crate::Restore).
     #[error("the cluster holds only part of a backup; wait for the restore to end, or run it again")]
     Restoring,

@@ -2,6 +2,7 @@
 
 use crate::disk::{Directory, OWN_CONFIG};
 use crate::driver::{Input, Shared};
+use crate::transaction::nesting;
 use crate::{Command, Config, Error, Failure, Fault, NodeConfig, NodeId, Result, Transaction, Tx};
 use std::path::Path;
 use std::sync::Arc;
@@ -56,6 +57,7 @@ impl Harbor {
     /// Blocks until this node can run transactions. After `timeout` it fails with [`Error::NotServing`] if the
     /// node knows what is wrong, and otherwise with [`Failure::Unavailable`].
     pub fn wait_until_serving(&self, timeout: Duration) -> Result<()> {
+        nesting::may_block()?;
         self.await_condition(timeout, || self.status().serving);
         if let Err(why) = &self.shared().driver.lock().world {
             return Err(Error::Stopped(why.clone().err().unwrap_or("it was told to".into())));
@@ -121,6 +123,7 @@ impl Harbor {
     /// Stops gracefully: refuses new transactions, finishes the open ones, and gives this node's roles to
     /// others. Each step has a time limit, so this returns even if the rest of the cluster is gone.
     pub fn shutdown(&self) -> Result<()> {
+        nesting::may_block()?;
         let shared = self.shared();
         // Those who wait at the gate have been accepted, but are not in the inbox yet.
         self.await_condition(shared.timing.give_up_after, || shared.gate.holds_nobody());
@@ -148,6 +151,7 @@ impl Harbor {
 
     /// Blocks until the node has stopped. An error says why it stopped itself.
     pub fn wait(&self) -> Result<()> {
+        nesting::may_block()?;
         let mut driver = self.shared().driver.lock();
         loop {
             match &driver.world {

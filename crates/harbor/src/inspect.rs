@@ -104,9 +104,9 @@ impl Harbor {
             syncs: world.disk.syncs,
             bytes_written: world.disk.bytes_written,
             bytes_read: world.disk.bytes_read,
-            threads: driver.crew.threads,
+            threads: driver.crew.threads(),
             wakeups: driver.crew.wakeups,
-            handovers: driver.crew.term,
+            handovers: driver.crew.handovers,
         }
     }
 

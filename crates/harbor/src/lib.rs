@@ -65,7 +65,8 @@ pub use envelope::{Envelope, Kind};
 pub use error::{Error, Result};
 pub use handle::Harbor;
 pub use harbor_core::client::{
-    Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,
+    Failure, MAX_BUSY_BODIES, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES,
+    Mode, Trace,
 };
 pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
 pub use harbor_core::settings::Scheduler;

@@ -120,6 +120,7 @@ impl Harbor {
     }
 
     fn page(&self, scan: Scan, count: usize) -> Result<ledger::Page> {
+        crate::transaction::nesting::may_block()?;
         Gate::wait(self.shared(), Duration::MAX)?;
         loop {
             let (answer, answered) = std::sync::mpsc::sync_channel(1);

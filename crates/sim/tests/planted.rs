@@ -43,5 +43,6 @@ caught! {
     accepting_a_revoked_record: AcceptRevokedRecord,
     acknowledging_before_durable: AcknowledgeBeforeDurable,
     rerunning_without_settling: RerunWithoutSettling,
+    waiting_on_threads: WaitOnThreads,
     writing_despite_copies: WriteDespiteCopies,
 }

@@ -7,6 +7,7 @@ use super::runs::Submission;
 use crate::sys::{Bell, EACH_SIGNAL, Epoll};
 use crate::{Failure, disk, net};
 use harbor_core::Time;
+use harbor_core::client::RunId;
 use parking_lot::{Mutex, MutexGuard};
 use std::io;
 
@@ -22,7 +23,13 @@ pub(crate) struct Inbox {
 
 pub(crate) enum Input {
     Submit(Submission),
-    Timer { from: Time, until: Time, callback: Callback },
+    Timer {
+        from: Time,
+        until: Time,
+        callback: Callback,
+    },
+    /// A waker of this run has been called.
+    Wake(RunId),
     Disk(disk::Finished),
     Resolved(net::Resolved),
 }

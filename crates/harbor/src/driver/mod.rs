@@ -2,14 +2,15 @@
 //!
 //! All state is in one [`Driver`] behind one lock. One thread at a time *leads*: it waits for events, feeds
 //! them to the node and carries out the effects. [`crew`] says how threads come to lead. User code never runs
-//! under the lock, and neither do the destructors of user values: both become [`Job`]s.
+//! under the lock, and neither do the destructors of user values: both become [jobs](crew::Job).
 
-pub(crate) mod crew;
+mod crew;
 mod gauge;
 mod inbox;
 mod milestones;
 mod pacer;
 pub(crate) mod runs;
+mod threads;
 mod timers;
 
 pub(crate) use inbox::{Inbox, Input};
@@ -24,7 +25,7 @@ use crate::restore::Gate;
 use crate::sys::{Epoll, Events};
 use crate::transaction::token::Reaper;
 use crate::{Error, Result, View};
-use crew::{Crew, Job, Watchdog};
+use crew::Crew;
 use harbor_core::ledger::{Page, ScanFailure, ScanId};
 use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
 use milestones::Milestones;
@@ -38,6 +39,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
+use threads::Watchdog;
 use timers::Timers;
 
 /// What all threads of a node, and all handles to it, have in common.
@@ -183,7 +185,7 @@ impl Shared {
             inbox,
             epoll,
         });
-        crew::launch(&shared).map_err(no_loop())?;
+        threads::spawn(&shared, None).map_err(no_loop())?;
         Ok(shared)
     }
 
@@ -240,6 +242,7 @@ impl Driver {
             match (input, &mut self.world) {
                 (Input::Submit(submission), _) => self.submit(now, submission),
                 (Input::Timer { from, until, callback }, _) => self.timers.insert(from, until, callback),
+                (Input::Wake(run), _) => self.wake(now, run),
                 (Input::Disk(batch), Ok(world)) => world.disk.finish(batch),
                 (Input::Resolved(answer), Ok(world)) => world.net.resolved(now, answer),
                 (Input::Disk(_) | Input::Resolved(_), Err(_)) => {}
@@ -247,7 +250,7 @@ impl Driver {
         }
         self.inputs = inputs;
         while let Some(callback) = self.timers.pop_due(now) {
-            self.crew.push(Job::Call(callback));
+            self.crew.call(callback);
         }
         if let Ok(world) = &mut self.world {
             world.net.tick(now);
@@ -305,7 +308,7 @@ impl Driver {
     pub fn watch_views(&mut self, watcher: ViewWatcher) {
         if let Some(view) = self.node.view().cloned() {
             let (watcher, leads) = (watcher.clone(), self.node.is_leader());
-            self.crew.push(Job::Call(Box::new(move || watcher(&view, leads))));
+            self.crew.call(Box::new(move || watcher(&view, leads)));
         }
         self.view_watchers.push(watcher);
     }
@@ -320,7 +323,7 @@ impl Driver {
         }
         for watcher in &self.view_watchers {
             let (watcher, view) = (watcher.clone(), view.clone());
-            self.crew.push(Job::Call(Box::new(move || watcher(&view, leads))));
+            self.crew.call(Box::new(move || watcher(&view, leads)));
         }
     }
 
@@ -329,7 +332,7 @@ impl Driver {
         if std::mem::replace(&mut self.haste_noted, haste) != haste
             && let Some(watcher) = self.haste_watcher.clone()
         {
-            self.crew.push(Job::Call(Box::new(move || watcher(haste))));
+            self.crew.call(Box::new(move || watcher(haste)));
         }
     }
 
@@ -342,7 +345,7 @@ impl Driver {
             if net.busy {
                 return Some(chore);
             }
-            self.crew.push(Job::Call(chore));
+            self.crew.call(chore);
             None
         });
     }
@@ -385,7 +388,7 @@ impl Driver {
             match input {
                 Input::Submit(submission) => self.refuse(submission, crate::Failure::Unavailable),
                 Input::Timer { callback, .. } => self.crew.dispose(callback),
-                Input::Disk(_) | Input::Resolved(_) => {}
+                Input::Wake(_) | Input::Disk(_) | Input::Resolved(_) => {}
             }
         }
         let watchers = (std::mem::take(&mut self.view_watchers), self.haste_watcher.take());

@@ -1,21 +1,20 @@
 //! Open transactions: their bodies and callbacks, and the runs that the node has asked for.
 
-use super::crew::{self, Job};
-use super::{Driver, Shared};
+use super::Driver;
+use super::crew::{Crew, WorkerId};
+use super::inbox::Input;
 use crate::keys::Names;
-use crate::transaction::run::{self, Leash, Pause, Progress};
-use crate::transaction::stack::Stack;
+use crate::transaction::run::{Leash, Pause, Progress};
 use crate::{Error, Failure, Result, Trace, Tx};
 use harbor_core::Time;
-use harbor_core::client::{Call, Objects, RunId, Step, TxnId, Wants};
-use parking_lot::{Condvar, Mutex};
+use harbor_core::client::{Call, Objects, RunId, TxnId, Wants};
 use rustc_hash::FxHashMap;
 use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 /// What a body returned, with its type erased.
-pub(crate) type Outcome = Result<Box<dyn Any + Send>>;
+pub(crate) type Returned = Box<dyn Any + Send>;
+pub(crate) type Outcome = Result<Returned>;
 pub(crate) type Body = Arc<dyn Fn(&mut Tx) -> Outcome + Send + Sync>;
 
 pub(crate) struct Submission {
@@ -34,32 +33,27 @@ struct Open {
     submission: Submission,
     since: Time,
     /// The run that has begun and neither ended nor been abandoned.
-    running: Option<Arc<Hold>>,
+    running: Option<Running>,
     /// Of the last run that ended.
     outcome: Option<Outcome>,
 }
 
-/// A run that is yet to start.
-pub(crate) struct Run {
-    body: Body,
-    objects: Objects,
-    leash: Arc<Hold>,
-}
-
-/// A run that has returned.
-pub(crate) struct Ending {
-    run: RunId,
-    step: Step,
-    outcome: Outcome,
-}
-
-/// The driver's hold on a body, which may be on any thread.
-pub(crate) struct Hold {
-    run: RunId,
+struct Running {
+    id: RunId,
     leash: Arc<Leash>,
-    resumed: Mutex<Option<Objects>>,
-    woken: std::sync::atomic::AtomicBool,
-    tugged: Condvar,
+    /// The worker that has its stack. `None` until it starts.
+    worker: Option<WorkerId>,
+    /// What it is to go on with.
+    objects: Objects,
+    waits_for_waker: bool,
+    /// Its waker has been called since it last waited for that.
+    woken: bool,
+}
+
+/// What a worker needs to start a run, or to resume it.
+pub(super) struct Task {
+    pub start: Option<(Body, Arc<Leash>)>,
+    pub objects: Objects,
 }
 
 impl Runs {
@@ -71,8 +65,17 @@ impl Runs {
         self.open.values().flat_map(|open| open.submission.names.iter())
     }
 
-    fn running(&mut self, run: RunId) -> Option<&mut Open> {
-        self.open.get_mut(&run.txn).filter(|open| open.running.as_ref().is_some_and(|leash| leash.run == run))
+    /// Whether the run has neither ended nor been abandoned.
+    pub(super) fn is_wanted(&mut self, run: RunId) -> bool {
+        self.running(run).is_some()
+    }
+
+    fn running(&mut self, run: RunId) -> Option<&mut Running> {
+        self.open_with(run)?.running.as_mut()
+    }
+
+    fn open_with(&mut self, run: RunId) -> Option<&mut Open> {
+        self.open.get_mut(&run.txn).filter(|open| open.running.as_ref().is_some_and(|it| it.id == run))
     }
 }
 
@@ -95,20 +98,24 @@ impl Driver {
 
     pub(super) fn answer(&mut self, now: Time, call: Call) {
         match call {
-            Call::Run(run, objects) => {
-                let open = self.runs.open.get_mut(&run.txn).expect("only open transactions run");
-                let leash = Hold::new(run);
-                open.running.replace(leash.clone()).inspect(|earlier| earlier.abandon());
-                self.crew.push(Job::Body(Run { body: open.submission.body.clone(), objects, leash }));
+            Call::Run(id, objects, thread) => {
+                let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
+                let inbox = self.inbox.clone();
+                let leash = Leash::new(move || inbox.post(Input::Wake(id)));
+                let run = Running { id, leash, worker: None, objects, waits_for_waker: false, woken: false };
+                assert!(open.running.replace(run).is_none(), "a run starts before the last is abandoned");
+                self.crew.start(id, thread);
             }
             Call::Resume(run, objects) => {
-                if let Some(leash) = self.runs.running(run).and_then(|open| open.running.as_ref()) {
-                    *leash.resumed.lock() = Some(objects);
-                    leash.tugged.notify_one();
+                if let Some(running) = self.runs.running(run) {
+                    running.objects = objects;
+                    running.resume(&mut self.crew);
                 }
             }
             Call::Abandon(run) => {
-                self.runs.running(run).and_then(|open| open.running.take()).inspect(|leash| leash.abandon());
+                if let Some(running) = self.runs.open_with(run).and_then(|open| open.running.take()) {
+                    running.abandon(&mut self.crew);
+                }
             }
             Call::Done(txn, result, trace) => {
                 let open = self.runs.open.remove(&txn).expect("a transaction ends once");
@@ -118,13 +125,50 @@ impl Driver {
         }
     }
 
-    pub(super) fn body_ended(&mut self, now: Time, Ending { run, step, outcome }: Ending) {
-        let Some(open) = self.runs.running(run) else { return self.crew.dispose(outcome) };
-        open.running = None;
-        if let Some(earlier) = open.outcome.replace(outcome) {
-            self.crew.dispose(earlier);
-        }
+    /// A worker has come to a run. `None` if that is not to go on.
+    pub(super) fn take_up(&mut self, now: Time, run: RunId, worker: WorkerId) -> Option<Task> {
+        self.runs.running(run)?;
+        self.guarded(|driver| driver.node_mut().body_begins(now, run)).filter(|&goes_on| goes_on)?;
+        let Open { submission, running: Some(running), .. } = self.runs.open_with(run)? else { return None };
+        let starts = running.worker.replace(worker).is_none();
+        let start = starts.then(|| (submission.body.clone(), running.leash.clone()));
+        Some(Task { start, objects: std::mem::take(&mut running.objects) })
+    }
+
+    pub(super) fn note_progress(&mut self, now: Time, run: RunId, progress: Progress<Returned>) {
+        let Some(open) = self.runs.open_with(run) else { return self.crew.dispose(progress) };
+        let step = match progress {
+            Progress::Paused(Pause::Waker) => {
+                let running = open.running.as_mut().expect("it has this run");
+                running.waits_for_waker = true;
+                if running.woken {
+                    self.wake(now, run);
+                }
+                return;
+            }
+            Progress::Paused(Pause::Step(step, names)) => {
+                names.iter().for_each(|name| open.submission.names.push(name));
+                step
+            }
+            Progress::Finished(step, outcome) => {
+                open.running = None;
+                if let Some(earlier) = open.outcome.replace(outcome) {
+                    self.crew.dispose(earlier);
+                }
+                step
+            }
+        };
         self.guarded(|driver| driver.node_mut().body_stepped(now, run, step));
+    }
+
+    /// The run's waker has been called.
+    pub(super) fn wake(&mut self, now: Time, run: RunId) {
+        let Some(running) = self.runs.running(run) else { return };
+        running.woken = !std::mem::take(&mut running.waits_for_waker);
+        if !running.woken {
+            running.resume(&mut self.crew);
+            self.guarded(|driver| driver.node_mut().body_woke(now, run));
+        }
     }
 
     pub(super) fn fail_open_transactions(&mut self) {
@@ -137,97 +181,26 @@ impl Driver {
 
     fn conclude(&mut self, open: Open, result: Result<(), Failure>, trace: Trace) {
         let Open { submission: Submission { body, done, .. }, running, outcome, .. } = open;
-        running.inspect(|leash| leash.abandon());
+        running.inspect(|running| running.abandon(&mut self.crew));
         assert!(result.is_err() || outcome.is_some(), "a transaction committed without a run");
-        self.crew.push(Job::Call(Box::new(move || {
+        self.crew.call(Box::new(move || {
             drop(body);
             done(result.map_err(Error::from).and_then(|()| outcome.expect("checked above")), trace);
-        })));
+        }));
     }
 }
 
-impl Run {
-    pub fn is_abandoned(&self) -> bool {
-        self.leash.is_abandoned()
+impl Running {
+    fn resume(&self, crew: &mut Crew) {
+        crew.resume(self.worker.expect("only a run that has begun is resumed"), self.id);
     }
 
-    /// Calls the body, on a thread that has led since `term`.
-    pub fn execute(self, shared: &Arc<Shared>, term: u64) -> Option<Ending> {
-        if self.is_abandoned() {
-            return None;
-        }
-        let (hold, body, mut objects) = (self.leash, self.body, self.objects);
-        thread_local!(static SPARE: std::cell::Cell<Option<Stack>> = const { std::cell::Cell::new(None) });
-        let stack = SPARE.take().or_else(|| Stack::new().ok())?;
-        let mut run = run::Run::new(stack, shared.hasher, hold.leash.clone(), move |tx| body(tx));
-        loop {
-            objects = match run.resume(objects) {
-                Progress::Paused(Pause::Step(step, names)) => {
-                    hold.pause(shared, term, step, names.iter()).ok()?
-                }
-                Progress::Paused(Pause::Waker) => {
-                    crew::give_way(shared, &shared.driver.lock(), term);
-                    let mut resumed = hold.resumed.lock();
-                    hold.tugged.wait_while(&mut resumed, |_| {
-                        !hold.woken.swap(false, SeqCst) && !hold.is_abandoned()
-                    });
-                    Objects::new()
-                }
-                Progress::Finished(step, outcome) => {
-                    SPARE.set(Some(run.into_stack()));
-                    return Some(Ending { run: hold.run, step, outcome });
-                }
-            };
-        }
-    }
-}
-
-impl Hold {
-    fn new(run: RunId) -> Arc<Hold> {
-        Arc::new_cyclic(|hold: &std::sync::Weak<Hold>| {
-            let hold = hold.clone();
-            let leash = Leash::new(move || {
-                if let Some(hold) = hold.upgrade() {
-                    let _resumed = hold.resumed.lock();
-                    hold.woken.store(true, SeqCst);
-                    hold.tugged.notify_one();
-                }
-            });
-            Hold { run, leash, woken: false.into(), resumed: Mutex::new(None), tugged: Condvar::new() }
-        })
-    }
-
-    pub fn is_abandoned(&self) -> bool {
-        self.leash.is_abandoned()
-    }
-
-    fn abandon(&self) {
-        let _resumed = self.resumed.lock();
+    /// If it has begun, its worker must wind it up.
+    fn abandon(&self, crew: &mut Crew) {
         self.leash.abandon();
-        self.tugged.notify_one();
-    }
-
-    /// Reports a step in mid-run, and blocks the body until the node resumes or abandons it.
-    pub fn pause<'a>(
-        &self,
-        shared: &Shared,
-        term: u64,
-        step: Step,
-        names: impl Iterator<Item = &'a [u8]>,
-    ) -> Result<Objects> {
-        let mut driver = shared.driver.lock();
-        let planned = driver.deadline();
-        let open = driver.runs.running(self.run).ok_or(Error::Abandoned)?;
-        names.for_each(|name| open.submission.names.push(name));
-        driver.guarded(|driver| driver.node_mut().body_stepped(shared.clock.now(), self.run, step));
-        // If the objects are on this node, the answer comes at once and no other thread need stir.
-        crew::settle(shared, &mut driver, planned);
-        let mut resumed = self.resumed.lock();
-        if resumed.is_none() && !self.is_abandoned() {
-            crew::give_way(shared, &driver, term);
+        match self.worker {
+            Some(worker) => crew.resume(worker, self.id),
+            None => crew.withdraw(self.id),
         }
-        drop(driver);
-        self.tugged.wait_while(&mut resumed, |resumed| resumed.is_none() && !self.is_abandoned());
-        resumed.take().filter(|_| !self.is_abandoned()).ok_or(Error::Abandoned)
     }
 }

@@ -1,5 +1,6 @@
 //! Describing a transaction, and the three ways of waiting for it.
 
+pub(crate) mod nesting;
 mod object;
 mod pending;
 pub(crate) mod run;
@@ -80,11 +81,12 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// Blocks until the transaction is durable, or has failed.
+    /// Blocks until the transaction is durable, or has failed. A body or a callback may not call this.
     pub fn run<T: Send + 'static>(
         self,
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
+        nesting::may_block()?;
         self.run_async(body).wait()
     }
 
@@ -107,6 +109,9 @@ impl<'a> Transaction<'a> {
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
         done: impl FnOnce(Result<T>, Trace) + Send + 'static,
     ) {
+        if let Err(error) = nesting::may_submit() {
+            return done(Err(error), Trace::default());
+        }
         let submission = Submission {
             declared: self.declared,
             names: self.names,

@@ -1,6 +1,7 @@
 //! A result that is yet to come.
 
-use crate::{Result, Trace};
+use super::nesting;
+use crate::{Error, Result, Trace};
 use parking_lot::{Condvar, Mutex};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -30,6 +31,9 @@ impl<T> Pending<T> {
     }
 
     /// Blocks this thread, for callers that keep many transactions in flight and have no executor.
+    ///
+    /// # Panics
+    /// If it would block a body or a callback. An error would say that the transaction had failed.
     pub fn wait(self) -> Result<T> {
         self.wait_traced().0
     }
@@ -40,6 +44,7 @@ impl<T> Pending<T> {
         loop {
             match state.result.take() {
                 Some(result) => return result,
+                None if nesting::may_block().is_err() => panic!("{}", Error::WouldBlockNode),
                 None => self.0.1.wait(&mut state),
             }
         }

@@ -3,8 +3,8 @@
 //! A run knows nothing of who drives it: the real driver and the simulator use it alike.
 //! It is not `Send`, for its stack may refer to the thread's local variables.
 
-use super::Tx;
 use super::stack::Stack;
+use super::{Tx, nesting};
 use crate::driver::panic_message;
 use crate::keys::{Hasher, Names};
 use crate::{Error, Result};
@@ -67,7 +67,8 @@ impl<T> Run<T> {
 
     /// Lets the body go on, with the objects of the node's `Run` or `Resume`.
     pub fn resume(&mut self, objects: Objects) -> Progress<T> {
-        match self.coroutine.as_mut().expect("the run is whole").resume(objects) {
+        let coroutine = self.coroutine.as_mut().expect("the run is whole");
+        match nesting::in_body(|| coroutine.resume(objects)) {
             CoroutineResult::Yield(pause) => Progress::Paused(pause),
             CoroutineResult::Return((step, result)) => Progress::Finished(step, result),
         }

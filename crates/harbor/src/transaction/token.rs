@@ -74,6 +74,7 @@ impl<'a> Idempotent<'a> {
     where
         T: Serialize + DeserializeOwned + Send + 'static,
     {
+        super::nesting::may_block()?;
         self.run_async(body).wait()
     }
 

@@ -1,9 +1,10 @@
 //! Bodies and callbacks that block, overrun, or pull the node from under themselves.
 
 use crate::{Cluster, PATIENCE, add, eventually, one_node, read};
-use harbor::{Error, Failure, Harbor};
+use harbor::{Error, Failure, Harbor, MAX_BUSY_BODIES, MAX_RETRIES, Object, Pending, Tx};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, RwLock, mpsc};
+use std::sync::{Arc, Mutex, RwLock, mpsc};
+use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 #[test]
@@ -26,8 +27,10 @@ fn a_body_that_does_not_return_fails_alone_and_is_logged() {
 }
 
 #[test]
-fn hundreds_of_bodies_may_block_and_their_threads_go_away() {
-    let cluster = Cluster::start(1, |config, _| config.settings.turn_deadline_ms = Some(60_000.0));
+fn bodies_that_block_take_few_threads_and_those_go_away() {
+    let cluster = Cluster::start(1, |config, _| {
+        (config.settings.turn_deadline_ms, config.settings.body_limit_ms) = (Some(60_000.0), Some(60_000.0));
+    });
     let harbor = &cluster.nodes[0];
     let (gate, blocked) = (Arc::new(RwLock::new(())), Arc::new(AtomicUsize::new(0)));
     let closed = gate.write().unwrap();
@@ -39,32 +42,158 @@ fn hundreds_of_bodies_may_block_and_their_threads_go_away() {
             add(tx, &number.to_string(), 1)
         })
     };
-    let mut pending: Vec<_> = (0..300).map(block).collect();
-    eventually(|| blocked.load(SeqCst) >= 300);
+    let mut pending: Vec<_> = (0..MAX_BUSY_BODIES - 1).map(block).collect();
+    eventually(|| blocked.load(SeqCst) == MAX_BUSY_BODIES - 1);
     assert_eq!(harbor.atomically(|tx| add(tx, "other", 1)).unwrap(), 1);
 
     // Beyond the limit, bodies wait, and the loop goes on.
-    pending.extend((300..700).map(block));
-    eventually(|| blocked.load(SeqCst) >= 511);
+    pending.extend((MAX_BUSY_BODIES..700).map(block));
+    eventually(|| blocked.load(SeqCst) == MAX_BUSY_BODIES);
     let (fired, timer) = mpsc::channel();
     harbor.at(Instant::now(), Duration::ZERO, move || fired.send(()).unwrap());
     timer.recv_timeout(PATIENCE).unwrap();
-    assert_eq!(harbor.usage().threads, 512);
+    assert_eq!(harbor.usage().threads, MAX_BUSY_BODIES + 1);
 
     drop(closed);
     pending.into_iter().for_each(|pending| assert_eq!(pending.wait().unwrap(), 1));
-    eventually(|| harbor.usage().threads == 2);
+    eventually(|| harbor.usage().threads <= 2);
 }
 
 #[test]
-fn a_callback_may_block_on_another_transaction() {
+fn thousands_of_bodies_that_discover_the_same_keys_all_commit() {
+    for size in [1, 3] {
+        let cluster = Cluster::start(size, |_, _| {});
+        let transfer = |node: &Harbor| {
+            let (alice, bob) = (Object::<i64>::new("alice"), Object::<i64>::new("bob"));
+            node.transaction().run_async(move |tx| {
+                let (from, to) = (tx.get(&alice)?.unwrap_or(0), tx.get(&bob)?.unwrap_or(0));
+                tx.set(&alice, &(from - 1))?;
+                tx.set(&bob, &(to + 1))
+            })
+        };
+        let pending: Vec<_> = cluster.nodes.iter().cycle().take(3000).map(transfer).collect();
+        for (result, trace) in pending.into_iter().map(Pending::wait_traced) {
+            assert!(result.is_ok() && trace.retries <= MAX_RETRIES, "{result:?}, {trace:?}");
+        }
+        assert_eq!(read(&cluster.nodes[0], "bob"), Some(3000));
+    }
+}
+
+/// A future that is ready once it is opened.
+#[derive(Default)]
+struct Door(Mutex<(bool, Vec<Waker>)>);
+
+impl Door {
+    fn wait(&self) -> impl Future<Output = ()> {
+        std::future::poll_fn(|context| {
+            let mut state = self.0.lock().unwrap();
+            state.1.push(context.waker().clone());
+            if state.0 { Poll::Ready(()) } else { Poll::Pending }
+        })
+    }
+
+    fn waiters(&self) -> usize {
+        self.0.lock().unwrap().1.len()
+    }
+
+    fn open(&self) {
+        let (_, wakers) = std::mem::replace(&mut *self.0.lock().unwrap(), (true, Vec::new()));
+        wakers.into_iter().for_each(Waker::wake);
+    }
+}
+
+#[test]
+fn bodies_that_wait_for_a_future_hold_no_thread() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let (harbor, door) = (&cluster.nodes[0], Arc::new(Door::default()));
+    let enter = |_| {
+        let door = door.clone();
+        harbor.transaction().run_async(move |tx| tx.block_on(door.wait()).and_then(|()| add(tx, "n", 1)))
+    };
+    let pending: Vec<_> = (0..1000).map(enter).collect();
+    eventually(|| door.waiters() == 1000);
+    door.open();
+    pending.into_iter().for_each(|pending| _ = pending.wait().unwrap());
+    assert_eq!(read(harbor, "n"), Some(1000));
+}
+
+#[test]
+fn a_body_that_waits_past_the_limit_or_past_its_node_is_wound_up() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(400.0));
+    let (harbor, door, (ended, ends)) = (&cluster.nodes[0], Arc::new(Door::default()), mpsc::channel());
+    let in_body = door.clone();
+    let wait = move |tx: &mut Tx| tx.block_on(in_body.wait()).inspect_err(|_| ended.send(()).unwrap());
+    assert!(matches!(harbor.atomically(wait.clone()), Err(Error::Failed(Failure::TimeLimit))));
+    ends.recv_timeout(PATIENCE).unwrap();
+
+    let pending = harbor.transaction().run_async(wait);
+    eventually(|| door.waiters() == 2);
+    harbor.halt();
+    pending.wait().unwrap_err();
+    ends.recv_timeout(PATIENCE).unwrap();
+}
+
+#[test]
+fn a_body_whose_thread_is_taken_for_ever_starts_over_on_another() {
+    let cluster = one_node();
+    let (harbor, door, gate) = (&cluster.nodes[0], Arc::new(Door::default()), Arc::new(RwLock::new(())));
+    let (closed, threads) = (gate.write().unwrap(), Arc::new(Mutex::new(Vec::new())));
+    // The leader may change at any time, so it may take several tries to get both on one thread.
+    loop {
+        let (in_body, noted, before) = (door.clone(), threads.clone(), threads.lock().unwrap().len());
+        *door.0.lock().unwrap() = Default::default();
+        let victim = harbor.transaction().run_async(move |tx| {
+            noted.lock().unwrap().push(std::thread::current().id());
+            tx.block_on(in_body.wait())
+        });
+        eventually(|| door.waiters() == 1);
+        let (home, gate, (tell, told)) = (threads.lock().unwrap()[before], gate.clone(), mpsc::channel());
+        harbor.at(Instant::now(), Duration::ZERO, move || {
+            let shares = std::thread::current().id() == home;
+            tell.send(shares).unwrap();
+            drop(shares.then(|| gate.read()));
+        });
+        let shares = told.recv_timeout(PATIENCE).unwrap();
+        door.open();
+        victim.wait().unwrap();
+        if shares {
+            break;
+        }
+    }
+    drop(closed);
+}
+
+#[test]
+fn a_body_can_neither_submit_nor_wait_for_its_node() {
+    let cluster = one_node();
+    let harbor = cluster.nodes[0].clone();
+    let errors = cluster.nodes[0].atomically(move |tx| {
+        // Suspension must not make it forget where it is.
+        add(tx, "outer", 1)?;
+        let inner = |tx: &mut Tx| add(tx, "inner", 1);
+        Ok([
+            harbor.atomically(inner).err(),
+            harbor.transaction().run_async(inner).wait().err(),
+            harbor.transaction().token("once").run(inner).err(),
+            harbor.scan(0, 10).err(),
+            harbor.snapshot().next().and_then(Result::err),
+        ])
+    });
+    errors.unwrap().iter().for_each(|error| assert!(matches!(error, Some(Error::Nested)), "{error:?}"));
+    assert_eq!(read(&cluster.nodes[0], "inner"), None);
+}
+
+#[test]
+fn a_callback_may_submit_but_not_wait() {
     let cluster = one_node();
     let (harbor, (answer, answered)) = (cluster.nodes[0].clone(), mpsc::channel());
-    cluster.nodes[0].transaction().submit(
-        |tx| add(tx, "n", 1),
-        move |_, _| answer.send(harbor.atomically(|tx| add(tx, "n", 1)).unwrap()).unwrap(),
-    );
-    assert_eq!(answered.recv_timeout(PATIENCE), Ok(2));
+    let increment = |tx: &mut Tx| add(tx, "n", 1);
+    cluster.nodes[0].transaction().submit(increment, move |_, _| {
+        answer.send(harbor.atomically(increment)).unwrap();
+        harbor.transaction().submit(increment, move |result, _| answer.send(result).unwrap());
+    });
+    assert!(matches!(answered.recv_timeout(PATIENCE), Ok(Err(Error::WouldBlockNode))));
+    assert!(matches!(answered.recv_timeout(PATIENCE), Ok(Ok(2))));
 }
 
 #[test]

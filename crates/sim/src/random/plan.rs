@@ -77,6 +77,7 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     }
     // Guards leave little work for the pin token.
     settings.guards = !seed.is_multiple_of(5);
+    setup.threads = [1, 2, 3, 4].get((seed % 7) as usize).copied().unwrap_or(setup.threads);
     (setup, severity)
 }
 

@@ -1,6 +1,6 @@
 //! Transaction bodies, and the driver's half of [`harbor_core::client`].
 //!
-//! A real body that lacks an object blocks its thread. Here it returns [`Missing`], and is played again from
+//! A real body that lacks an object is suspended. Here it returns [`Missing`], and is played again from
 //! its start when the object comes. That is the same, since the node promises not to change what it has read.
 
 use harbor_core::client::{Failure, Mode, Objects, RunId, Step, Trace, Want, Wants};

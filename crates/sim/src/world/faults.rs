@@ -1,9 +1,11 @@
 //! All that can be done to a world's processes, disks, clocks and links.
 
 use super::network::Ends;
+use super::threads::Threads;
 use super::{Body, CutId, DiskTrouble, Files, Input, Outcome, Process, World, look};
 use harbor_core::client::Trace;
 use harbor_core::disk::File;
+use harbor_core::planted::Bug;
 use harbor_core::views::Member;
 use harbor_core::{Boot, Incarnation, Lane, Node, NodeId, Time};
 use rustc_hash::FxHashMap;
@@ -19,6 +21,8 @@ impl<B: Body> World<B> {
         self.note(id, format_args!("!! starts"));
         let (now, clock, mut settings) = (self.now, self.clock(id), self.setup.settings.clone());
         let (incarnation, seed) = (Incarnation(self.rng.u64(..)), self.rng.u64(..));
+        let threads =
+            Threads::new(self.setup.threads, self.setup.settings.planted == Some(Bug::WaitOnThreads));
         let machine = self.machine_mut(id);
         settings.id = id;
         if let Some(members) = &machine.joins {
@@ -29,6 +33,7 @@ impl<B: Body> World<B> {
         machine.process = Some(Process {
             node: Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount() }),
             started_at: now,
+            threads,
             txns: FxHashMap::default(),
             pages: FxHashMap::default(),
             backlog: None,

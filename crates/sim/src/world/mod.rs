@@ -10,6 +10,7 @@ mod faults;
 mod look;
 mod network;
 mod setup;
+mod threads;
 mod writable;
 
 pub use bodies::{Body, Ended, Missing, Outcome, Ticket, Tx};
@@ -22,7 +23,7 @@ pub(crate) use agenda::Agenda;
 use bodies::{Open, Played};
 use disk::Disk;
 use fastrand::Rng;
-use harbor_core::client::{Call, RunId, Trace, TxnId};
+use harbor_core::client::{Call, RunId, Step, Trace, TxnId};
 use harbor_core::disk::{File, OpId, OpResult};
 use harbor_core::inspect::Counters;
 use harbor_core::ledger::{Page, Scan, ScanFailure, ScanId};
@@ -34,6 +35,7 @@ use std::collections::hash_map::Entry;
 use std::fmt;
 use std::hash::Hash;
 use std::time::Duration;
+use threads::{Task, Threads};
 use writable::Writable;
 
 /// A node that asks this often in a row to be polled again at once, with no input, would spin a real core.
@@ -76,6 +78,7 @@ struct Process<B> {
     node: Node,
     started_at: Time,
     txns: FxHashMap<TxnId, Open<B>>,
+    threads: Threads,
     pages: FxHashMap<ScanId, Result<Page, ScanFailure>>,
     /// While it is paused, what it will find when it resumes.
     backlog: Option<Vec<Input<B>>>,
@@ -237,7 +240,7 @@ impl<B: Body> World<B> {
         let clock = self.clock(id);
         let machine = self.machine_mut(id);
         machine.inputs += 1;
-        let Some(Process { node, txns, idle_polls, .. }) = &mut machine.process else { return };
+        let Some(Process { node, txns, threads, idle_polls, .. }) = &mut machine.process else { return };
         *idle_polls = 0;
         match input {
             Input::Packet(from, packet) => node.receive(clock, from, packet),
@@ -246,6 +249,10 @@ impl<B: Body> World<B> {
             Input::Command(command) => node.command(clock, command),
             Input::Played(played) => {
                 let (run, step) = Open::report(txns.get_mut(&played.run.txn), played);
+                threads.release(run);
+                if matches!(step, Step::Finished { .. }) {
+                    threads.forget(run);
+                }
                 node.body_stepped(clock, run, step);
             }
             Input::Submit(open) => match node.submit(clock, open.body.declared()) {
@@ -315,6 +322,9 @@ impl<B: Body> World<B> {
             }
         }
         self.effects = effects;
+        while let Some(task) = self.process_mut(id).and_then(|process| process.threads.next_task()) {
+            self.take_up(id, task);
+        }
     }
 
     fn carry_out(&mut self, id: NodeId, effect: Effect) {
@@ -349,29 +359,38 @@ impl<B: Body> World<B> {
     }
 
     fn obey(&mut self, id: NodeId, call: Call) {
-        let (Call::Run(RunId { txn, .. }, _)
+        let (Call::Run(RunId { txn, .. }, ..)
         | Call::Resume(RunId { txn, .. }, _)
         | Call::Abandon(RunId { txn, .. })
         | Call::Done(txn, ..)) = call;
-        let now = self.now;
-        let txns = &mut self.process_mut(id).expect("the node is up").txns;
+        let Process { txns, threads, .. } = self.process_mut(id).expect("the node is up");
         let Entry::Occupied(mut open) = txns.entry(txn) else {
             panic!("node {id}: {call:?}, but it is not open")
         };
-        let played = match call {
-            Call::Run(run, objects) => open.get_mut().start(now, run, &objects),
-            Call::Resume(run, objects) => open.get_mut().resume(now, run, &objects),
-            Call::Abandon(run) => return open.get_mut().abandon(run),
+        match call {
+            Call::Run(run, objects, thread) => threads.start(run, objects, thread),
+            Call::Resume(run, objects) => threads.resume(run, objects),
+            Call::Abandon(run) => {
+                threads.forget(run);
+                open.get_mut().abandon(run);
+            }
             Call::Done(_, result, trace) => {
                 let open = open.remove();
-                return self.end(
-                    id,
-                    open,
-                    result.map_or_else(Outcome::Failed, |()| Outcome::Committed),
-                    trace,
-                );
+                self.end(id, open, result.map_or_else(Outcome::Failed, |()| Outcome::Committed), trace);
             }
-        };
+        }
+    }
+
+    /// A thread has come to a run.
+    fn take_up(&mut self, id: NodeId, Task { run, objects, starts }: Task) {
+        let (now, clock) = (self.now, self.clock(id));
+        let Process { node, txns, threads, .. } = self.process_mut(id).expect("the node is up");
+        if !node.body_begins(clock, run) {
+            threads.release(run);
+            return self.poll_soon(id);
+        }
+        let open = txns.get_mut(&run.txn).expect("a run that begins is of an open transaction");
+        let played = if starts { open.start(now, run, &objects) } else { open.resume(now, run, &objects) };
         if played.after.is_zero() {
             // The node has just polled, so this only sets its alarm.
             self.give(id, Input::Played(played));

@@ -1,6 +1,7 @@
 //! What a world is made of.
 
 use super::{DiskModel, NetworkModel};
+use harbor_core::client::MAX_BUSY_BODIES;
 use harbor_core::settings::Timing;
 use harbor_core::views::Member;
 use harbor_core::{NodeId, Settings};
@@ -15,6 +16,8 @@ pub struct Setup {
     pub disk: DiskModel,
     /// A node polls at most once in this span, so a busy one takes its inputs in batches.
     pub loop_time: Duration,
+    /// How many bodies may work at once on a node.
+    pub threads: usize,
     /// Sends every packet through its wire format, and checks after every step that no object is writable
     /// twice. Too slow for millions of objects.
     pub thorough: bool,
@@ -34,6 +37,7 @@ impl Setup {
             network: NetworkModel::default(),
             disk: DiskModel::default(),
             loop_time: Duration::from_micros(10),
+            threads: MAX_BUSY_BODIES,
             thorough: true,
             trace: std::env::var_os("HARBOR_TRACE").is_some(),
         }

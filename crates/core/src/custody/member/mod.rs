@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`txn`] | one transaction: what it wants, what it holds, and how far its body has got |
 //! | [`running`] | (no state) the loop that takes a transaction from request to record |
+//! | [`timing`] | (no state) bodies that run too long, or wait too long for a thread |
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`kept`] | the objects that it may use without asking |
 //! | [`budget`] | the bytes that it has written and that are not yet durable |
@@ -21,6 +22,7 @@ mod patience;
 mod running;
 mod session;
 mod strain;
+mod timing;
 mod txn;
 
 use super::outcome::Outcome;
@@ -182,7 +184,8 @@ impl Member {
         if self.intake.review(io.now, self.txns.len(), io.settings.timing.widest_rtt) {
             io.reached("member: overload narrows the intake");
         }
-        self.stop_overrun_bodies(io);
+        self.time_bodies(io);
+        self.stop_slow_borrowers(io);
         if self.patience.wait(elapsed, io.settings.timing.give_up_after) {
             self.session.test_cluster(io);
         }
@@ -270,12 +273,16 @@ impl Member {
 
     fn fail(&mut self, io: &mut Io, id: TxnId, failure: Failure) {
         self.let_go(io, id);
-        let txn = self.txns.get_mut(&id).expect("a transaction that fails is open");
-        txn.abandon_run(io);
-        if txn.pins && self.session.stage() == Stage::Serving {
+        self.txn(id).abandon_run(io);
+        self.unpin(io, id);
+        self.finish(io, id, Err(failure));
+    }
+
+    /// Gives back the pin token, or its place in the queue for that.
+    fn unpin(&mut self, io: &mut Io, id: TxnId) {
+        if self.txn(id).pins && self.session.stage() == Stage::Serving {
             self.session.send(io, false, ToHub::Unpin(id));
         }
-        self.finish(io, id, Err(failure));
     }
 
     fn finish(&mut self, io: &mut Io, id: TxnId, result: Result<(), Failure>) {

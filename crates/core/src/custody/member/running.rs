@@ -4,13 +4,13 @@
 //! back and asks for the larger set, so it never holds one object while it waits for another.
 //!
 //! The bound on retries: a turn is revoked twice at most, and a relay is risked only on a first try. A wait
-//! for the budget may cost one more. Every other retry is a conflict of a body that strayed, and retry
-//! [`PINNED_FROM`] runs under the pin token.
+//! for the budget may cost one more. Every other retry is of a body that strayed, or was held up on its thread,
+//! and retry [`PINNED_FROM`] runs under the pin token.
 //! `journal/discovery.md` has the whole argument.
 
 use super::Member;
 use super::session::Stage;
-use super::txn::{Hold, PINNED_FROM, Run, State, Turn, Txn, value_in};
+use super::txn::{Hold, PINNED_FROM, Run, State, Turn, Txn, UNHURRIED_FROM, value_in};
 use crate::client::{
     Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want,
 };
@@ -24,9 +24,9 @@ impl Member {
     pub fn body_stepped(&mut self, io: &mut Io, run_id: RunId, step: Step) {
         let id = run_id.txn;
         let Some(txn) = self.txns.get_mut(&id) else { return };
-        let running = |run: &&mut Run| run.id == run_id && matches!(run.state, State::Running { .. });
+        let running = |run: &&mut Run| run.id == run_id && matches!(run.state, State::Running);
         let Some(run) = txn.run.as_mut().filter(running) else { return };
-        run.charge(io.now, io.settings.timing.turn_deadline);
+        run.book_time(io);
         let needed;
         (run.read, needed, run.state) = match step {
             Step::Need { read, wants } => (read, wants, State::NeedsObjects),
@@ -55,7 +55,7 @@ impl Member {
         let Some(txn) = self.txns.get_mut(&id) else { return };
         let state = txn.run.as_ref().map(|run| &run.state);
         if matches!(txn.hold, Hold::Nothing) {
-            if self.session.stage() == Stage::Serving && !matches!(state, Some(State::Running { .. })) {
+            if self.session.stage() == Stage::Serving && !txn.run.as_ref().is_some_and(Run::is_with_driver) {
                 self.acquire(io, id);
             }
             return;
@@ -64,7 +64,7 @@ impl Member {
         match state {
             _ if txn.run.as_ref().is_some_and(|run| !run.agrees_with(objects)) => self.conflict(io, id),
             None | Some(State::NeedsObjects) => self.run_body(io, id),
-            Some(State::Running { .. }) => {}
+            Some(State::Queued | State::Overdue | State::Running) => {}
             Some(State::NeedsConfirmation) => self.confirm(io, id),
             Some(State::Finished(_)) => self.commit(io, id),
         }
@@ -72,7 +72,8 @@ impl Member {
 
     fn acquire(&mut self, io: &mut Io, id: TxnId) {
         let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
-        if !txn.pins
+        // Kept objects can be taken from a slow body, however often that has happened.
+        if txn.trace.retries < UNHURRIED_FROM
             && let Some(objects) = self.kept.borrow(id, &txn.wants)
         {
             txn.use_kept(objects);
@@ -289,20 +290,8 @@ impl Member {
         self.proceed(io, id);
     }
 
-    /// Fails bodies that have overrun the limit, and takes recalled objects from those that are slow.
-    pub(super) fn stop_overrun_bodies(&mut self, io: &mut Io) {
-        let mut overrun = Vec::new();
-        for txn in self.txns.values_mut() {
-            if let Some(run @ Run { state: State::Running { .. }, .. }) = &mut txn.run {
-                run.charge(io.now, io.settings.timing.turn_deadline);
-                if run.spent > io.settings.timing.body_limit {
-                    overrun.push(txn.id);
-                }
-            }
-        }
-        for id in overrun {
-            self.fail(io, id, Failure::TimeLimit);
-        }
+    /// Takes recalled objects from bodies that are slow.
+    pub(super) fn stop_slow_borrowers(&mut self, io: &mut Io) {
         for id in self.kept.overdue_borrowers(io) {
             io.reached("member: a slow body loses kept objects");
             self.let_go(io, id);
@@ -311,7 +300,7 @@ impl Member {
         }
     }
 
-    fn txn(&mut self, id: TxnId) -> &mut Txn {
+    pub(super) fn txn(&mut self, id: TxnId) -> &mut Txn {
         self.txns.get_mut(&id).expect("the transaction is open")
     }
 }

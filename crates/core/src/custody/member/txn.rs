@@ -4,9 +4,10 @@
 //! has read is compared with them, by value: if nothing has changed it goes on, or commits, and otherwise
 //! it starts over. That one rule serves discovery, revocation, fencing and view changes alike.
 
-use crate::client::{Call, MAX_RETRIES, Mode, Objects, RunId, Trace, TxnId, Want, Wants};
+use crate::client::{Call, MAX_RETRIES, Mode, Objects, RunId, Thread, Trace, TxnId, Want, Wants};
 use crate::custody::{Allowance, Ask, GrantId, Request};
 use crate::io::Io;
+use crate::planted::Bug;
 use crate::scheduler::rivals;
 use crate::{Effect, NodeId, ObjectId, Time, Value};
 use std::cmp::Reverse;
@@ -15,7 +16,7 @@ use std::time::Duration;
 /// After this many conflicts, the root guards what a straying body has read. Sooner, and guards get in the way.
 const GUARDED_FROM: u32 = 2;
 /// From this retry on, no turn is revoked.
-const UNHURRIED_FROM: u8 = 5;
+pub(super) const UNHURRIED_FROM: u8 = 5;
 /// This retry runs under the pin token, where it cannot fail. Two more are slack, for a view that ends
 /// long after its cause: a link to a restarted node is found broken only when it is next used.
 pub(super) const PINNED_FROM: u8 = MAX_RETRIES - 2;
@@ -76,14 +77,21 @@ pub(super) struct Run {
     /// Which of those it has looked at, as of its last step.
     pub read: Vec<ObjectId>,
     pub state: State,
+    pub has_begun: bool,
+    /// For how long it has run.
     pub spent: Duration,
+    /// For how long it has waited for a thread, since it was last handed objects.
+    pub queued: Duration,
+    /// `None` from a `Run` or `Resume` until the next patrol: the driver may not have heard of it yet.
+    timed_until: Option<Time>,
 }
 
 pub(super) enum State {
-    /// A body is charged from the first patrol that finds it running: until its node has polled, it has not begun.
-    Running {
-        charged_until: Option<Time>,
-    },
+    /// It waits for a thread.
+    Queued,
+    /// It has waited so long for its first thread that it has given up its objects.
+    Overdue,
+    Running,
     NeedsObjects,
     NeedsConfirmation,
     Finished(Vec<(ObjectId, Value)>),
@@ -187,18 +195,26 @@ impl Txn {
     /// Starts the body on the objects in hand, or lets a waiting one go on with them.
     pub fn run_body(&mut self, io: &mut Io) {
         let given = self.objects().expect("a body runs only with its objects in hand").clone();
-        let state = State::Running { charged_until: None };
         let call = match &mut self.run {
             Some(run) => {
-                (run.given, run.state) = (given.clone(), state);
+                (run.given, run.queued) = (given.clone(), Duration::ZERO);
+                (run.state, run.timed_until) = (State::Queued, None);
                 Call::Resume(run.id, given)
             }
             None => {
                 self.runs += 1;
                 let id = RunId { txn: self.id, run: self.runs };
-                self.run =
-                    Some(Run { id, given: given.clone(), read: Vec::new(), state, spent: Duration::ZERO });
-                Call::Run(id, given)
+                self.run = Some(Run {
+                    id,
+                    given: given.clone(),
+                    read: Vec::new(),
+                    state: State::Queued,
+                    has_begun: false,
+                    spent: Duration::ZERO,
+                    queued: Duration::ZERO,
+                    timed_until: None,
+                });
+                Call::Run(id, given, if self.pins { Thread::Own } else { Thread::Shared })
             }
         };
         io.effects.push(Effect::Client(call));
@@ -254,19 +270,34 @@ impl Txn {
 }
 
 impl Run {
-    /// Adds the time since the last call to `spent`. A pause of the node's own counts for `most` at most.
-    pub fn charge(&mut self, now: Time, most: Duration) {
-        if let State::Running { charged_until } = &mut self.state {
-            self.spent += charged_until.replace(now).map_or(Duration::ZERO, |last| most.min(now - last));
-        }
+    /// Between running and waiting for a thread.
+    pub fn switch(&mut self, io: &Io, state: State) {
+        self.book_time(io);
+        self.state = state;
+    }
+
+    /// Whether the next word is the driver's.
+    pub fn is_with_driver(&self) -> bool {
+        matches!(self.state, State::Queued | State::Overdue | State::Running)
+    }
+
+    /// Books the time since the last call. A pause of the node's own counts for one turn's deadline at most.
+    pub fn book_time(&mut self, io: &Io) {
+        let account = match self.state {
+            State::Queued if !io.planted(Bug::WaitOnThreads) => &mut self.queued,
+            State::Queued | State::Running => &mut self.spent,
+            _ => return,
+        };
+        let elapsed = self.timed_until.replace(io.now).map_or(Duration::ZERO, |last| io.now - last);
+        *account += elapsed.min(io.settings.timing.turn_deadline);
     }
 
     /// Whether all that it has seen, or may be seeing, is the same in `objects`.
     pub fn agrees_with(&self, objects: &Objects) -> bool {
-        match self.state {
-            State::Running { .. } => self.given == *objects,
-            _ => self.read.iter().all(|&object| value_in(&self.given, object) == value_in(objects, object)),
+        if self.is_with_driver() {
+            return self.given == *objects;
         }
+        self.read.iter().all(|&object| value_in(&self.given, object) == value_in(objects, object))
     }
 }
 

@@ -319,7 +319,8 @@ impl Turns {
             let allowed = match turn.request.allowance {
                 Allowance::Short => timing.turn_deadline,
                 Allowance::Long => timing.turn_deadline * 5,
-                Allowance::Full => timing.body_limit + timing.turn_deadline * 10,
+                // A body may wait for a thread for as long as it may run.
+                Allowance::Full => timing.body_limit * 2 + timing.turn_deadline * 10,
             };
             let deadline = io.now + allowed + Duration::from_micros(turn.slowness_us.into());
             self.deadlines.insert((*turn.deadline.insert(deadline), number));

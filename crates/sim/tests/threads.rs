@@ -1,0 +1,75 @@
+//! Bodies and the few threads that they share.
+
+use harbor_core::NodeId;
+use harbor_core::client::{Failure, MAX_RETRIES};
+use harbor_sim::{Outcome, Setup, Story, ms, txn};
+
+const STARTS_OVER: &str = "member: a body that is held up on its thread starts over";
+
+/// Also returns a member that is no hub, and another node.
+fn with_threads(threads: usize) -> (Story, NodeId, NodeId) {
+    let story = Story::with(Setup { threads, ..Setup::new(3) });
+    let (hub, member) = story.hub_and_member();
+    (story, member, hub)
+}
+
+#[test]
+fn bodies_that_wait_for_one_object_leave_the_thread_to_its_holder() {
+    let (mut story, member, _) = with_threads(1);
+    let booking = || txn().discover().read("berth").set("berth", 1).add("count", 1);
+    let bookings: Vec<_> = (0..500).map(|_| story.submit(member, booking())).collect();
+    bookings.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    story.expect("count", 500);
+}
+
+#[test]
+fn waiting_for_a_thread_is_not_charged_and_holds_nobody_up_for_long() {
+    let (mut story, member, other) = with_threads(1);
+    let stuck = story.submit(member, txn().work(ms(50_000)));
+    let queued = story.submit(member, txn().add("berth", 1).work(ms(4000)));
+    while story.outcome(queued).is_none() {
+        let ended = story.commit(other, txn().add("berth", 0));
+        assert!(ended.ended_at - ended.submitted_at < ms(10_000));
+        story.run_for(ms(100));
+    }
+    assert_eq!(story.outcome(stuck), Some(Outcome::Failed(Failure::TimeLimit)));
+    assert!(story.expect_commit(queued).trace.retries <= 2);
+    story.expect("berth", 1);
+}
+
+#[test]
+fn long_bodies_that_each_wait_their_turn_for_one_thread_all_commit() {
+    let (mut story, member, _) = with_threads(1);
+    let long = |number: u32| txn().add(&number.to_string(), 1).work(ms(4000));
+    let bodies: Vec<_> = (0..12).map(|number| story.submit(member, long(number))).collect();
+    story.run_for(ms(40_000));
+    bodies.into_iter().for_each(|ticket| assert!(story.expect_commit(ticket).trace.retries <= 2));
+}
+
+#[test]
+fn long_bodies_that_began_on_one_thread_spread_out() {
+    let (mut story, member, _) = with_threads(32);
+    let long = |number: u32| txn().discover().add(&number.to_string(), 1).work(ms(150));
+    let bodies: Vec<_> = (0..30).map(|number| story.submit(member, long(number))).collect();
+    for ticket in bodies {
+        let ended = story.expect_commit(ticket);
+        assert!(ended.ended_at - ended.submitted_at < ms(1000));
+    }
+}
+
+#[test]
+fn a_body_that_is_held_up_on_every_thread_that_it_shares_ends_on_its_own() {
+    let (mut story, member, _) = with_threads(32);
+    let chain = (0..40).fold(txn().discover(), |chain, link| chain.add(&link.to_string(), 1));
+    let victim = story.submit(member, chain);
+    while story.outcome(victim).is_none() {
+        let before = story.reached(STARTS_OVER);
+        story.run_for(ms(1));
+        story.submit(member, txn().work(ms(1_000_000)));
+        story.run_until("it starts over or ends", |story| {
+            story.reached(STARTS_OVER) > before || story.outcome(victim).is_some()
+        });
+    }
+    let retries = story.expect_commit(victim).trace.retries;
+    assert!((MAX_RETRIES - 2..=MAX_RETRIES).contains(&retries), "{retries} retries");
+}
