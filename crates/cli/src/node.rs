@@ -90,6 +90,11 @@ fn start_logging(level: LevelFilter) {
 
 /// Returns the cluster file. Other commands find the node through it, so it must show today's addresses.
 fn prepare_one_node(args: &Args) -> Result<PathBuf> {
+    // A first start that cannot listen should leave nothing behind.
+    if !args.dir.exists() {
+        listen(&args.resp.clone().or(Some(DEFAULT_RESP.into())), "resp")?;
+        listen(&args.metrics.clone().or(Some(DEFAULT_METRICS.into())), "metrics")?;
+    }
     fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
     let dir = args.dir.canonicalize()?;
     let file = dir.join(CONFIG_FILE);

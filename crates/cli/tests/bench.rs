@@ -177,6 +177,35 @@ fn every_fault_is_survived_and_its_victims_take_up_their_traffic() {
 }
 
 #[test]
+fn a_root_that_is_stopped_leaves_nothing_in_doubt_and_comes_back() {
+    let experiment = Experiment::new(8, &[(1.0, "stop", "role:root", Some(0.1))]);
+    let report = experiment.report(experiment.bench().output().unwrap());
+    assert!(count(&report["view_changes"]) >= 1 && report["faults"][0]["back_after_s"].is_number());
+    assert_eq!(report["checked"]["in_doubt"], 0);
+}
+
+#[test]
+fn a_death_that_no_fault_explains_is_reported_though_a_later_fault_restarts_the_node() {
+    let experiment = Experiment::new(6, &[(5.0, "kill", "nodes:4-5", Some(0.1))]);
+    let bench = experiment.start();
+    for node in [4, 5] {
+        let pid = fs::read_to_string(experiment.path(&format!("data/run/node-{node}.pid"))).unwrap();
+        let pid = Pid::from_raw(pid.lines().next().unwrap().parse().unwrap()).unwrap();
+        kill_process(pid, Signal::KILL).unwrap();
+    }
+    let output = bench.wait_with_output().unwrap();
+    let said = text(&output);
+    assert!(output.status.success(), "no answer was wrong\n{said}");
+    for words in ["PROBLEM: Node 4 died", "PROBLEM: Node 5 died", "of `plan` failed: their node was dead"] {
+        assert!(said.contains(words), "{said}");
+    }
+    let report: Value = serde_json::from_slice(&fs::read(experiment.path("report.json")).unwrap()).unwrap();
+    assert_eq!([&report["deaths"][0]["node"], &report["deaths"][1]["node"]], [4, 5]);
+    assert_eq!(report["counters"]["nodes_died"], 2);
+    assert!(experiment.path("data/logs/node-5.log").exists());
+}
+
+#[test]
 fn the_history_of_a_minority_that_is_wiped_for_good_is_still_checked() {
     let experiment = Experiment::new(3, &[(1.5, "wipe", "minority", None)]);
     let report = experiment.report(experiment.bench().output().unwrap());

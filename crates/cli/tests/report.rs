@@ -73,6 +73,28 @@ fn a_run_is_drawn_alone_and_beside_another() {
 }
 
 #[test]
+fn failed_transactions_are_named_with_their_reason_and_a_healthy_run_has_no_warning() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    // A body of six seconds is over the time limit.
+    let failing = WORKLOAD.replace("burst = 20,", "burst = 1, from_nodes = [0, 1], work_us = 6e6,");
+    for (workload, is_failing) in [(WORKLOAD, false), (&failing, true)] {
+        std::fs::write(dir.join("drawn.toml"), workload).unwrap();
+        let output = harbor(dir, "sim drawn.toml --html page.html");
+        assert!(output.status.success(), "no answer was wrong");
+        let text = String::from_utf8_lossy(&output.stdout).into_owned();
+        for said in [Some(text), shown(dir, "page.html")].into_iter().flatten() {
+            assert_eq!(said.contains("PROBLEM") || said.contains('✗'), is_failing, "{said}");
+            assert_eq!(
+                said.contains("of `storm` failed: the transaction's body ran past"),
+                is_failing,
+                "{said}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_file_that_is_no_report_is_refused_by_name() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("status.json"), r#"{"view": 3}"#).unwrap();

@@ -2,8 +2,10 @@
 
 import { byId, colour, element, whole } from "./common.js";
 
-// A node with several roles shows the first of these.
+// A node with several roles shows the first of these, and whether it is a hub.
 const LETTERS = { root: "R", slice: "r", site: "S", hub: "H", leader: "L", deputy: "D" };
+// In a larger cluster, the squares have no room for their numbers.
+const MOST_NUMBERED = 100;
 const TRAIL_STOPS = 9;
 // Width over height, roughly.
 const MAP_SHAPE = 1.7;
@@ -23,7 +25,8 @@ export function showNodes(nodes, rates) {
   for (const node of nodes) {
     const square = squares.get(node.id), rate = rates[node.id] ?? 0;
     for (const state of ["up", "catching-up", "down"]) square.classList.toggle(state, node.state === state);
-    square.textContent = LETTERS[Object.keys(LETTERS).find(role => node.roles.includes(role))] ?? "";
+    const roles = Object.keys(LETTERS).filter(role => node.roles.includes(role));
+    square.textContent = roles.filter((role, index) => index === 0 || role === "hub").map(role => LETTERS[role]).join("");
     square.style.setProperty("--busy", (0.2 + 0.8 * rate / busiest).toFixed(2));
     const facts = [`Node ${node.id}`, node.state, `rack ${node.rack}`, ...node.roles, `${whole(rate)} commits/s`];
     descriptions.set(square, [...facts, `holds ${whole(node.objects_held)}`, node.resp ?? "no Redis port"].join(" · "));
@@ -32,6 +35,7 @@ export function showNodes(nodes, rates) {
 
 function layOut(nodes) {
   squares = new Map(nodes.map(node => [node.id, element("div", "node")]));
+  if (nodes.length <= MOST_NUMBERED) squares.forEach((square, id) => (square.dataset.number = id));
   descriptions = new Map();
   const sites = groups(nodes, node => node.site);
   const siteShape = MAP_SHAPE / Math.min(sites.length, 3);

@@ -4,10 +4,11 @@
 //! the disk must cost, and the report's figures for processor time and memory are zero.
 
 use crate::clients::{Clients, Job, Quirks};
+use crate::stopping::Stopping;
 use crate::world::Agenda;
 use crate::{CutId, Files, NetworkModel, Setup, World, ms};
 use harbor_core::{NodeId, Time};
-use harbor_workload::report::{self, Injected, Measured, NodeUsage, Size};
+use harbor_workload::report::{self, Death, Injected, Measured, NodeUsage, Size};
 use harbor_workload::{Action, Arrivals, Micros, Observer, Report, SECOND, Step, Workload, timeline};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -50,10 +51,14 @@ pub fn simulate(workload: &Workload, setup: Setup, progress: &mut dyn FnMut(Prog
         first_disks: Vec::new(),
         injected: Vec::new(),
         cuts: BTreeMap::new(),
+        stopping: Stopping::default(),
+        deaths: Vec::new(),
     };
     experiment.load();
-    let measured = experiment.run_traffic();
+    let mut measured = experiment.run_traffic();
     experiment.take_census();
+    experiment.note_deaths(0..workload.nodes);
+    measured.deaths = std::mem::take(&mut experiment.deaths);
     let Experiment { mut world, mut clients, progress, .. } = experiment;
     clients.close(&mut world);
     drop(world);
@@ -73,6 +78,8 @@ struct Experiment<'a> {
     injected: Vec<Injected>,
     /// By the index of their fault.
     cuts: BTreeMap<usize, CutId>,
+    stopping: Stopping,
+    deaths: Vec<Death>,
 }
 
 enum Event {
@@ -104,7 +111,7 @@ impl Experiment<'_> {
             match event {
                 Event::Arrival(node) => {
                     let arrival = arrivals[node].next().expect("it was due");
-                    if self.world.is_up(id(node)) {
+                    if self.world.is_up(id(node)) && !self.stopping.has(id(node)) {
                         self.clients.submit(&mut self.world, id(node), arrival, Quirks::default());
                     }
                     if let Some(due) = arrivals[node].next_due() {
@@ -120,6 +127,7 @@ impl Experiment<'_> {
                 }
                 Event::Fault(step) => self.take(step),
                 Event::Tick => {
+                    self.stopping.tend(&mut self.world);
                     self.clients.collect(&mut self.world, |_| {});
                     let [done, total] = [self.clients.micros(at), workload.end()]
                         .map(|time| ((time - workload.begin()) * 1000 / SECOND) as u64);
@@ -159,6 +167,9 @@ impl Experiment<'_> {
         roles.sort();
         roles.dedup();
         let objects_held = held.sum::<usize>() as u64;
+        if fault.action.kills() {
+            self.note_deaths(nodes.iter().copied());
+        }
         let ids: Vec<_> = nodes.iter().map(|&node| id(node)).collect();
         self.injected.push(Injected {
             fault: step.fault,
@@ -175,6 +186,7 @@ impl Experiment<'_> {
             Action::Rewind => {
                 ids.into_iter().for_each(|id| world.rewind(id, self.first_disks[usize::from(id.0)].clone()))
             }
+            Action::Stop => ids.into_iter().for_each(|id| self.stopping.begin(world, id)),
             Action::Pause => ids.into_iter().for_each(|id| world.pause(id)),
             Action::Slow => ids.into_iter().for_each(|id| world.slow(id, fault.delay())),
             Action::Isolate => _ = self.cuts.insert(step.fault, world.isolate(&ids)),
@@ -186,12 +198,32 @@ impl Experiment<'_> {
             return;
         };
         injected.undone = Some(self.clients.micros(self.world.now()));
-        let (world, ids) = (&mut self.world, injected.nodes.iter().map(|&node| id(node)));
-        match self.workload.faults[fault].action {
-            Action::Kill | Action::Wipe | Action::Rewind => ids.for_each(|id| world.start(id)),
+        let (mut nodes, action) = (injected.nodes.clone(), self.workload.faults[fault].action);
+        // A node stays dead for as long as any fault wants it so.
+        nodes.retain(|&node| !(action.kills() && self.is_killed(node)));
+        let (world, ids) = (&mut self.world, nodes.into_iter().map(id));
+        match action {
+            Action::Kill | Action::Wipe | Action::Rewind | Action::Stop => {
+                ids.for_each(|id| self.stopping.restart(world, id))
+            }
             Action::Pause => ids.for_each(|id| world.resume(id)),
             Action::Slow => ids.for_each(|id| world.slow(id, Duration::ZERO)),
             Action::Isolate => world.mend(self.cuts[&fault]),
+        }
+    }
+
+    fn is_killed(&self, node: usize) -> bool {
+        let in_force = self.injected.iter().filter(|injected| injected.undone.is_none());
+        in_force
+            .filter(|injected| injected.nodes.contains(&node))
+            .any(|injected| self.workload.faults[injected.fault].action.kills())
+    }
+
+    /// Must come before anything that would start them again.
+    fn note_deaths(&mut self, nodes: impl Iterator<Item = usize>) {
+        for node in nodes {
+            let last_words = self.world.why_stopped(id(node)).filter(|_| !self.is_killed(node));
+            self.deaths.extend(last_words.map(|words| Death { node, last_words: words.into() }));
         }
     }
 
@@ -226,6 +258,9 @@ impl Experiment<'_> {
             .into_iter()
             .filter(|step| step.undo && step.at > self.workload.end());
         late.for_each(|step| self.undo(step.fault));
+        while self.stopping.tend(&mut self.world) {
+            self.world.run_for(ms(2));
+        }
         let sound: Vec<_> = (0..self.workload.nodes).filter(|&node| self.is_up(node)).map(id).collect();
         self.wait_until(|world| sound.iter().all(|&node| world.open_txns(node).is_empty()));
         if 2 * sound.len() <= self.world.view().map_or(self.workload.nodes, |view| view.members.len()) {
@@ -260,7 +295,7 @@ impl Observer for Experiment<'_> {
                 && injected.undone.is_none()
                 && injected.nodes.contains(&node)
         };
-        self.world.is_awake(id(node)) && !self.injected.iter().any(isolates)
+        self.world.is_awake(id(node)) && !self.stopping.has(id(node)) && !self.injected.iter().any(isolates)
     }
 
     fn roles(&self, node: usize) -> Vec<String> {

@@ -8,6 +8,7 @@
 mod clients;
 pub mod experiment;
 pub mod random;
+mod stopping;
 mod story;
 mod world;
 

@@ -56,7 +56,8 @@ fn no_fault_of_a_minority_costs_another_node_a_transaction() {
         ("role:deputy", 1),
         ("role:leader", 1),
     ];
-    for action in ["'kill'", "'wipe'", "'rewind'", "'pause'", "'isolate'", "'slow', delay_ms = 20"] {
+    for action in ["'kill'", "'wipe'", "'rewind'", "'stop'", "'pause'", "'isolate'", "'slow', delay_ms = 20"]
+    {
         for (target, count) in targets {
             let report = run(&format!("{{ at_s = 0.5, for_s = 1, do = {action}, target = '{target}' }}"));
             let plan = &report.streams["plan"];
@@ -67,10 +68,23 @@ fn no_fault_of_a_minority_costs_another_node_a_transaction() {
 }
 
 #[test]
+fn a_root_that_is_stopped_hands_over_its_role_and_comes_back() {
+    for for_s in [0.0, 1.0] {
+        let report = run(&format!("{{ at_s = 0.5, for_s = {for_s}, do = 'stop', target = 'role:root' }}"));
+        assert!(report.view_changes > 0 && report.faults[0].back_after_s.is_some(), "{report}");
+        assert_eq!((report.checked.in_doubt, &report.problems[..]), (0, &[][..]), "{report}");
+    }
+}
+
+#[test]
 fn the_census_finds_everything_after_faults_that_last() {
-    for (action, target) in
-        [("wipe", "minority"), ("isolate", "site:1"), ("pause", "role:root"), ("kill", "all")]
-    {
+    for (action, target) in [
+        ("wipe", "minority"),
+        ("isolate", "site:1"),
+        ("pause", "role:root"),
+        ("kill", "all"),
+        ("stop", "all"),
+    ] {
         run(&format!("{{ at_s = 1, do = '{action}', target = '{target}' }}"));
     }
 }

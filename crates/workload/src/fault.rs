@@ -35,6 +35,8 @@ pub enum Action {
     Wipe,
     /// Kill, and put back the disk as it was at second 0.
     Rewind,
+    /// Asked to end, a node first finishes its open transactions and hands over its roles.
+    Stop,
     Pause,
     /// The targets reach each other, and nobody else.
     Isolate,
@@ -42,22 +44,31 @@ pub enum Action {
 }
 
 impl Action {
-    const ALL: [Action; 6] =
-        [Action::Kill, Action::Wipe, Action::Rewind, Action::Pause, Action::Isolate, Action::Slow];
+    const ALL: [Action; 7] = [
+        Action::Kill,
+        Action::Wipe,
+        Action::Rewind,
+        Action::Stop,
+        Action::Pause,
+        Action::Isolate,
+        Action::Slow,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
             Action::Kill => "kill",
             Action::Wipe => "wipe",
             Action::Rewind => "rewind",
+            Action::Stop => "stop",
             Action::Pause => "pause",
             Action::Isolate => "isolate",
             Action::Slow => "slow",
         }
     }
 
+    /// Whether the process ends, be it gracefully.
     pub fn kills(self) -> bool {
-        matches!(self, Action::Kill | Action::Wipe | Action::Rewind)
+        matches!(self, Action::Kill | Action::Wipe | Action::Rewind | Action::Stop)
     }
 }
 
@@ -151,9 +162,13 @@ impl Target {
 impl FromStr for Target {
     type Err = String;
     fn from_str(text: &str) -> Result<Target, String> {
+        let one_node =
+            |node: &str| node.parse::<u16>().ok().map(usize::from).map(|node| Target::Nodes(node..node + 1));
         let parse = || match text.split_once(':') {
             None if text == "minority" => Some(Target::Minority),
             None if text == "all" => Some(Target::All),
+            None => one_node(text),
+            Some(("nodes", node)) if !node.contains('-') => one_node(node),
             Some(("nodes", range)) => {
                 let (from, to) = range.split_once('-')?;
                 Some(Target::Nodes(from.parse().ok()?..to.parse().ok()?))
@@ -168,7 +183,7 @@ impl FromStr for Target {
         };
         parse().ok_or_else(|| {
             format!(
-                "`{text}` is no target; use nodes:A-B, rack:N, site:N, random:COUNT, minority, all, \
+                "`{text}` is no target; use a node's number, nodes:A-B, rack:N, site:N, random:COUNT, minority, all, \
                  holder:OBJECT, busiest:COUNT or role:{}",
                 ROLES.join("|")
             )

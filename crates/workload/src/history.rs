@@ -18,6 +18,8 @@ pub struct Record {
     /// What the last such run read, in order.
     pub seen: SmallVec<[Seen; 8]>,
     pub outcome: Outcome,
+    /// The reason that the store gave, if it did not commit. It is reported, and never checked against.
+    pub failure: Option<Failure>,
     /// Read from the clock after the store answered. Meaningless while the outcome is open.
     pub answered: Micros,
     pub retries: u8,
@@ -68,7 +70,7 @@ impl Record {
     }
 
     pub fn answer(&mut self, now: Micros, result: Result<(), Failure>, trace: &Trace) {
-        (self.outcome, self.answered) = (result.into(), now);
+        (self.outcome, self.failure, self.answered) = (result.into(), result.err(), now);
         (self.retries, self.stages) = (trace.retries, trace.into());
     }
 

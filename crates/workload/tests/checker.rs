@@ -31,6 +31,7 @@ impl Story {
     ) -> Tag {
         let number = self.records.len() as u64;
         self.records.push(Record {
+            failure: None,
             arrival: Arrival { number, stream: 0, due: during[0] },
             seed: 1000 + number,
             writes: writes.len(),

@@ -145,6 +145,7 @@ fn targets_name_the_right_nodes() {
     let resolve = |text: &str, seed| text.parse::<Target>().unwrap().resolve(&topology, &Cluster, seed);
     for seed in 0..20 {
         assert_eq!(resolve("nodes:2-4", seed), [2, 3]);
+        assert_eq!([resolve("nodes:2", seed), resolve("2", seed)], [[2], [2]]);
         assert_eq!(resolve("site:1", seed), [5, 6, 7, 8, 9]);
         assert_eq!(resolve("rack:2", seed), [5, 6, 7]);
         assert_eq!(resolve("all", seed).len(), 10);

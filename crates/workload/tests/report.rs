@@ -1,5 +1,6 @@
 //! The report counts every transaction that was due, exactly once, and flatters nobody.
 
+use harbor_core::client::Failure;
 use harbor_workload::report::{Injected, Measured};
 use harbor_workload::{Arrivals, Generator, Micros, Outcome, Record, Report, SECOND, Verified, Workload};
 
@@ -16,7 +17,12 @@ fn report(faults: Vec<Injected>, fate: impl Fn(usize, &Record) -> Option<(Outcom
         let records = Arrivals::new(&workload, 1, node).filter_map(|arrival| {
             let record = generator.transaction(arrival).record(arrival.due + 300);
             let (outcome, latency) = fate(node, &record)?;
-            Some(Record { outcome, answered: arrival.due + latency, ..record })
+            let failure = match outcome {
+                Outcome::Refused => Some(Failure::TimeLimit),
+                Outcome::Unknown => Some(Failure::Unknown),
+                Outcome::Committed | Outcome::Open => None,
+            };
+            Some(Record { outcome, failure, answered: arrival.due + latency, ..record })
         });
         records.collect::<Vec<Record>>()
     };
@@ -41,7 +47,7 @@ fn latency_runs_from_the_due_time_and_leaves_the_warm_up_out() {
     assert_eq!([latency.p50, latency.p99, latency.max], [Some(50.0), Some(99.0), Some(100.0)]);
     assert_eq!((stream.bursts.len(), stream.bursts[3].at_s, stream.bursts[3].done_ms), (9, 3.0, Some(100.0)));
     assert_eq!(stream.histogram.iter().map(|bucket| bucket.count).sum::<u64>(), 900);
-    assert!(!report.growing_backlog);
+    assert!(!report.growing_backlog && report.problems.is_empty());
 }
 
 #[test]
@@ -56,6 +62,14 @@ fn refused_unanswered_and_unsubmitted_transactions_are_slower_than_all_others() 
     let stream = &report.streams["s"];
     assert_eq!((stream.offered, stream.committed, stream.refused, stream.unanswered), (900, 896, 1, 3));
     assert!(report.growing_backlog);
+    let failures = stream.failures.iter().map(|failed| (&failed.kind[..], failed.count));
+    assert!(failures.eq(["NoAnswer", "NotSubmitted", "TimeLimit", "Unknown"].map(|kind| (kind, 1))));
+    let text = report.to_string();
+    assert!(
+        text.contains(&format!("PROBLEM: 1 of 900 transactions of `s` failed: {}", Failure::TimeLimit)),
+        "{text}"
+    );
+    assert!(!text.contains("backlog"), "{text}");
 
     let json = serde_json::to_value(&report).unwrap();
     let stream = &json["streams"]["s"];
@@ -88,4 +102,10 @@ fn a_latency_that_keeps_rising_is_a_backlog_and_a_passing_stall_is_not() {
     assert!(backlog(|second| 100 + 30 * second));
     assert!(backlog(|_| 3000));
     assert!(!backlog(|second| if second == 7 { 900 } else { 100 }));
+    assert!(backlog(|second| 20 + 8 * second), "a slow and steady climb");
+    assert!(backlog(|second| (20 + 200 * (second - 5)).max(20)), "an overload that begins late");
+    assert!(
+        !backlog(|second| [20, 22, 19, 21, 20, 64, 110, 58, 71][second.max(0) as usize]),
+        "a busy neighbour"
+    );
 }

@@ -7,9 +7,9 @@ use super::hosts::{Hosts, Order, Usage};
 use super::phase::Phase;
 use super::{Plan, slices};
 use crate::cluster::Cluster;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use harbor::NodeId;
-use harbor_workload::report::{Measured, NodeUsage};
+use harbor_workload::report::{Death, Measured, NodeUsage};
 use harbor_workload::{Action, Micros, Report, SECOND, Workload, check};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -42,15 +42,17 @@ impl Conductor {
         self.accompany(clock, &mut faults)?;
         let usage = self.hosts.order::<Vec<Usage>>(Order::Usage)?.concat();
         let survivors = self.drain(&faults);
-        let measured = self.measure(usage, &survivors, &faults)?;
+        let mut measured = self.measure(usage, &survivors, &faults);
         self.take_census(&survivors, &mut faults)?;
+        let lately = faults.find_deaths(&mut self.hosts, 0..self.plan.workload.nodes)?;
+        measured.deaths = [faults.deaths, lately].concat();
 
         let phase = Phase::begin("Verifying the history".into(), None);
         let (histories, workload) = (self.hosts.finish()?, &self.plan.workload);
         let report =
             Report::new(workload, self.plan.seed, &histories, &check(workload, &histories), measured);
         phase.end();
-        if report.verified {
+        if report.verified && report.problems.is_empty() {
             self.hosts.all_went_well();
         }
         Ok(report)
@@ -78,7 +80,9 @@ impl Conductor {
         let all = ids(0..self.plan.workload.nodes);
         let loaded =
             slices::visit_all_objects("Loading", &self.cluster, &self.plan.workload, &all, Request::Load);
-        self.report_deaths(all)?;
+        if let Some(Death { node, last_words }) = self.hosts.find_dead(all)?.first() {
+            bail!("node {node} died while the objects were loaded. Its log ends:\n{last_words}");
+        }
         loaded.context("cannot load the objects")?;
         self.generate()
     }
@@ -141,12 +145,7 @@ impl Conductor {
         }
     }
 
-    fn measure(
-        &mut self,
-        usage: Vec<Usage>,
-        survivors: &[(NodeId, Progress)],
-        faults: &Faults,
-    ) -> Result<Measured> {
+    fn measure(&self, usage: Vec<Usage>, survivors: &[(NodeId, Progress)], faults: &Faults) -> Measured {
         let node = |usage: Usage| NodeUsage {
             roles: Vec::new(),
             cpu_s: usage.cpu.as_secs_f64(),
@@ -171,9 +170,7 @@ impl Conductor {
         // A process that has yet to enter a view says 0.
         let views = lives.flat_map(|life| [life.views.start, life.views.end]).filter(|&view| view > 0);
         measured.view_changes = views.clone().max().unwrap_or(0) - views.min().unwrap_or(0);
-        let died = self.report_deaths(self.nodes_not_under(faults, Action::kills))?;
-        measured.counters.insert("nodes_died".into(), died);
-        Ok(measured)
+        measured
     }
 
     /// If it fails, the checker finds it incomplete, but first looks for wrong answers.
@@ -196,18 +193,6 @@ impl Conductor {
             eprintln!("The census failed: {error:#}\n{diagnosis}");
         }
         Ok(())
-    }
-
-    /// Tells of those of these nodes that have ended by themselves, and returns their number.
-    fn report_deaths(&mut self, nodes: Vec<NodeId>) -> Result<u64> {
-        let dead = self.hosts.order::<Vec<(NodeId, String)>>(Order::FindDead(nodes))?.concat();
-        for (node, last_words) in dead.iter().take(3) {
-            eprintln!(
-                "Node {node} has stopped, and not by our doing ({} in all). Its log ends:\n{last_words}",
-                dead.len()
-            );
-        }
-        Ok(dead.len() as u64)
     }
 
     fn nodes_not_under(&self, faults: &Faults, kinds: impl Fn(Action) -> bool) -> Vec<NodeId> {

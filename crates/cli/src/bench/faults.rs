@@ -8,7 +8,7 @@ use anyhow::Result;
 use harbor::NodeId;
 use harbor_observe::survey::{ClusterStatus, NodeStatus};
 use harbor_observe::words;
-use harbor_workload::report::Injected;
+use harbor_workload::report::{Death, Injected};
 use harbor_workload::{Action, Micros, Observer, Step, Target, Workload, timeline};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -36,6 +36,7 @@ pub struct Faults {
     pub injected: Vec<Injected>,
     /// The last word of each process that we killed.
     pub departed: Vec<Progress>,
+    pub deaths: Vec<Death>,
 }
 
 impl Faults {
@@ -52,6 +53,7 @@ impl Faults {
             surveyed: false,
             injected: Vec::new(),
             departed: Vec::new(),
+            deaths: Vec::new(),
             seed,
             clock,
             cluster,
@@ -100,6 +102,12 @@ impl Faults {
         active.flat_map(|injected| injected.nodes.iter().copied()).collect()
     }
 
+    /// Those of these nodes that have no process, though no fault wants that.
+    pub fn find_deaths(&self, hosts: &mut Hosts, nodes: impl Iterator<Item = usize>) -> Result<Vec<Death>> {
+        let killed = self.under(Action::kills);
+        hosts.find_dead(ids(nodes.filter(|node| !killed.contains(node))))
+    }
+
     /// Faults that last for good stay through the census, unless they leave no majority to take it.
     pub fn allow_census(&mut self, hosts: &mut Hosts) -> Result<Vec<String>> {
         let lost = self.under(|action| action != Action::Slow).len();
@@ -146,6 +154,8 @@ impl Faults {
         let early = self.chosen_early.as_ref().and_then(|chosen| chosen.get(&index).cloned());
         let nodes = early.unwrap_or_else(|| self.choose(index, &scene));
         if fault.action.kills() {
+            // The fault's end would start them again, and hide that.
+            self.deaths.extend(self.find_deaths(hosts, nodes.iter().copied())?);
             let reachable = ids(nodes.iter().copied().filter(|node| !scene.down.contains(node)));
             let answers =
                 agent::ask_all(&self.cluster, &reachable, |_| Request::Progress, Duration::from_millis(200));
@@ -180,7 +190,9 @@ impl Faults {
         let mut nodes = injected.nodes.clone();
         // A node stays dead, or paused, for as long as any fault wants it so.
         let (verb, still_held) = match fault.action {
-            Action::Kill | Action::Wipe | Action::Rewind => ("restart", self.under(Action::kills)),
+            Action::Kill | Action::Wipe | Action::Rewind | Action::Stop => {
+                ("restart", self.under(Action::kills))
+            }
             Action::Pause => ("resume", self.under(|action| action == Action::Pause)),
             Action::Isolate | Action::Slow => ("heal", BTreeSet::new()),
         };

@@ -91,7 +91,7 @@ struct Up {
 struct FaultArgs {
     #[command(flatten)]
     dir: Dir,
-    /// kill, wipe, rewind (to the disk of the cluster's first second), pause, isolate or slow;
+    /// kill, wipe, rewind (to the disk of the cluster's first second), stop, pause, isolate or slow;
     /// or heal, which ends the last three
     action: String,
     /// nodes:A-B (B left out), rack:N, site:N, random:COUNT, minority, all, holder:OBJECT, busiest:COUNT
@@ -263,6 +263,9 @@ fn fault(args: FaultArgs) -> Result<()> {
         return sever(&cluster, nodes, cluster.resolve(&from, seed.wrapping_add(1))?, args.for_s);
     }
     cluster.strike(action, &nodes, args.delay_ms)?;
+    if action == Action::Stop {
+        cluster.await_stop(&nodes)?;
+    }
     println!("{}: {}", action.name(), words::nodes(nodes.clone()));
     if let Some(span) = args.for_s {
         std::thread::sleep(span);

@@ -23,6 +23,10 @@ impl Cluster {
             Action::Kill => self.kill(nodes),
             Action::Wipe => self.wipe(nodes),
             Action::Rewind => self.rewind(nodes),
+            Action::Stop => {
+                self.stop(nodes);
+                Ok(())
+            }
             Action::Pause => self.pause(nodes),
             Action::Isolate => self.inject(&Fault::Isolate { nodes: nodes.to_vec() }),
             Action::Slow => self.inject(&Fault::Slow { nodes: nodes.to_vec(), delay }),
@@ -33,6 +37,7 @@ impl Cluster {
     pub fn undo(&self, action: Action, nodes: &[NodeId], delay: Duration) -> Result<()> {
         match action {
             Action::Kill | Action::Wipe | Action::Rewind => self.start(nodes),
+            Action::Stop => self.await_stop(nodes).and_then(|()| self.start(nodes)),
             Action::Pause => {
                 self.resume(nodes);
                 Ok(())

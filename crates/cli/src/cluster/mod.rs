@@ -239,6 +239,22 @@ impl Cluster {
         Ok(())
     }
 
+    /// Asks the processes to end, and does not wait.
+    pub fn stop(&self, nodes: &[NodeId]) {
+        self.signal(nodes, Signal::TERM);
+    }
+
+    /// Returns once processes that were asked to end are gone. A paused one never hears, and is killed.
+    pub fn await_stop(&self, nodes: &[NodeId]) -> Result<()> {
+        let deadline = Instant::now() + EXIT_PATIENCE;
+        for process in
+            nodes.iter().filter_map(|&node| self.process(node)).filter(|process| !process.is_paused())
+        {
+            ensure!(process.exits_by(deadline), "process {} does not end on SIGTERM", process.pid());
+        }
+        self.kill(nodes)
+    }
+
     /// Returns once the processes stand still.
     pub fn pause(&self, nodes: &[NodeId]) -> Result<()> {
         let deadline = Instant::now() + EXIT_PATIENCE;

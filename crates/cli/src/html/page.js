@@ -54,15 +54,17 @@ function verdict(run) {
   if (!run.verified) return h("span.bad", `✗ Not verified: ${run.violation}`);
   const checked = number(run.checked.transactions);
   const text = alone ? `Verified: ${checked} transactions are strictly serializable, and every object is there.` : "verified";
-  return h("span", h("span.good", `✓ ${text}`), run.growing_backlog && h("span.bad", " Growing backlog, or failures."));
+  return h("span.good", `✓ ${text}`);
 }
+
+const findings = (run) => h("div", h("div", verdict(run)), run.problems.map((problem) => h("div.bad.problem", `✗ ${problem}`)));
 
 function heading(main) {
   const title = alone ? runs[0].label : `${runs.length} runs side by side`;
   document.title = `${title} · Harbor`;
   main.append(h("p.note", "Harbor report"), h("h1", title));
-  if (alone) return main.append(h("p.note", setting(runs[0])), h("p", verdict(runs[0])));
-  const columns = [RUN, ["workload", (run) => run.workload], ["setting", setting], ["answers", verdict]];
+  if (alone) return main.append(h("p.note", setting(runs[0])), styled(findings(runs[0]), { margin: "1em 0" }));
+  const columns = [RUN, ["workload", (run) => run.workload], ["setting", setting], ["answers", findings]];
   main.append(styled(h("div.card", table(runs, columns)), { marginTop: "12px" }));
 }
 

@@ -97,6 +97,15 @@ fn unknown(args: &[Arg]) -> Error {
     let prefix = format!("{}|", name.to_lowercase());
     if COMMANDS.iter().any(|command| command.name.starts_with(&prefix)) {
         let Some(subcommand) = args.get(1) else { return Error::arity(&name.to_lowercase()) };
+        if subcommand.eq_ignore_ascii_case(b"help") {
+            let known =
+                Vec::from_iter(COMMANDS.iter().filter_map(|command| command.name.strip_prefix(&prefix)));
+            return format!(
+                "ERR Harbor has no help texts. Its subcommands of {name} are: {}",
+                known.join(", ")
+            )
+            .into();
+        }
         return format!("ERR unknown subcommand '{}'. Try {} HELP.", quoted(subcommand), name.to_uppercase())
             .into();
     }

@@ -1,5 +1,6 @@
 //! Works the report out from the history and from what the driver measured.
 
+use super::problems::{backlog, failures, problems};
 use super::tally::{NEVER, Tally, first_commit_after, tally};
 use super::{
     Bucket, Burst, Checked, FaultReport, Injected, Latency, Measured, Millis, NodeUsage, Report, Retries,
@@ -18,7 +19,7 @@ impl Report {
         seed: u64,
         logs: &[impl Log],
         verdict: &Result<Verified, Violation>,
-        measured: Measured,
+        mut measured: Measured,
     ) -> Report {
         let tallies = tally(workload, seed, logs, &measured.faults);
         let commits_apart: u64 = tallies.iter().map(|tally| tally.committed_on_faulted_nodes).sum();
@@ -30,6 +31,7 @@ impl Report {
         let Verified { transactions, in_doubt, in_doubt_applied, moves } =
             verdict.clone().unwrap_or_default();
         let clock_error_ms = logs.iter().map(Log::clock_error).max().unwrap_or(0) as f64 / 1e3;
+        measured.counters.insert("nodes_died".into(), measured.deaths.len() as u64);
         let counter = |name| measured.counters.get(name).copied().unwrap_or(0);
         let cpu_s = measured.nodes.iter().map(|node| node.cpu_s);
         Report {
@@ -39,6 +41,8 @@ impl Report {
             cores: measured.cores,
             verified: verdict.is_ok(),
             violation: verdict.as_ref().err().map(Violation::to_string),
+            problems: problems(&measured.deaths, &streams),
+            deaths: measured.deaths,
             checked: Checked { transactions, in_doubt, in_doubt_applied, clock_error_ms },
             duration_s: workload.duration_s,
             growing_backlog: streams.values().any(|stream| stream.growing_backlog),
@@ -80,14 +84,15 @@ fn stream_report(workload: &Workload, stream: &Stream, mut tally: Tally) -> Stre
         mean_ms: spans.mean() / 1e3,
         p99_ms: spans.value_at_quantile(0.99) as f64 / 1e3,
     });
-    StreamReport {
+    let report = StreamReport {
         offered: sorted.len() as u64 + tally.on_faulted_nodes,
         committed: committed as u64,
         refused: tally.refused,
         unanswered: tally.unanswered,
         on_faulted_nodes: tally.on_faulted_nodes,
+        failures: failures(&tally.causes),
         per_s: committed as f64 / in_seconds(period.end - period.start),
-        growing_backlog: max.is_none() || p99.is_some_and(|p99| p99 >= 3e3) || is_rising(&seconds),
+        growing_backlog: false,
         latency_ms: Latency { p50, p99, p999, max },
         retries: Retries {
             per_commit: ratio(tally.retries as f64, committed as u64),
@@ -101,21 +106,8 @@ fn stream_report(workload: &Workload, stream: &Stream, mut tally: Tally) -> Stre
             .collect(),
         histogram: histogram(&sorted[..committed]),
         stages: stages.collect(),
-    }
-}
-
-/// Compares the typical second of the run's last third with that of its first. Medians ignore a passing
-/// stall, and the margins ignore noise.
-fn is_rising(seconds: &[Second]) -> bool {
-    let p99s: Vec<f64> =
-        seconds.iter().filter(|second| second.committed > 0).filter_map(|second| second.p99_ms).collect();
-    let third = p99s.len() / 3;
-    let median = |part: &[f64]| {
-        let mut part = part.to_vec();
-        part.sort_by(f64::total_cmp);
-        part[part.len() / 2]
     };
-    third > 0 && median(&p99s[p99s.len() - third..]) > 1.5 * median(&p99s[..third]) + 20.0
+    StreamReport { growing_backlog: !report.failures.is_empty() || backlog(&report).is_some(), ..report }
 }
 
 /// By nearest rank, so it is always some transaction's real latency.

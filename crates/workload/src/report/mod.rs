@@ -1,6 +1,7 @@
 //! The result of one run, as `--json` writes it. `docs/interface.md` explains each field.
 
 mod build;
+mod problems;
 mod tally;
 mod text;
 
@@ -21,6 +22,9 @@ pub struct Report {
     pub verified: bool,
     /// Why not, if it is not verified.
     pub violation: Option<String>,
+    /// All else that went wrong, a sentence each. Empty after a healthy run.
+    pub problems: Vec<String>,
+    pub deaths: Vec<Death>,
     pub checked: Checked,
     pub duration_s: f64,
     /// How this run departs from its file and from the defaults, as given on the command line.
@@ -46,6 +50,23 @@ pub struct Report {
     pub counters: BTreeMap<String, u64>,
 }
 
+/// A node whose process ended, and not by a fault of the file's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Death {
+    pub node: usize,
+    /// The end of its log.
+    pub last_words: String,
+}
+
+/// Transactions that were refused or unanswered for one reason.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failed {
+    /// One word, for scripts.
+    pub kind: String,
+    pub reason: String,
+    pub count: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Checked {
     pub transactions: u64,
@@ -64,6 +85,8 @@ pub struct StreamReport {
     pub refused: u64,
     pub unanswered: u64,
     pub on_faulted_nodes: u64,
+    /// `refused` and `unanswered` by reason, the commonest first.
+    pub failures: Vec<Failed>,
     pub per_s: f64,
     pub latency_ms: Latency,
     pub retries: Retries,
@@ -170,6 +193,7 @@ pub struct Measured {
     pub cores: usize,
     pub settings: BTreeMap<String, String>,
     pub faults: Vec<Injected>,
+    pub deaths: Vec<Death>,
     pub nodes: Vec<NodeUsage>,
     pub view_changes: u64,
     /// Sums over all nodes, named as [`counters`] names them.

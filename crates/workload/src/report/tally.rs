@@ -5,6 +5,7 @@
 
 use super::Injected;
 use crate::{Action, Arrival, Arrivals, Log, Micros, Outcome, Record, SECOND, Stages, Workload};
+use harbor_core::client::Failure;
 use hdrhistogram::Histogram;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -20,6 +21,8 @@ const GRACE: Micros = 10 * SECOND;
 pub(super) struct Tally {
     pub refused: u64,
     pub unanswered: u64,
+    /// Those two together, by cause.
+    pub causes: Vec<(Cause, u64)>,
     pub on_faulted_nodes: u64,
     /// Those of `on_faulted_nodes` that committed all the same.
     pub committed_on_faulted_nodes: u64,
@@ -32,6 +35,14 @@ pub(super) struct Tally {
     pub bursts: BTreeMap<Micros, u32>,
     /// From due to submitted, then each of [`Stages`].
     pub stages: [Histogram<u64>; Stages::NAMES.len() + 1],
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Cause {
+    Failed(Failure),
+    OtherError,
+    NoAnswer,
+    NotSubmitted,
 }
 
 /// When one node was one fault's target.
@@ -93,6 +104,7 @@ impl Tally {
         Tally {
             refused: 0,
             unanswered: 0,
+            causes: Vec::new(),
             on_faulted_nodes: 0,
             committed_on_faulted_nodes: 0,
             retries: 0,
@@ -122,9 +134,22 @@ impl Tally {
             *slowest = latency.max(*slowest);
         }
         match answer {
-            Some(record) if record.outcome == Outcome::Committed => self.count_commit(record),
+            Some(record) if record.outcome == Outcome::Committed => return self.count_commit(record),
             Some(record) if record.outcome == Outcome::Refused => self.refused += 1,
             _ => self.unanswered += 1,
+        }
+        let cause = match (record, answer) {
+            (_, Some(record)) => record.failure.map_or(Cause::OtherError, Cause::Failed),
+            (Some(_), None) => Cause::NoAnswer,
+            (None, None) => Cause::NotSubmitted,
+        };
+        self.count_cause(cause, 1);
+    }
+
+    fn count_cause(&mut self, cause: Cause, more: u64) {
+        match self.causes.iter_mut().find(|(known, _)| *known == cause) {
+            Some((_, count)) => *count += more,
+            None => self.causes.push((cause, more)),
         }
     }
 
@@ -145,6 +170,7 @@ impl Tally {
     fn merge(mut self, other: Tally) -> Tally {
         self.refused += other.refused;
         self.unanswered += other.unanswered;
+        other.causes.into_iter().for_each(|(cause, count)| self.count_cause(cause, count));
         self.on_faulted_nodes += other.on_faulted_nodes;
         self.committed_on_faulted_nodes += other.committed_on_faulted_nodes;
         self.retries += other.retries;

@@ -21,11 +21,21 @@ impl Display for Report {
         writeln!(f)?;
         self.faults.iter().try_for_each(|fault| self.write_fault(f, fault))?;
         self.write_costs(f)?;
+        writeln!(f)?;
+        self.problems
+            .iter()
+            .try_for_each(|problem| writeln!(f, "PROBLEM: {}", problem.replace('\n', "\n    ")))?;
+        if self.problems.is_empty() {
+            writeln!(
+                f,
+                "No node died by itself, no transaction failed but on a fault's targets, and no backlog grew."
+            )?;
+        }
         match &self.violation {
-            Some(violation) => write!(f, "\nNOT VERIFIED: {violation}"),
+            Some(violation) => write!(f, "NOT VERIFIED: {violation}"),
             None => {
                 let checked = &self.checked;
-                write!(f, "\nVerified: {} transactions are strictly serializable", checked.transactions)?;
+                write!(f, "Verified: {} transactions are strictly serializable", checked.transactions)?;
                 if checked.in_doubt > 0 {
                     write!(
                         f,
@@ -83,7 +93,7 @@ impl Report {
         for (role, usage) in &self.cpu_by_role {
             writeln!(
                 f,
-                "  {:>4} {role:<28} {:>6.2} cores, busiest {:.2}, largest {} MB",
+                "  {:>4} as {role:<28} {:>6.2} cores, busiest {:.2}, largest {} MB",
                 usage.nodes, usage.cores, usage.busiest_cores, usage.largest_rss_mb
             )?;
         }
@@ -93,7 +103,7 @@ impl Report {
     fn write_costs(&self, f: &mut Formatter) -> Result {
         write!(
             f,
-            "a commit: {:.2} moves of {:.2} hops, {:.1} messages in {:.2} packets",
+            "a commit: {:.2} objects moved, {:.2} hops each, {:.1} messages in {:.2} packets",
             self.moves_per_commit, self.hops_per_move, self.messages_per_commit, self.packets_per_commit
         )?;
         if self.has_machine() {
@@ -101,26 +111,21 @@ impl Report {
         } else {
             writeln!(f)?
         }
-        let failures = self.streams.values().any(|stream| stream.refused + stream.unanswered > 0);
-        let backlog = match (self.growing_backlog, failures) {
-            (false, _) => "no growing backlog",
-            (true, true) => "some transactions failed",
-            (true, false) => "p99 is rising, or over 3 s",
-        };
-        writeln!(f, "{} view changes, {} fencings, {backlog}", self.view_changes, self.fencings)
+        let (views, members) = (self.view_changes, self.fencings);
+        writeln!(f, "view changes (roles dealt anew): {views}; fencings (a hub dropped a member): {members}")
     }
 }
 
 impl Display for StreamReport {
     fn fmt(&self, f: &mut Formatter) -> Result {
-        write!(f, "{} of {} committed", self.committed, self.offered)?;
+        write!(f, "{} of {} committed", self.committed, self.offered - self.on_faulted_nodes)?;
         if self.bursts.is_empty() {
             write!(f, ", {:.0} a second", self.per_s)?;
         }
         let others = [
             (self.refused, "refused"),
             (self.unanswered, "unanswered"),
-            (self.on_faulted_nodes, "on faulted nodes"),
+            (self.on_faulted_nodes, "more were due on a fault's targets, and are counted apart"),
         ];
         others
             .iter()

@@ -162,6 +162,7 @@ impl Transaction {
             ran: false,
             seen: SmallVec::new(),
             outcome: Outcome::Open,
+            failure: None,
             answered: submitted,
             retries: 0,
             stages: Stages::default(),

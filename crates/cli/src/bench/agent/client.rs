@@ -114,12 +114,15 @@ impl Flight {
     }
 
     fn answer(&self, clock: Clock, result: &harbor::Result<()>, trace: &Trace) {
-        let outcome = match result {
-            Ok(()) => Outcome::Committed,
-            Err(error) if error.is_unknown() => Outcome::Unknown,
-            Err(_) => Outcome::Refused,
+        let (outcome, failure) = match result {
+            Ok(()) => (Outcome::Committed, None),
+            Err(harbor::Error::Failed(failure)) => (Err(*failure).into(), Some(*failure)),
+            Err(error) => {
+                tracing::error!(%error, "a transaction of the benchmark failed");
+                (Outcome::Refused, None)
+            }
         };
-        self.slot.lock().expect("no holder panics").answer(clock.now(), outcome, trace);
+        self.slot.lock().expect("no holder panics").answer(clock.now(), outcome, failure, trace);
         self.client.gauges.get(Gauge::Commits).fetch_add(result.is_ok().into(), Relaxed);
     }
 }

@@ -8,7 +8,7 @@
 //! then three words for each object. Whatever makes other words meaningful is stored after them.
 
 use anyhow::{Context, Result};
-use harbor::Trace;
+use harbor::{Failure, Trace};
 use harbor_workload::{Arrival, Log, Micros, Outcome, Record, Seen, Stages, Tag};
 use memmap2::{Mmap, MmapOptions, MmapRaw};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -33,7 +33,8 @@ const SUBMITTED: usize = 8;
 const RAN: usize = 9;
 const ANSWERED: usize = 10;
 const STAGES: usize = 11;
-const OUTCOME_AND_RETRIES: usize = 16;
+/// A byte each for the outcome and the retries, and two for the failure.
+const VERDICT: usize = 16;
 const HEADER: usize = 17;
 
 const OUTCOMES: [Outcome; 4] = [Outcome::Open, Outcome::Committed, Outcome::Refused, Outcome::Unknown];
@@ -121,6 +122,7 @@ fn decode(words: &[[u8; 4]]) -> Record {
     let word = |index: usize| u32::from_le_bytes(words[index]);
     let pair = |index: usize| u64::from(word(index)) | u64::from(word(index + 1)) << 32;
     let (due, ran) = (pair(DUE) as Micros, word(RAN) != 0);
+    let [outcome, retries, failure @ ..] = words[VERDICT];
     let objects = (HEADER..if ran { words.len() } else { HEADER }).step_by(3);
     Record {
         arrival: Arrival { number: pair(NUMBER), stream: word(STREAM_AND_WRITES) as u16, due },
@@ -129,9 +131,10 @@ fn decode(words: &[[u8; 4]]) -> Record {
         submitted: due + Micros::from(word(SUBMITTED)),
         ran,
         seen: objects.map(|index| Seen { object: word(index), tag: Tag(pair(index + 1)) }).collect(),
-        outcome: OUTCOMES[word(OUTCOME_AND_RETRIES) as usize & 3],
+        outcome: OUTCOMES[usize::from(outcome) & 3],
+        failure: postcard::from_bytes(&failure).unwrap_or(None),
         answered: due + Micros::from(word(ANSWERED)),
-        retries: (word(OUTCOME_AND_RETRIES) >> 8) as u8,
+        retries,
         stages: Stages(std::array::from_fn(|stage| word(STAGES + stage))),
     }
 }
@@ -190,11 +193,13 @@ impl Slot {
         self.put(RAN, 1);
     }
 
-    pub fn answer(&mut self, now: Micros, outcome: Outcome, trace: &Trace) {
+    pub fn answer(&mut self, now: Micros, outcome: Outcome, failure: Option<Failure>, trace: &Trace) {
         self.put_time(ANSWERED, now);
         (STAGES..).zip(Stages::from(trace).0).for_each(|(index, span)| self.put(index, span));
         let outcome = OUTCOMES.iter().position(|&listed| listed == outcome).expect("every outcome is listed");
-        self.put(OUTCOME_AND_RETRIES, outcome as u32 | u32::from(trace.retries) << 8);
+        let mut verdict = [outcome as u8, trace.retries, 0, 0];
+        postcard::to_slice(&failure, &mut verdict[2..]).expect("a failure is no more than its kind");
+        self.put(VERDICT, u32::from_le_bytes(verdict));
     }
 
     fn put(&self, index: usize, word: u32) {

@@ -31,7 +31,7 @@ fn records_come_back_as_written_across_chunks_and_restarts() {
             if !arrival.number.is_multiple_of(5) {
                 let trace = Trace { retries: 7, ledger: Duration::from_millis(3), ..Trace::default() };
                 record.answer(arrival.due + 9000, Err(harbor::Failure::Unknown), &trace);
-                slot.answer(record.answered, record.outcome, &trace);
+                slot.answer(record.answered, record.outcome, record.failure, &trace);
             }
             expected.push(record);
         }
@@ -79,7 +79,7 @@ fn flawless_histories(workload: &Workload) -> Vec<History> {
         record.seen[..record.writes].iter().for_each(|seen| store[seen.object as usize] = tag);
         let mut slot = writers[node].append(&record, transaction.objects).unwrap();
         slot.finish_run(&record.seen);
-        slot.answer(record.submitted + 40_000, Outcome::Committed, &Trace::default());
+        slot.answer(record.submitted + 40_000, Outcome::Committed, None, &Trace::default());
     };
     for time in (workload.begin()..=workload.end()).step_by(10_000) {
         for (node, arrivals) in arrivals.iter_mut().enumerate() {

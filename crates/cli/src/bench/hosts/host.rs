@@ -11,6 +11,7 @@ use crate::cluster::{self, Cluster, cpu_time};
 use anyhow::{Context, Result};
 use harbor::config::{Network, RoundTrips};
 use harbor::{Config, NodeId};
+use harbor_workload::report::Death;
 use harbor_workload::{Action, Micros, Rtt, Workload};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -59,7 +60,7 @@ pub enum Order {
     },
     /// Answered with a [`Usage`](super::Usage) for each node.
     Usage,
-    /// Answered with those of these nodes that have no process, each with the end of its log.
+    /// Answered with those of these nodes that have no process, each as a [`Death`].
     FindDead(Vec<NodeId>),
     Stop,
 }
@@ -130,7 +131,9 @@ impl Host {
             Order::FindDead(nodes) => {
                 let dead =
                     nodes.into_iter().filter(|node| local.contains(node) && cluster.pid(*node).is_none());
-                let dead: Vec<(NodeId, String)> = dead.map(|node| (node, cluster.last_words(node))).collect();
+                let death =
+                    |node: NodeId| Death { node: node.0.into(), last_words: cluster.last_words(node) };
+                let dead = Vec::from_iter(dead.map(death));
                 if !dead.is_empty() {
                     self.workspace.keep_logs();
                 }

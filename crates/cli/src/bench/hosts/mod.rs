@@ -16,6 +16,8 @@ use super::history::{History, HistoryFile};
 use super::phase::Phase;
 use crate::cluster::Cluster;
 use anyhow::{Context, Result, anyhow};
+use harbor::NodeId;
+use harbor_workload::report::Death;
 use host::{Certificates, Host};
 use link::{Link, Offset};
 use serde::de::DeserializeOwned;
@@ -102,6 +104,11 @@ impl Hosts {
             }
         }
         Ok(histories)
+    }
+
+    /// Those of these nodes that have no process. Their machines keep the logs.
+    pub fn find_dead(&mut self, nodes: Vec<NodeId>) -> Result<Vec<Death>> {
+        Ok(self.order::<Vec<Death>>(Order::FindDead(nodes))?.concat())
     }
 
     /// Nobody will want this machine's logs.
