@@ -47,6 +47,8 @@ enum Target {
     Slices,
     /// The files that a node starts on.
     Disk,
+    /// Stored values and their envelopes.
+    Values,
     /// Fails on purpose, to show that failures are noticed.
     Canary,
 }
@@ -59,6 +61,7 @@ fn main() -> ExitCode {
         Target::Packets => targets::packets::episode,
         Target::Slices => targets::packets::sliced_episode,
         Target::Disk => targets::disk::episode,
+        Target::Values => targets::values::episode,
         Target::Canary => targets::canary,
     };
     warden::start();

@@ -43,6 +43,11 @@ fn the_disk_formats() {
 }
 
 #[test]
+fn stored_values() {
+    survives("values", 50_000);
+}
+
+#[test]
 fn a_planted_panic_is_noticed() {
     let (survived, report) = fuzz("canary", 1000);
     assert!(!survived && report.contains("targets/mod.rs"), "{report}");

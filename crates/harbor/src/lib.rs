@@ -36,7 +36,7 @@
 //!
 //! # Inside
 //! The protocol is in `harbor_core`, and touches nothing. Here, `driver` runs it, over `net` and `disk`;
-//! `transaction` and `keys` turn typed objects and closures into what it understands.
+//! `transaction`, `typed` and `keys` turn typed objects and closures into what it understands.
 
 #[cfg(not(target_os = "linux"))]
 compile_error!("Harbor's driver needs Linux: it is built on epoll, timerfd and direct I/O");

@@ -4,6 +4,7 @@ pub mod client;
 pub mod disk;
 pub mod frames;
 pub mod packets;
+pub mod values;
 
 use fastrand::Rng;
 

@@ -8,8 +8,20 @@ use std::sync::Arc;
 
 /// A key, and the type of what is stored under it. Making one touches nothing, and cloning it is cheap.
 ///
-/// Values are stored in the [postcard](https://docs.rs/postcard) format, which names no fields:
-/// to be able to change a type later, make it an enum of versions.
+/// An integer, a `String` or a `Vec<u8>` is stored as Redis stores it, so Redis clients can share it. Anything else
+/// is stored as [CBOR](https://cbor.io), with the names of its fields and variants.
+///
+/// # Changing the type
+/// A value that was stored as another type is read rightly, or fails with [`Error::Encoding`](crate::Error::Encoding).
+/// - Fields and variants may be reordered. A field may be added if it is an `Option` or has `#[serde(default)]`.
+/// - A number may change its type, so long as each value fits exactly. Other changes need a new name for the field.
+/// - As always in serde, a stored field that the type lacks is skipped, and is lost at the next `set`. So rename a
+///   field with `#[serde(alias)]`. `#[serde(deny_unknown_fields)]` makes skipping an error.
+///
+/// # What cannot be stored
+/// [`Tx::set`](crate::Tx::set) reads each value back, and fails unless it is the same. That rules out, for
+/// example, `Some(None)`, `Some(())`, `skip_serializing_if` with no default, and nesting much over 100 deep.
+/// Long byte strings are far cheaper with [`Tx::set_raw`](crate::Tx::set_raw).
 pub struct Object<T> {
     key: Arc<[u8]>,
     of: PhantomData<fn() -> T>,

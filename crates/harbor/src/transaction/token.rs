@@ -27,6 +27,8 @@ const DRAWERS_AT_ONCE: usize = 256;
 /// committed, the body is not run, and the first result is returned. A body that fails stores nothing. Tokens are
 /// remembered for `token_retention_s` (ten minutes by default), as the nodes' clocks measure it.
 ///
+/// The result is stored as an [`Object`](crate::Object) is. One that could not be read back fails the transaction.
+///
 /// ```
 /// # let dir = tempfile::tempdir().unwrap();
 /// # let harbor = harbor::Harbor::open(dir.path())?;

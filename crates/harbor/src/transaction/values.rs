@@ -10,13 +10,16 @@ use serde::{Serialize, de::DeserializeOwned};
 
 impl Tx {
     /// `None` if the object does not exist.
-    pub fn get<T: DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
+    pub fn get<T: Serialize + DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
         self.typed(Key::plain(object), Mode::Read)
     }
 
     /// Like [`Tx::get`], for an object that the body will go on to write. Where it was not declared, this
     /// fetches the writable version, and not a copy first.
-    pub fn get_for_update<T: DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
+    pub fn get_for_update<T: Serialize + DeserializeOwned>(
+        &mut self,
+        object: &Object<T>,
+    ) -> Result<Option<T>> {
         self.typed(Key::plain(object), Mode::Write)
     }
 
@@ -73,7 +76,7 @@ impl Tx {
         }
     }
 
-    fn typed<T: DeserializeOwned>(&mut self, key: Key, mode: Mode) -> Result<Option<T>> {
+    fn typed<T: Serialize + DeserializeOwned>(&mut self, key: Key, mode: Mode) -> Result<Option<T>> {
         let Some((kind, bytes)) = self.value(key, mode)? else { return Ok(None) };
         typed::decode(kind, &bytes).map(Some).map_err(|problem| key.misfit(problem))
     }

@@ -194,6 +194,23 @@ fn a_receipt_is_hidden_and_moves_with_a_backup() {
 }
 
 #[test]
+fn a_token_returns_its_first_result_or_an_error() {
+    let cluster = one_node();
+    let token = |name: &str| cluster.nodes[0].transaction().token(name);
+    let ticket = || serde_json::json!({"seat": [7, null]});
+    assert_eq!(token("json").run(move |_| Ok(ticket())).unwrap(), ticket());
+    assert_eq!(token("json").run(|_| Ok(serde_json::Value::Null)).unwrap(), ticket());
+
+    assert_eq!(token("price").run(|_| Ok(199u32)).unwrap(), 199);
+    assert_eq!(token("price").run(|_| Ok(0i32)).unwrap(), 199);
+    assert!(matches!(token("price").run(|_| Ok(0i8)), Err(Error::Encoding { .. })));
+
+    let unreadable = token("nested").run(|tx| add(tx, "paid", 30).map(|_| Some(None::<u8>)));
+    assert!(matches!(unreadable, Err(Error::Encoding { .. })));
+    assert_eq!(read(&cluster.nodes[0], "paid"), None);
+}
+
+#[test]
 fn expired_receipts_leave_nothing_behind() {
     let cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.2));
     let harbor = &cluster.nodes[0];

@@ -123,6 +123,35 @@ fn watchers_of_a_value_of_the_library_disturb_neither_it_nor_each_other() {
 }
 
 #[test]
+fn strings_integers_and_bytes_read_the_same_on_both_sides() {
+    let cluster = Cluster::start(1);
+    let (harbor, mut client) = (&cluster.nodes[0], cluster.client(0));
+    let write = |tx: &mut harbor::Tx| {
+        tx.set(&Object::new("alice"), &70i64)?;
+        tx.set(&Object::new("ship"), &"Aurora".to_owned())?;
+        tx.set(&Object::new("seal"), &vec![b'a', b'b'])
+    };
+    harbor.atomically(write).unwrap();
+    client.converse(
+        r#"GET alice -> "70"
+        TYPE alice -> +string
+        INCRBY alice -100 -> :-30
+        GET ship -> "Aurora"
+        APPEND ship ! -> :7
+        GET seal -> "ab"
+        SET bob 5 -> +OK"#,
+    );
+    client.call(&[&b"SET"[..], b"seal", b"\0\xff"]);
+    let read = |tx: &mut harbor::Tx| {
+        let numbers = (tx.get(&Object::new("alice"))?, tx.get(&Object::new("bob"))?);
+        Ok((numbers, tx.get(&Object::new("ship"))?, tx.get(&Object::new("seal"))?))
+    };
+    let expected = ((Some(-30i64), Some(5u8)), Some("Aurora!".to_owned()), Some(vec![0u8, 255]));
+    assert_eq!(harbor.atomically(read).unwrap(), expected);
+    assert_eq!(get(harbor, "bob").unwrap(), b"5");
+}
+
+#[test]
 fn each_side_refuses_the_kinds_that_it_cannot_read() {
     let cluster = Cluster::start(1);
     let (harbor, mut client) = (&cluster.nodes[0], cluster.client(0));

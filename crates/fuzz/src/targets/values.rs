@@ -1,0 +1,98 @@
+//! An input is a mangled bucket: a key, its envelope and its value. A body reads it as each of several types.
+//! Whatever it gets, and can store again, must read back the same.
+
+use super::Tally;
+use crate::mangle::mangle;
+use fastrand::Rng;
+use harbor::simulation::{Hasher, Leash, Progress, Run, Stack};
+use harbor::{Envelope, Error, Kind, Object, Result, Tx};
+use harbor_core::client::Step;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+
+const INPUTS: usize = 2000;
+const KEY: &str = "k";
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Cargo {
+    Empty,
+    Crate { weight: f32, seals: BTreeSet<u16>, inside: Option<Box<Cargo>> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Place {
+    Sea,
+    Berth(u8, i128),
+    Yard { stacks: BTreeMap<i8, Vec<Place>> },
+}
+
+const SAMPLES: [fn(&mut Tx) -> Result<()>; 8] = [
+    |tx| set(tx, -70i64),
+    |tx| set(tx, "Ærø".to_owned()),
+    |tx| set(tx, vec![0u8, 255]),
+    |tx| set(tx, json!({"a": [1, -1, null, "x", 0.1, {}]})),
+    |tx| set(tx, Cargo::Crate { weight: 1.5, seals: [1, 300].into(), inside: Some(Box::new(Cargo::Empty)) }),
+    |tx| set(tx, Place::Yard { stacks: [(-1, vec![Place::Sea, Place::Berth(7, i128::MIN)])].into() }),
+    |tx| store(tx, Kind::Integer, b"18446744073709551616"),
+    |tx| store(tx, Kind::Placeholder, b""),
+];
+
+pub fn episode(rng: &mut Rng, tally: &mut Tally) {
+    let samples = SAMPLES.map(|sample| run(&[], sample).0);
+    for _ in 0..INPUTS {
+        let [mut bucket, other] = [(); 2].map(|()| samples[rng.usize(..samples.len())].clone());
+        mangle(rng, &mut bucket, &other);
+        tally.inputs += 1;
+        tally.accepted += u64::from(run(&bucket, read_as_each_type).1);
+    }
+}
+
+fn read_as_each_type(tx: &mut Tx) -> Result<bool> {
+    let is_raw = tx.get_raw(KEY).is_ok_and(|bytes| bytes.is_some());
+    let readers = [
+        reads_as::<i64>,
+        reads_as::<u128>,
+        reads_as::<String>,
+        reads_as::<Vec<u8>>,
+        reads_as::<serde_json::Value>,
+        reads_as::<Option<Cargo>>,
+        reads_as::<Place>,
+    ];
+    Ok(readers.iter().filter(|reads| reads(tx)).count() > 0 || is_raw)
+}
+
+fn reads_as<T: Serialize + DeserializeOwned + Debug>(tx: &mut Tx) -> bool {
+    let object = Object::<T>::new(KEY);
+    let Ok(Some(value)) = tx.get(&object) else { return false };
+    if tx.set(&object, &value).is_ok() {
+        let again = tx.get(&object).expect("what was stored can be read");
+        assert_eq!(format!("{again:?}"), format!("{:?}", Some(value)));
+    }
+    tx.rollback();
+    true
+}
+
+fn set<T: Serialize + DeserializeOwned>(tx: &mut Tx, value: T) -> Result<()> {
+    tx.set(&Object::new(KEY), &value)
+}
+
+fn store(tx: &mut Tx, kind: Kind, bytes: &[u8]) -> Result<()> {
+    tx.set_stored(KEY, Some((Envelope { kind, expires: Some(i64::MAX), mark: Some([7; 8]) }, bytes)))
+}
+
+/// Runs a body on the key's bucket. Returns the bucket that it wrote, and its result.
+fn run<T: 'static>(bucket: &[u8], body: fn(&mut Tx) -> Result<T>) -> (Vec<u8>, T) {
+    let hasher = Hasher::seeded(0);
+    let objects = [(hasher.id_of(KEY.as_bytes()), bucket.into())].into_iter().collect();
+    let mut run = Run::new(Stack::new().expect("there is memory"), hasher, Leash::new(|| {}), body);
+    match run.resume(objects) {
+        Progress::Finished(Step::Finished { writes, .. }, Ok(result)) => {
+            (writes.first().map_or(Vec::new(), |(_, bucket)| bucket.to_vec()), result)
+        }
+        Progress::Finished(_, Err(Error::Panicked(message))) => panic!("{message}"),
+        _ => panic!("the body did not finish"),
+    }
+}
