@@ -98,8 +98,8 @@ pub enum Step {
 /// Every failure but `Unknown` means that the transaction certainly changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
-    #[error("this node, or an object that the transaction wants, has more work than it can do; try again")]
-    Overloaded,
+    #[error("the transaction was still waiting at the deadline that its caller set")]
+    DeadlineMissed,
     #[error(
         "this node is stopping, or cannot reach a working majority of the cluster; try again, or try another node"
     )]

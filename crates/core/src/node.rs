@@ -188,10 +188,17 @@ impl Node {
         }
     }
 
-    /// Accepts a transaction, or refuses it at once. `declared` may be in any order, repeat objects, or be empty.
-    pub fn submit(&mut self, now: Time, declared: Wants) -> Result<TxnId, Failure> {
+    /// Takes a transaction, however many wait already: it is for the driver to hold its callers back. `declared` may be
+    /// in any order, repeat objects, or be empty. The transaction fails unless it has its objects `within` that time.
+    pub fn submit(&mut self, now: Time, declared: Wants, within: Option<Duration>) -> Result<TxnId, Failure> {
         self.io.advance(now);
-        self.member.submit(&mut self.io, declared)
+        self.member.submit(&mut self.io, declared, within)
+    }
+
+    /// Ends those of these transactions that still wait for room, as if their deadlines had passed.
+    pub fn withdraw(&mut self, now: Time, unwanted: &[TxnId]) {
+        self.io.advance(now);
+        self.member.withdraw(&mut self.io, unwanted);
     }
 
     /// A thread has come to a `Run` or a `Resume`. Returns false if the run is not to go on: its `Abandon` follows.

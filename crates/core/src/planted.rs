@@ -18,6 +18,7 @@ pub enum Bug {
     SkipRecanting,
     /// A body that waits for objects keeps its thread, and one that waits for a thread is charged for it.
     WaitOnThreads,
+    RefuseHalf,
     // Directory
     WriteDespiteCopies,
     MergeEarly,

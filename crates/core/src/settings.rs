@@ -156,7 +156,7 @@ impl Timing {
 /// Sizes of queues, caches and files. The simulator shrinks them, to make rare paths common.
 #[derive(Clone, Debug)]
 pub struct Limits {
-    /// Transactions that one node has accepted and not yet answered.
+    /// Transactions that one node has open. Further ones wait for a place.
     pub open_txns: usize,
     /// Requests for which one hub is fetching objects. Further ones wait in its lobby.
     pub window: usize,

@@ -61,7 +61,7 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         matches!(
             self,
-            Error::Failed(Failure::Overloaded | Failure::Unavailable)
+            Error::Failed(Failure::DeadlineMissed | Failure::Unavailable)
                 | Error::Restoring
                 | Error::SnapshotLost
         )

@@ -2,6 +2,7 @@
 
 use crate::disk::{Directory, OWN_CONFIG};
 use crate::driver::{Input, Shared};
+use crate::restore::Gate;
 use crate::transaction::nesting;
 use crate::{Command, Config, Error, Failure, Fault, NodeConfig, NodeId, Result, Transaction, Tx};
 use std::path::Path;
@@ -35,7 +36,11 @@ impl Harbor {
             match harbor.wait_until_serving(Duration::from_secs(10)) {
                 Err(Error::Failed(Failure::Unavailable)) => {}
                 Err(Error::NotServing(_)) if harbor.usage().bytes_read > read => {}
-                result => return result.map(|()| harbor),
+                result => {
+                    // Or the first transaction would count the mark of a restore among its objects.
+                    _ = result.as_ref().map(|()| Gate::wait(harbor.shared(), Duration::MAX));
+                    return result.map(|()| harbor);
+                }
             }
         }
     }
@@ -125,8 +130,6 @@ impl Harbor {
     pub fn shutdown(&self) -> Result<()> {
         nesting::may_block()?;
         let shared = self.shared();
-        // Those who wait at the gate have been accepted, but are not in the inbox yet.
-        self.await_condition(shared.timing.give_up_after, || shared.gate.holds_nobody());
         shared.inbox.drain();
         let limit = shared.timing.body_limit + shared.timing.give_up_after;
         self.await_condition(limit, || shared.visit(|driver, _| driver.has_answered_all()).unwrap_or(true));

@@ -186,6 +186,7 @@ pub struct Txn {
     discovers_from: Option<usize>,
     /// Values are padded to this size.
     bytes: usize,
+    within: Option<Duration>,
     seen: BTreeMap<ObjectId, i64>,
     /// By all its runs.
     pub revealed: Vec<i64>,
@@ -243,6 +244,11 @@ impl Txn {
         Txn { discovers_from: Some(self.steps.len()), ..self }
     }
 
+    /// Sets a deadline.
+    pub fn begin_within(self, span: Duration) -> Txn {
+        Txn { within: Some(span), ..self }
+    }
+
     pub fn padded_to(self, bytes: usize) -> Txn {
         Txn { bytes, ..self }
     }
@@ -273,6 +279,10 @@ impl Body for Txn {
             Action::Work(_) | Action::Compare(..) | Action::Reveal(_) => None,
         };
         declaring.iter().filter_map(want).collect()
+    }
+
+    fn within(&self) -> Option<Duration> {
+        self.within
     }
 
     fn run(&mut self, tx: &mut Tx) -> Result<(), Missing> {

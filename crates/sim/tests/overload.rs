@@ -1,10 +1,11 @@
-//! A hub's window: what waits for it, and what must not.
+//! A hub's window and a member's places: what waits for them, and what must not. Only a deadline refuses anybody.
 
 mod cast;
 
 use cast::{cell, port};
-use harbor_core::NodeId;
-use harbor_sim::{Story, Ticket, ms, txn};
+use harbor_core::client::Failure;
+use harbor_core::{NodeId, Settings};
+use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
 use std::time::Duration;
 
 const WINDOW: usize = 4;
@@ -66,4 +67,85 @@ fn running_bodies_leave_the_window_to_others() {
     let (_, [member]) = cell(&story, 3);
     (0..WINDOW).for_each(|n| _ = story.submit(member, txn().add(&format!("crane {n}"), 1).work(ms(150))));
     assert!(calm_wait(&mut story, member) < ms(50));
+}
+
+const PLACES: usize = 256;
+
+fn crowded_port() -> Story {
+    Story::with(port().with(|settings| settings.limits.open_txns = PLACES))
+}
+
+#[test]
+fn a_full_member_refuses_nothing() {
+    let mut story = crowded_port();
+    let (_, [member]) = cell(&story, 3);
+    let lift = |n: usize| txn().add(&format!("box {n}"), 1).add(&format!("crane {}", n % 50), 1);
+    let flood = Vec::from_iter((0..20 * PLACES).map(|n| story.submit(member, lift(n))));
+    flood.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    assert!(story.reached("member: a transaction waits for a place") > 0);
+}
+
+#[test]
+fn backlogs_on_several_objects_leave_places_to_others() {
+    let mut story = crowded_port();
+    let (_, [member]) = cell(&story, 3);
+    let lift = |n: usize| txn().add(&format!("crane {}", n % 4), 1).work(ms(5));
+    let flood = Vec::from_iter((0..8 * PLACES).map(|n| story.submit(member, lift(n))));
+    story.run_for(ms(300));
+    let wait = calm_wait(&mut story, member);
+    assert!(wait < ms(50), "{wait:?}");
+    flood.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+}
+
+#[test]
+fn a_transaction_that_misses_its_deadline_changes_nothing_and_one_that_has_begun_is_carried_through() {
+    let mut story = Story::with(port());
+    let ((_, [holder]), (_, [waiter])) = (cell(&story, 1), cell(&story, 3));
+    let long = story.submit(holder, txn().add("crane", 1).work(ms(180)).begin_within(ms(50)));
+    story.run_for(ms(20));
+    let hasty = story.submit(waiter, txn().add("crane", 10).begin_within(ms(20)));
+    assert_eq!(story.wait_for(hasty).outcome, Outcome::Failed(Failure::DeadlineMissed));
+    assert_eq!(story.outcome(long), None);
+    story.expect_commit(long);
+    story.expect("crane", 1);
+}
+
+/// First come, first served would admit each transaction just as its time ran out, and next to none would commit.
+#[test]
+fn lasting_overload_with_deadlines_commits_as_much_as_without() {
+    let commits_in_the_last_second = |within: Duration, places: usize| {
+        let limit =
+            |settings: &mut Settings| (settings.limits.window, settings.limits.open_txns) = (WINDOW, places);
+        let mut story = Story::with(Setup { thorough: false, ..port().with(limit) });
+        let ((_, [member]), mut before) = (cell(&story, 3), 0);
+        for step in 0..4000 {
+            (0..8).for_each(|n| {
+                _ = story.submit(member, txn().add(&format!("box {step}.{n}"), 1).begin_within(within))
+            });
+            story.run_for(ms(1));
+            if step == 3000 {
+                before = story.counters().committed;
+            }
+        }
+        story.counters().committed - before
+    };
+    // The queue forms at the member, and then in the lobby.
+    for places in [32, 8192] {
+        let [hasty, patient] = [ms(500), ms(60_000)].map(|within| commits_in_the_last_second(within, places));
+        assert!(
+            patient < 6000 && hasty * 10 > patient * 9,
+            "{hasty} against {patient}, with {places} places"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_has_given_up_commits_what_is_submitted_as_the_partition_ends() {
+    let mut story = Story::new(5);
+    let (_, member) = story.hub_and_member();
+    let cut = story.isolate(&[member]);
+    let first = story.submit(member, txn().add("berth", 1));
+    assert_eq!(story.wait_for(first).outcome, Outcome::Failed(Failure::Unavailable));
+    story.mend(cut);
+    story.commit(member, txn().add("berth", 1));
 }

@@ -44,5 +44,6 @@ caught! {
     acknowledging_before_durable: AcknowledgeBeforeDurable,
     rerunning_without_settling: RerunWithoutSettling,
     waiting_on_threads: WaitOnThreads,
+    refusing_for_no_reason: RefuseHalf,
     writing_despite_copies: WriteDespiteCopies,
 }

@@ -199,17 +199,20 @@ fn usual_wait(story: &mut Story, tickets: impl Iterator<Item = Ticket>) -> Durat
 }
 
 #[test]
-fn an_overloaded_object_delays_and_at_last_refuses_only_its_own() {
+fn an_overloaded_object_delays_only_its_own_and_gives_up_only_those_with_a_deadline() {
     let mut story = Story::with(port());
     let (nodes, mut lifts) = (story.nodes(), Vec::new());
     let tickets = stream(&mut story, 1500, |story, number| {
-        lifts.push(story.submit(nodes[number * 23 % 60], txn().add("crane", 1).work(ms(2))));
+        let lift = txn().add("crane", 1).work(ms(2));
+        let lift = if number % 2 == 0 { lift } else { lift.begin_within(ms(2000)) };
+        lifts.push(story.submit(nodes[number * 23 % 60], lift));
     });
     let wait = usual_wait(&mut story, tickets.into_iter().map(|(_, ticket)| ticket));
     assert!(wait < ms(50), "the berth's transactions wait {wait:?}");
-    let refusal = Outcome::Failed(Failure::Overloaded);
+    let refusal = Outcome::Failed(Failure::DeadlineMissed);
     let refused = lifts.iter().filter(|&&ticket| story.wait_for(ticket).outcome == refusal).count();
     assert!(refused > 0);
+    lifts.iter().step_by(2).for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("crane", (lifts.len() - refused) as i64);
 }
 

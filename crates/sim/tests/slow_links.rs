@@ -146,7 +146,9 @@ fn slow_members_with_many_clients_do_not_jam_the_lines() {
             }
             for (number, open) in clients.iter_mut().enumerate() {
                 if open.is_none_or(|ticket| story.outcome(ticket).is_some()) {
-                    tickets.push(*open.insert(story.submit(nodes[number % 9], contended(&mut rng))));
+                    let (node, body) = (nodes[number % 9], contended(&mut rng));
+                    let body = if slow.contains(&node) { body.begin_within(ms(4000)) } else { body };
+                    tickets.push(*open.insert(story.submit(node, body)));
                 }
             }
             story.run_for(ms(20));
@@ -190,8 +192,7 @@ fn a_member_whose_link_has_recovered_is_served_though_lines_stay_long() {
         story.run_for(ms(20));
     }
     assert!(story.reached("hub: a slow member is under curfew") > 0);
-    // From a second after the link recovered.
-    tickets[22..].iter().for_each(|&ticket| _ = story.expect_commit(ticket));
+    tickets.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
 }
 
 #[test]
@@ -205,7 +206,7 @@ fn where_nothing_is_in_its_way_a_slow_member_may_take_as_many_trips_as_it_needs(
 }
 
 #[test]
-fn a_member_that_turns_slow_in_a_long_line_is_found_out_and_refused_before_its_turn() {
+fn a_member_that_turns_slow_in_a_long_line_is_answered_by_its_deadline() {
     let mut story = Story::with(Setup::new(9).spread(3, 1));
     let [member, holder, ..] = story.plain_members()[..] else { panic!("nine nodes have plain members") };
     // A long body loses two runs. Its third has a turn that is not taken away.
@@ -215,11 +216,12 @@ fn a_member_that_turns_slow_in_a_long_line_is_found_out_and_refused_before_its_t
         story.submit(member, txn().add("berth", 1));
         story.run_for(ms(2950));
     }
-    let [slow, quick] = [member, holder].map(|node| story.submit(node, txn().add("berth", 1)));
+    let slow = story.submit(member, txn().add("berth", 1).begin_within(ms(4000)));
+    let quick = story.submit(holder, txn().add("berth", 1));
     story.run_for(ms(100));
     story.slow(member, ms(300));
     let ended = story.wait_for(slow);
-    assert_eq!(ended.outcome, Outcome::Failed(Failure::Overloaded));
+    assert_eq!(ended.outcome, Outcome::Failed(Failure::DeadlineMissed));
     assert!(ended.ended_at - ended.submitted_at < ms(4500));
     story.expect_commit(quick);
 }

@@ -88,7 +88,8 @@ impl Crowd {
                     Some(ticket) => self.take_answer(ticket),
                     None => {}
                 }
-                let body = self.draw();
+                // Only a deadline answers a client of a slow node before the link recovers. No other may miss it.
+                let body = self.draw().begin_within(BEARABLE * 3 / 4);
                 self.clients[number] = Some(self.story.submit(nodes[number % nodes.len()], body));
             }
             self.story.run_for(STEP);

@@ -178,7 +178,7 @@ impl<'a> Model<'a> {
                 self.uncounted += 1;
                 self.admit(&request);
             }
-            Offer::Parked | Offer::Refuse(_) => {}
+            Offer::Parked => {}
         }
     }
 

@@ -7,8 +7,6 @@ use crate::history::{Answer, History, Request, State};
 
 /// From `docs/redis.md`.
 const MOST_CONFLICTS: u32 = 8;
-/// From `docs/runbook.md`: the one refusal that needs no fault.
-const OVERLOADED: &str = "more work than it can do";
 
 pub fn check(history: &History, answer_within: Duration, found: &mut Vec<Violation>) {
     for request in &history.requests {
@@ -33,7 +31,6 @@ fn broken_by(request: &Request, history: &History) -> Option<Promise> {
         Answer::Lists(_) | Answer::Balances(_) => states.any(cuts_off).then_some(Promise::CutOffNodesRefuse),
         Answer::Conflict | Answer::Overran => None,
         Answer::Unknown(_) if states.clone().any(spares) => Some(Promise::MajorityHasNoDoubt),
-        Answer::TryAgain(why) if why.contains(OVERLOADED) => None,
         Answer::TryAgain(_) | Answer::Unknown(_) | Answer::Broken => {
             states.any(|state| *state == State::Calm).then_some(Promise::CommitsOnceFaultsStop)
         }

@@ -10,6 +10,7 @@
 pub(crate) mod hub;
 pub(crate) mod member;
 mod outcome;
+mod queue;
 
 use crate::client::{Failure, Mode, Objects, TxnId, Want};
 use crate::directory::{CellId, Destination};
@@ -89,8 +90,10 @@ pub(crate) enum ToMember {
     },
     /// The turn ran past its deadline. Any record made under it is void.
     Revoked(Ask),
-    /// The request gets no turn: an object that it wants is overloaded, or all together are too large.
+    /// The request gets no turn: its deadline has passed, or its objects together are too large.
     Refused(Ask, Failure),
+    /// The request is gone, since its transaction had ended.
+    Withdrawn(Ask),
     Keep(ObjectId, Mode, Value),
     Recall(ObjectId),
     /// These records are durable.
@@ -125,10 +128,12 @@ pub(crate) struct Request {
     /// Whether it asks the root to hold younger writers back.
     guarded: bool,
     age_us: u64,
+    /// The age at which it is given up, if it has a deadline and this is its first request.
+    deadline_ms: Option<u32>,
 }
 
 impl Request {
-    /// Only then is there somebody to tell of a refusal.
+    /// If not, all of the member's transactions wait for it.
     fn is_for_client(&self) -> bool {
         self.ask.txn != OWN_BUSINESS
     }

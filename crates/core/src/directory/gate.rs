@@ -1,4 +1,4 @@
-//! What every vertex, a hub too, does with a request: send it up, hold it, admit it or refuse it.
+//! What every vertex, a hub too, does with a request: send it up, hold it, or admit it.
 //!
 //! Only the root has guards, precedence and the token. The vertices on the way to a ward merely stop admitting
 //! writers of its objects, who then climb to the root. No other vertex covers those objects for writing.
@@ -29,7 +29,6 @@ pub(crate) struct Gate {
 pub(crate) enum Decision {
     Admit(Admission),
     Climb(Box<Request>),
-    Refuse(Ticket),
 }
 
 impl Gate {
@@ -69,10 +68,6 @@ impl Gate {
             Offer::Admit(request) => Some(self.admit(io.now, request, Some(self.level))),
             Offer::Uncounted(request) => Some(self.admit(io.now, request, None)),
             Offer::Parked => None,
-            Offer::Refuse(ticket) => {
-                self.note_decided(ticket);
-                Some(Decision::Refuse(ticket))
-            }
         }
     }
 

@@ -132,7 +132,8 @@ pub(crate) struct Admission {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Down {
     Admit(Admission),
-    Refuse(Ticket),
+    /// The request queued for the pin token, and its transaction has ended meanwhile.
+    Withdrawn(Ticket),
     /// The request is parked, or otherwise made to wait. Meanwhile it takes no room in its hub's window.
     Held(Ticket),
     /// Give up the object, and every copy of it.

@@ -48,7 +48,7 @@ impl Precedence {
         None
     }
 
-    /// The request is admitted or refused.
+    /// The request is admitted.
     pub fn note_decided(&mut self, ticket: Ticket) {
         if self.delayed.is_empty() {
             return;

@@ -106,7 +106,7 @@ impl Vertex {
             (Up::Evict(object), None) => self.send_home(io, object),
             (Up::Unpin(pin), None) => {
                 if let Some(ticket) = self.gate.unpin(pin) {
-                    self.tell(io, ticket, Down::Refuse(ticket));
+                    self.tell(io, ticket, Down::Withdrawn(ticket));
                 }
             }
             (Up::Done { .. }, None) => {}
@@ -121,7 +121,7 @@ impl Vertex {
                 }
                 self.admit(io, admission)
             }
-            Down::Refuse(ticket) | Down::Held(ticket) => self.tell(io, ticket, message),
+            Down::Withdrawn(ticket) | Down::Held(ticket) => self.tell(io, ticket, message),
             Down::Give(object, delivery) => self.fork.give(io, object, delivery),
             Down::Lend { object, .. } => self.fork.lend(io, object, message),
             Down::Unguard { ticket, ref claims } => {
@@ -166,7 +166,6 @@ impl Vertex {
     fn carry_out(&mut self, io: &mut Io, decision: Decision) {
         match decision {
             Decision::Admit(admission) => self.admit(io, admission),
-            Decision::Refuse(ticket) => self.tell(io, ticket, Down::Refuse(ticket)),
             Decision::Climb(request) => self.climb(io, request),
         }
     }

@@ -9,7 +9,7 @@
 //! |---|---|
 //! | [`repeats`] | which objects keep coming up, and so which requests are worth counting |
 //! | [`lines`] | how many wait for each object, and so which are hot |
-//! | [`spot`] | one hot object: its window, which tour it takes, and whether it is overloaded |
+//! | [`spot`] | one hot object: its window, and which tour it takes |
 //! | [`tour`] | parked requests, in the order in which they will go |
 //! | [`exile`] | the evidence that one object holds the common tour up |
 //! | [`laggards`] | members on slow links, and their hot requests between visits |
@@ -88,7 +88,6 @@ pub(crate) enum Offer {
     Admit(Box<Request>),
     Uncounted(Box<Request>),
     Parked,
-    Refuse(Ticket),
 }
 
 /// What to do with the request at a tour's cursor.
@@ -138,13 +137,6 @@ impl Scheduler {
             return Offer::Admit(request);
         }
         let parked = Parked { since: io.now, asides: 0, request };
-        // Only a transaction that has not begun is refused: one that has was promised an end.
-        if parked.request.priority == 0
-            && parked.hot_objects().any(|hot| self.lines.spot(hot).is_overloaded())
-        {
-            io.reached("scheduler: an overloaded object refuses");
-            return Offer::Refuse(parked.request.ticket);
-        }
         io.counters.parked += 1;
         self.lines.count_parked(&parked.request.claims, 1);
         if lag.is_some() {
@@ -205,7 +197,7 @@ impl Scheduler {
             self.turnaround.sample(now, took, body);
         }
         for &leg in &flight.legs {
-            self.lines.spot(leg.object).served(now, leg, took, body, self.turnaround.get());
+            self.lines.spot(leg.object).served(leg, took, body, self.turnaround.get());
         }
         self.land(now, &flight);
     }

@@ -99,10 +99,6 @@ impl Crew {
         self.workers[worker].rouse();
     }
 
-    pub fn callbacks_waiting(&self) -> usize {
-        self.calls.len()
-    }
-
     /// Whether the leader has anything to do.
     pub fn has_job(&self) -> bool {
         let has_run = |leader: WorkerId| !self.workers[leader].ready.is_empty() || self.may_start();

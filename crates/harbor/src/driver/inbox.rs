@@ -7,14 +7,12 @@ use super::runs::Submission;
 use crate::sys::{Bell, EACH_SIGNAL, Epoll};
 use crate::{Failure, disk, net};
 use harbor_core::Time;
-use harbor_core::client::RunId;
+use harbor_core::client::{RunId, TxnId};
 use parking_lot::{Mutex, MutexGuard};
 use std::io;
+use std::sync::{Arc, OnceLock};
 
 const TOKEN: u64 = 0;
-/// The node has a limit of its own on open transactions. This one matters only when the loop, or the user's
-/// callbacks, cannot keep up even with refusing.
-const CAPACITY: usize = 1 << 16;
 
 pub(crate) struct Inbox {
     state: Mutex<State>,
@@ -23,6 +21,8 @@ pub(crate) struct Inbox {
 
 pub(crate) enum Input {
     Submit(Submission),
+    /// Nobody waits for this transaction any more.
+    Withdraw(Arc<OnceLock<TxnId>>),
     Timer {
         from: Time,
         until: Time,
@@ -37,8 +37,6 @@ pub(crate) enum Input {
 #[derive(Default)]
 struct State {
     inputs: Vec<Input>,
-    /// Callbacks that waited to be run when the loop last looked.
-    backlog: usize,
     asleep: bool,
     /// The node is shutting down, and takes no new transactions.
     draining: bool,
@@ -52,19 +50,15 @@ impl Inbox {
         Ok(Inbox { state: Mutex::default(), bell })
     }
 
-    /// Calls the submission's callback here and now if it is refused.
+    /// Calls the submission's callback here and now if the node is stopping.
     pub fn submit(&self, submission: Submission) {
         let mut state = self.state.lock();
-        let refusal = match state.inputs.len() + state.backlog {
-            _ if state.draining || state.closed => Failure::Unavailable,
-            CAPACITY.. => Failure::Overloaded,
-            _ => {
-                state.inputs.push(Input::Submit(submission));
-                return self.wake(state);
-            }
-        };
+        if !state.draining && !state.closed {
+            state.inputs.push(Input::Submit(submission));
+            return self.wake(state);
+        }
         drop(state);
-        (submission.done)(Err(refusal.into()), Default::default());
+        (submission.done)(Err(Failure::Unavailable.into()), Default::default());
     }
 
     /// Drops the input if the node has stopped.
@@ -91,14 +85,14 @@ impl Inbox {
     /// Returns false if there is work. Call it under the driver's lock, or a `rouse` could slip past.
     pub fn fall_asleep(&self) -> bool {
         let mut state = self.state.lock();
-        (state.asleep, state.backlog) = (state.inputs.is_empty(), 0);
+        state.asleep = state.inputs.is_empty();
         state.asleep
     }
 
     /// Swaps the inputs for an empty list.
-    pub fn take(&self, inputs: &mut Vec<Input>, backlog: usize) {
+    pub fn take(&self, inputs: &mut Vec<Input>) {
         let mut state = self.state.lock();
-        (state.asleep, state.backlog) = (false, backlog + state.inputs.len());
+        state.asleep = false;
         std::mem::swap(&mut state.inputs, inputs);
     }
 

@@ -9,6 +9,7 @@ mod gauge;
 mod inbox;
 mod milestones;
 mod pacer;
+mod room;
 pub(crate) mod runs;
 mod threads;
 mod timers;
@@ -31,6 +32,7 @@ use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Tim
 use milestones::Milestones;
 use pacer::Pacer;
 use parking_lot::{Condvar, Mutex};
+use room::Room;
 use runs::Runs;
 use rustc_hash::FxHashMap;
 use std::any::Any;
@@ -57,6 +59,7 @@ pub(crate) struct Shared {
     pub inbox: Arc<Inbox>,
     pub reaper: Mutex<Reaper>,
     pub gate: Arc<Gate>,
+    pub room: Arc<Room>,
     /// Alive for as long as anything may still touch the disk.
     pub directory: Weak<Directory>,
     epoll: Arc<Epoll>,
@@ -175,6 +178,7 @@ impl Shared {
             driver: Mutex::new(driver),
             stopped: Condvar::new(),
             gate: Arc::default(),
+            room: Arc::default(),
             reaper: Mutex::default(),
             directory: Arc::downgrade(&directory),
             watchdog: Watchdog::new().map_err(no_loop())?,
@@ -237,10 +241,12 @@ impl Driver {
     fn gather(&mut self) {
         let now = self.clock.now();
         let mut inputs = std::mem::take(&mut self.inputs);
-        self.inbox.take(&mut inputs, self.crew.callbacks_waiting());
+        self.inbox.take(&mut inputs);
+        let mut unwanted = Vec::new();
         for input in inputs.drain(..) {
             match (input, &mut self.world) {
                 (Input::Submit(submission), _) => self.submit(now, submission),
+                (Input::Withdraw(id), _) => unwanted.extend(id.get()),
                 (Input::Timer { from, until, callback }, _) => self.timers.insert(from, until, callback),
                 (Input::Wake(run), _) => self.wake(now, run),
                 (Input::Disk(batch), Ok(world)) => world.disk.finish(batch),
@@ -249,6 +255,9 @@ impl Driver {
             }
         }
         self.inputs = inputs;
+        if !unwanted.is_empty() {
+            self.node_mut().withdraw(now, &unwanted);
+        }
         while let Some(callback) = self.timers.pop_due(now) {
             self.crew.call(callback);
         }
@@ -388,7 +397,7 @@ impl Driver {
             match input {
                 Input::Submit(submission) => self.refuse(submission, crate::Failure::Unavailable),
                 Input::Timer { callback, .. } => self.crew.dispose(callback),
-                Input::Wake(_) | Input::Disk(_) | Input::Resolved(_) => {}
+                Input::Withdraw(_) | Input::Wake(_) | Input::Disk(_) | Input::Resolved(_) => {}
             }
         }
         let watchers = (std::mem::take(&mut self.view_watchers), self.haste_watcher.take());

@@ -10,7 +10,7 @@ use harbor_core::Time;
 use harbor_core::client::{Call, Objects, RunId, TxnId, Wants};
 use rustc_hash::FxHashMap;
 use std::any::Any;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// What a body returned, with its type erased.
 pub(crate) type Returned = Box<dyn Any + Send>;
@@ -20,6 +20,9 @@ pub(crate) type Body = Arc<dyn Fn(&mut Tx) -> Outcome + Send + Sync>;
 pub(crate) struct Submission {
     pub declared: Wants,
     pub names: Names,
+    pub deadline: Option<Time>,
+    /// Where to put its id, if it may be withdrawn.
+    pub id: Option<Arc<OnceLock<TxnId>>>,
     pub body: Body,
     pub done: Box<dyn FnOnce(Outcome, Trace) + Send>,
 }
@@ -82,11 +85,13 @@ impl Runs {
 impl Driver {
     pub(super) fn submit(&mut self, now: Time, mut submission: Submission) {
         let declared = std::mem::take(&mut submission.declared);
-        let accepted = self.guarded(|driver| driver.node_mut().submit(now, declared));
+        let within = submission.deadline.map(|deadline| deadline - now);
+        let accepted = self.guarded(|driver| driver.node_mut().submit(now, declared, within));
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
-            Ok(txn) => drop(
-                self.runs.open.insert(txn, Open { submission, since: now, running: None, outcome: None }),
-            ),
+            Ok(txn) => {
+                submission.id.take().inspect(|id| _ = id.set(txn));
+                self.runs.open.insert(txn, Open { submission, since: now, running: None, outcome: None });
+            }
             Err(failure) => self.refuse(submission, failure),
         }
     }

@@ -107,7 +107,7 @@ fn with_mark(mut transaction: Transaction<'_>, mode: Mode) -> Transaction<'_> {
     transaction.past_the_gate()
 }
 
-fn read_mark(tx: &mut Tx) -> Result<Option<u64>> {
+pub(crate) fn read_mark(tx: &mut Tx) -> Result<Option<u64>> {
     Ok(tx.read_record(MARK, Mode::Read)?.map(u64::from_le_bytes))
 }
 

@@ -14,13 +14,14 @@ pub use pending::Pending;
 pub use token::Idempotent;
 pub use tx::Tx;
 
-use crate::driver::Shared;
 use crate::driver::runs::{Outcome, Submission};
+use crate::driver::{Input, Shared};
 use crate::keys::{Key, Names};
-use crate::restore::Gate;
-use crate::{Mode, Result, Trace};
-use harbor_core::client::{Want, Wants};
-use std::sync::Arc;
+use crate::restore::{self, MARK};
+use crate::{Error, Mode, Result, Trace};
+use harbor_core::client::{TxnId, Want, Wants};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 /// A transaction in the making, from [`Harbor::transaction`](crate::Harbor::transaction).
 ///
@@ -44,13 +45,14 @@ pub struct Transaction<'a> {
     shared: &'a Arc<Shared>,
     declared: Wants,
     names: Names,
+    deadline: Option<Instant>,
     /// Whether it must keep out of a half-restored cluster, as all must but those of the restore.
     gated: bool,
 }
 
 impl<'a> Transaction<'a> {
     pub(crate) fn new(shared: &'a Arc<Shared>) -> Transaction<'a> {
-        Transaction { shared, declared: Wants::new(), names: Names::default(), gated: true }
+        Transaction { shared, declared: Wants::new(), names: Names::default(), deadline: None, gated: true }
     }
 
     pub(crate) fn past_the_gate(self) -> Self {
@@ -67,6 +69,15 @@ impl<'a> Transaction<'a> {
     pub fn writes<K: AsRef<[u8]>>(mut self, keys: impl IntoIterator<Item = K>) -> Self {
         keys.into_iter().for_each(|key| self.declare(Key::plain(&key), Mode::Write));
         self
+    }
+
+    /// Gives the transaction up if it still waits for objects by then. It fails with
+    /// [`Failure::DeadlineMissed`](crate::Failure::DeadlineMissed), about a tenth of a second later at most, and has
+    /// certainly changed nothing. The time that its body runs, or waits for the disks, is not cut short.
+    ///
+    /// Without a deadline it waits for as long as it must: overload refuses nobody.
+    pub fn deadline(self, deadline: Instant) -> Self {
+        Transaction { deadline: Some(deadline), ..self }
     }
 
     /// Makes the transaction safe to send again. See [`Idempotent`].
@@ -95,39 +106,77 @@ impl<'a> Transaction<'a> {
         self,
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
     ) -> Pending<T> {
-        let (pending, fulfil) = Pending::new();
-        self.submit(body, fulfil);
+        self.run_async_then(body, drop)
+    }
+
+    /// Also tells `ended` whether it committed.
+    pub(crate) fn run_async_then<T: Send + 'static>(
+        self,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+        ended: impl FnOnce(bool) + Send + 'static,
+    ) -> Pending<T> {
+        let (mut pending, fulfil) = Pending::new();
+        let id = self.shared.room.is_full().then(Arc::<OnceLock<TxnId>>::default);
+        if let Some(id) = id.clone() {
+            let inbox = self.shared.inbox.clone();
+            pending.if_dropped(move || inbox.post(Input::Withdraw(id)));
+        }
+        self.send(id, body, move |result, trace| {
+            ended(result.is_ok());
+            fulfil(result, trace);
+        });
         pending
     }
 
     /// Submits the transaction, and later calls `done` with its result and an account of its time.
     ///
-    /// This is the cheapest form, for `done` runs on the node's own thread. Only if the node is stopping or
-    /// swamped is it called here and now, so it must not submit again for ever.
+    /// This is the cheapest form, for `done` runs on the node's own thread. Only if the node is stopping is it called
+    /// here and now, so it must not submit again for ever.
+    ///
+    /// While the node holds 65,536 transactions, this blocks. A callback is never blocked, so one that submits more
+    /// than it is answered must set its own limit, or deadlines.
     pub fn submit<T: Send + 'static>(
         self,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+        done: impl FnOnce(Result<T>, Trace) + Send + 'static,
+    ) {
+        if self.shared.room.is_full() && nesting::may_block().is_ok() {
+            self.shared.room.wait(self.deadline);
+        }
+        self.send(None, body, done);
+    }
+
+    fn send<T: Send + 'static>(
+        mut self,
+        id: Option<Arc<OnceLock<TxnId>>>,
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
         done: impl FnOnce(Result<T>, Trace) + Send + 'static,
     ) {
         if let Err(error) = nesting::may_submit() {
             return done(Err(error), Trace::default());
         }
-        let submission = Submission {
+        let opener = (self.gated && !self.shared.gate.is_open()).then(|| self.shared.gate.opener());
+        let looks_for_mark = opener.is_some();
+        if looks_for_mark {
+            self.declare(MARK, Mode::Read);
+        }
+        let occupant = self.shared.room.enter();
+        self.shared.inbox.submit(Submission {
             declared: self.declared,
             names: self.names,
-            body: Arc::new(move |tx| Ok(Box::new(body(tx)?))),
+            deadline: self.deadline.map(|deadline| self.shared.clock.time_of(deadline)),
+            id,
+            body: Arc::new(move |tx| {
+                if looks_for_mark && restore::read_mark(tx)?.is_some() {
+                    return Err(Error::Restoring);
+                }
+                Ok(Box::new(body(tx)?))
+            }),
             done: Box::new(move |outcome: Outcome, trace| {
+                drop(occupant);
+                opener.filter(|_| outcome.is_ok()).into_iter().for_each(|open| open());
                 done(outcome.map(|value| *value.downcast().expect("it came from this body")), trace);
             }),
-        };
-        if self.shared.gate.is_open() || !self.gated {
-            return self.shared.inbox.submit(submission);
-        }
-        let inbox = self.shared.inbox.clone();
-        let waiter = move |verdict| match verdict {
-            Ok(()) => inbox.submit(submission),
-            Err(error) => (submission.done)(Err(error), Trace::default()),
-        };
-        Gate::ask(self.shared, Box::new(waiter));
+        });
     }
 }

@@ -7,27 +7,35 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-/// The result of a transaction that has been submitted. Dropping this does not cancel it.
+/// The result of a transaction that has been submitted. Dropping this does not cancel it, unless the node was
+/// full when it came and still has no room for it: a full node holds only what somebody waits for.
 #[must_use = "the transaction may fail"]
-pub struct Pending<T>(Arc<(Mutex<State<T>>, Condvar)>);
+pub struct Pending<T>(Arc<(Mutex<State<T>>, Condvar)>, Option<Box<dyn FnOnce() + Send + Sync>>);
 
 struct State<T> {
     result: Option<(Result<T>, Trace)>,
+    has_come: bool,
     waker: Option<Waker>,
 }
 
 impl<T> Pending<T> {
     /// Also returns the function that supplies the result.
     pub(super) fn new() -> (Pending<T>, impl FnOnce(Result<T>, Trace)) {
-        let shared = Arc::new((Mutex::new(State { result: None, waker: None }), Condvar::new()));
-        (Pending(shared.clone()), move |result, trace| {
+        let shared =
+            Arc::new((Mutex::new(State { result: None, has_come: false, waker: None }), Condvar::new()));
+        (Pending(shared.clone(), None), move |result, trace| {
             let mut state = shared.0.lock();
-            state.result = Some((result, trace));
+            (state.result, state.has_come) = (Some((result, trace)), true);
             let waker = state.waker.take();
             drop(state);
             shared.1.notify_one();
             waker.into_iter().for_each(Waker::wake);
         })
+    }
+
+    /// Has `withdraw` called if this is dropped before its result has come.
+    pub(super) fn if_dropped(&mut self, withdraw: impl FnOnce() + Send + Sync + 'static) {
+        self.1 = Some(Box::new(withdraw));
     }
 
     /// Blocks this thread, for callers that keep many transactions in flight and have no executor.
@@ -47,6 +55,14 @@ impl<T> Pending<T> {
                 None if nesting::may_block().is_err() => panic!("{}", Error::WouldBlockNode),
                 None => self.0.1.wait(&mut state),
             }
+        }
+    }
+}
+
+impl<T> Drop for Pending<T> {
+    fn drop(&mut self) {
+        if let Some(withdraw) = self.1.take().filter(|_| !self.0.0.lock().has_come) {
+            withdraw();
         }
     }
 }

@@ -85,9 +85,8 @@ impl<'a> Idempotent<'a> {
     where
         T: Serialize + DeserializeOwned + Send + 'static,
     {
-        let (pending, fulfil) = Pending::new();
-        self.submit(body, fulfil);
-        pending
+        let (body, owe) = self.once(body);
+        self.transaction.run_async_then(body, owe)
     }
 
     /// See [`Transaction::submit`].
@@ -97,6 +96,22 @@ impl<'a> Idempotent<'a> {
         done: impl FnOnce(Result<T>, Trace) + Send + 'static,
     ) where
         T: Serialize + DeserializeOwned + Send + 'static,
+    {
+        let (body, owe) = self.once(body);
+        self.transaction.submit(body, move |result, trace| {
+            owe(result.is_ok());
+            done(result, trace);
+        });
+    }
+
+    /// The body with its receipt, and what to call with whether it committed.
+    fn once<T, B>(
+        &self,
+        body: B,
+    ) -> (impl Fn(&mut Tx) -> Result<T> + Send + Sync + use<T, B>, impl FnOnce(bool) + Send + use<T, B>)
+    where
+        T: Serialize + DeserializeOwned + Send + 'static,
+        B: Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
     {
         let (digest, drawer) = (self.digest, Drawer::of(&self.digest));
         let retention = self.transaction.shared.config.settings.token_retention();
@@ -119,12 +134,11 @@ impl<'a> Idempotent<'a> {
             });
             drawer.close(tx, &receipts).map(|()| value)
         };
-        self.transaction.submit(once, move |result, trace| {
-            if let Some(shared) = shared.upgrade().filter(|_| result.is_ok()) {
+        (once, move |committed| {
+            if let Some(shared) = shared.upgrade().filter(|_| committed) {
                 Reaper::owe(&shared, shared.clock.now() + retention, drawer);
             }
-            done(result, trace);
-        });
+        })
     }
 }
 

@@ -4,6 +4,7 @@ mod bodies;
 mod cluster;
 mod config;
 mod freight;
+mod overload;
 mod transactions;
 
 use harbor::{Config, Harbor, NodeConfig, NodeId, Object, Result, Tx};

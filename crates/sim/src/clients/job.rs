@@ -36,6 +36,7 @@ pub(crate) struct Work {
 pub(crate) struct Quirks {
     /// Objects below this number have a shadow. All transactions of one run must agree on it.
     pub shadowed: u32,
+    pub has_no_deadline: bool,
     pub reads_shadows: bool,
     pub declares_shadows: bool,
     /// Depending on what it reads, it may return an error, and so write nothing.
@@ -69,6 +70,12 @@ impl Body for Job {
             }
         }
         wants
+    }
+
+    fn within(&self) -> Option<Duration> {
+        let Job::Work(work) = self else { return None };
+        let deadline = work.transaction.deadline.filter(|_| !work.quirks.has_no_deadline)?;
+        Some(Duration::from_micros((deadline - work.record.submitted).max(0) as u64))
     }
 
     fn run(&mut self, tx: &mut Tx) -> Result<(), Missing> {

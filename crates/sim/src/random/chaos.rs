@@ -131,8 +131,16 @@ impl Chaos {
 
     /// Whether the node has been a member of a working majority all along, and was not cut off `at` that time.
     pub fn stayed_with_majority(&self, id: NodeId, at: Time) -> bool {
-        let is_member = self.membership.members.contains(&id) && !self.membership.is_leaving(id);
-        self.keeps_majority() && is_member && !self.touched.contains(&id) && !self.stranded.excuses(id, at)
+        self.keeps_majority() && self.is_member(id) && self.has_spared(id) && !self.stranded.excuses(id, at)
+    }
+
+    pub fn is_member(&self, id: NodeId) -> bool {
+        self.membership.members.contains(&id) && !self.membership.is_leaving(id)
+    }
+
+    /// Whether no fault has struck the node itself.
+    pub fn has_spared(&self, id: NodeId) -> bool {
+        !self.touched.contains(&id)
     }
 
     pub fn next_undo(&self) -> Time {

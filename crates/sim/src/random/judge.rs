@@ -1,8 +1,8 @@
 //! Checks the promises that are about one transaction's answer.
 
-use super::chaos::Chaos;
+use super::chaos::{Chaos, Kind};
 use crate::clients::Job;
-use crate::{Ended, Outcome};
+use crate::{Body, Ended, Outcome};
 use harbor_core::client::{Failure, MAX_RETRIES};
 use harbor_core::settings::Scheduler;
 use harbor_core::{Settings, Time};
@@ -18,11 +18,17 @@ impl Judge<'_> {
         let Job::Work(work) = &ended.body else { return };
         let Ended { ticket, node, outcome, runs, .. } = *ended;
         let is_calm = ended.submitted_at >= self.calm_since;
-        let is_spared = is_calm || self.chaos.stayed_with_majority(node, ended.ended_at);
+        let is_spared =
+            (is_calm && self.chaos.is_member(node)) || self.chaos.stayed_with_majority(node, ended.ended_at);
         let overruns = work.transaction.work > self.settings.timing.body_limit;
         let allowed = match outcome {
-            Outcome::Committed | Outcome::Failed(Failure::Overloaded) => true,
-            Outcome::Failed(Failure::TimeLimit) => overruns || !is_calm,
+            Outcome::Committed => true,
+            Outcome::Failed(Failure::DeadlineMissed) => {
+                let has_jumped = !is_calm && self.chaos.struck.contains_key(&Kind::ClockJump);
+                let is_over = |span| ended.ended_at - ended.submitted_at >= span || has_jumped;
+                ended.body.within().is_some_and(is_over)
+            }
+            Outcome::Failed(Failure::TimeLimit) => overruns || !(is_calm || self.chaos.has_spared(node)),
             Outcome::Failed(Failure::Unknown | Failure::Unavailable) | Outcome::Lost => !is_spared,
             Outcome::Failed(Failure::TooLarge | Failure::OutOfMemory) => false,
         };

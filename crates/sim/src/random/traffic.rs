@@ -13,6 +13,7 @@ pub(super) struct Traffic {
     rng: Rng,
     pub workload: Workload,
     pub shadowed: u32,
+    has_deadlines: bool,
     confirms: bool,
     hides_writes: bool,
     /// The streams before this one have quick bodies. The others would clog every line if they were common.
@@ -56,6 +57,7 @@ impl Traffic {
         };
         let shadowed = if rng.bool() { rng.scale(1..=objects.into()) as u32 } else { 0 };
         Traffic {
+            has_deadlines: rng.one_in(4),
             confirms: rng.one_in(4),
             hides_writes: rng.one_in(3),
             rng,
@@ -91,6 +93,7 @@ impl Traffic {
             self.sent += 1;
             let quirks = Quirks {
                 shadowed: self.shadowed,
+                has_no_deadline: !self.has_deadlines || self.rng.bool(),
                 reads_shadows: self.rng.one_in(3),
                 declares_shadows: !self.rng.one_in(4),
                 may_fail: self.rng.one_in(10),
@@ -134,6 +137,7 @@ fn quick_stream(rng: &mut Rng, objects: u32) -> Stream {
         writes: [1, rng.usize(1..=5)],
         reads: [0, rng.usize(0..=3)],
         work_us: if rng.bool() { 0.0 } else { rng.scale(1..=500) as f64 },
+        deadline_s: Some(rng.span(ms(1)..=ms(2000)).as_secs_f64()),
         picks: vec![hot.clone(), all.clone()],
         ..Stream::default()
     };

@@ -69,6 +69,9 @@ impl Trial {
         for _ in 0..self.rng.scale(1..=8) {
             self.episode();
         }
+        if self.severity != Severity::Beyond {
+            self.work_as_faults_stop();
+        }
         self.settle("the faults stop");
         if self.severity == Severity::Beyond {
             self.overstep();
@@ -175,9 +178,19 @@ impl Trial {
             && self.chaos.living().into_iter().all(is_ready)
     }
 
-    fn work_in_peace(&mut self) {
+    /// The promise holds from the moment at which the last fault ends, long before the cluster has recovered.
+    fn work_as_faults_stop(&mut self) {
+        self.run_until(Time::NEVER, ms(1), |trial| trial.chaos.next_undo() == Time::NEVER);
+        if !self.run_until(self.deadline(), ms(1), |trial| trial.chaos.is_over()) {
+            self.settle("the faults stop");
+        }
         self.world.say(format_args!("!! from here on, everything must commit"));
-        self.calm_since = self.world.now();
+        self.world.be_patient();
+        self.calm_since = self.world.now() + Duration::from_micros(1);
+        self.add_wave(ms(100), 100);
+    }
+
+    fn work_in_peace(&mut self) {
         let span = self.rng.span(ms(1)..=ms(100));
         self.add_wave(span, 300);
         self.settle("a wave of traffic with no faults");

@@ -10,6 +10,11 @@ use std::time::Duration;
 pub trait Body {
     fn declared(&self) -> Wants;
 
+    /// How soon after it is submitted it must have begun.
+    fn within(&self) -> Option<Duration> {
+        None
+    }
+
     /// Must do the same again when it reads the same. It keeps whatever it wants to remember of its last run.
     fn run(&mut self, tx: &mut Tx) -> Result<(), Missing>;
 }
@@ -160,6 +165,11 @@ impl<B: Body> Open<B> {
             "{ticket:?} committed, but its last run did not finish"
         );
         Ended { ticket, node, body, outcome, submitted_at, ended_at: now, runs, trace }
+    }
+
+    /// What is left of the time in which it must begin.
+    pub fn within(&self, now: Time) -> Option<Duration> {
+        self.body.within().map(|span| span.saturating_sub(now - self.submitted_at))
     }
 
     pub fn ticket(&self) -> Ticket {

@@ -6,6 +6,7 @@ use super::{Body, CutId, DiskTrouble, Files, Input, Outcome, Process, World, loo
 use harbor_core::client::Trace;
 use harbor_core::disk::File;
 use harbor_core::planted::Bug;
+use harbor_core::settings::Timing;
 use harbor_core::views::Member;
 use harbor_core::{Boot, Incarnation, Lane, Node, NodeId, Time};
 use rustc_hash::FxHashMap;
@@ -13,6 +14,17 @@ use std::time::Duration;
 
 /// Processes and machines.
 impl<B: Body> World<B> {
+    /// Gives the nodes the default time to wait for a majority, if they had less. A setup with less is for making
+    /// refusals common, and may not outlast a healthy recovery.
+    pub fn be_patient(&mut self) {
+        let timing = &mut self.setup.settings.timing;
+        timing.give_up_after =
+            timing.give_up_after.max(Timing::default().give_up_after).max(20 * timing.suspect_after);
+        for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
+            process.node.set_timing(timing.clone());
+        }
+    }
+
     /// Starts a node on whatever its disk holds, unless it is up.
     pub fn start(&mut self, id: NodeId) {
         if self.is_up(id) {

@@ -237,7 +237,7 @@ impl<B: Body> World<B> {
         }
         self.note(id, format_args!("<- {input:?}"));
         (self.now, id).hash(&mut self.fingerprint);
-        let clock = self.clock(id);
+        let (now, clock) = (self.now, self.clock(id));
         let machine = self.machine_mut(id);
         machine.inputs += 1;
         let Some(Process { node, txns, threads, idle_polls, .. }) = &mut machine.process else { return };
@@ -255,7 +255,7 @@ impl<B: Body> World<B> {
                 }
                 node.body_stepped(clock, run, step);
             }
-            Input::Submit(open) => match node.submit(clock, open.body.declared()) {
+            Input::Submit(open) => match node.submit(clock, open.body.declared(), open.within(now)) {
                 Ok(txn) => assert!(txns.insert(txn, open).is_none(), "node {id} gave out {txn:?} twice"),
                 Err(failure) => self.end(id, open, Outcome::Failed(failure), Trace::default()),
             },

@@ -70,6 +70,8 @@ pub struct Stream {
     pub always: Vec<u32>,
     #[serde(default)]
     pub access: AccessKind,
+    /// A transaction that has not begun this long after it was due is given up.
+    pub deadline_s: Option<f64>,
     #[serde(default)]
     pub work_us: f64,
     #[serde(default, rename = "pick")]
@@ -186,6 +188,10 @@ impl Default for Network {
 impl Stream {
     pub fn submitters(&self, workload: &Workload) -> Range<usize> {
         self.from_nodes.map_or(0..workload.nodes, |[from, to]| from..to)
+    }
+
+    pub fn deadline(&self) -> Micros {
+        micros(self.deadline_s.unwrap_or(10.0))
     }
 
     /// When its measured transactions are due.

@@ -124,6 +124,7 @@ impl Workload {
             let fresh = *object < self.objects && !stream.always[..index].contains(object);
             table.require(fresh, "always", "must list distinct objects, each below `objects`")?;
         }
+        table.between("deadline_s", stream.deadline_s.unwrap_or(1.0), 1e-6, 1e6)?;
         table.between("work_us", stream.work_us, 0.0, 60e6)?;
         for (index, pick) in stream.picks.iter().enumerate() {
             self.validate_pick(&Table(format!("{}pick[{index}].", table.0)), stream, pick)?;

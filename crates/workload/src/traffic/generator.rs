@@ -44,6 +44,8 @@ pub struct Transaction {
     pub writes: usize,
     /// The processor time that each run must burn.
     pub work: Duration,
+    /// By when it must have begun. The census has no deadline.
+    pub deadline: Option<Micros>,
     /// The objects known ahead. It discovers the others.
     pub(super) known: SmallVec<[u32; 8]>,
     declared: usize,
@@ -82,7 +84,8 @@ impl Generator {
             known.push(self.draw(&arrival, &mut random, |object| known.contains(&object)));
         }
         let work = Duration::from_secs_f64(stream.work_us / 1e6);
-        Transaction { arrival, seed, objects, writes, work, known, declared }
+        let deadline = Some(arrival.due + stream.deadline());
+        Transaction { arrival, seed, objects, writes, work, deadline, known, declared }
     }
 
     /// A transaction that only reads these objects. Once the traffic has ended, such transactions must
@@ -91,7 +94,16 @@ impl Generator {
         let seed = mix(mix(!self.0.seed, objects.start.into()), now as u64);
         let arrival = Arrival { number: u64::MAX, stream: Arrival::CENSUS, due: now };
         let (count, known) = (objects.len(), objects.collect());
-        Transaction { arrival, seed, objects: count, writes: 0, work: Duration::ZERO, known, declared: count }
+        Transaction {
+            arrival,
+            seed,
+            objects: count,
+            writes: 0,
+            work: Duration::ZERO,
+            deadline: None,
+            known,
+            declared: count,
+        }
     }
 
     /// Begins one run of the transaction's body.

@@ -9,7 +9,7 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub struct Client {
     pub harbor: Harbor,
@@ -74,7 +74,10 @@ impl Client {
                 .filter(move |access| access.write == write)
                 .map(|access| Key::of(access.object))
         };
-        let declared = self.harbor.transaction().writes(keys(true)).reads(keys(false));
+        let mut declared = self.harbor.transaction().writes(keys(true)).reads(keys(false));
+        if let Some(deadline) = transaction.deadline {
+            declared = declared.deadline(Instant::now() + clock.until(deadline));
+        }
         let flight = Arc::new(Flight { client: self.clone(), transaction, slot: Mutex::new(slot) });
         let (running, unfinished) = (flight.clone(), Unfinished::new(self.clone()));
         declared.submit(

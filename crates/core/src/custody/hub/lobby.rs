@@ -11,6 +11,7 @@
 use super::roster::Seat;
 use crate::Time;
 use crate::custody::Request;
+use crate::custody::queue::{Queue, Term};
 use crate::io::Io;
 use crate::settings::Timing;
 use std::collections::VecDeque;
@@ -30,7 +31,7 @@ const OPENING_TRIPS: u32 = 16;
 pub(super) struct Lobby {
     /// Members with requests that wait, in the order in which they may each send one. So none can crowd out the
     /// others. Each has its oldest transaction first, and bounds its own queue by how many it has open.
-    queues: VecDeque<(Seat, VecDeque<Waiting>)>,
+    queues: VecDeque<(Seat, Queue<Waiting>)>,
     /// For the latest turns, by number: when each was let in, if it still has its place in the window.
     places: VecDeque<Option<Time>>,
     first_number: u64,
@@ -63,21 +64,40 @@ impl Lobby {
 
     pub fn wait(&mut self, now: Time, seat: Seat, request: Request) {
         let place = self.queues.iter().position(|(waiting, _)| *waiting == seat).unwrap_or_else(|| {
-            self.queues.push_back((seat, VecDeque::new()));
+            self.queues.push_back((seat, Queue::default()));
             self.queues.len() - 1
         });
-        let queue = &mut self.queues[place].1;
-        let older = queue.partition_point(|waiting| waiting.request.ask.txn <= request.ask.txn);
-        queue.insert(older, Waiting { since: now, request });
+        let submitted = Time(now.0.saturating_sub(request.age_us));
+        let left =
+            |ms: u32| Duration::from_millis(ms.into()).saturating_sub(Duration::from_micros(request.age_us));
+        let term = Term { submitted, deadline: request.deadline_ms.map_or(Time::NEVER, |ms| now + left(ms)) };
+        self.queues[place].1.push(request.ask.txn, term, Waiting { since: now, request });
     }
 
-    /// The next request for which the window has room.
-    pub fn next(&mut self, io: &Io) -> Option<(Seat, Request)> {
+    pub fn holds_any(&self) -> bool {
+        !self.queues.is_empty()
+    }
+
+    pub fn holds_any_of(&self, seat: Seat) -> bool {
+        self.queues.iter().any(|(waiting, _)| *waiting == seat)
+    }
+
+    /// A request that has missed its deadline here.
+    pub fn next_expired(&mut self, now: Time) -> Option<(Seat, Request)> {
+        let mut queues = self.queues.iter_mut();
+        let expired = queues.find_map(|(seat, queue)| Some((*seat, queue.pop_expired(now)?.request)))?;
+        self.queues.retain(|(_, queue)| !queue.is_empty());
+        Some(expired)
+    }
+
+    /// The next request for which the window has room, of a member that is not barred.
+    pub fn next(&mut self, io: &Io, is_barred: impl Fn(Seat) -> bool) -> Option<(Seat, Request)> {
         if self.queues.is_empty() || !self.has_room(io) {
             return None;
         }
-        let (seat, mut queue) = self.queues.pop_front()?;
-        let Waiting { since, mut request } = queue.pop_front().expect("an empty queue is dropped");
+        let first = self.queues.iter().position(|&(seat, _)| !is_barred(seat))?;
+        let (seat, mut queue) = self.queues.remove(first)?;
+        let (.., Waiting { since, mut request }) = queue.pop(io.now).expect("an empty queue is dropped");
         if !queue.is_empty() {
             self.queues.push_back((seat, queue));
         }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`shelf`] | the objects that are here, and each one's line |
 //! | [`lobby`] | requests that wait for room in the window of those under way |
-//! | [`curfew`] | when to refuse members on slow links, whose turns jam the lines |
+//! | [`curfew`] | when to hold back members on slow links, whose turns jam the lines |
 //! | [`turns`] | each request, from when it is let in until its record is accepted |
 //! | [`leaps`] | which relays from other cells may be trusted |
 //! | [`roster`] | the members: sessions, outcomes, and who has fallen silent |
@@ -164,7 +164,10 @@ impl Hub {
                 }
                 self.admit(io, admission);
             }
-            Down::Refuse(ticket) => self.refuse(io, ticket),
+            Down::Withdrawn(ticket) => {
+                self.lobby.leave(ticket.number);
+                self.turns.withdraw(io, ticket.number, &mut self.roster);
+            }
             Down::Held(ticket) => self.lobby.leave(ticket.number),
             Down::Give(object, delivery) => self.shelf.give(io, object, delivery, &self.roster),
             Down::Lend { object, to, hot } => self.shelf.lend(io, object, to, hot),
@@ -198,7 +201,7 @@ impl Hub {
             self.patrol(io);
             self.settle(io);
         }
-        if self.next_patrol == Time::NEVER && self.roster.needs_watching() {
+        if self.next_patrol == Time::NEVER && (self.roster.needs_watching() || self.lobby.holds_any()) {
             self.next_patrol = io.now + io.settings.timing.turn_deadline / 8;
         }
         let supplies = self.turns.supply_late(io, &self.shelf, &self.roster);
@@ -212,16 +215,13 @@ impl Hub {
         if !request.wants.is_sorted_by(|a, b| a.object < b.object) {
             return self.fence(io, seat);
         }
-        if self.roster.is_slow(seat) {
-            // A member that gets no turns has no other way to show that its link has recovered.
-            self.roster.time_link(io, seat);
-            if self.curfew.bars(io, seat, &request) {
-                io.reached("hub: a slow member is under curfew");
-                return io.send(self.roster.id(seat), ToMember::Refused(request.ask, Failure::Overloaded));
-            }
+        if io.planted(Bug::RefuseHalf) && request.is_for_client() && request.ask.txn.0.is_multiple_of(2) {
+            return io.send(self.roster.id(seat), ToMember::Refused(request.ask, Failure::DeadlineMissed));
         }
         // Others wait for a ward, and its guards end if the news of its last turn gets ahead of this request.
-        if request.pins || request.guarded || self.lobby.has_nobody_ahead(io) {
+        let is_slow = self.roster.is_slow(seat);
+        let is_urgent = request.pins || !request.is_for_client() || (request.guarded && !is_slow);
+        if is_urgent || (!is_slow && self.lobby.has_nobody_ahead(io)) {
             self.let_in(io, seat, request);
         } else {
             io.reached("hub: a request waits in the lobby");
@@ -262,13 +262,7 @@ impl Hub {
         match decision {
             Decision::Admit(admission) => self.admit(io, admission),
             Decision::Climb(request) => self.parent.send_up(io, Up::Request(request)),
-            Decision::Refuse(ticket) => self.refuse(io, ticket),
         }
-    }
-
-    fn refuse(&mut self, io: &mut Io, ticket: Ticket) {
-        self.lobby.leave(ticket.number);
-        self.turns.refuse(io, ticket.number, &mut self.roster);
     }
 
     fn admit(&mut self, io: &mut Io, Admission { ticket, claims, counted_by, .. }: Admission) {
@@ -295,7 +289,12 @@ impl Hub {
             }
             if let Some(number) = self.turns.next_stirred() {
                 self.advance_turn(io, number);
-            } else if let Some((seat, request)) = self.lobby.next(io) {
+            } else if let Some((seat, request)) =
+                self.lobby.next(io, |seat| self.roster.is_slow(seat) && self.curfew.is_on(io.now))
+            {
+                if self.roster.is_slow(seat) {
+                    self.curfew.let_through(io);
+                }
                 self.let_in(io, seat, request);
             } else {
                 return;
@@ -310,8 +309,11 @@ impl Hub {
             self.fence(io, seat);
         }
         self.turns.revoke_overdue(io, &mut self.roster);
-        self.turns.refuse_stale(io, &mut self.roster);
-        self.roster.time_waiting_members(io);
+        while let Some((seat, request)) = self.lobby.next_expired(io.now) {
+            io.reached("hub: a request misses its deadline in the lobby");
+            io.send(self.roster.id(seat), ToMember::Refused(request.ask, Failure::DeadlineMissed));
+        }
+        self.roster.time_waiting_members(io, |seat| self.lobby.holds_any_of(seat));
     }
 
     /// Ends a member's session: its later records are refused, and its turns run empty.

@@ -56,7 +56,10 @@ impl Hub {
             Next::Grant | Next::Finish if self.rounds.is_full() => self.turns.postpone(number),
             Next::Grant => {
                 self.lobby.leave(number);
-                self.turns.offer(io, number, &self.shelf, &mut self.roster, &self.curfew)
+                match self.turns.give_way(io, number, &self.shelf, &mut self.roster, &self.curfew) {
+                    Some((seat, request)) => self.lobby.wait(io.now, seat, request),
+                    None => self.turns.offer(io, number, &self.shelf, &mut self.roster),
+                }
             }
             Next::Confirm(seat, record) => {
                 self.accept(io, seat, record);

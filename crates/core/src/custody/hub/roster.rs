@@ -72,11 +72,6 @@ impl Member {
         let lag = self.lags[0].min(self.lags[1]);
         if lag > timing.turn_deadline / 2 { lag.min(timing.longest_round_trip()) } else { Duration::ZERO }
     }
-
-    fn start_stopwatch(&mut self, io: &mut Io) {
-        self.timed = io.now;
-        io.send_now(self.id, ToMember::Stopwatch { started_us: io.now.0 });
-    }
 }
 
 impl Debts {
@@ -195,25 +190,20 @@ impl Roster {
     }
 
     /// Otherwise slow members would be found out one after another, each by the turns with which it holds up the rest.
-    pub fn time_waiting_members(&mut self, io: &mut Io) {
-        for member in self.members.iter_mut().filter(|member| member.attached && member.open_turns > 0) {
-            if io.now - member.timed >= io.settings.timing.turn_deadline {
-                member.start_stopwatch(io);
+    /// And one that is held `in_lobby` would have no way to show that its link has recovered.
+    pub fn time_waiting_members(&mut self, io: &mut Io, in_lobby: impl Fn(Seat) -> bool) {
+        for (index, member) in self.members.iter_mut().enumerate().filter(|(_, member)| member.attached) {
+            let waits = member.open_turns > 0 || (member.is_slow && in_lobby(Seat(index as u16)));
+            if waits && io.now - member.timed >= io.settings.timing.turn_deadline {
+                member.timed = io.now;
+                io.send_now(member.id, ToMember::Stopwatch { started_us: io.now.0 });
             }
         }
-    }
-
-    pub fn time_link(&mut self, io: &mut Io, seat: Seat) {
-        self.at_mut(seat).start_stopwatch(io);
     }
 
     /// A stall makes many round trips long at once, and is not enough.
     pub fn is_slow(&self, seat: Seat) -> bool {
         self.at(seat).is_slow
-    }
-
-    pub fn has_slow_members(&self) -> bool {
-        self.members.iter().any(|member| member.is_slow && member.open_turns > 0)
     }
 
     /// One slow round trip is chance.

@@ -8,15 +8,15 @@
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`kept`] | the objects that it may use without asking |
 //! | [`budget`] | the bytes that it has written and that are not yet durable |
-//! | [`intake`] | whether to accept more work |
+//! | [`admission`] | the transactions that wait for room, and which goes next |
 //! | [`strain`] | how far the tour has fallen behind |
 //! | [`patience`] | when to take itself for cut off, and give up |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
 //! hub, or after a view change the log, has said that its record never will be.
 
+mod admission;
 mod budget;
-mod intake;
 mod kept;
 mod patience;
 mod running;
@@ -26,18 +26,20 @@ mod timing;
 mod txn;
 
 use super::outcome::Outcome;
+use super::queue::Term;
 use super::{Allowance, Ask, Grant, GrantId, OWN_BUSINESS, Report, Request, ToHub, ToMember};
-use crate::client::{Call, Failure, MAX_OBJECTS, Mode, TxnId, Want, Wants};
+use crate::client::{Call, Failure, MAX_OBJECTS, Mode, Trace, TxnId, Want, Wants};
 use crate::io::Io;
 use crate::planted::Bug;
-use crate::table::Map;
+use crate::table::{Map, Set};
 use crate::{Effect, NodeId, ObjectId, Time, Value};
+use admission::{Admission, Place};
 use budget::Budget;
-use intake::Intake;
 use kept::Kept;
 use patience::Patience;
 use session::{Session, Stage};
 use std::collections::BTreeSet;
+use std::time::Duration;
 use strain::Strain;
 use txn::{Hold, Txn};
 
@@ -48,7 +50,10 @@ pub(crate) struct Member {
     session: Session,
     kept: Kept,
     budget: Budget,
-    intake: Intake,
+    admission: Admission,
+    /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or such
+    /// requests could pile up there without bound.
+    orphans: Map<TxnId, (Ask, Place)>,
     pub patience: Patience,
     /// A scan tries that patience as an open transaction does.
     pub scans_wait: bool,
@@ -65,22 +70,41 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub fn submit(&mut self, io: &mut Io, declared: Wants) -> Result<TxnId, Failure> {
+    pub fn submit(
+        &mut self,
+        io: &mut Io,
+        declared: Wants,
+        within: Option<Duration>,
+    ) -> Result<TxnId, Failure> {
         let declared = txn::tidy(declared);
         if declared.len() > MAX_OBJECTS {
             return Err(Failure::TooLarge);
         }
-        if self.patience.has_run_out() {
-            return Err(Failure::Unavailable);
-        }
-        if !self.intake.has_room(self.txns.len(), io.settings.limits.open_txns) {
-            return Err(Failure::Overloaded);
+        if within == Some(Duration::ZERO) {
+            return Err(Failure::DeadlineMissed);
         }
         self.last_txn += 1;
         let id = TxnId(self.last_txn);
-        self.txns.insert(id, Box::new(Txn::new(io, id, declared)));
-        self.proceed(io, id);
+        let term = Term { submitted: io.now, deadline: within.map_or(Time::NEVER, |span| io.now + span) };
+        if let Some(place) = self.admission.arrive(io, id, term, declared) {
+            self.open(io, id, term, place);
+        }
         Ok(id)
+    }
+
+    /// Ends those of these transactions that still wait for room, as if their deadlines had passed.
+    pub fn withdraw(&mut self, io: &mut Io, unwanted: &[TxnId]) {
+        let unwanted = Set::from_iter(unwanted.iter().copied());
+        self.fail_waiting(io, Failure::DeadlineMissed, |id, _| unwanted.contains(&id));
+    }
+
+    fn open(&mut self, io: &mut Io, id: TxnId, term: Term, place: Place) {
+        self.txns.insert(id, Box::new(Txn::new(io, id, term, place)));
+        if term.deadline <= io.now {
+            self.fail(io, id, Failure::DeadlineMissed)
+        } else {
+            self.proceed(io, id)
+        }
     }
 
     /// A new view: there is no hub until it is live.
@@ -127,7 +151,10 @@ impl Member {
                 }
             }
             ToMember::Revoked(ask) if self.is_current(ask) => self.revoked(io, ask.txn),
-            ToMember::Refused(ask, failure) if self.is_current(ask) => self.fail(io, ask.txn, failure),
+            ToMember::Refused(ask, failure) if self.is_current(ask) => {
+                self.fail(io, ask.txn, failure);
+                self.forget(ask);
+            }
             ToMember::Keep(object, mode, value) => self.kept.insert(io, &self.session, object, mode, value),
             ToMember::Recall(object) => self.kept.give_back(io, &self.session, object),
             ToMember::Committed(outcome) => {
@@ -139,10 +166,8 @@ impl Member {
             ToMember::Stopwatch { started_us } => {
                 self.session.send(io, true, ToHub::Stopwatch { started_us })
             }
-            ToMember::Revoked(_)
-            | ToMember::Refused(..)
-            | ToMember::Supply { .. }
-            | ToMember::Attached { .. } => {}
+            ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => self.forget(ask),
+            ToMember::Revoked(_) | ToMember::Supply { .. } | ToMember::Attached { .. } => {}
         }
     }
 
@@ -155,8 +180,12 @@ impl Member {
         while let Some(id) = self.budget.next(&io.settings.limits) {
             self.wake(io, id);
         }
+        let patrol = self.patrol(io);
+        while let Some((id, term, place)) = self.admission.next(io) {
+            self.open(io, id, term, place);
+        }
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
-        sleepers.min(self.session.tick(io)).min(self.patrol(io))
+        sleepers.min(self.session.tick(io)).min(patrol)
     }
 
     fn wake(&mut self, io: &mut Io, id: TxnId) {
@@ -165,9 +194,9 @@ impl Member {
         self.proceed(io, id);
     }
 
-    /// Looks for overrun bodies and a stalled cluster. It goes early if the node is awake anyway.
+    /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake anyway.
     fn patrol(&mut self, io: &mut Io) -> Time {
-        if self.txns.is_empty() && !self.scans_wait && !self.patience.has_run_out() {
+        if self.admission.is_idle() && !self.scans_wait && !self.patience.has_run_out() {
             self.last_patrol = None;
             self.patience.note_progress();
             return Time::NEVER;
@@ -181,19 +210,19 @@ impl Member {
         // Time for which this node was paused counts against nobody.
         let elapsed = (io.now - last).min(interval * 2);
         self.stray_relays.clear();
-        if self.intake.review(io.now, self.txns.len(), io.settings.timing.widest_rtt) {
-            io.reached("member: overload narrows the intake");
-        }
+        let now = io.now;
+        self.fail_open(io, Failure::DeadlineMissed, |txn| txn.is_overdue(now));
+        self.fail_waiting(io, Failure::DeadlineMissed, |_, term| term.deadline <= now);
         self.time_bodies(io);
         self.stop_slow_borrowers(io);
         if self.patience.wait(elapsed, io.settings.timing.give_up_after) {
             self.session.test_cluster(io);
         }
         if self.patience.has_run_out() {
-            for id in self.open_txns() {
-                let in_doubt = self.txns[&id].may_have_written();
-                self.fail(io, id, if in_doubt { Failure::Unknown } else { Failure::Unavailable });
-            }
+            // Each gets the whole time: it may have been submitted just as the fault ended.
+            let limit = io.settings.timing.give_up_after;
+            self.fail_open(io, Failure::Unavailable, |txn| now - txn.term.submitted >= limit);
+            self.fail_waiting(io, Failure::Unavailable, |_, term| now - term.submitted >= limit);
         }
         io.now + interval
     }
@@ -202,6 +231,7 @@ impl Member {
         self.kept = Kept::default();
         self.grants.clear();
         self.stray_relays.clear();
+        self.orphans.drain().for_each(|(_, (_, place))| self.admission.leave(&place));
         for txn in self.txns.values_mut() {
             if !matches!(txn.hold, Hold::Reported | Hold::Asleep) {
                 txn.hold = Hold::Nothing;
@@ -230,6 +260,7 @@ impl Member {
             pins: false,
             guarded: false,
             age_us: 0,
+            deadline_ms: None,
         };
         self.session.send(io, true, ToHub::Request(Box::new(request)));
     }
@@ -252,7 +283,6 @@ impl Member {
             let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
             (txn.record, txn.hold) = (None, Hold::Nothing);
         }
-        self.intake.restart(io.now);
         for id in self.open_txns() {
             self.proceed(io, id);
         }
@@ -263,19 +293,41 @@ impl Member {
             let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
             txn.record = None;
             if matches!(txn.hold, Hold::Reported) {
-                self.intake.note_commit();
-                self.finish(io, id, Ok(()));
+                let place = self.finish(io, id, Ok(()));
+                self.admission.leave(&place);
             } else {
                 txn.resume_confirmed(io);
             }
         }
     }
 
+    /// Fails every open transaction whose time `is_up`. One that may have written is in doubt.
+    fn fail_open(&mut self, io: &mut Io, failure: Failure, is_up: impl Fn(&Txn) -> bool) {
+        let mut ids = Vec::from_iter(self.txns.values().filter(|txn| is_up(txn)).map(|txn| txn.id));
+        ids.sort_unstable();
+        for id in ids {
+            self.fail(io, id, if self.txns[&id].may_have_written() { Failure::Unknown } else { failure });
+        }
+    }
+
+    fn fail_waiting(&mut self, io: &mut Io, failure: Failure, unwanted: impl Fn(TxnId, Term) -> bool + Copy) {
+        for (id, term) in self.admission.remove_all(unwanted) {
+            io.counters.failed += 1;
+            let trace = Trace { directory: io.now - term.submitted, ..Trace::default() };
+            io.effects.push(Effect::Client(Call::Done(id, Err(failure), trace)));
+        }
+    }
+
     fn fail(&mut self, io: &mut Io, id: TxnId, failure: Failure) {
+        let unanswered = self.txns[&id].unanswered();
         self.let_go(io, id);
         self.txn(id).abandon_run(io);
         self.unpin(io, id);
-        self.finish(io, id, Err(failure));
+        let place = self.finish(io, id, Err(failure));
+        match unanswered {
+            Some(ask) => _ = self.orphans.insert(id, (ask, place)),
+            None => self.admission.leave(&place),
+        }
     }
 
     /// Gives back the pin token, or its place in the queue for that.
@@ -285,11 +337,19 @@ impl Member {
         }
     }
 
-    fn finish(&mut self, io: &mut Io, id: TxnId, result: Result<(), Failure>) {
+    /// The hub has replied to a request that nobody waits for.
+    fn forget(&mut self, ask: Ask) {
+        if self.orphans.get(&ask.txn).is_some_and(|(orphan, _)| *orphan == ask) {
+            self.orphans.remove(&ask.txn).inspect(|(_, place)| self.admission.leave(place));
+        }
+    }
+
+    fn finish(&mut self, io: &mut Io, id: TxnId, result: Result<(), Failure>) -> Place {
         let mut txn = self.txns.remove(&id).expect("a transaction ends once");
         self.budget.release(id);
         *(if result.is_ok() { &mut io.counters.committed } else { &mut io.counters.failed }) += 1;
         io.effects.push(Effect::Client(Call::Done(id, result, txn.close_trace(io.now))));
+        txn.place
     }
 
     /// Ends a turn that no transaction has a use for.
@@ -329,8 +389,9 @@ impl Member {
         self.session.id()
     }
 
+    /// With those that wait for room.
     pub fn open_count(&self) -> usize {
-        self.txns.len()
+        self.txns.len() + self.admission.waiting()
     }
 
     pub fn strain(&self) -> f64 {

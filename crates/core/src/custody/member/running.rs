@@ -38,6 +38,7 @@ impl Member {
         };
         let ran = txn.lap(io.now);
         txn.trace.body += ran;
+        txn.term.deadline = txn.term.deadline + ran;
         if !needed.iter().all(|&want| txn.has(want)) {
             io.reached("member: a body asks for more objects");
             self.let_go(io, id);
@@ -61,6 +62,9 @@ impl Member {
             return;
         }
         let Some(objects) = txn.objects() else { return };
+        if !txn.has_run() && txn.term.deadline <= io.now {
+            return self.fail(io, id, Failure::DeadlineMissed);
+        }
         match state {
             _ if txn.run.as_ref().is_some_and(|run| !run.agrees_with(objects)) => self.conflict(io, id),
             None | Some(State::NeedsObjects) => self.run_body(io, id),
@@ -228,6 +232,7 @@ impl Member {
     pub(super) fn take_grant(&mut self, io: &mut Io, grant: Grant) {
         let id = grant.ask.txn;
         if !self.is_current(grant.ask) {
+            self.forget(grant.ask);
             return self.hand_back(io, grant.id);
         }
         let txn = self.txns.get_mut(&id).expect("a current request is of an open transaction");

@@ -4,7 +4,9 @@
 //! has read is compared with them, by value: if nothing has changed it goes on, or commits, and otherwise
 //! it starts over. That one rule serves discovery, revocation, fencing and view changes alike.
 
+use super::admission::Place;
 use crate::client::{Call, MAX_RETRIES, Mode, Objects, RunId, Thread, Trace, TxnId, Want, Wants};
+use crate::custody::queue::Term;
 use crate::custody::{Allowance, Ask, GrantId, Request};
 use crate::io::Io;
 use crate::planted::Bug;
@@ -23,7 +25,7 @@ pub(super) const PINNED_FROM: u8 = MAX_RETRIES - 2;
 
 pub(super) struct Txn {
     pub id: TxnId,
-    declared: Wants,
+    pub place: Place,
     /// What it has asked for, or will. Sorted, each object once.
     pub wants: Wants,
     pub hold: Hold,
@@ -41,7 +43,8 @@ pub(super) struct Txn {
     pub pins: bool,
     /// Under a rival scheduler, it runs outside its turns.
     pub optimistic: bool,
-    submitted: Time,
+    /// The time that its body runs is added to its deadline.
+    pub term: Term,
     pub trace: Trace,
     last_lap: Time,
 }
@@ -104,12 +107,13 @@ impl Hold {
 }
 
 impl Txn {
-    pub fn new(io: &Io, id: TxnId, declared: Wants) -> Txn {
+    pub fn new(io: &Io, id: TxnId, term: Term, place: Place) -> Txn {
+        let declared = &place.declared;
         let only_reads = !declared.is_empty() && declared.iter().all(|want| want.mode == Mode::Read);
         let mut txn = Txn {
             id,
             wants: declared.clone(),
-            declared,
+            place,
             hold: Hold::Nothing,
             run: None,
             record: None,
@@ -121,9 +125,9 @@ impl Txn {
             strayed: false,
             pins: false,
             optimistic: rivals::is_optimistic(io.settings.scheduler) && !only_reads,
-            submitted: io.now,
+            term,
             trace: Trace::default(),
-            last_lap: io.now,
+            last_lap: term.submitted,
         };
         if txn.optimistic {
             txn.want_all_as(Mode::Read);
@@ -146,7 +150,7 @@ impl Txn {
             let write = Want { object, mode: Mode::Write };
             if self.has(write) { write } else { Want { object, mode: Mode::Read } }
         });
-        self.wants = tidy(self.declared.iter().copied().chain(read).chain(more).collect());
+        self.wants = tidy(self.place.declared.iter().copied().chain(read).chain(more).collect());
         self.strayed = true;
     }
 
@@ -159,6 +163,7 @@ impl Txn {
             1 => Allowance::Long,
             _ => Allowance::Full,
         };
+        let allowed = self.term.deadline - self.term.submitted;
         Request {
             ask: Ask { txn: self.id, number: self.asks },
             wants: self.wants.to_vec(),
@@ -166,7 +171,9 @@ impl Txn {
             allowance,
             pins: self.pins,
             guarded: self.strayed && self.conflicts >= GUARDED_FROM && !self.optimistic && !self.pins,
-            age_us: now.0.saturating_sub(self.submitted.0),
+            age_us: now.0.saturating_sub(self.term.submitted.0),
+            // One that is under way is not to be passed over for a newcomer.
+            deadline_ms: allowed.as_micros().div_ceil(1000).try_into().ok().filter(|_| self.asks == 1),
         }
     }
 
@@ -175,6 +182,21 @@ impl Txn {
     pub fn use_kept(&mut self, objects: Objects) {
         self.asks += 1;
         self.hold = Hold::Kept(objects);
+    }
+
+    pub fn has_run(&self) -> bool {
+        self.runs > 0
+    }
+
+    /// Whether it is past its deadline, and waits for objects.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        let is_running = matches!(self.run, Some(Run { state: State::Running, .. }));
+        self.term.deadline <= now && !is_running && self.record.is_none() && self.objects().is_none()
+    }
+
+    /// The request to which the hub has yet to reply, if any.
+    pub fn unanswered(&self) -> Option<Ask> {
+        matches!(self.hold, Hold::Asked).then_some(Ask { txn: self.id, number: self.asks })
     }
 
     /// Whether that request still stands.

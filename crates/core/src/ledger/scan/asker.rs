@@ -4,13 +4,14 @@
 use super::{Scan, ScanFailure, ScanId, pin_of};
 use crate::io::Io;
 use crate::ledger::message::{Answer, Question, Scanning};
-use crate::{Effect, NodeId};
+use crate::{Effect, NodeId, Time};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(crate) struct Asker {
     begun: u64,
-    open: BTreeMap<ScanId, Question>,
+    /// With when each was first asked.
+    open: BTreeMap<ScanId, (Time, Question)>,
     /// The hub that has the open questions, and the number of the member's session with it.
     session: Option<(NodeId, u32)>,
 }
@@ -22,7 +23,7 @@ impl Asker {
         let id = ScanId((io.incarnation.0 >> 1) + self.begun);
         let question = Question { id, scan, max_objects };
         self.send(io, Scanning::Ask(question.clone()));
-        self.open.insert(id, question);
+        self.open.insert(id, (io.now, question));
         id
     }
 
@@ -37,7 +38,7 @@ impl Asker {
     /// Any lost message ends the session, so this is the only resending that is needed.
     pub fn follow(&mut self, io: &mut Io, session: Option<(NodeId, u32)>) {
         if std::mem::replace(&mut self.session, session) != session {
-            self.open.values().for_each(|question| self.send(io, Scanning::Ask(question.clone())));
+            self.open.values().for_each(|(_, question)| self.send(io, Scanning::Ask(question.clone())));
         }
     }
 
@@ -50,9 +51,11 @@ impl Asker {
         }
     }
 
+    /// On those that have waited the whole time.
     pub fn give_up(&mut self, io: &mut Io) {
-        let open = std::mem::take(&mut self.open).into_keys();
-        io.effects.extend(open.map(|id| Effect::Page(id, Err(ScanFailure::Unavailable))));
+        let (now, limit) = (io.now, io.settings.timing.give_up_after);
+        let old = self.open.extract_if(.., |_, (asked, _)| now - *asked >= limit);
+        io.effects.extend(old.map(|(id, _)| Effect::Page(id, Err(ScanFailure::Unavailable))));
     }
 
     fn send(&self, io: &mut Io, message: Scanning) {

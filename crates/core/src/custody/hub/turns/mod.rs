@@ -2,7 +2,7 @@
 
 mod relays;
 
-use super::curfew::{self, Curfew};
+use super::curfew::Curfew;
 use super::freight::Window;
 use super::leaps::{Era, Leap, Leaps};
 use super::roster::{Roster, Seat};
@@ -171,13 +171,14 @@ impl Turns {
         true
     }
 
-    pub fn refuse(&mut self, io: &mut Io, number: u64, roster: &mut Roster) {
+    /// The request will never be admitted. Its member keeps a place for it until it hears so.
+    pub fn withdraw(&mut self, io: &mut Io, number: u64, roster: &mut Roster) {
         if self.turns.get(&number).is_some_and(|turn| turn.uncleared.is_none())
             && let Some(Turn { stage, seat, request, .. }) = self.turns.remove(&number)
         {
             roster.close_turn(seat);
             if matches!(stage, Stage::Waiting) {
-                io.send(roster.id(seat), ToMember::Refused(request.ask, Failure::Overloaded));
+                io.send(roster.id(seat), ToMember::Withdrawn(request.ask));
             }
         }
     }
@@ -237,21 +238,36 @@ impl Turns {
         }
     }
 
+    /// Lets a slow member's turn run empty, if it is ready and others wait for it. Returns its request, to be made anew.
+    pub fn give_way(
+        &mut self,
+        io: &mut Io,
+        number: u64,
+        shelf: &Shelf,
+        roster: &mut Roster,
+        curfew: &Curfew,
+    ) -> Option<(Seat, Request)> {
+        let turn = self.turns.get(&number).filter(|turn| roster.is_slow(turn.seat) && turn.attempt == 0)?;
+        if !curfew.must_give_way(io, &turn.request, turn.admitted) || !turn.is_awaited(number, shelf) {
+            return None;
+        }
+        io.reached("hub: a slow member's turn gives way");
+        let age_us = turn.request.age_us.saturating_add(io.now.0 - turn.opened.0);
+        let again = (turn.seat, Request { age_us, ..turn.request.clone() });
+        self.drop_turn(io, number, roster);
+        Some(again)
+    }
+
     /// Grants a turn that is ready, if its objects fit on the link to its member.
-    pub fn offer(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster, curfew: &Curfew) {
+    pub fn offer(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
         let turn = self.turns.get_mut(&number).expect("a turn that is ready is open");
         turn.request.wants.iter().for_each(|want| shelf.warm(want.object));
         turn.request.wants.iter().for_each(|want| shelf.warm_value(want.object));
         turn.bytes = turn.request.wants.iter().map(|want| shelf.size(want.object)).sum();
         let window = self.windows.entry(turn.seat).or_default();
-        if roster.is_slow(turn.seat)
-            && curfew.must_give_way(io, &turn.request, turn.admitted)
-            && turn.is_awaited(number, shelf)
-        {
-            io.reached("hub: a slow member's turn gives way");
-            self.turn_away(io, number, Failure::Overloaded, roster);
-        } else if turn.bytes > MAX_READ_BYTES {
-            self.turn_away(io, number, Failure::TooLarge, roster);
+        if turn.bytes > MAX_READ_BYTES {
+            io.send(roster.id(turn.seat), ToMember::Refused(turn.request.ask, Failure::TooLarge));
+            self.drop_turn(io, number, roster);
         } else if window.has_room() || turn.bytes <= LIGHT_BYTES {
             window.fill(turn.bytes);
             self.grant(io, number, shelf, roster);
@@ -259,12 +275,6 @@ impl Turns {
             io.reached("hub: a turn waits for room on its member's link");
             window.waiting.push_back(number);
         }
-    }
-
-    fn turn_away(&mut self, io: &mut Io, number: u64, failure: Failure, roster: &mut Roster) {
-        let turn = self.get(number);
-        io.send(roster.id(turn.seat), ToMember::Refused(turn.request.ask, failure));
-        self.drop_turn(io, number, roster);
     }
 
     /// A grant is over, one way or another.
@@ -379,22 +389,6 @@ impl Turns {
                 io.send_now(roster.id(turn.seat), ToMember::Revoked(turn.request.ask));
                 self.drop_turn(io, number, roster);
             }
-        }
-    }
-
-    /// A request that is still parked stays so, and its turn will run empty.
-    pub fn refuse_stale(&mut self, io: &mut Io, roster: &mut Roster) {
-        if !roster.has_slow_members() {
-            return;
-        }
-        let stale = self.turns.iter().filter(|(_, turn)| {
-            matches!(turn.stage, Stage::Waiting)
-                && roster.is_slow(turn.seat)
-                && curfew::is_stale(io, &turn.request, turn.opened)
-        });
-        for number in Vec::from_iter(stale.map(|(&number, _)| number)) {
-            io.reached("hub: a slow member's turn has waited too long");
-            self.turn_away(io, number, Failure::Overloaded, roster);
         }
     }
 
