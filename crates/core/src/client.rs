@@ -23,6 +23,9 @@ use std::time::Duration;
 pub const MAX_RETRIES: u8 = 8;
 /// So many bodies may be running or blocked at once on one node. One that waits for objects is neither.
 pub const MAX_BUSY_BODIES: usize = 32;
+/// How often a body may wait for a confirmation before those waits count against its turn and its time limit.
+/// One wait is the disks' doing, and many are the body's.
+pub const FREE_CONFIRMATIONS: u32 = 8;
 /// The most that one object may hold.
 pub const MAX_OBJECT_BYTES: usize = 1 << 20;
 /// The most objects that one transaction may use.
@@ -88,8 +91,9 @@ pub enum Step {
     /// It cannot go on without further objects.
     Need { read: Vec<ObjectId>, wants: Wants },
     /// It is about to reveal what it has read, and keeps its turn meanwhile. `Resume` comes once all of that
-    /// is durable, and was still current at some moment after this step.
-    Confirm { read: Vec<ObjectId> },
+    /// is durable, and was still current at some moment after this step. `writes`, which are among `read`, are
+    /// committed with it, at most once, and stand whatever becomes of the transaction.
+    Confirm { read: Vec<ObjectId>, writes: Vec<(ObjectId, Value)> },
     /// It returned. A body that failed or panicked finishes with no writes: its error reveals state, so it
     /// commits like any reader. `writes` may name objects that it was not given, each once.
     Finished { read: Vec<ObjectId>, writes: Vec<(ObjectId, Value)> },

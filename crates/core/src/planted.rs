@@ -22,4 +22,15 @@ pub enum Bug {
     // Directory
     WriteDespiteCopies,
     MergeEarly,
+    // Redis
+    WatchWithoutConfirming,
+    KeepMarksUncommitted,
+    ForgetRefusedWatch,
+}
+
+impl Bug {
+    /// For code outside the core, which has no [`Settings`](crate::Settings) to ask.
+    pub fn is(self, planted: Option<Bug>) -> bool {
+        cfg!(feature = "planted-bugs") && planted == Some(self)
+    }
 }

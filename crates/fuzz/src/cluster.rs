@@ -144,7 +144,7 @@ impl Cluster {
         let read: Vec<ObjectId> = objects.iter().map(|(object, _)| *object).collect();
         let step = match self.rng.u8(..16) {
             0 => Step::Need { read, wants: [self.any_want()].into_iter().collect() },
-            1 => Step::Confirm { read },
+            1 => Step::Confirm { read, writes: Vec::new() },
             2..=5 => Step::Finished { read, writes: Vec::new() },
             _ => {
                 let value = Value::from(&self.rng.u64(..).to_le_bytes()[..self.rng.usize(..8)]);

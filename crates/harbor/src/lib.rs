@@ -65,10 +65,12 @@ pub use envelope::{Envelope, Kind};
 pub use error::{Error, Result};
 pub use handle::Harbor;
 pub use harbor_core::client::{
-    Failure, MAX_BUSY_BODIES, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES,
-    Mode, Trace,
+    FREE_CONFIRMATIONS, Failure, MAX_BUSY_BODIES, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_READ_BYTES, MAX_RETRIES,
+    MAX_WRITE_BYTES, Mode, Trace,
 };
 pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
+#[doc(hidden)]
+pub use harbor_core::planted;
 pub use harbor_core::settings::Scheduler;
 pub use harbor_core::views::{Command, Member, View};
 pub use harbor_core::{NodeId, ObjectId};

@@ -28,12 +28,16 @@ impl Error {
         Reply::Error(match self {
             Error::Refused(text) => text.to_string(),
             Error::Harbor(error) if error.is_unknown() => format!("UNKNOWN {error}"),
-            Error::Harbor(error) if error.is_transient() => format!("TRYAGAIN {error}"),
-            Error::Harbor(error @ harbor::Error::Stopped(_)) => format!("TRYAGAIN {error}"),
+            Error::Harbor(error) if is_interruption(error) => format!("TRYAGAIN {error}"),
             Error::Harbor(error @ harbor::Error::Failed(Failure::OutOfMemory)) => format!("OOM {error}"),
             Error::Harbor(error) => format!("ERR {error}"),
         })
     }
+}
+
+/// Whether it says nothing about the transaction itself, so that the client may send it again.
+pub fn is_interruption(error: &harbor::Error) -> bool {
+    error.is_unknown() || error.is_transient() || matches!(error, harbor::Error::Stopped(_))
 }
 
 /// Turns a refusal into the reply that it is.

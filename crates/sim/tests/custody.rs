@@ -5,7 +5,7 @@ mod cast;
 use cast::{cell, port};
 use harbor_core::client::Failure;
 use harbor_core::{Lane, NodeId};
-use harbor_sim::{Outcome, Story, ms, named, txn};
+use harbor_sim::{Outcome, Setup, Story, ms, named, txn};
 
 /// Two turns in a row earn a member the object.
 fn let_keep(story: &mut Story, member: NodeId, name: &str) {
@@ -265,4 +265,26 @@ fn a_late_revocation_does_not_void_a_record_made_on_kept_objects() {
     story.release(hub, alice);
     story.expect_commit(slow);
     story.expect("stack", 102);
+}
+
+#[test]
+fn a_body_that_keeps_confirming_loses_its_turn_like_any_slow_one() {
+    let mut story = Story::new(5);
+    let (hub, member) = story.hub_and_member();
+    let polling = (0..1000).fold(txn().add("berth", 1), |txn, _| txn.reveal("berth").work(ms(1)));
+    let poller = story.submit(member, polling);
+    story.run_for(ms(20));
+    let writer = story.commit(hub, txn().add("berth", 10));
+    let waited = writer.ended_at - writer.submitted_at;
+    assert!(waited < ms(250), "the writer waited {waited:?}");
+    story.expect_commit(poller);
+    story.expect("berth", 11);
+}
+
+#[test]
+fn a_body_that_confirms_for_ever_meets_the_time_limit() {
+    let mut story = Story::with(Setup::new(5).with(|settings| settings.timing.body_limit = ms(400)));
+    let (_, member) = story.hub_and_member();
+    let poller = story.submit(member, (0..2000).fold(txn().add("berth", 1), |txn, _| txn.reveal("berth")));
+    assert_eq!(story.wait_for(poller).outcome, Outcome::Failed(Failure::TimeLimit));
 }

@@ -29,7 +29,7 @@ macro_rules! caught {
 
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet the last two,
         /// so `leaps_that_fall.rs` and `slices.rs` hunt those.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::SkipRecanting | Bug::MergeEarly => {} };
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::SkipRecanting | Bug::MergeEarly | Bug::WatchWithoutConfirming | Bug::KeepMarksUncommitted | Bug::ForgetRefusedWatch => {} };
     };
 }
 

@@ -70,8 +70,19 @@ impl Tx {
 
     /// Blocks until all that this run has read is durable, and was still current after this call began.
     /// Only then may a body that talks to the outside show what it read. The run keeps its turn meanwhile.
+    /// After [`FREE_CONFIRMATIONS`](crate::FREE_CONFIRMATIONS) calls, the waits count as the body's own time.
     pub fn confirm(&mut self) -> Result<()> {
-        self.pause(Step::Confirm { read: self.read_so_far() }, std::iter::empty())
+        self.pause(Step::Confirm { read: self.read_so_far(), writes: Vec::new() }, std::iter::empty())
+    }
+
+    /// Like [`Tx::confirm`], but also commits the writes so far, at most once.
+    ///
+    /// **They are no longer part of the transaction.** They may stand even if this call or the transaction fails,
+    /// or the body is run again. So this is only for writes that do no harm alone, such as a
+    /// [mark](crate::Envelope::mark).
+    pub fn commit_retaining(&mut self) -> Result<()> {
+        let writes = self.slots.iter_mut().filter_map(|slot| Some((slot.id, slot.written.take()?))).collect();
+        self.pause(Step::Confirm { read: self.read_so_far(), writes }, std::iter::empty())
     }
 
     /// Forgets this run's writes so far.

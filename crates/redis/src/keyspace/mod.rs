@@ -34,8 +34,6 @@ pub struct Keyspace<'a> {
     pub rehearses: bool,
     /// Writes that the library has not been given yet: one layer, and one more for each open `attempt`.
     layers: Vec<Layer>,
-    /// Expired keys are deleted past the layers, where no failed command can take that back.
-    met_expired: bool,
 }
 
 #[derive(Default)]
@@ -54,7 +52,6 @@ impl<'a> Keyspace<'a> {
             read_only: false,
             rehearses: false,
             layers: vec![Layer::default()],
-            met_expired: false,
         }
     }
 
@@ -166,13 +163,13 @@ impl<'a> Keyspace<'a> {
         self.layers.iter().map(|layer| layer.bytes).sum()
     }
 
-    /// Gives the writes to the library. Returns whether any of them is one that a client could notice.
+    /// Gives the writes to the library. Returns whether any of them is a command's own, and not just a mark or an expiry.
     pub fn finish(mut self) -> harbor::Result<bool> {
         let Layer { writes, noticeable, .. } = std::mem::take(self.top());
         for (key, entry) in writes {
             self.tx.set_stored(key, entry.as_ref().map(|entry| (entry.envelope(), &*entry.data)))?;
         }
-        Ok(noticeable || self.met_expired)
+        Ok(noticeable)
     }
 
     fn load(&mut self, key: &[u8]) -> Outcome<Option<Entry>> {
@@ -182,8 +179,8 @@ impl<'a> Keyspace<'a> {
         }
         let entry = self.tx.get_stored(key)?.map(Entry::stored);
         if entry.as_ref().is_some_and(|entry| entry.has_expired(self.now)) {
+            // Past the layers, where no failed command can take it back.
             self.tx.set_stored(key, None)?;
-            self.met_expired = true;
             return Ok(None);
         }
         Ok(entry)

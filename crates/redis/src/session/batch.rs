@@ -45,6 +45,8 @@ pub enum Answer {
     Marks(Marks),
     /// To a `Block` that did not run, because a watched key was written.
     Changed,
+    /// `TRYAGAIN` or `UNKNOWN`: the client may send the job again.
+    Interrupted(Reply),
 }
 
 /// Makes a job idempotent. Its reply is kept as a receipt, in the same transaction as its writes.
@@ -82,7 +84,7 @@ impl Batch {
     }
 
     /// Answers at least the first job, and leaves the rest once others have waited long enough.
-    /// Also says whether it wrote anything that a client could notice.
+    /// Also says whether it wrote anything but marks and expiries.
     pub fn run(&self, tx: &mut Tx) -> harbor::Result<(Vec<Answer>, bool)> {
         let mut keyspace = Keyspace::new(tx);
         keyspace.read_only = self.read_only;

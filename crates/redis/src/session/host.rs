@@ -5,6 +5,7 @@
 use crate::keyspace::KeySet;
 use async_lock::Semaphore;
 use futures_channel::oneshot;
+use harbor::planted::Bug;
 use harbor::{Config, Failure, Harbor, Mode, NodeId, Trace, Tx};
 use std::any::Any;
 use std::io::{self, Write};
@@ -35,6 +36,11 @@ pub trait Host: Send + Sync {
 
     /// For the commands over all keys, which are no transactions. Without it they are refused.
     fn library(&self) -> Option<&Harbor>;
+
+    /// A bug to put in on purpose, which the simulator must then find.
+    fn planted(&self) -> Option<Bug> {
+        None
+    }
 }
 
 /// Time that never goes back. It decides who waits, and never an answer.
@@ -52,7 +58,7 @@ pub trait Output: Write {
         async { Ok(()) }
     }
 
-    /// Waits until the client has closed its end. A session then waits for no turn on its behalf.
+    /// Waits until the client has closed its end. A turn that comes after that does not wait for it.
     fn has_hung_up(&mut self) -> impl Future<Output = ()> {
         std::future::pending()
     }

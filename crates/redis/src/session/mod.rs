@@ -111,7 +111,7 @@ impl Session {
             pipeline: Pipeline::default(),
             stride: Stride::default(),
             block: None,
-            watch: Watch::new(service.clock.clone()),
+            watch: Watch::new(service.clone()),
             service: service.clone(),
         }
     }
@@ -216,7 +216,7 @@ impl Session {
             (Control::Discard, false) => return refuse("ERR DISCARD without MULTI"),
             (Control::Exec, false) => return refuse("ERR EXEC without MULTI"),
             (Control::Unwatch, true) => return self.queue_or_run(request),
-            (Control::Exec, true) => return self.exec().inspect_err(|_| self.watch.clear()).map(Step::Job),
+            (Control::Exec, true) => return Ok(self.exec()),
             (Control::Watch, false) => return self.watch(request).map(Step::Job),
             (Control::Once, _) => return self.once(request),
             (Control::Reset, _) => return Ok(Step::Reply(self.reset())),
@@ -240,19 +240,23 @@ impl Session {
         }
     }
 
-    fn exec(&mut self) -> Outcome<Job> {
+    fn exec(&mut self) -> Step {
         let block = self.block.take().expect("EXEC follows MULTI");
         if block.spoilt {
-            return Err("EXECABORT Transaction discarded because of previous errors.".into());
+            self.watch.clear();
+            return Step::Reply(Reply::Error(
+                "EXECABORT Transaction discarded because of previous errors.".into(),
+            ));
         }
-        self.watch.note_block(&block.requests);
-        Ok(Job::Block { requests: block.requests, watched: self.watch.marks()?, token: block.token })
+        match self.watch.marks_for(&block.requests) {
+            Ok(watched) => Step::Job(Job::Block { requests: block.requests, watched, token: block.token }),
+            Err(reply) => Step::Reply(reply),
+        }
     }
 
     fn watch(&mut self, mut request: Request) -> Outcome<Job> {
         let keys = request.args.split_off(1);
-        let contention = (!self.is_read_only()).then_some(&self.service.contention);
-        self.watch.begin(&*self.service.host, contention, &keys)?;
+        self.watch.begin(&keys, !self.is_read_only())?;
         Ok(Job::Watch(keys, self.watch.likely_mode()))
     }
 

@@ -3,7 +3,7 @@
 use super::Session;
 use super::batch::{Answer, Batch, Job};
 use super::host::Output;
-use crate::error::Error;
+use crate::error::{Error, is_interruption};
 use crate::limits;
 use crate::resp::Reply;
 use harbor::Failure;
@@ -59,7 +59,7 @@ impl Session {
         for reply in replies {
             out.has_room().await?;
             if reply.is_none() && answers.len() == 0 {
-                answers = self.run_some(&batch, &mut width).await.into_iter();
+                answers = self.run_some(&batch, &mut width, out).await.into_iter();
             }
             let reply = reply.unwrap_or_else(|| {
                 let job = &batch.jobs[batch.range.next().expect("each gap has its job")];
@@ -73,7 +73,7 @@ impl Session {
     /// Answers the first jobs of `rest`, at most `width` of them. If they fail together and certainly changed
     /// nothing, it tries fewer: a job that is over a limit must not take its neighbours with it. Nor may
     /// keys that a rehearsal has guessed wrongly put a job over one.
-    async fn run_some(&mut self, rest: &Batch, width: &mut usize) -> Vec<Answer> {
+    async fn run_some(&mut self, rest: &Batch, width: &mut usize, out: &mut impl Output) -> Vec<Answer> {
         let mut rest = rest.clone();
         loop {
             let (batch, keys) = rest.front(*width, self.stride.keys());
@@ -83,15 +83,16 @@ impl Session {
                 self.stride.note(keys.len(), &trace);
                 answers
             };
-            match self.watch.run(&batch, &keys, alone).await {
+            match self.watch.run(&batch, &keys, alone, out.has_hung_up()).await {
                 Ok(answers) => return answers,
                 Err(harbor::Error::Failed(Failure::TooLarge)) if count == 1 && rest.rehearses => {
                     rest.rehearses = false
                 }
-                Err(error) if count == 1 || error.is_unknown() || error.is_transient() => {
+                Err(error) if is_interruption(&error) => {
                     let reply = Error::from(error).reply();
-                    return (0..count).map(|_| Answer::Reply(reply.clone())).collect();
+                    return (0..count).map(|_| Answer::Interrupted(reply.clone())).collect();
                 }
+                Err(error) if count == 1 => return vec![Answer::Reply(Error::from(error).reply())],
                 Err(_) => *width = count / 2,
             }
         }
@@ -104,14 +105,18 @@ impl Session {
                 Reply::OK
             }
             (Answer::Changed, _) => {
-                self.watch.failed(job, &self.service.contention);
+                self.watch.failed(job);
                 Reply::NilArray
+            }
+            (Answer::Interrupted(reply), Job::Block { watched, .. }) if !watched.is_empty() => {
+                self.watch.interrupted();
+                reply
             }
             (Answer::Reply(reply), Job::Block { watched, .. }) if !watched.is_empty() => {
                 self.watch.clear();
                 reply
             }
-            (Answer::Reply(reply), _) => {
+            (Answer::Reply(reply) | Answer::Interrupted(reply), _) => {
                 self.watch.saw(job);
                 reply
             }

@@ -4,23 +4,24 @@
 //! runs it again (the client was slow, or used a key outside the turn), that attempt may fail, and the
 //! client's next attempt is served by the new run. So the loop inherits the library's bound on retries.
 //!
-//! Safety does not rest on the turn. `EXEC` compares marks as always. A reply that follows a write waits
-//! for the commit, which ends the turn. Any other waits for `Tx::confirm`: what a body is handed may not be
-//! durable yet, and its turn may have been revoked without its knowing.
+//! Safety does not rest on the turn. `EXEC` compares marks as always, and as always **no answer leaves a run
+//! until all that it read and wrote is durable**, the marks of a `WATCH` included. What a body is handed may not
+//! be durable yet, and a run that loses its turn goes on later if its objects look the same. A command that
+//! writes ends the turn, so that it is applied exactly once. Any other keeps it, by `Tx::commit_retaining`.
 
+use super::Service;
 use super::batch::{Answer, Batch};
-use super::host::{Clock, Host};
+use super::host::Clock;
+use crate::error::is_interruption;
 use crate::keyspace::KeySet;
 use crate::limits;
 use event_listener::Event;
 use futures_lite::future::or;
-use harbor::Tx;
+use harbor::planted::Bug;
+use harbor::{FREE_CONFIRMATIONS, Tx};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-
-/// How often a body that waits for its client looks whether its run is still wanted.
-const POLL: Duration = Duration::from_millis(10);
 
 /// Dropping it lets the keys go.
 pub struct Turn {
@@ -32,6 +33,7 @@ pub struct Turn {
 /// so batches are numbered, and stay on the desk until they are answered.
 struct Desk {
     clock: Arc<dyn Clock>,
+    planted: Option<Bug>,
     state: Mutex<State>,
     changed: Event,
 }
@@ -46,7 +48,8 @@ struct State {
     /// How long runs have waited for the client, in all, and for such transactions.
     waited: Duration,
     waited_aside: Duration,
-    dropped: bool,
+    /// The client will send nothing more.
+    cut_short: bool,
     ended: Option<harbor::Result<Last>>,
 }
 
@@ -54,10 +57,11 @@ struct State {
 type Last = Option<(u64, Vec<Answer>)>;
 
 impl Turn {
-    pub fn take(host: &(dyn Host + 'static), clock: Arc<dyn Clock>, keys: KeySet) -> Turn {
-        let desk = Arc::new(Desk { clock, state: Mutex::default(), changed: Event::new() });
+    pub fn take(service: &Service, keys: KeySet) -> Turn {
+        let (clock, planted) = (service.clock.clone(), service.host.planted());
+        let desk = Arc::new(Desk { clock, planted, state: Mutex::default(), changed: Event::new() });
         let (for_body, for_end) = (desk.clone(), desk.clone());
-        host.begin(
+        service.host.begin(
             &keys,
             move |tx| for_body.serve(tx),
             move |result, _| for_end.update(|state| state.ended = Some(result)),
@@ -78,7 +82,7 @@ impl Turn {
         }
         match state.ended.replace(Ok(None))? {
             Ok(last) => last.filter(|(number, _)| *number == state.number).map(|(_, answers)| Ok(answers)),
-            Err(error) if error.is_unknown() || error.is_transient() => Some(Err(error)),
+            Err(error) if is_interruption(&error) => Some(Err(error)),
             // It changed nothing, and the limit that it met may have been the turn's and not the batch's.
             Err(_) => None,
         }
@@ -90,6 +94,11 @@ impl Turn {
         let result = work.await;
         self.desk.update(|state| state.aside = false);
         result
+    }
+
+    /// From now on the turn waits for nothing: it runs the batch that it has been given, if any, and ends.
+    pub fn cut_short(&self) {
+        self.desk.update(|state| state.cut_short = true);
     }
 
     pub fn has_ended(&self) -> bool {
@@ -104,7 +113,7 @@ impl Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.desk.update(|state| state.dropped = true);
+        self.cut_short();
     }
 }
 
@@ -112,27 +121,53 @@ impl State {
     fn is_overrun(&self) -> bool {
         self.waited >= limits::TURN_PATIENCE || self.waited_aside >= limits::TURN_PATIENCE_ASIDE
     }
+
+    fn is_over(&self) -> bool {
+        self.cut_short || self.is_overrun()
+    }
+
+    /// How much longer the body may wait for what it waits for now.
+    fn patience(&self) -> Duration {
+        match self.aside {
+            true => limits::TURN_PATIENCE_ASIDE.saturating_sub(self.waited_aside),
+            false => limits::TURN_PATIENCE.saturating_sub(self.waited),
+        }
+    }
 }
 
 impl Desk {
     /// One run of the body.
     fn serve(&self, tx: &mut Tx) -> harbor::Result<Last> {
+        let mut confirmations = 0;
         while let Some((number, batch)) = self.next_batch(tx)? {
             let (answers, wrote) = batch.run(tx)?;
-            if wrote {
+            if wrote || self.state.lock().is_over() {
                 return Ok(Some((number, answers)));
             }
-            // `WATCH` says OK whatever it finds. Marks that never become durable can only fail the `EXEC`.
-            if !answers.iter().all(|answer| matches!(answer, Answer::Marks(_))) {
-                tx.confirm()?;
-            }
+            let began = self.clock.now();
+            self.make_durable(tx, &answers)?;
+            confirmations += 1;
             self.update(|state| {
+                if confirmations > FREE_CONFIRMATIONS {
+                    state.waited += self.clock.now() - began;
+                }
                 if state.number == number && state.asked.take().is_some() {
                     state.answered = Some(answers);
                 }
             });
         }
         Ok(None)
+    }
+
+    fn make_durable(&self, tx: &mut Tx, answers: &[Answer]) -> harbor::Result<()> {
+        let only_marks = answers.iter().all(|answer| matches!(answer, Answer::Marks(_)));
+        if Bug::WatchWithoutConfirming.is(self.planted) && only_marks {
+            Ok(())
+        } else if Bug::KeepMarksUncommitted.is(self.planted) {
+            tx.confirm()
+        } else {
+            tx.commit_retaining()
+        }
     }
 
     fn next_batch(&self, tx: &mut Tx) -> harbor::Result<Option<(u64, Batch)>> {
@@ -142,14 +177,15 @@ impl Desk {
             if let Some(batch) = &state.asked {
                 return Ok(Some((state.number, batch.clone())));
             }
-            if state.dropped || state.is_overrun() {
+            if state.is_over() {
                 return Ok(None);
             }
-            let (began, aside) = (self.clock.now(), state.aside);
+            let (began, aside, patience) = (self.clock.now(), state.aside, state.patience());
             drop(state);
-            tx.block_on(or(changed, self.clock.sleep(POLL)))?;
+            let waited = tx.block_on(or(changed, self.clock.sleep(patience)));
             let mut state = self.state.lock();
             *(if aside { &mut state.waited_aside } else { &mut state.waited }) += self.clock.now() - began;
+            waited?;
         }
     }
 

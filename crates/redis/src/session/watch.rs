@@ -3,15 +3,17 @@
 //! A first attempt is optimistic, and costs others nothing. Once it has failed, trying the same again
 //! could fail for ever, so the next attempt runs inside a [`Turn`] on all the keys that the last one used.
 
+use super::Service;
 use super::batch::{Answer, Batch, Job, Marks};
-use super::host::{Clock, Host};
 use super::turn::Turn;
 use crate::commands::{Handler, Request};
 use crate::error::Outcome;
 use crate::keyspace::KeySet;
 use crate::limits;
-use crate::resp::{Arg, weight};
+use crate::resp::{Arg, Reply, weight};
+use futures_lite::future::or;
 use harbor::Mode;
+use harbor::planted::Bug;
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -22,10 +24,12 @@ const FIRST_PENALTY: Duration = Duration::from_secs(1);
 const LONGEST_PENALTY: Duration = Duration::from_secs(64);
 
 pub struct Watch {
-    clock: Arc<dyn Clock>,
+    service: Arc<Service>,
     marks: Marks,
     /// Keys whose `WATCH` was refused. A client that pipelines has sent its `EXEC` before it learns that.
     missed: BTreeSet<Arg>,
+    /// Its `EXEC` got `TRYAGAIN` or `UNKNOWN`. A block that is sent again must still be guarded.
+    interrupted: bool,
     /// The keys that this attempt has watched or read, and what they weighed when they were added.
     used: KeySet,
     weight: usize,
@@ -39,11 +43,12 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new(clock: Arc<dyn Clock>) -> Watch {
+    pub fn new(service: Arc<Service>) -> Watch {
         Watch {
-            clock,
+            service,
             marks: Marks::new(),
             missed: BTreeSet::new(),
+            interrupted: false,
             used: KeySet::default(),
             weight: 0,
             claim: None,
@@ -54,13 +59,11 @@ impl Watch {
         }
     }
 
-    /// Called before the job for a `WATCH` runs. `contention` is `None` if the user may not hold keys.
-    pub fn begin(
-        &mut self,
-        host: &(dyn Host + 'static),
-        contention: Option<&Contention>,
-        keys: &[Arg],
-    ) -> Outcome<()> {
+    /// Called before the job for a `WATCH` runs.
+    pub fn begin(&mut self, keys: &[Arg], may_hold_keys: bool) -> Outcome<()> {
+        if self.interrupted {
+            self.clear();
+        }
         if self.weight + weight(keys) > limits::WATCH_BYTES {
             // Nothing but the end of the attempt takes this one away.
             self.missed.insert(crate::keyspace::reserved_key("too many", b""));
@@ -70,9 +73,12 @@ impl Watch {
         self.weight += weight(keys);
         self.missed.extend(keys.iter().cloned());
         keys.iter().for_each(|key| self.used.add(key, Mode::Read));
-        let Some(contention) = contention.filter(|_| first) else { return Ok(()) };
+        if !first || !may_hold_keys {
+            return Ok(());
+        }
 
-        let claim = self.claim.take().or_else(|| contention.claim_for(self.clock.now(), keys));
+        let claim =
+            self.claim.take().or_else(|| self.service.contention.claim_for(self.service.clock.now(), keys));
         if self
             .turn
             .as_ref()
@@ -81,12 +87,12 @@ impl Watch {
             return Ok(());
         }
         self.turn = None;
-        if let Some(claim) = claim.filter(|_| self.barred_until <= self.clock.now()) {
+        if let Some(claim) = claim.filter(|_| self.barred_until <= self.service.clock.now()) {
             let mut whole = self.used.clone();
             whole.add_all(&claim);
             // Writing a key that it holds only for reading would cost the loop its turn.
             keys.iter().filter(|key| !claim.contains(key)).for_each(|key| whole.add(key, Mode::Write));
-            self.turn = Some(Turn::take(host, self.clock.clone(), whole));
+            self.turn = Some(Turn::take(&self.service, whole));
         }
         Ok(())
     }
@@ -97,15 +103,31 @@ impl Watch {
         batch: &Batch,
         keys: &KeySet,
         alone: impl Future<Output = harbor::Result<Vec<Answer>>>,
+        hung_up: impl Future<Output = ()>,
     ) -> harbor::Result<Vec<Answer>> {
         match &self.turn {
-            Some(turn) if turn.keys.overlaps(keys) => match turn.run(batch).await {
-                Some(answers) => answers,
-                None => alone.await,
-            },
+            Some(turn) if turn.keys.overlaps(keys) => {
+                match or(turn.run(batch), self.give_up(turn, hung_up)).await {
+                    Some(answers) => answers,
+                    None => alone.await,
+                }
+            }
             Some(turn) => turn.aside(alone).await,
             None => alone.await,
         }
+    }
+
+    /// A client that has timed out must not make the line longer for those who still wait. It will be back on
+    /// another connection, and is owed a turn there. This never returns: the batch is still answered.
+    async fn give_up<T>(&self, turn: &Turn, hung_up: impl Future<Output = ()>) -> T {
+        hung_up.await;
+        turn.cut_short();
+        self.note_contention(&Arc::new(turn.keys.clone()));
+        std::future::pending().await
+    }
+
+    fn note_contention(&self, claim: &Arc<KeySet>) {
+        self.service.contention.note(self.service.clock.now(), self.marks.keys().chain(&self.missed), claim);
     }
 
     /// Whether it only reads keys that this attempt has already, and so can share the `WATCH`'s transaction.
@@ -146,33 +168,44 @@ impl Watch {
         if self.rewrites { Mode::Write } else { Mode::Read }
     }
 
-    pub fn note_block(&mut self, requests: &[Request]) {
+    /// What the `EXEC` of this block must check, or its reply if a `WATCH` was refused.
+    pub fn marks_for(&mut self, block: &[Request]) -> Result<Marks, Reply> {
+        if !self.missed.is_empty() {
+            // However often it is sent again, it cannot succeed. So fail it in the way that makes a loop start over.
+            if self.interrupted {
+                self.clear();
+                return Err(Reply::NilArray);
+            }
+            self.interrupted();
+            return Err(Reply::Error(
+                "TRYAGAIN the transaction was not run, because a WATCH before it was refused".into(),
+            ));
+        }
         if self.is_active() {
-            let writers = requests.iter().filter(|request| request.mode() == Mode::Write);
+            let writers = block.iter().filter(|request| request.mode() == Mode::Write);
             let written: BTreeSet<&[u8]> = writers.flat_map(Request::keys).collect();
             self.rewrites = self.marks.keys().all(|key| written.contains(&key[..]));
         }
-    }
-
-    /// What an `EXEC` must check.
-    pub fn marks(&self) -> Outcome<Marks> {
-        match self.missed.is_empty() {
-            true => Ok(self.marks.clone()),
-            false => {
-                Err("TRYAGAIN the transaction was not run, because a WATCH before it was refused".into())
-            }
-        }
+        Ok(self.marks.clone())
     }
 
     /// Ends an attempt whose `EXEC` found a key changed. A turn is kept, for the next attempt.
-    pub fn failed(&mut self, block: &Job, contention: &Contention) {
+    pub fn failed(&mut self, block: &Job) {
         let mut claim = std::mem::take(&mut self.used);
         block.declare(&mut claim, Mode::Write);
         self.claim = (claim.weight() <= 4 * limits::WATCH_BYTES).then(|| Arc::new(claim));
         if let Some(claim) = &self.claim {
-            contention.note(self.clock.now(), self.marks.keys(), claim);
+            self.note_contention(claim);
         }
         self.end_attempt();
+    }
+
+    /// Keeps the marks for a block that is sent again. A new `WATCH` begins a new attempt, as the client expects.
+    pub fn interrupted(&mut self) {
+        (self.interrupted, self.turn) = (true, None);
+        if Bug::ForgetRefusedWatch.is(self.service.host.planted()) {
+            self.clear();
+        }
     }
 
     /// Ends an attempt in any other way. Between attempts it does nothing: some clients say `UNWATCH` there.
@@ -194,9 +227,9 @@ impl Watch {
     fn end_attempt(&mut self) {
         if self.turn.take_if(|turn| turn.was_overrun()).is_some() {
             self.penalty = (2 * self.penalty).clamp(FIRST_PENALTY, LONGEST_PENALTY);
-            self.barred_until = self.clock.now() + self.penalty;
+            self.barred_until = self.service.clock.now() + self.penalty;
         }
-        (self.marks, self.missed, self.used, self.weight) = Default::default();
+        (self.marks, self.missed, self.interrupted, self.used, self.weight) = Default::default();
     }
 }
 

@@ -86,6 +86,25 @@ fn an_exec_does_not_run_unguarded_when_its_watch_was_refused() {
 }
 
 #[test]
+fn nor_when_it_is_sent_again_after_a_refusal() {
+    let cluster = cluster();
+    let (mut watcher, mut refused, mut rival) = (cluster.client(4), cluster.client(4), cluster.client(0));
+    assert_eq!(watcher.ask("WATCH berth"), "+OK");
+    isolate(&cluster, 4);
+    assert!(is_refusal(&refused.ask("WATCH berth")));
+    for client in [&mut watcher, &mut refused] {
+        assert!(client.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
+    }
+    insist(&mut rival, "SET berth taken");
+    cluster.nodes[4].inject(Fault::Heal).unwrap();
+    for client in [&mut watcher, &mut refused] {
+        insist(client, "GET berth");
+        assert_eq!(client.exec(&["SET berth mine"]), "*-1");
+        assert_eq!(client.exec(&["GET berth"]), "*[\"taken\"]");
+    }
+}
+
+#[test]
 fn clients_that_resend_their_tokens_elsewhere_count_exactly() {
     let cluster = cluster();
     std::thread::scope(|scope| {

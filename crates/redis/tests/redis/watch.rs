@@ -2,6 +2,9 @@
 
 use crate::client::{Client, number};
 use crate::cluster::Cluster;
+use futures_lite::future::block_on;
+use harbor_redis::{Service, Session, host::Output};
+use std::io::{self, Write};
 
 /// The most `EXEC`s that fail in one loop, as `docs/redis.md` publishes it.
 pub const BOUND: usize = harbor::MAX_RETRIES as usize;
@@ -169,4 +172,72 @@ fn a_write_inside_a_turn_is_committed_before_its_reply() {
         assert_eq!(other.ask("GET berth"), value);
         assert_eq!(watcher.exec(&["SET berth 0"]), "*-1");
     }
+}
+
+/// Fails one attempt on `key`, so that the next has a turn.
+fn earn_a_turn(watcher: &mut Client, rival: &mut Client, key: &str) {
+    watcher.ask(&format!("WATCH {key}"));
+    rival.pipeline(&[format!("SET {key} 1"), format!("DEL {key}")]);
+    assert_eq!(watcher.exec(&["PING"]), "*-1");
+}
+
+#[test]
+fn a_key_that_comes_and_goes_during_a_turn_fails_the_exec() {
+    let cluster = Cluster::start(1);
+    let (mut seller, mut rival) = (cluster.client(0), cluster.client(0));
+    rival.ask("SET stock 10");
+    earn_a_turn(&mut seller, &mut rival, "lock");
+    seller.converse("WATCH lock -> +OK \n GET lock -> $-1 \n GET stock -> \"10\"");
+    rival.converse("SET lock 1 NX -> +OK \n DECR stock -> :9 \n DEL lock -> :1");
+    assert_eq!(seller.exec(&["SET stock 9"]), "*-1");
+}
+
+#[test]
+fn so_does_one_that_the_library_changes_and_changes_back() {
+    let cluster = Cluster::start(1);
+    let (mut watcher, mut rival) = (cluster.client(0), cluster.client(0));
+    let set = |value| cluster.nodes[0].atomically(move |tx| tx.set_raw("tide", value)).unwrap();
+    earn_a_turn(&mut watcher, &mut rival, "tide");
+    set("low");
+    assert_eq!(watcher.ask("WATCH tide"), "+OK");
+    set("high");
+    set("low");
+    assert_eq!(watcher.exec(&["PING"]), "*-1");
+}
+
+/// The server has seen the connection close, but the session has yet to end.
+#[test]
+fn a_client_that_has_hung_up_holds_nobody_up_and_keeps_its_claim() {
+    struct Closed;
+    impl Write for Closed {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            Ok(bytes.len())
+        }
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    impl Output for Closed {
+        async fn has_hung_up(&mut self) {}
+    }
+    let cluster = Cluster::start(1);
+    let (service, mut rival) = (Service::new(&cluster.nodes[0]), cluster.client(0));
+    let say = |session: &mut Session, lines: &str| {
+        let mut replies = Vec::new();
+        _ = block_on(session.receive(lines.as_bytes(), &mut replies)).unwrap();
+        String::from_utf8(replies).unwrap()
+    };
+    let mut gone = Session::new(&service);
+    assert!(
+        say(&mut gone, "WATCH berth\r\nSET berth 1\r\nMULTI\r\nSET berth 2\r\nEXEC\r\n").ends_with("*-1\r\n")
+    );
+    // The node forgets the failure; the connection does not.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    _ = block_on(gone.receive(b"WATCH berth\r\n", &mut Closed)).unwrap();
+    assert_eq!(rival.ask("INCR berth"), ":2");
+    assert_eq!(cluster.nodes[0].status().open_txns, 0, "the turn still waits for its client");
+
+    let mut back = Session::new(&service);
+    say(&mut back, "WATCH berth\r\n");
+    assert_eq!(cluster.nodes[0].status().open_txns, 1, "the client has no turn on its new connection");
 }

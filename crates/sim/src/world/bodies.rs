@@ -202,7 +202,7 @@ impl<B: Body> Open<B> {
                 let waiting = RunState::Waiting(seen.collect(), want.map(|want| want.object));
                 match want {
                     Some(want) => (waiting, Step::Need { read, wants: Wants::from_elem(want, 1) }),
-                    None => (waiting, Step::Confirm { read }),
+                    None => (waiting, Step::Confirm { read, writes: Vec::new() }),
                 }
             }
         };

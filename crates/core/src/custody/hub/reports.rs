@@ -36,7 +36,7 @@ impl Hub {
         };
         match report {
             _ if !entitled => self.fence(io, seat),
-            Report { grant: Some(grant), .. } => self.turns.hold_report(grant.turn, report),
+            Report { grant: Some(grant), .. } => self.turns.hold_report(io.now, grant.turn, report),
             Report { record: Some(record), .. } => self.accept(io, seat, record),
             Report { record: None, .. } => {}
         }
@@ -53,7 +53,9 @@ impl Hub {
     pub(super) fn advance_turn(&mut self, io: &mut Io, number: u64) {
         match self.turns.next_step(io, number) {
             Next::Wait => {}
-            Next::Grant | Next::Finish if self.rounds.is_full() => self.turns.postpone(number),
+            Next::Grant | Next::Confirm | Next::Finish if self.rounds.is_full() => {
+                self.turns.postpone(number)
+            }
             Next::Grant => {
                 self.lobby.leave(number);
                 match self.turns.give_way(io, number, &self.shelf, &mut self.roster, &self.curfew) {
@@ -61,9 +63,9 @@ impl Hub {
                     None => self.turns.offer(io, number, &self.shelf, &mut self.roster),
                 }
             }
-            Next::Confirm(seat, record) => {
+            Next::Confirm => {
+                let (seat, record) = self.turns.confirm(io, number, self.rounds.open());
                 self.accept(io, seat, record);
-                self.turns.await_round(number, self.rounds.open());
             }
             Next::Finish => self.finish(io, number),
         }

@@ -27,14 +27,14 @@ impl Member {
         let running = |run: &&mut Run| run.id == run_id && matches!(run.state, State::Running);
         let Some(run) = txn.run.as_mut().filter(running) else { return };
         run.book_time(io);
+        let written = |writes: &[(ObjectId, Value)]| {
+            writes.iter().map(|&(object, _)| Want { object, mode: Mode::Write }).collect()
+        };
         let needed;
         (run.read, needed, run.state) = match step {
             Step::Need { read, wants } => (read, wants, State::NeedsObjects),
-            Step::Confirm { read } => (read, Default::default(), State::NeedsConfirmation),
-            Step::Finished { read, writes } => {
-                let written = writes.iter().map(|&(object, _)| Want { object, mode: Mode::Write }).collect();
-                (read, written, State::Finished(writes))
-            }
+            Step::Confirm { read, writes } => (read, written(&writes), State::NeedsConfirmation(writes)),
+            Step::Finished { read, writes } => (read, written(&writes), State::Finished(writes)),
         };
         let ran = txn.lap(io.now);
         txn.trace.body += ran;
@@ -69,8 +69,8 @@ impl Member {
             _ if txn.run.as_ref().is_some_and(|run| !run.agrees_with(objects)) => self.conflict(io, id),
             None | Some(State::NeedsObjects) => self.run_body(io, id),
             Some(State::Queued | State::Overdue | State::Running) => {}
-            Some(State::NeedsConfirmation) => self.confirm(io, id),
-            Some(State::Finished(_)) => self.commit(io, id),
+            Some(State::NeedsConfirmation(_)) if txn.record.is_some() => {}
+            Some(State::NeedsConfirmation(_) | State::Finished(_)) => self.commit(io, id),
         }
     }
 
@@ -134,26 +134,30 @@ impl Member {
         txn.want_all_as(Mode::Read);
     }
 
+    /// Makes a record that keeps the turn.
     fn confirm(&mut self, io: &mut Io, id: TxnId) {
         let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
-        if txn.record.is_none() {
-            let record = self.session.record(Some(id), Vec::new(), true);
-            txn.record = Some(record.number);
-            let turn = txn.hold.turn_mut();
-            let (grant, held_us) = turn.map_or((None, 0), |turn| (Some(turn.id), io.now.0 - turn.since.0));
-            self.session.send(
-                io,
-                true,
-                ToHub::Report(Box::new(Report { grant, held_us, record: Some(record), ..Report::default() })),
-            );
+        let record = self.session.record(Some(id), txn.take_early_writes(), true);
+        if matches!(txn.hold, Hold::Kept(_)) {
+            self.kept.write(&record.writes);
         }
+        txn.record = Some(record.number);
+        let turn = txn.hold.turn_mut();
+        let (grant, held_us) = turn.map_or((None, 0), |turn| (Some(turn.id), io.now.0 - turn.since.0));
+        self.session.send(
+            io,
+            true,
+            ToHub::Report(Box::new(Report { grant, held_us, record: Some(record), ..Report::default() })),
+        );
     }
 
     fn commit(&mut self, io: &mut Io, id: TxnId) {
         let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
-        let (Some(Run { state: State::Finished(writes), .. }), Some(objects)) = (&txn.run, txn.objects())
+        let state = txn.run.as_ref().map(|run| &run.state);
+        let (Some(State::Finished(writes) | State::NeedsConfirmation(writes)), Some(objects)) =
+            (state, txn.objects())
         else {
-            unreachable!("only a finished run with its objects in hand commits");
+            unreachable!("only a run that has stopped, with its objects in hand, commits");
         };
         let bytes: usize = writes.iter().map(|(_, value)| value.len()).sum();
         if bytes > MAX_WRITE_BYTES || writes.iter().any(|(_, value)| value.len() > MAX_OBJECT_BYTES) {
@@ -170,6 +174,9 @@ impl Member {
             self.let_go(io, id);
             self.txn(id).hold = Hold::Asleep;
             return;
+        }
+        if matches!(state, Some(State::NeedsConfirmation(_))) {
+            return self.confirm(io, id);
         }
         let record = self.session.record(Some(id), writes.clone(), false);
         txn.record = Some(record.number);

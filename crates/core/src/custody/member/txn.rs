@@ -5,7 +5,9 @@
 //! it starts over. That one rule serves discovery, revocation, fencing and view changes alike.
 
 use super::admission::Place;
-use crate::client::{Call, MAX_RETRIES, Mode, Objects, RunId, Thread, Trace, TxnId, Want, Wants};
+use crate::client::{
+    Call, FREE_CONFIRMATIONS, MAX_RETRIES, Mode, Objects, RunId, Thread, Trace, TxnId, Want, Wants,
+};
 use crate::custody::queue::Term;
 use crate::custody::{Allowance, Ask, GrantId, Request};
 use crate::io::Io;
@@ -87,6 +89,7 @@ pub(super) struct Run {
     pub queued: Duration,
     /// `None` from a `Run` or `Resume` until the next patrol: the driver may not have heard of it yet.
     timed_until: Option<Time>,
+    confirmations: u32,
 }
 
 pub(super) enum State {
@@ -96,7 +99,8 @@ pub(super) enum State {
     Overdue,
     Running,
     NeedsObjects,
-    NeedsConfirmation,
+    /// With the writes that are yet to be recorded.
+    NeedsConfirmation(Vec<(ObjectId, Value)>),
     Finished(Vec<(ObjectId, Value)>),
 }
 
@@ -235,6 +239,7 @@ impl Txn {
                     spent: Duration::ZERO,
                     queued: Duration::ZERO,
                     timed_until: None,
+                    confirmations: 0,
                 });
                 Call::Run(id, given, if self.pins { Thread::Own } else { Thread::Shared })
             }
@@ -242,10 +247,34 @@ impl Txn {
         io.effects.push(Effect::Client(call));
     }
 
+    /// Takes the writes of a run that waits for a confirmation. From here on the run is judged as if it had read
+    /// them. So if their record is lost, it starts over, and they are never recorded twice.
+    pub fn take_early_writes(&mut self) -> Vec<(ObjectId, Value)> {
+        let (
+            Some(Run { state: State::NeedsConfirmation(writes), given, .. }),
+            Hold::Turn(Turn { objects, .. }) | Hold::Kept(objects),
+        ) = (&mut self.run, &mut self.hold)
+        else {
+            unreachable!("only a waiting run with its objects in hand confirms");
+        };
+        for (object, value) in &*writes {
+            let place = objects.binary_search_by_key(object, |(id, _)| *id).expect("it holds what it writes");
+            objects[place].1 = value.clone();
+        }
+        given.clone_from(objects);
+        std::mem::take(writes)
+    }
+
     /// What its run has read is now durable.
     pub fn resume_confirmed(&mut self, io: &mut Io) {
         let waited = self.lap(io.now);
         self.trace.ledger += waited;
+        if let Some(run) = &mut self.run {
+            run.confirmations += 1;
+            if run.confirmations > FREE_CONFIRMATIONS {
+                run.spent += waited;
+            }
+        }
         self.run_body(io);
     }
 

@@ -7,7 +7,7 @@ use super::freight::Window;
 use super::leaps::{Era, Leap, Leaps};
 use super::roster::{Roster, Seat};
 use super::shelf::{Ahead, Shelf};
-use crate::client::{Failure, MAX_READ_BYTES, Mode};
+use crate::client::{FREE_CONFIRMATIONS, Failure, MAX_READ_BYTES, Mode};
 use crate::custody::{Allowance, Grant, GrantId, Record, Report, Request, ToMember};
 use crate::directory::{Claim, Level};
 use crate::inspect::{HotObject, Waiter};
@@ -60,6 +60,9 @@ pub(super) struct Turn {
     /// The size of its objects, as of the current grant.
     bytes: usize,
     deadline: Option<Time>,
+    /// What was left until the deadline when its clock was last stopped, under the current grant.
+    time_left: Option<Duration>,
+    confirmations: u32,
     hot: bool,
     opened: Time,
     pub admitted: Time,
@@ -81,7 +84,7 @@ enum Stage {
 pub(super) enum Next {
     Wait,
     Grant,
-    Confirm(Seat, Record),
+    Confirm,
     Finish,
 }
 
@@ -144,6 +147,8 @@ impl Turns {
             attempt: 0,
             bytes: 0,
             deadline: None,
+            time_left: None,
+            confirmations: 0,
             hot: false,
             opened: now,
             admitted: Time(0),
@@ -214,7 +219,7 @@ impl Turns {
         self.stirred.extend(self.postponed.drain(..));
     }
 
-    pub fn next_step(&mut self, io: &Io, number: u64) -> Next {
+    pub fn next_step(&self, io: &Io, number: u64) -> Next {
         let Some(turn) = self.turns.get(&number).filter(|turn| turn.uncleared == Some(0)) else {
             return Next::Wait;
         };
@@ -229,11 +234,7 @@ impl Turns {
             }
             _ if !turn.is_first() => Next::Wait,
             Stage::Granted => Next::Wait,
-            Stage::Reported(Report { record: Some(record), .. }) if record.confirms => {
-                let next = Next::Confirm(turn.seat, record.clone());
-                self.get(number).stage = Stage::Granted;
-                next
-            }
+            Stage::Reported(Report { record: Some(record), .. }) if record.confirms => Next::Confirm,
             Stage::Reported(_) | Stage::Dropped => Next::Finish,
         }
     }
@@ -289,7 +290,7 @@ impl Turns {
 
     fn grant(&mut self, io: &mut Io, number: u64, shelf: &Shelf, roster: &mut Roster) {
         let turn = self.turns.get_mut(&number).expect("a turn that is granted is open");
-        (turn.stage, turn.granted) = (Stage::Granted, io.now);
+        (turn.stage, turn.granted, turn.time_left) = (Stage::Granted, io.now, None);
         turn.hot |= (turn.request.wants.iter())
             .any(|want| want.mode == Mode::Write && shelf.is_awaited_after(want.object, number));
         turn.slowness_us = roster.slowness(io, turn.seat).as_micros() as u32;
@@ -332,7 +333,7 @@ impl Turns {
                 // A body may wait for a thread for as long as it may run.
                 Allowance::Full => timing.body_limit * 2 + timing.turn_deadline * 10,
             };
-            let deadline = io.now + allowed + Duration::from_micros(turn.slowness_us.into());
+            let deadline = io.now + turn.time_left.unwrap_or(allowed + turn.slowness());
             self.deadlines.insert((*turn.deadline.insert(deadline), number));
         }
     }
@@ -350,14 +351,33 @@ impl Turns {
             .then_some(turn)
     }
 
-    pub fn hold_report(&mut self, number: u64, report: Report) {
+    pub fn hold_report(&mut self, now: Time, number: u64, report: Report) {
+        let turn = self.get(number);
+        let left = turn.deadline.map(|deadline| deadline - now);
+        (turn.stage, turn.time_left) = (Stage::Reported(report), left.or(turn.time_left));
         self.stop_deadline(number);
-        self.get(number).stage = Stage::Reported(report);
         self.stirred.push_back(number);
     }
 
-    pub fn await_round(&mut self, number: u64, round: Round) {
-        self.confirming.push_back((round, number));
+    /// Takes a record that keeps its turn, for the hub to accept in `round`.
+    pub fn confirm(&mut self, io: &Io, number: u64, round: Round) -> (Seat, Record) {
+        let turn = self.get(number);
+        let Stage::Reported(Report { record: Some(record), .. }) =
+            std::mem::replace(&mut turn.stage, Stage::Granted)
+        else {
+            unreachable!("a turn that confirms has a record");
+        };
+        turn.confirmations += 1;
+        let seat = turn.seat;
+        match turn.confirmations <= FREE_CONFIRMATIONS {
+            true => {
+                turn.time_left =
+                    turn.time_left.map(|left| left + io.settings.timing.widest_rtt + turn.slowness());
+                self.confirming.push_back((round, number));
+            }
+            false => self.start_deadline(io, number),
+        }
+        (seat, record)
     }
 
     pub fn resume_confirmed(&mut self, io: &Io, watermark: Round) {
