@@ -85,7 +85,7 @@ pub enum Thread {
     Own,
 }
 
-/// What a body did with its `Run` or `Resume`. `read` lists every object that the run has looked at so far.
+/// What a body did with its `Run` or `Resume`. `read` lists every object that the run has looked at so far, sorted.
 #[derive(Debug)]
 pub enum Step {
     /// It cannot go on without further objects.

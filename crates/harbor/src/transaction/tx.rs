@@ -68,7 +68,7 @@ impl Tx {
         Ok(())
     }
 
-    /// Blocks until all that this run has read is durable, and was still current after this call began.
+    /// Waits until all that this run has read is durable, and was still current after this call began.
     /// Only then may a body that talks to the outside show what it read. The run keeps its turn meanwhile.
     /// After [`FREE_CONFIRMATIONS`](crate::FREE_CONFIRMATIONS) calls, the waits count as the body's own time.
     pub fn confirm(&mut self) -> Result<()> {
@@ -121,7 +121,7 @@ impl Tx {
     /// # Safety
     /// It must not outlive the yielder.
     pub(super) unsafe fn new(yielder: &Yielder, hasher: Hasher, leash: Arc<Leash>, objects: Objects) -> Tx {
-        Tx { yielder, hasher, leash, slots: slots_of(objects), frozen_time: None }
+        Tx { yielder, hasher, leash, slots: objects.into_iter().map(Slot::new).collect(), frozen_time: None }
     }
 
     fn suspend(&mut self, pause: Pause) -> Result<Objects> {
@@ -193,11 +193,11 @@ impl Tx {
         let mut named = Names::default();
         names.for_each(|name| named.push(name));
         let objects = self.suspend(Pause::Step(step, named))?;
-        for old in std::mem::replace(&mut self.slots, slots_of(objects)).into_iter().filter(|slot| slot.read)
-        {
-            let index = self.mark_read(old.id).expect("a run keeps what it has read");
-            self.slots[index].written = old.written;
-        }
+        // Both are sorted.
+        let mut kept = std::mem::take(&mut self.slots).into_iter().filter(|slot| slot.read).peekable();
+        let merge = |(id, given)| kept.next_if(|old| old.id == id).unwrap_or_else(|| Slot::new((id, given)));
+        self.slots = objects.into_iter().map(merge).collect();
+        assert!(kept.next().is_none(), "a run keeps what it has read");
         Ok(())
     }
 
@@ -209,11 +209,11 @@ impl Tx {
 }
 
 impl Slot {
+    fn new((id, given): (ObjectId, Value)) -> Slot {
+        Slot { id, given, read: false, written: None }
+    }
+
     fn current(&self) -> &Value {
         self.written.as_ref().unwrap_or(&self.given)
     }
-}
-
-fn slots_of(objects: Objects) -> Vec<Slot> {
-    objects.into_iter().map(|(id, given)| Slot { id, given, read: false, written: None }).collect()
 }

@@ -23,6 +23,8 @@ const INSTRUCTIONS_PER_CHECK: u32 = 100;
 /// A state that has grown beyond either is not kept.
 const KEPT_BYTES: usize = 1 << 20;
 const KEPT_SCRIPTS: usize = 64;
+/// On one thread. A script that waits for a key keeps its own, while the thread runs others.
+const KEPT_SANDBOXES: usize = 64;
 const NO_SHARED_MEMORY: &str =
     "OOM this node's scripts together are over their memory limit, and this one changed nothing";
 
@@ -49,13 +51,13 @@ struct Run {
 }
 
 impl Sandbox {
-    /// Lends out this thread's.
+    /// Lends out one of this thread's.
     pub fn with<T>(work: impl FnOnce(&mut Sandbox) -> Outcome<T>) -> Outcome<T> {
-        thread_local!(static KEPT: Cell<Option<Sandbox>> = const { Cell::new(None) });
-        let mut sandbox = KEPT.take().map_or_else(Sandbox::new, Ok)?;
+        thread_local!(static KEPT: RefCell<Vec<Sandbox>> = const { RefCell::new(Vec::new()) });
+        let mut sandbox = KEPT.with_borrow_mut(Vec::pop).map_or_else(Sandbox::new, Ok)?;
         let outcome = work(&mut sandbox);
         if sandbox.lua.used_memory() <= KEPT_BYTES && sandbox.compiled.len() <= KEPT_SCRIPTS {
-            KEPT.set(Some(sandbox));
+            KEPT.with_borrow_mut(|kept| kept.extend((kept.len() < KEPT_SANDBOXES).then_some(sandbox)));
         }
         outcome
     }

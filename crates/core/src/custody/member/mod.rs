@@ -7,6 +7,7 @@
 //! | [`timing`] | (no state) bodies that run too long, or wait too long for a thread |
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`kept`] | the objects that it may use without asking |
+//! | [`read_ahead`] | which discovery has followed which |
 //! | [`budget`] | the bytes that it has written and that are not yet durable |
 //! | [`admission`] | the transactions that wait for room, and which goes next |
 //! | [`strain`] | how far the tour has fallen behind |
@@ -19,6 +20,7 @@ mod admission;
 mod budget;
 mod kept;
 mod patience;
+mod read_ahead;
 mod running;
 mod session;
 mod strain;
@@ -37,6 +39,7 @@ use admission::{Admission, Place};
 use budget::Budget;
 use kept::Kept;
 use patience::Patience;
+use read_ahead::ReadAhead;
 use session::{Session, Stage};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -49,6 +52,7 @@ pub(crate) struct Member {
     last_txn: u64,
     session: Session,
     kept: Kept,
+    read_ahead: ReadAhead,
     budget: Budget,
     admission: Admission,
     /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or such
@@ -152,7 +156,7 @@ impl Member {
             }
             ToMember::Revoked(ask) if self.is_current(ask) => self.revoked(io, ask.txn),
             ToMember::Refused(ask, failure) if self.is_current(ask) => {
-                self.fail(io, ask.txn, failure);
+                self.refused(io, ask.txn, failure);
                 self.forget(ask);
             }
             ToMember::Keep(object, mode, value) => self.kept.insert(io, &self.session, object, mode, value),

@@ -30,20 +30,24 @@ impl Member {
         let written = |writes: &[(ObjectId, Value)]| {
             writes.iter().map(|&(object, _)| Want { object, mode: Mode::Write }).collect()
         };
-        let needed;
-        (run.read, needed, run.state) = match step {
-            Step::Need { read, wants } => (read, wants, State::NeedsObjects),
+        (run.read, run.needed, run.state) = match step {
+            Step::Need { read, wants } => {
+                if let [want] = wants[..] {
+                    self.read_ahead.note(&mut txn.walk, &read, want);
+                }
+                (read, wants, State::NeedsObjects)
+            }
             Step::Confirm { read, writes } => (read, written(&writes), State::NeedsConfirmation(writes)),
             Step::Finished { read, writes } => (read, written(&writes), State::Finished(writes)),
         };
         let ran = txn.lap(io.now);
         txn.trace.body += ran;
         txn.term.deadline = txn.term.deadline + ran;
-        if !needed.iter().all(|&want| txn.has(want)) {
+        if !txn.run.iter().flat_map(|run| &run.needed).all(|&want| txn.has(want)) {
             io.reached("member: a body asks for more objects");
             self.let_go(io, id);
             let txn = self.txn(id);
-            txn.want_more(needed.into_iter());
+            txn.want_what_its_run_needs();
             if txn.wants.len() > MAX_OBJECTS {
                 return self.fail(io, id, Failure::TooLarge);
             }
@@ -83,6 +87,7 @@ impl Member {
             txn.use_kept(objects);
             return self.proceed(io, id);
         }
+        txn.read_ahead(io, &self.read_ahead);
         // The hub would only have to recall them.
         self.kept.give_back_conflicting(io, &self.session, &txn.wants);
         self.session.send(io, false, ToHub::Request(Box::new(txn.ask(io.now))));
@@ -288,6 +293,16 @@ impl Member {
             txn.trace.line += waited;
             self.proceed(io, id);
         }
+    }
+
+    pub(super) fn refused(&mut self, io: &mut Io, id: TxnId, failure: Failure) {
+        if failure != Failure::TooLarge || !self.txn(id).walk.stop_guessing() {
+            return self.fail(io, id, failure);
+        }
+        io.reached("member: what was fetched ahead is too large");
+        self.let_go(io, id);
+        self.txn(id).want_what_its_run_needs();
+        self.proceed(io, id);
     }
 
     /// The body is left to run: if nothing has changed when the transaction next has a turn, it has lost nothing.

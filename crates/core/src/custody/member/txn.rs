@@ -5,8 +5,10 @@
 //! it starts over. That one rule serves discovery, revocation, fencing and view changes alike.
 
 use super::admission::Place;
+use super::read_ahead::{ReadAhead, Walk};
 use crate::client::{
-    Call, FREE_CONFIRMATIONS, MAX_RETRIES, Mode, Objects, RunId, Thread, Trace, TxnId, Want, Wants,
+    Call, FREE_CONFIRMATIONS, MAX_OBJECTS, MAX_RETRIES, Mode, Objects, RunId, Thread, Trace, TxnId, Want,
+    Wants,
 };
 use crate::custody::queue::Term;
 use crate::custody::{Allowance, Ask, GrantId, Request};
@@ -42,6 +44,7 @@ pub(super) struct Txn {
     retry_counted: bool,
     /// Whether it has ever wanted more than it had asked for.
     pub strayed: bool,
+    pub walk: Walk,
     pub pins: bool,
     /// Under a rival scheduler, it runs outside its turns.
     pub optimistic: bool,
@@ -81,6 +84,8 @@ pub(super) struct Run {
     given: Objects,
     /// Which of those it has looked at, as of its last step.
     pub read: Vec<ObjectId>,
+    /// What that step asked for, or wrote.
+    pub needed: Wants,
     pub state: State,
     pub has_begun: bool,
     /// For how long it has run.
@@ -127,6 +132,7 @@ impl Txn {
             conflicts: 0,
             retry_counted: false,
             strayed: false,
+            walk: Walk::default(),
             pins: false,
             optimistic: rivals::is_optimistic(io.settings.scheduler) && !only_reads,
             term,
@@ -148,14 +154,25 @@ impl Txn {
         place.is_ok_and(|place| self.wants[place].mode >= want.mode)
     }
 
-    /// From now on it wants what it declared, what its run has read, and `more`. The rest is of an older run.
-    pub fn want_more(&mut self, more: impl Iterator<Item = Want>) {
+    /// From now on it wants what it declared, and what its run has read or needs. The rest is of an older run.
+    pub fn want_what_its_run_needs(&mut self) {
+        let more = self.run.iter().flat_map(|run| run.needed.iter().copied());
         let read = self.run.iter().flat_map(|run| &run.read).map(|&object| {
             let write = Want { object, mode: Mode::Write };
             if self.has(write) { write } else { Want { object, mode: Mode::Read } }
         });
         self.wants = tidy(self.place.declared.iter().copied().chain(read).chain(more).collect());
         self.strayed = true;
+    }
+
+    /// Adds to what it wants whatever its body is likely to discover next.
+    pub fn read_ahead(&mut self, io: &mut Io, read_ahead: &ReadAhead) {
+        let Some(Run { state: State::NeedsObjects, read, .. }) = &self.run else { return };
+        let guesses = read_ahead.guess(&mut self.walk, read.len(), MAX_OBJECTS - self.wants.len());
+        if !guesses.is_empty() {
+            io.reached("member: objects are fetched ahead");
+            self.wants = tidy(self.wants.iter().chain(guesses).copied().collect());
+        }
     }
 
     pub fn ask(&mut self, now: Time) -> Request {
@@ -174,11 +191,18 @@ impl Txn {
             retries: self.trace.retries,
             allowance,
             pins: self.pins,
-            guarded: self.strayed && self.conflicts >= GUARDED_FROM && !self.optimistic && !self.pins,
+            guarded: self.needs_guards() && !self.optimistic && !self.pins,
             age_us: now.0.saturating_sub(self.term.submitted.0),
             // One that is under way is not to be passed over for a newcomer.
             deadline_ms: allowed.as_micros().div_ceil(1000).try_into().ok().filter(|_| self.asks == 1),
         }
+    }
+
+    /// Writers who walk one list would take each step in turn, none ever far enough ahead for the rest to read ahead.
+    /// Under guards they go one after the other.
+    fn needs_guards(&self) -> bool {
+        let writes = || self.wants.iter().any(|want| want.mode == Mode::Write);
+        self.strayed && self.conflicts >= GUARDED_FROM || self.walk.trails && writes()
     }
 
     /// No earlier request stands from here on. A late word about one must not void a record made on kept
@@ -234,6 +258,7 @@ impl Txn {
                     id,
                     given: given.clone(),
                     read: Vec::new(),
+                    needed: Wants::new(),
                     state: State::Queued,
                     has_begun: false,
                     spent: Duration::ZERO,
