@@ -133,6 +133,7 @@ pub struct Trace {
     pub line: Duration,
     /// At the head of its lines, waiting for objects on their way.
     pub travel: Duration,
+    /// Running, or waiting for a thread to run on.
     pub body: Duration,
     /// From its record until that was durable.
     pub ledger: Duration,

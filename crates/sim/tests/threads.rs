@@ -73,3 +73,13 @@ fn a_body_that_is_held_up_on_every_thread_that_it_shares_ends_on_its_own() {
     let retries = story.expect_commit(victim).trace.retries;
     assert!((MAX_RETRIES - 2..=MAX_RETRIES).contains(&retries), "{retries} retries");
 }
+
+#[test]
+fn a_deadline_ends_the_wait_for_a_thread() {
+    let (mut story, member, _) = with_threads(1);
+    story.submit(member, txn().work(ms(4000)));
+    let hasty = story.submit(member, txn().add("berth", 1).begin_within(ms(10)));
+    let ended = story.wait_for(hasty);
+    assert_eq!(ended.outcome, Outcome::Failed(Failure::DeadlineMissed));
+    assert_eq!(ended.trace.retries, 0);
+}

@@ -216,10 +216,12 @@ impl Txn {
         self.runs > 0
     }
 
-    /// Whether it is past its deadline, and waits for objects.
+    /// Whether it is past its deadline, and waits for objects or for a thread.
     pub fn is_overdue(&self, now: Time) -> bool {
         let is_running = matches!(self.run, Some(Run { state: State::Running, .. }));
-        self.term.deadline <= now && !is_running && self.record.is_none() && self.objects().is_none()
+        let lacks_thread = self.run.as_ref().is_some_and(Run::lacks_thread);
+        let waits = lacks_thread || !is_running && self.record.is_none() && self.objects().is_none();
+        self.term.deadline <= now && waits
     }
 
     /// The request to which the hub has yet to reply, if any.
@@ -350,6 +352,10 @@ impl Run {
     pub fn switch(&mut self, io: &Io, state: State) {
         self.book_time(io);
         self.state = state;
+    }
+
+    fn lacks_thread(&self) -> bool {
+        matches!(self.state, State::Queued) && !self.has_begun && self.timed_until.is_some()
     }
 
     /// Whether the next word is the driver's.
