@@ -110,13 +110,7 @@ impl Io {
         *self.counters.rare.entry(path).or_default() += 1;
     }
 
-    #[cfg(feature = "planted-bugs")]
     pub fn planted(&self, bug: Bug) -> bool {
-        self.settings.planted == Some(bug)
-    }
-
-    #[cfg(not(feature = "planted-bugs"))]
-    pub fn planted(&self, _: Bug) -> bool {
-        false
+        self.settings.has_planted(bug)
     }
 }

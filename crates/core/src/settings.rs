@@ -40,6 +40,16 @@ pub struct Settings {
 }
 
 impl Settings {
+    #[cfg(feature = "planted-bugs")]
+    pub fn has_planted(&self, bug: crate::planted::Bug) -> bool {
+        self.planted == Some(bug)
+    }
+
+    #[cfg(not(feature = "planted-bugs"))]
+    pub fn has_planted(&self, _: crate::planted::Bug) -> bool {
+        false
+    }
+
     pub fn new(id: NodeId, members: Vec<Member>) -> Settings {
         Settings {
             id,

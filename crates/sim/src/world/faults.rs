@@ -33,8 +33,7 @@ impl<B: Body> World<B> {
         self.note(id, format_args!("!! starts"));
         let (now, clock, mut settings) = (self.now, self.clock(id), self.setup.settings.clone());
         let (incarnation, seed) = (Incarnation(self.rng.u64(..)), self.rng.u64(..));
-        let threads =
-            Threads::new(self.setup.threads, self.setup.settings.planted == Some(Bug::WaitOnThreads));
+        let threads = Threads::new(self.setup.threads, self.setup.settings.has_planted(Bug::WaitOnThreads));
         let machine = self.machine_mut(id);
         settings.id = id;
         if let Some(members) = &machine.joins {
