@@ -213,6 +213,11 @@ impl Node {
         self.member.body_woke(&self.io, run);
     }
 
+    /// Lets a transaction whose body has begun add data though the cluster is at its memory limit.
+    pub fn ignore_memory_limit(&mut self, txn: TxnId) {
+        self.member.ignore_memory_limit(txn);
+    }
+
     /// Reports what a body did with its `Run` or `Resume`.
     pub fn body_stepped(&mut self, now: Time, run: RunId, step: Step) {
         self.io.advance(now);

@@ -18,7 +18,8 @@ pub struct BackupArgs {
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    file: PathBuf,
+    #[arg(required_unless_present = "abort")]
+    file: Option<PathBuf>,
     #[command(flatten)]
     dir: Dir,
     /// Only check that the file is complete and undamaged; this needs no cluster
@@ -27,6 +28,9 @@ pub struct RestoreArgs {
     /// Write over whatever the cluster holds. Keys that are not in the backup stay
     #[arg(long, conflicts_with = "check")]
     overwrite: bool,
+    /// Give up an unfinished restore, and let clients in to whatever it has written so far
+    #[arg(long, conflicts_with_all = ["file", "check", "overwrite"])]
+    abort: bool,
 }
 
 pub fn save(args: BackupArgs) -> Result<()> {
@@ -46,17 +50,30 @@ pub fn save(args: BackupArgs) -> Result<()> {
 }
 
 pub fn restore(args: RestoreArgs) -> Result<()> {
+    let Some(file) = &args.file else { return abort(&args.dir) };
     // The whole file first: damage at its end must not leave half of it in the cluster.
-    let contents = backup::verify(&args.file)?;
+    let contents = backup::verify(file)?;
     if args.check {
-        println!("{} is intact, and holds {}.", args.file.display(), describe(contents));
+        println!("{} is intact, and holds {}.", file.display(), describe(contents));
         return Ok(());
     }
     let cluster = args.dir.open()?;
     let bar = progress::bytes("restoring", Some(contents.bytes));
     let show = move |bytes| bar.inc(bytes);
-    cluster.block_on(backup::restore(cluster.client(), &args.file, contents, args.overwrite, show))?;
+    cluster.block_on(backup::restore(cluster.client(), file, contents, args.overwrite, show))?;
     println!("Restored {}.", describe(contents));
+    Ok(())
+}
+
+fn abort(dir: &Dir) -> Result<()> {
+    let cluster = dir.open()?;
+    if cluster.block_on(backup::abort_restore(cluster.client()))? {
+        println!(
+            "Aborted. Clients now see part of the backup, mixed with any older keys. FLUSHALL deletes them all."
+        );
+    } else {
+        println!("No restore is unfinished.");
+    }
     Ok(())
 }
 

@@ -172,3 +172,61 @@ fn a_half_restored_cluster_serves_nobody_until_the_restore_is_run_again() {
     expect_ships(&target, 2);
     assert_eq!(target.redis::<usize>(1, "DBSIZE").unwrap(), SHIPS);
 }
+
+/// Sets the keys `{prefix}0`, `{prefix}1`, ..., and returns how many the cluster had room for.
+fn fill(cluster: &Cluster, prefix: &str, count: usize, value: &str) -> usize {
+    let mut connection = connect(&cluster.resp_address(0)).unwrap();
+    let set = |key: &usize| {
+        redis::cmd("SET").arg(format!("{prefix}{key}")).arg(value).exec(&mut connection).is_ok()
+    };
+    (0..count).take_while(set).count()
+}
+
+#[test]
+fn a_restore_overwrites_values_that_have_outgrown_a_transaction() {
+    let cluster = Cluster::up("--nodes 1");
+    let file = cluster.scratch("backup");
+    assert_eq!(fill(&cluster, "k", 70, "small"), 70);
+    cluster.run(&format!("backup {file}"));
+    assert_eq!(fill(&cluster, "k", 70, &"x".repeat(1_000_000)), 70);
+    cluster.run(&format!("restore {file} --overwrite"));
+    (0..70).for_each(|key| assert_eq!(cluster.redis::<String>(0, &format!("GET k{key}")).unwrap(), "small"));
+}
+
+#[test]
+fn a_restore_is_refused_if_it_cannot_fit_and_otherwise_finishes_whatever_the_memory_limit() {
+    let source = Cluster::up("--nodes 1");
+    let target = Cluster::up_with("--nodes 1", |settings| settings.memory_limit_mb = Some(4));
+    let (small, large, cargo) = (source.scratch("small"), source.scratch("large"), "x".repeat(100_000));
+    for (file, ships) in [(&small, 30), (&large, 50)] {
+        assert_eq!(fill(&source, "ship:", ships, &cargo), ships);
+        source.run(&format!("backup {file}"));
+    }
+    target.refuses(&format!("restore {large}"), "memory_limit_mb");
+    assert_eq!(target.redis::<usize>(0, "DBSIZE").unwrap(), 0);
+
+    let barges = fill(&target, "barge:", 100, &cargo);
+    assert!(barges < 100, "the cluster is not full");
+    target.run(&format!("restore {small} --overwrite"));
+    assert_eq!(target.redis::<usize>(0, "DBSIZE").unwrap(), barges + 30);
+    assert_eq!(target.redis::<()>(0, "SET more cargo").unwrap_err().code(), Some("OOM"));
+}
+
+#[test]
+fn an_aborted_restore_lets_clients_in_to_what_is_there() {
+    let (source, target) = (Cluster::up("--nodes 1"), Cluster::up("--nodes 3"));
+    let file = source.scratch("backup");
+    load_ships(&source);
+    source.run(&format!("backup {file}"));
+    assert!(target.run("restore --abort").contains("No restore"));
+
+    let objects = || target.json("status")["objects"].as_u64().unwrap();
+    let mut restore = run_until(&target, &format!("restore {file}"), || objects() > 5);
+    restore.kill().and_then(|()| restore.wait()).unwrap();
+    assert!(target.run("status").contains("--abort"));
+    assert!(target.run("restore --abort").contains("part of the backup"));
+    target.wait_until_healthy();
+    assert!((1..SHIPS).contains(&target.redis(1, "DBSIZE").unwrap()));
+    target.redis::<()>(2, "FLUSHALL").unwrap();
+    assert_eq!(target.redis::<usize>(0, "DBSIZE").unwrap(), 0);
+}

@@ -23,6 +23,7 @@ pub(crate) struct Submission {
     pub deadline: Option<Time>,
     /// Where to put its id, if it may be withdrawn.
     pub id: Option<Arc<OnceLock<TxnId>>>,
+    pub ignores_memory_limit: bool,
     pub body: Body,
     pub done: Box<dyn FnOnce(Outcome, Trace) + Send>,
 }
@@ -163,6 +164,9 @@ impl Driver {
                 step
             }
         };
+        if self.runs.open[&run.txn].submission.ignores_memory_limit {
+            self.node_mut().ignore_memory_limit(run.txn);
+        }
         self.guarded(|driver| driver.node_mut().body_stepped(now, run, step));
     }
 

@@ -2,13 +2,16 @@
 //!
 //! A restore is far too large for one transaction. So it first writes a hidden key, the *mark*, and removes it
 //! last. The mark is as durable as the data, and while it is there each node's [`gate`] lets no client in.
+//!
+//! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
 
 mod gate;
 
 pub(crate) use gate::Gate;
 
 use crate::keys::Key;
-use crate::{Entry, Envelope, Error, Harbor, Mode, Result, Transaction, Tx};
+use crate::{Entry, Envelope, Error, Failure, Harbor, Mode, Result, Transaction, Tx};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Its value is the id of the backup that is being restored.
@@ -78,9 +81,22 @@ impl Restore<'_> {
         Ok(())
     }
 
-    /// Writes in one transaction, and so within its limits. It fails once the restore is over, so that a late
-    /// repeat cannot undo a client's write.
+    /// Writes in as few transactions as their limits allow, even past `memory_limit_mb`. It fails once the restore
+    /// is over, so that a late repeat cannot undo a client's write.
     pub fn write(&self, entries: Vec<Entry>) -> Result<()> {
+        let entries = Arc::new(entries);
+        // What they replace counts against the limits too, and only trying tells how much that is.
+        match self.write_at_once(entries.clone()) {
+            Err(Error::Failed(Failure::TooLarge)) if entries.len() > 1 => {
+                let mut first = Arc::unwrap_or_clone(entries);
+                let second = first.split_off(first.len() / 2);
+                self.write(first).and_then(|()| self.write(second))
+            }
+            written => written,
+        }
+    }
+
+    fn write_at_once(&self, entries: Arc<Vec<Entry>>) -> Result<()> {
         let (id, mut transaction) = (self.id, with_mark(self.harbor.transaction(), Mode::Read));
         entries.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
         transaction.run(move |tx| match read_mark(tx)? {
@@ -91,7 +107,7 @@ impl Restore<'_> {
         })
     }
 
-    /// Lets clients in, on every node.
+    /// Lets clients in, on every node, to whatever has been written. So it also serves to abort a restore.
     pub fn finish(&self) -> Result<()> {
         let id = self.id;
         with_mark(self.harbor.transaction(), Mode::Write).run(move |tx| match read_mark(tx)? {
@@ -101,7 +117,7 @@ impl Restore<'_> {
     }
 }
 
-/// Makes it one of the restore's own transactions, which pass the gate.
+/// Makes it one of the restore's own transactions, which pass the gate and the memory limit.
 fn with_mark(mut transaction: Transaction<'_>, mode: Mode) -> Transaction<'_> {
     transaction.declare(MARK, mode);
     transaction.past_the_gate()

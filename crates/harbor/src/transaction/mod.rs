@@ -166,6 +166,7 @@ impl<'a> Transaction<'a> {
             names: self.names,
             deadline: self.deadline.map(|deadline| self.shared.clock.time_of(deadline)),
             id,
+            ignores_memory_limit: !self.gated,
             body: Arc::new(move |tx| {
                 if looks_for_mark && restore::read_mark(tx)?.is_some() {
                     return Err(Error::Restoring);

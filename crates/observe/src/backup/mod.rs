@@ -7,8 +7,8 @@ mod format;
 mod restore;
 mod save;
 
-pub use restore::restore;
 pub(crate) use restore::take_step;
+pub use restore::{abort_restore, restore};
 pub(crate) use save::stream;
 pub use save::{Progress, save};
 

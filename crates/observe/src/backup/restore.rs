@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use harbor::{Entry, Harbor, NodeId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Instant;
@@ -18,17 +19,25 @@ const WRITES_AT_ONCE: usize = 16;
 /// Each may be repeated, so any failure is met by trying again.
 #[derive(Serialize, Deserialize)]
 enum Step {
-    Begin { overwrite: bool },
+    /// `bytes` is the size of the backup's keys and values.
+    Begin {
+        overwrite: bool,
+        bytes: u64,
+    },
     Expect,
     Write(Vec<Entry>),
     Finish,
+    /// Ends whichever restore is unfinished.
+    Abort,
 }
 
-/// Why a restore may not begin.
+/// Why a step was not taken.
 #[derive(Serialize, Deserialize)]
 enum Obstacle {
     Keys,
     AnotherRestore,
+    MemoryLimit { limit_mb: u64, homes: u64 },
+    NothingToAbort,
 }
 
 /// Loads a file of which [`verify`](super::verify) returned `contents`. `progress` is told of bytes as those count them.
@@ -39,11 +48,20 @@ pub async fn restore(
     overwrite: bool,
     progress: impl Fn(u64),
 ) -> Result<()> {
-    let held = match take_anywhere(client, contents.id, Step::Begin { overwrite }).await? {
+    let held = match take_anywhere(client, contents.id, Step::Begin { overwrite, bytes: contents.bytes })
+        .await?
+    {
         Some(Obstacle::Keys) => "keys",
         Some(Obstacle::AnotherRestore) => "part of another backup",
-        None => {
-            let advice = "the restore is unfinished, and the cluster refuses clients until you run it again";
+        Some(Obstacle::MemoryLimit { limit_mb, homes }) => bail!(
+            "nothing was written: the backup holds {} MiB, and memory_limit_mb leaves room for {} ({limit_mb} on each \
+             home). Raise the limit, or add nodes",
+            contents.bytes.div_ceil(1 << 20),
+            limit_mb * homes
+        ),
+        None | Some(Obstacle::NothingToAbort) => {
+            let advice = "the restore is unfinished, and the cluster refuses clients until you run it again, \
+                          or `harbor restore --abort`";
             return load(client, file, contents.id, progress).await.context(advice);
         }
     };
@@ -51,6 +69,11 @@ pub async fn restore(
         "the cluster already holds {held}, and a mixture would be no state that ever existed. \
          Restore into a new cluster, or add --overwrite"
     )
+}
+
+/// Lets clients in to a half-restored cluster, as it is. Returns whether it was one.
+pub async fn abort_restore(client: &Client) -> Result<bool> {
+    Ok(take_anywhere(client, 0, Step::Abort).await?.is_none())
 }
 
 async fn load(client: &Client, file: &Path, id: u64, progress: impl Fn(u64)) -> Result<()> {
@@ -102,7 +125,9 @@ fn encode(id: u64, step: Step) -> Bytes {
 pub(crate) fn take_step(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
     let (id, step) = postcard::from_bytes(request)?;
     let obstacle = match step {
-        Step::Begin { overwrite: false } => obstacle(harbor, id)?,
+        Step::Begin { overwrite: true, bytes } => lack_of_room(harbor, bytes),
+        Step::Begin { overwrite: false, bytes } => lack_of_room(harbor, bytes).or(other_data(harbor, id)?),
+        Step::Abort => harbor.unfinished_restore()?.is_none().then_some(Obstacle::NothingToAbort),
         _ => None,
     };
     match step {
@@ -111,11 +136,20 @@ pub(crate) fn take_step(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
         Step::Expect => harbor.expect_restore(),
         Step::Write(entries) => harbor.restore(id).write(entries)?,
         Step::Finish => harbor.restore(id).finish()?,
+        Step::Abort => harbor.unfinished_restore()?.map_or(Ok(()), |id| harbor.restore(id).finish())?,
     }
     Ok(postcard::to_stdvec(&obstacle)?)
 }
 
-fn obstacle(harbor: &Harbor, id: u64) -> Result<Option<Obstacle>> {
+/// Only the backup counts. How much of the present data it would replace is not known until it has.
+fn lack_of_room(harbor: &Harbor, bytes: u64) -> Option<Obstacle> {
+    let limit_mb = harbor.config().settings.memory_limit_mb?;
+    let homes = BTreeSet::from_iter(harbor.view()?.shards.iter().map(|shard| shard.home)).len() as u64;
+    (bytes.div_ceil(1 << 20) > limit_mb.saturating_mul(homes))
+        .then_some(Obstacle::MemoryLimit { limit_mb, homes })
+}
+
+fn other_data(harbor: &Harbor, id: u64) -> Result<Option<Obstacle>> {
     if let Some(unfinished) = harbor.unfinished_restore()? {
         return Ok((unfinished != id).then_some(Obstacle::AnotherRestore));
     }

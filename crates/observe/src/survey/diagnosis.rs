@@ -117,7 +117,7 @@ impl Tally {
 fn unfinished_restore() -> Problem {
     Problem {
         what: "The cluster holds only part of a backup, so it refuses every transaction.".to_owned(),
-        advice: Some("Unless `harbor restore` is still running, run it again with the same file.".to_owned()),
+        advice: Some("Unless `harbor restore` is still running, run it again with the same file, or give it up with `harbor restore --abort`.".to_owned()),
     }
 }
 

@@ -111,6 +111,12 @@ impl Member {
         }
     }
 
+    pub fn ignore_memory_limit(&mut self, id: TxnId) {
+        if let Some(txn) = self.txns.get_mut(&id) {
+            txn.ignores_memory_limit = true;
+        }
+    }
+
     /// A new view: there is no hub until it is live.
     pub fn leave_view(&mut self) {
         self.session.leave_view();

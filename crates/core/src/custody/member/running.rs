@@ -170,7 +170,7 @@ impl Member {
         }
         let replaced =
             writes.iter().filter_map(|&(object, _)| value_in(objects, object)).map(|value| value.len());
-        if self.memory_full && bytes > replaced.sum() {
+        if self.memory_full && !txn.ignores_memory_limit && bytes > replaced.sum() {
             return self.fail(io, id, Failure::OutOfMemory);
         }
         // Those who have a share may be waiting for the pin token, so its holder must not wait for them.

@@ -46,6 +46,7 @@ pub(super) struct Txn {
     pub strayed: bool,
     pub walk: Walk,
     pub pins: bool,
+    pub ignores_memory_limit: bool,
     /// Under a rival scheduler, it runs outside its turns.
     pub optimistic: bool,
     /// The time that its body runs is added to its deadline.
@@ -134,6 +135,7 @@ impl Txn {
             strayed: false,
             walk: Walk::default(),
             pins: false,
+            ignores_memory_limit: false,
             optimistic: rivals::is_optimistic(io.settings.scheduler) && !only_reads,
             term,
             trace: Trace::default(),
