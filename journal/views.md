@@ -27,7 +27,7 @@ and an election needs no sync until the winner's first entry.
 2. **A view is entered only once committed,** and its id is the last one's plus one. A cut is applied only if it names the
    newest view, and that view has none. So a later view always knows every cut before it, and no cut can follow it.
 3. **A restarted node gets no event until an entry names its new seat.** That entry was made after the node started, and
-   so follows every view that an earlier life of it can have entered or sealed.
+   so follows every view that an earlier life of it can have entered or sealed. That life [need not be dead](generations.md).
 4. **Every committed entry is on a majority of disks.** A follower answers only after its sync. A returning node takes a
    leader's log only if it ends no earlier than its own, so readmission never destroys a copy.
 5. **A cold start** opens a new era when too few seats are left. It asks *all* members twice. At the first asking each

@@ -78,7 +78,12 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("harbor: {error:#}");
-            ExitCode::FAILURE
+            // A service manager must not restart it unasked, or two machines would replace each other for ever.
+            if error.downcast_ref().is_some_and(harbor::Error::is_replaced) {
+                3.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }

@@ -22,6 +22,9 @@ pub struct Args {
     /// Skew the random faults to long, overlapping partial partitions
     #[arg(long, conflicts_with = "file")]
     long_partitions: bool,
+    /// Skew the random faults to two processes under one node's id
+    #[arg(long, conflicts_with_all = ["file", "long_partitions"])]
+    stand_ins: bool,
     /// Also write the report here. Several seeds of a file give a list of reports
     #[arg(long, value_name = "OUT")]
     json: Option<PathBuf>,
@@ -88,7 +91,11 @@ fn run_random(args: &Args) -> anyhow::Result<()> {
         }
         bar.inc(1);
     };
-    let skew = if args.long_partitions { Skew::Partitions } else { Skew::None };
+    let skew = match (args.long_partitions, args.stand_ins) {
+        (true, _) => Skew::Partitions,
+        (_, true) => Skew::StandIns,
+        _ => Skew::None,
+    };
     let campaign = Campaign::run(seeds.clone(), skew, |setup| args.adjust(setup), watch);
     bar.finish_and_clear();
     print!("{campaign}");

@@ -1,7 +1,7 @@
 //! What a node tells an observer about itself. Nothing here affects the protocol.
 
 use crate::client::Mode;
-use crate::{NodeId, ObjectId, ledger, views};
+use crate::{NodeId, ObjectId, Round, ledger, views};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -96,4 +96,13 @@ impl HotObject {
     pub fn heat(&self) -> impl Ord + use<> {
         (self.contended, self.waiting, self.longest_wait)
     }
+}
+
+/// What one member has of the log.
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    /// As far as it knows, no round before this one is needed.
+    pub base: Round,
+    /// Each with the number of fragments that rebuild it.
+    pub rounds: BTreeMap<Round, usize>,
 }

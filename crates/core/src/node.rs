@@ -4,9 +4,10 @@ use crate::client::{Call, Failure, RunId, Step, TxnId, Wants};
 use crate::custody;
 use crate::detours::{self, Detour, Detours, Errand};
 use crate::disk::{File, Op, OpId, OpResult};
-use crate::inspect::{Counters, HotObject, Sighting, Status};
+use crate::inspect::{Counters, Holdings, HotObject, Sighting, Status};
 use crate::io::Io;
 use crate::ledger::{self, Cut, Ledger, Page, Scan, ScanFailure, ScanId};
+use crate::planted::Bug;
 use crate::post::{Batch, Body, Message};
 use crate::probes::{self, Probes};
 use crate::roles::Roles;
@@ -105,6 +106,11 @@ impl Node {
                 }
             }
             Body::Data { view, number, messages } if view == current && self.view.is_some() => {
+                let heard_anyway =
+                    self.io.planted(Bug::HearReplacedProcess) || self.io.planted(Bug::ReadmitReplacedProcess);
+                if self.io.post.is_replaced(from, packet.generation) && !heard_anyway {
+                    return self.io.reached("a packet came from a process that has been replaced");
+                }
                 if let Some(patience) = self.detour_patience(from) {
                     self.detours.note_heard(self.io.now, patience, from);
                 }
@@ -357,7 +363,7 @@ impl Node {
     }
 
     fn enter(&mut self, view: Arc<View>) {
-        self.io.post.enter(view.id);
+        self.io.post.enter(view.id, self.views.generation());
         self.io.complaints.clear();
         self.before_live.clear();
         (self.probes, self.detours) = Default::default();
@@ -501,6 +507,11 @@ impl Node {
     /// Objects that this node, as a hub of its view, could accept a write to now. It walks them all.
     pub fn writable_objects(&self) -> Vec<ObjectId> {
         self.hub().map(|hub| hub.writable_objects()).unwrap_or_default()
+    }
+
+    /// It walks every round.
+    pub fn holdings(&self) -> Holdings {
+        self.ledger.holdings()
     }
 
     fn hub(&self) -> Option<&custody::hub::Hub> {

@@ -10,6 +10,8 @@ pub enum Bug {
     ScanWithoutRound,
     // Views
     TrustRestartedNode,
+    ReadmitReplacedProcess,
+    HearReplacedProcess,
     // Custody
     AcceptFencedRecord,
     AcceptRevokedRecord,

@@ -67,6 +67,11 @@ impl Error {
         )
     }
 
+    /// Whether the node stopped because another process has run under its id. Start it again only if that one is gone.
+    pub fn is_replaced(&self) -> bool {
+        matches!(self, Error::Stopped(reason) if reason == harbor_core::views::REPLACED)
+    }
+
     /// For `map_err`.
     pub(crate) fn io(action: impl std::fmt::Display) -> impl FnOnce(std::io::Error) -> Error {
         move |cause| Error::Io { action: action.to_string(), cause }

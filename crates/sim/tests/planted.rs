@@ -8,28 +8,31 @@ use rayon::prelude::*;
 /// Far more than any bug needs, so that a change that shuffles the seeds' fates does not fail the test.
 const MOST_SEEDS: u64 = 20_000;
 
-fn is_caught(bug: Bug) {
-    let hunt = |seed| random::run(seed, Skew::None, |setup| setup.settings.planted = Some(bug)).err();
+/// What a failure must say, to count: the words of the check that the bug should trip.
+const APPLIED_TWICE: &[&str] = &["a value that no transaction committed"];
+const TOO_FEW_COPIES: &[&str] = &["a minority could lose"];
+
+fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
+    let hunt = |seed| {
+        let failed = random::run(seed, skew, |setup| setup.settings.planted = Some(bug)).err();
+        failed.filter(|failed| signs.iter().any(|sign| failed.message.contains(sign)))
+    };
     let failed = (0..MOST_SEEDS).par_bridge().find_map_any(hunt);
     let failed = failed.unwrap_or_else(|| panic!("{MOST_SEEDS} seeds did not catch {bug:?}"));
     println!("{bug:?}: {failed}");
-    assert!(
-        random::run(failed.seed, Skew::None, |_| {}).is_ok(),
-        "seed {} fails without {bug:?} too",
-        failed.seed
-    );
+    assert!(random::run(failed.seed, skew, |_| {}).is_ok(), "seed {} fails without {bug:?} too", failed.seed);
 }
 
 macro_rules! caught {
-    ($($test:ident: $bug:ident,)*) => {
+    ($($test:ident: $bug:ident $(=> $signs:expr)?,)*) => {
         $(#[test]
         fn $test() {
-            is_caught(Bug::$bug);
+            is_caught(Bug::$bug, Skew::None, [$($signs,)? &[""][..]][0]);
         })*
 
-        /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet the last two,
-        /// so `leaps_that_fall.rs` and `slices.rs` hunt those.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::SkipRecanting | Bug::MergeEarly | Bug::WatchWithoutConfirming | Bug::KeepMarksUncommitted | Bug::ForgetRefusedWatch => {} };
+        /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those named here,
+        /// so skewed ones, `leaps_that_fall.rs` and `slices.rs` hunt those.
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipRecanting | Bug::MergeEarly | Bug::WatchWithoutConfirming | Bug::KeepMarksUncommitted | Bug::ForgetRefusedWatch => {} };
     };
 }
 
@@ -39,6 +42,7 @@ caught! {
     skipping_a_sync: SkipSync,
     scanning_without_a_round: ScanWithoutRound,
     trusting_a_restarted_node: TrustRestartedNode,
+    letting_a_replaced_process_run_its_transactions_again: ReadmitReplacedProcess => APPLIED_TWICE,
     accepting_a_fenced_record: AcceptFencedRecord,
     accepting_a_revoked_record: AcceptRevokedRecord,
     acknowledging_before_durable: AcknowledgeBeforeDurable,
@@ -46,4 +50,14 @@ caught! {
     waiting_on_threads: WaitOnThreads,
     refusing_for_no_reason: RefuseHalf,
     writing_despite_copies: WriteDespiteCopies,
+}
+
+#[test]
+fn letting_a_replaced_process_vouch_for_its_disk() {
+    is_caught(Bug::ReadmitReplacedProcess, Skew::StandIns, TOO_FEW_COPIES);
+}
+
+#[test]
+fn hearing_a_replaced_process() {
+    is_caught(Bug::HearReplacedProcess, Skew::StandIns, &[APPLIED_TWICE, TOO_FEW_COPIES].concat());
 }

@@ -26,6 +26,11 @@ fn every_promise_holds_under_long_partial_partitions() {
 }
 
 #[test]
+fn every_promise_holds_with_two_processes_under_one_id() {
+    all_pass(400, Skew::StandIns, 0);
+}
+
+#[test]
 fn every_promise_holds_with_a_sliced_root() {
     all_pass(500, Skew::None, 3);
 }

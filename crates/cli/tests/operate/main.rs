@@ -11,3 +11,4 @@ mod page;
 mod security;
 mod strangers;
 mod support;
+mod twins;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outcome {
     /// A restarted member numbers from 1 again, and must not take its former self's outcome for its own.
+    /// It is never a later process's: one that has been replaced enters no further view, and so asks no more.
     pub incarnation: Incarnation,
     pub through: u64,
     /// Not accepted: refused, or still waiting for the turn before.

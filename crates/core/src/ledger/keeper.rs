@@ -12,6 +12,7 @@ use super::replica::Replicas;
 use super::store::Store;
 use super::{Cut, hub_of};
 use crate::disk::{File, OpId};
+use crate::inspect::Holdings;
 use crate::io::Io;
 use crate::views::View;
 use crate::{NodeId, Round, Time};
@@ -269,6 +270,13 @@ impl Keeper {
     fn base(&self, history: &History) -> Round {
         let progress = self.store.synced_progress();
         if progress.lineage == history.lineage { history.base.max(progress.base) } else { history.base }
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        let Some(Cut { history, .. }) = &self.cut else { return Holdings::default() };
+        let rounds = self.store.runs(history, 0).into_iter().flat_map(|run| run.first.0..=run.last.0);
+        let rounds = rounds.map(Round).filter_map(|round| Some((round, history.epoch_of(round)?.k)));
+        Holdings { base: self.base(history), rounds: rounds.collect() }
     }
 
     fn report(&self, io: &Io, replicas: &Replicas) -> Report {

@@ -31,6 +31,7 @@ pub(crate) use scan::Asker;
 pub use scan::{Page, Scan, ScanFailure, ScanId};
 
 use crate::disk::{File, OpId};
+use crate::inspect::Holdings;
 use crate::io::Io;
 use crate::views::View;
 use crate::{NodeId, ObjectId, Round, Time, Value};
@@ -246,6 +247,10 @@ impl Ledger {
             object_bytes,
             trouble: self.roles.as_ref().and_then(Roles::trouble),
         }
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        self.keeper.holdings()
     }
 
     fn steward(&self) -> Option<&Steward> {

@@ -11,6 +11,7 @@ use crate::detours::Detour;
 use crate::inspect::Counters;
 use crate::settings::Timing;
 use crate::table::Map;
+use crate::views::Generation;
 use crate::{Effect, Incarnation, NodeId, Time, ViewId, custody, directory, ledger, probes, views};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
@@ -21,6 +22,8 @@ use std::time::Duration;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
     pub(crate) sender: Incarnation,
+    /// The sender's, if it is in a view.
+    pub(crate) generation: Generation,
     pub(crate) body: Body,
 }
 
@@ -123,6 +126,7 @@ struct Outgoing {
 pub(crate) struct Post {
     me: NodeId,
     incarnation: Incarnation,
+    generation: Generation,
     view: ViewId,
     outgoing: Map<NodeId, Outgoing>,
     /// Peers with unsent messages, in the order in which they got their first.
@@ -131,6 +135,8 @@ pub(crate) struct Post {
     used: Vec<NodeId>,
     to_self: Vec<Message>,
     expected: Map<NodeId, (Incarnation, u64)>,
+    /// The newest of each peer that has been heard in this view.
+    generations: Map<NodeId, Generation>,
 }
 
 impl Post {
@@ -138,18 +144,20 @@ impl Post {
         Post {
             me,
             incarnation,
+            generation: Generation::default(),
             view: ViewId(0),
             outgoing: Map::default(),
             waiting: Vec::new(),
             used: Vec::new(),
             to_self: Vec::new(),
             expected: Map::default(),
+            generations: Map::default(),
         }
     }
 
     /// Drops all that belongs to the older view.
-    pub fn enter(&mut self, view: ViewId) {
-        *self = Post { view, ..Post::new(self.me, self.incarnation) };
+    pub fn enter(&mut self, view: ViewId, generation: Generation) {
+        *self = Post { view, generation, ..Post::new(self.me, self.incarnation) };
     }
 
     pub fn view(&self) -> ViewId {
@@ -157,7 +165,19 @@ impl Post {
     }
 
     pub fn control(&self, message: views::Message) -> Packet {
-        Packet { sender: self.incarnation, body: Body::Control(message) }
+        self.packet(Body::Control(message))
+    }
+
+    pub fn packet(&self, body: Body) -> Packet {
+        Packet { sender: self.incarnation, generation: self.generation, body }
+    }
+
+    /// Notes a peer's generation, and says whether a later one has been heard. From then on the earlier process
+    /// must count for nothing: the later has been told what was done in its name, and relies on that being all.
+    pub fn is_replaced(&mut self, from: NodeId, generation: Generation) -> bool {
+        let newest = self.generations.entry(from).or_default();
+        *newest = generation.max(*newest);
+        generation < *newest
     }
 
     pub fn push(&mut self, to: NodeId, message: Message, pace: Duration) {
@@ -230,7 +250,10 @@ impl Post {
             counters.messages_sent += std::mem::take(&mut link.count);
             let body =
                 Body::Data { view: self.view, number: link.sent, messages: link.messages.take().into() };
-            effects.push(Effect::Send(to, Packet { sender: self.incarnation, body }));
+            effects.push(Effect::Send(
+                to,
+                Packet { sender: self.incarnation, generation: self.generation, body },
+            ));
             (link.sent, link.last_sent) = (link.sent + 1, now);
             false
         });

@@ -9,19 +9,24 @@
 //!
 //! A node is admitted by an entry that was made after it started. So it then knows of every view that an
 //! earlier incarnation of it can have entered, whatever its disk has forgotten.
+//!
+//! That makes it the newest [`Generation`] of its id. It may change seats after that, but once another process has
+//! had one under its id, it is *replaced*, and stops.
 
-use super::consensus::{Group, LARGEST, Log, Position, Seat, Store, seats};
+use super::consensus::{Generation, Group, LARGEST, Log, Position, Seat, Store, seats};
 use super::context::Context;
 use super::follower::Follower;
 use super::message::{Ack, Beat, ColdMessage, Presence};
 use super::{Member, Message};
 use crate::planted::Bug;
-use crate::{Incarnation, NodeId};
+use crate::{Effect, Incarnation, NodeId};
 use std::sync::Arc;
 
 pub(super) struct Admission {
     place: Place,
     pub admitted: bool,
+    /// From its first admission on.
+    pub generation: Option<Generation>,
     /// It is about to stop.
     pub retiring: bool,
     /// It has fragments on its disk, or has heard from a leader, or was told that it joins later.
@@ -46,11 +51,21 @@ struct Pledge {
 const REMOVED: &str = "this node is not a member of the cluster: it was removed; stop it, or add it again";
 const FOREIGN: &str = "this node's disk comes from another cluster than the leader's; \
                        check `data_dir`, or empty it to let the node join";
+/// Why a process stops, if it finds that another has run under its id.
+pub const REPLACED: &str = "another process has run as this node since this one was admitted, so what this one \
+                            remembers is out of date; if the other is gone for good, start this one again";
 
 impl Admission {
     pub fn new(cx: &mut Context, log: Log, knows_of_a_cluster: bool) -> Admission {
         let place = Place::outside(cx, log);
-        Admission { place, admitted: false, retiring: false, knows_of_a_cluster, refusal: None }
+        Admission {
+            place,
+            admitted: false,
+            generation: None,
+            retiring: false,
+            knows_of_a_cluster,
+            refusal: None,
+        }
     }
 
     /// Takes up the log that was on the disk, but not the seat that it names.
@@ -93,6 +108,17 @@ impl Admission {
         self.admitted = false;
     }
 
+    /// Stops the node, if `is_later` holds for its generation. A process that has none has done nothing yet.
+    fn stop_if_replaced(&mut self, cx: &mut Context, is_later: impl Fn(Generation) -> bool) -> bool {
+        let replaced = self.generation.is_some_and(is_later) && !cx.io.planted(Bug::ReadmitReplacedProcess);
+        if replaced {
+            cx.io.reached("views: a process found that it was replaced");
+            cx.io.effects.push(Effect::Stop(REPLACED.into()));
+            self.leave(cx);
+        }
+        replaced
+    }
+
     fn is_foreign(&self, lineage: Option<Incarnation>) -> bool {
         self.log().state.lineage.zip(lineage).is_some_and(|(ours, theirs)| ours != theirs)
     }
@@ -105,6 +131,9 @@ impl Admission {
     pub fn hear_beat(&mut self, cx: &mut Context, follower: &mut Follower, beat: Beat) {
         if self.is_foreign(beat.lineage) {
             self.refusal = Some(FOREIGN);
+            return;
+        }
+        if self.stop_if_replaced(cx, |own| beat.generation > own) {
             return;
         }
         let (is_mine, overtaken) = (beat.to == Some(self.seat()), self.is_overtaken_by(beat.at));
@@ -123,18 +152,17 @@ impl Admission {
         }
         (self.knows_of_a_cluster, self.refusal) = (true, None);
         follower.hear_leader(cx, beat.leader.id, beat.rank);
-        self.answer(cx, beat.leader.id, Some(beat.sent_us));
+        match self.place {
+            Place::Outside { seat, .. } => cx.send(beat.leader.id, Message::Knock(seat, beat.generation)),
+            Place::Seated(_) => self.answer(cx, beat.leader.id, Some(beat.sent_us)),
+        }
     }
 
     pub fn answer(&self, cx: &mut Context, leader: NodeId, beat_sent_us: Option<u64>) {
-        let Admission { admitted, retiring, .. } = *self;
-        let answer = match &self.place {
-            Place::Outside { seat, .. } => Message::Knock(*seat),
-            Place::Seated(group) => {
-                Message::Ack(Ack { seat: group.seat(), term: group.term(), admitted, retiring, beat_sent_us })
-            }
-        };
-        cx.send(leader, answer);
+        if let Admission { place: Place::Seated(group), admitted, retiring, .. } = self {
+            let (seat, term, admitted, retiring) = (group.seat(), group.term(), *admitted, *retiring);
+            cx.send(leader, Message::Ack(Ack { seat, term, admitted, retiring, beat_sent_us }));
+        }
     }
 
     /// Returns whether it took the log. It takes none that might lack a committed entry of its own: the copy
@@ -168,6 +196,14 @@ impl Admission {
 
     /// Follows the log and the disk. Returns whether the node has just been admitted.
     pub fn tick(&mut self, cx: &mut Context, store: &Store) -> bool {
+        // Safety rests on this check alone, which comes before any view of this log is entered. Those of heartbeats
+        // and roll calls only spare the other process.
+        let generations = &self.log().state.generations;
+        let trusted = cx.io.planted(Bug::TrustRestartedNode).then(|| generations.newest(cx.io.me));
+        let logged = generations.of(cx.io.me, cx.io.incarnation).or(trusted);
+        if self.is_seated() && self.stop_if_replaced(cx, |own| logged != Some(own)) {
+            return false;
+        }
         match &mut self.place {
             Place::Outside { seat, pledge: Some(pledge), .. } if pledge.asked && store.is_saved() => {
                 pledge.asked = false;
@@ -181,7 +217,10 @@ impl Admission {
             Place::Seated(group) if !self.admitted => {
                 let seating = &group.state().seating;
                 let settled = !seating.is_joint() || seats::has(&seating.outgoing, group.seat());
-                self.admitted = settled && store.is_saved();
+                self.admitted = settled && logged.is_some() && store.is_saved();
+                if self.admitted {
+                    self.generation = logged;
+                }
                 return self.admitted;
             }
             Place::Seated(_) => {}
@@ -195,6 +234,7 @@ impl Admission {
     pub fn presence(&self, cx: &Context, store: &Store) -> Presence {
         Presence {
             member: cx.me(),
+            incarnation: cx.io.incarnation,
             seat: self.seat(),
             position: self.log().end(),
             lineage: self.log().state.lineage,
@@ -203,7 +243,17 @@ impl Admission {
         }
     }
 
-    pub fn pledge(&mut self, cx: &mut Context, store: &Store, nonce: u64, convener: &Member) {
+    pub fn pledge(
+        &mut self,
+        cx: &mut Context,
+        store: &Store,
+        nonce: u64,
+        convener: &Member,
+        newest: Generation,
+    ) {
+        if self.stop_if_replaced(cx, |own| newest > own) {
+            return;
+        }
         if !matches!(&self.place, Place::Outside { pledge: Some(pledge), .. } if pledge.nonce == nonce) {
             self.leave(cx);
         }

@@ -200,9 +200,9 @@ impl Control {
                 answer(cx, ColdMessage::Present(presence));
             }
             ColdMessage::Fetch => answer(cx, ColdMessage::Fetched(Arc::new(self.admission.log().clone()))),
-            ColdMessage::RollCall { nonce, convener } if convener.id == from => {
+            ColdMessage::RollCall { nonce, convener, generation } if convener.id == from => {
                 self.remember(&convener);
-                self.admission.pledge(cx, store, nonce, &convener);
+                self.admission.pledge(cx, store, nonce, &convener, generation);
             }
             ColdMessage::Confirm { seat, enrol } => self.admission.confirm(store, seat, enrol),
             ColdMessage::Verdict(verdict) if verdict.len() <= LONGEST_VERDICT => {

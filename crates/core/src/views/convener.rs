@@ -181,9 +181,11 @@ impl Convener {
 
     fn call_the_roll(&mut self, cx: &mut Context, called: BTreeSet<NodeId>, forced: bool) {
         let (nonce, convener) = (cx.io.rng.u64(..), cx.me());
-        called
-            .iter()
-            .for_each(|&node| send(cx, node, ColdMessage::RollCall { nonce, convener: convener.clone() }));
+        let generations = &self.best.as_ref().expect("a census has found a log").log.state.generations;
+        for &node in &called {
+            let (convener, generation) = (convener.clone(), generations.newest(node));
+            send(cx, node, ColdMessage::RollCall { nonce, convener, generation });
+        }
         let deadline = cx.now + 3 * cx.pace.patience + 2 * cx.pace.slow_beat;
         let (pledges, confirmed) = Default::default();
         self.attempt = Some(Attempt { nonce, deadline, called, pledges, confirmed, forced });
@@ -225,6 +227,9 @@ impl Convener {
         cx.io.reached(if attempt.forced { "views: forced a cold start" } else { "views: cold start" });
         let mut state = best.log.state.clone();
         state.refound(seat_of, attempt.forced);
+        for (&node, presence) in attempt.pledges.iter().filter(|(_, p)| state.seating.contains(p.seat)) {
+            state.generations.note_seated(node, presence.incarnation);
+        }
         let log = Arc::new(Log::begin(best.log.era + 1, state));
         let from = seat_of(cx.io.me).expect("the convener is a member");
         for &to in log.state.seating.voters.iter().filter(|seat| attempt.called.contains(&seat.node())) {

@@ -1,6 +1,6 @@
 //! What nodes say to each other on the control lane. Any of it may be lost, and is then said again.
 
-use super::consensus::{Log, Position, RaftMessage, Seat};
+use super::consensus::{Generation, Log, Position, RaftMessage, Seat};
 use super::{Command, Complaint, Member};
 use crate::ledger::Cut;
 use crate::{Incarnation, NodeId, ViewId};
@@ -56,8 +56,8 @@ pub(crate) enum Message {
 
     // To the leader.
     Ack(Ack),
-    /// The answer to a `Beat` from a node with no seat: please admit me to this one.
-    Knock(Seat),
+    /// The answer to a `Beat` from a node with no seat: please admit me to this one. With that beat's generation.
+    Knock(Seat, Generation),
     /// Are you still there?
     Ping,
     /// Without its `members`, which are the view's.
@@ -84,6 +84,8 @@ pub(crate) struct Beat {
     pub from: Seat,
     /// The seat that the leader knows the receiver by.
     pub to: Option<Seat>,
+    /// The newest of the receiver's id.
+    pub generation: Generation,
     pub lineage: Option<Incarnation>,
     /// The leader's era and term, and the last entry that it has applied.
     pub at: Position,
@@ -145,6 +147,8 @@ pub(crate) enum ColdMessage {
     RollCall {
         nonce: u64,
         convener: Member,
+        /// The newest of the receiver's id, in the best log.
+        generation: Generation,
     },
     Pledged {
         nonce: u64,
@@ -161,6 +165,7 @@ pub(crate) enum ColdMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Presence {
     pub member: Member,
+    pub incarnation: Incarnation,
     /// The seat that it has, or would take.
     pub seat: Seat,
     pub position: Position,

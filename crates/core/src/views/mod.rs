@@ -27,6 +27,8 @@ mod sounder;
 mod tests;
 mod view;
 
+pub use admission::REPLACED;
+pub use consensus::Generation;
 pub(crate) use message::Message;
 pub use view::{Cell, Member, Reason, Shard, View};
 
@@ -234,6 +236,11 @@ impl Views {
     /// Whether, since the last call, it has heard a leader that has a majority.
     pub fn take_word_from_leader(&mut self) -> bool {
         std::mem::take(&mut self.control.heard_leader)
+    }
+
+    /// That of this process, once it has been admitted.
+    pub fn generation(&self) -> Generation {
+        self.control.admission.generation.unwrap_or_default()
     }
 
     /// Whether the leader, in dealing that view, took this node for cut off from most others.

@@ -38,10 +38,12 @@ fn both_kinds() -> [Config; 2] {
     [cluster(), local]
 }
 
-/// Packets are opaque, so this spells one out: sender, `Body::Data`, view, number, no messages.
+/// Packets are opaque, so this spells one out: sender, generation, `Body::Data`, view, number, no messages.
 fn packet(number: u64) -> Packet {
-    postcard::from_bytes(&postcard::to_stdvec(&(Incarnation(number), 1u8, 1u64, 0u64, [0u8; 2])).unwrap())
-        .unwrap()
+    postcard::from_bytes(
+        &postcard::to_stdvec(&(Incarnation(number), 1u64, 1u8, 1u64, 0u64, [0u8; 2])).unwrap(),
+    )
+    .unwrap()
 }
 
 fn number(packet: &Packet) -> u64 {

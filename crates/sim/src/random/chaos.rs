@@ -6,10 +6,11 @@ use super::dice::Dice;
 use super::membership::{Membership, Nodes};
 use super::plan::{Severity, Skew};
 use super::stranded::Stranded;
+use super::twins::Twins;
 use crate::{Body, CutId, DiskTrouble, Files, Setup, World, ms};
 use fastrand::Rng;
 use harbor_core::settings::Timing;
-use harbor_core::views::Command;
+use harbor_core::views::{Command, REPLACED};
 use harbor_core::{NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub(super) struct Chaos {
     /// Ever a fault's target, or a newcomer.
     touched: Nodes,
     stranded: Stranded,
+    twins: Twins,
     old_disks: BTreeMap<NodeId, Files>,
     pub struck: BTreeMap<Kind, u64>,
 }
@@ -45,6 +47,7 @@ pub enum Kind {
     Rewind,
     Corrupt,
     Rot,
+    StandIn,
     FailedSyncs,
     FullDisk,
     SlowDisk,
@@ -77,16 +80,16 @@ enum Undo {
 
 impl Kind {
     #[rustfmt::skip]
-    const ALL: [Kind; 20] = {
+    const ALL: [Kind; 21] = {
         use Kind::*;
         [
             Kill, PowerCut, Blackout, Pause, Wipe, Rewind, Corrupt, Rot, FailedSyncs, FullDisk, SlowDisk,
-            Isolate, OneWay, Partial, SlowLinks, BrokenLink, ClockJump, StepDown, Grow, Shrink,
+            Isolate, OneWay, Partial, SlowLinks, BrokenLink, ClockJump, StepDown, Grow, Shrink, StandIn,
         ]
     };
 
     fn loses_data(self) -> bool {
-        matches!(self, Kind::Wipe | Kind::Rewind | Kind::Corrupt | Kind::Rot)
+        matches!(self, Kind::Wipe | Kind::Rewind | Kind::Corrupt | Kind::Rot | Kind::StandIn)
     }
 }
 
@@ -106,8 +109,13 @@ impl Chaos {
             kinds.truncate(1);
             kinds.extend([Kind::Partial; 5].into_iter().chain([Kind::OneWay, Kind::BrokenLink]));
         }
+        if skew == Skew::StandIns {
+            kinds.truncate(2);
+            kinds.extend([Kind::StandIn; 4].into_iter().chain([Kind::Isolate, Kind::SlowDisk]));
+        }
         Chaos {
             kinds,
+            twins: Twins::new(rng.fork(), setup.settings.timing.suspect_after),
             rng,
             severity,
             skew,
@@ -144,13 +152,13 @@ impl Chaos {
     }
 
     pub fn next_undo(&self) -> Time {
-        self.active.iter().map(|fault| fault.until).min().unwrap_or(Time::NEVER)
+        self.active.iter().map(|fault| fault.until).fold(self.twins.next_step(), Time::min)
     }
 
     /// Whether every fault has been undone, and the membership is what it will stay.
     pub fn is_over(&self) -> bool {
         let evicting = self.evicts && !self.gone.is_disjoint(&self.membership.members);
-        self.active.is_empty() && !self.membership.is_changing() && !evicting
+        self.active.is_empty() && self.twins.nodes().is_empty() && !self.membership.is_changing() && !evicting
     }
 
     /// The `victim`, if there is one, is the first to be struck.
@@ -225,7 +233,7 @@ impl Chaos {
 
     fn inflict_on(&mut self, world: &mut World<impl Body>, kind: Kind, id: NodeId) -> Option<Undo> {
         let delay = self.rng.span(ms(1)..=self.timing.suspect_after);
-        if kind.loses_data() && kind != Kind::Rot && self.rng.bool() {
+        if kind.loses_data() && !matches!(kind, Kind::Rot | Kind::StandIn) && self.rng.bool() {
             world.cut_power(id);
         }
         match kind {
@@ -235,6 +243,7 @@ impl Chaos {
             Kind::Rewind => world.rewind(id, self.old_disks[&id].clone()),
             Kind::Corrupt => world.corrupt(id),
             Kind::Rot => world.rot(id),
+            Kind::StandIn => self.twins.start_stand_in(world, id, &self.old_disks[&id]),
             Kind::Pause => world.pause(id),
             Kind::StepDown => world.command(id, Command::StepDown),
             Kind::FailedSyncs => world.set_disk_trouble(id, Some(DiskTrouble::FailedSyncs)),
@@ -248,7 +257,7 @@ impl Chaos {
             _ => unreachable!("{kind:?} does not strike node by node"),
         }
         match kind {
-            Kind::ClockJump => None,
+            Kind::ClockJump | Kind::StandIn => None,
             Kind::Pause => Some(Undo::Resume),
             Kind::StepDown | Kind::Rot => Some(Undo::Restart),
             Kind::FailedSyncs | Kind::FullDisk => Some(Undo::RepairDisk),
@@ -345,6 +354,7 @@ impl Chaos {
     /// Those who cannot be counted on for a majority just now.
     fn impaired(&self, world: &World<impl Body>) -> Nodes {
         let struck = self.active.iter().flat_map(|fault| &fault.nodes).chain(&self.gone).copied();
+        let struck = struck.chain(self.twins.nodes());
         // A newcomer counts from when it is dealt into a view, since that may go live at any moment.
         let dealt = world.view().into_iter().flat_map(|view| &view.members).map(|member| member.id);
         let members = self.membership.members.iter().copied().chain(dealt);
@@ -358,9 +368,11 @@ impl Chaos {
         for fault in self.active.extract_if(.., |fault| fault.until <= now).collect::<Vec<_>>() {
             self.undo(world, fault);
         }
+        self.tend_twins(world);
         // A node with a rotten disk takes itself for whole, until a scrub or its restart finds the rot.
         let is_struck = |id| self.active.iter().any(|fault| fault.nodes.contains(&id));
-        self.emptied.retain(|&id| is_struck(id) || !world.is_whole(id));
+        let twins = self.twins.nodes();
+        self.emptied.retain(|&id| is_struck(id) || twins.contains(&id) || !world.is_whole(id));
         for id in self.membership.observe(world, self.evicts) {
             assert!(!self.evicts || self.gone.contains(&id), "node {id} was evicted, though it never failed");
             // A removed node that is left running must do no harm.
@@ -376,6 +388,20 @@ impl Chaos {
         }
     }
 
+    fn tend_twins(&mut self, world: &mut World<impl Body>) {
+        // A disk that was taken away may be put back one day.
+        self.old_disks.extend(self.twins.tend(world, &self.gone));
+        let living = self.living();
+        self.twins.review_doubts(world, &living, !self.active.is_empty());
+        for id in living {
+            let is_due = |fault: &Active| matches!(fault.undo, Undo::Start) && fault.nodes == [id];
+            if self.twins.was_replaced(world, id) && !self.active.iter().any(is_due) {
+                let until = world.now() + self.draw_length(Kind::Kill);
+                self.active.push(Active { until, nodes: vec![id], undo: Undo::Start });
+            }
+        }
+    }
+
     fn undo(&mut self, world: &mut World<impl Body>, fault: Active) {
         if let Undo::Mend(cut) = fault.undo {
             return world.mend(cut);
@@ -383,7 +409,11 @@ impl Chaos {
         for id in fault.nodes.into_iter().filter(|id| !self.gone.contains(id)) {
             match fault.undo {
                 Undo::Start => world.start(id),
-                Undo::Restart => world.restart(id),
+                Undo::Restart => {
+                    // The fault may have struck the twin that is now frozen.
+                    self.twins.call_off(world, id);
+                    world.restart(id);
+                }
                 Undo::Resume => world.resume(id),
                 Undo::SpeedUpDisk => world.set_disk_trouble(id, None),
                 Undo::SpeedUpLinks => world.slow(id, Duration::ZERO),
@@ -396,9 +426,9 @@ impl Chaos {
         }
     }
 
-    /// A node may stop itself only while its disk fails.
+    /// A node may stop itself only while its disk fails, or if it was replaced.
     fn see_why_stopped(&self, world: &World<impl Body>, id: NodeId) {
-        let Some(reason) = world.why_stopped(id) else { return };
+        let Some(reason) = world.why_stopped(id).filter(|&reason| reason != REPLACED) else { return };
         let repair_due = |fault: &Active| matches!(fault.undo, Undo::RepairDisk) && fault.nodes.contains(&id);
         assert!(self.active.iter().any(repair_due), "node {id} stopped for no good reason: {reason}");
     }

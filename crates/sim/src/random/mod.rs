@@ -3,6 +3,7 @@
 //! | Promise | Where it is checked |
 //! |---|---|
 //! | Acknowledged writes survive; a refused transaction changed nothing | the history, with its final census |
+//! | They would survive any minority that is yet to fail | each time that all are whole, in `redundancy.rs` |
 //! | Strict serializability, and consistent snapshots | the history |
 //! | No body sees an inconsistent state | shadows, in `clients/job.rs` |
 //! | At most one writable version | every step, in `world/writable.rs` |
@@ -15,10 +16,12 @@ mod dice;
 mod judge;
 mod membership;
 mod plan;
+mod redundancy;
 mod snapshots;
 mod stranded;
 mod traffic;
 mod trial;
+mod twins;
 
 pub use chaos::Kind;
 pub use plan::{Severity, Skew};
@@ -157,7 +160,11 @@ impl fmt::Display for Failed {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Failed { seed, skew, place, message, circumstances } = self;
         writeln!(f, "seed {seed} failed {circumstances}\n{place}: {}", message.trim_end())?;
-        let flag = if *skew == Skew::Partitions { " --long-partitions" } else { "" };
+        let flag = match skew {
+            Skew::None => "",
+            Skew::Partitions => " --long-partitions",
+            Skew::StandIns => " --stand-ins",
+        };
         write!(f, "To see every step: harbor sim --seeds {seed}..{}{flag} --trace", seed + 1)
     }
 }

@@ -28,6 +28,8 @@ pub enum Skew {
     /// Partial partitions that overlap, and last about as long as a node waits before it refuses. A majority
     /// always stays, so every refusal is judged.
     Partitions,
+    /// Stand-ins for frozen nodes, in clusters small enough for one disk to matter.
+    StandIns,
 }
 
 pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
@@ -40,8 +42,10 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     };
     // Fewer cannot spare two nodes, and so not two cuts at once.
     let nodes = if skew == Skew::Partitions { nodes.clamp(5, 60) } else { nodes };
+    let nodes = if skew == Skew::StandIns { nodes.clamp(3, 9) } else { nodes };
     let severity = match rng.u32(..100) {
         _ if skew == Skew::Partitions => Severity::Minority,
+        _ if skew == Skew::StandIns => rng.pick(&[Severity::Minority, Severity::Rough, Severity::Rough]),
         0..10 => Severity::Calm,
         10..50 => Severity::Minority,
         50..54 if nodes > 1 => Severity::Beyond,

@@ -5,6 +5,7 @@ use super::chaos::Chaos;
 use super::dice::Dice;
 use super::judge::Judge;
 use super::plan::{self, Severity, Skew};
+use super::redundancy;
 use super::snapshots::Snapshots;
 use super::traffic::Traffic;
 use crate::clients::{Clients, Job};
@@ -162,6 +163,7 @@ impl Trial {
             assert!(still_open < open && still_open > 0, "stuck after {after}\n{}", self.world.describe());
             open = still_open;
         }
+        redundancy::check(&self.world);
     }
 
     /// By when the cluster must have done what it has promised, now that the faults have stopped.

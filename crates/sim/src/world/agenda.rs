@@ -28,6 +28,13 @@ impl<T> Agenda<T> {
     pub fn pop(&mut self) -> Option<(Time, T)> {
         self.heap.pop().map(|entry| (entry.at, entry.item))
     }
+
+    /// Takes out the chosen items, in order.
+    pub fn extract(&mut self, chosen: impl Fn(&T) -> bool) -> Vec<(Time, T)> {
+        let (taken, kept) = std::mem::take(&mut self.heap).into_iter().partition(|entry| chosen(&entry.item));
+        self.heap = kept;
+        taken.into_sorted_vec().into_iter().rev().map(|entry| (entry.at, entry.item)).collect()
+    }
 }
 
 struct Entry<T> {

@@ -8,7 +8,7 @@ use harbor_core::disk::File;
 use harbor_core::planted::Bug;
 use harbor_core::settings::Timing;
 use harbor_core::views::Member;
-use harbor_core::{Boot, Incarnation, Lane, Node, NodeId, Time};
+use harbor_core::{Boot, Incarnation, Lane, Node, NodeId, Packet, Time};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -99,6 +99,11 @@ impl<B: Body> World<B> {
         self.machines[usize::from(id.0)].disk.interrupt(&mut self.rng);
         self.network.process_died(self.now, id, has_power);
         self.writable.forget(id);
+        self.machine_mut(id).last_started_at = process.started_at;
+        self.bury(id, process);
+    }
+
+    pub(super) fn bury(&mut self, id: NodeId, process: Process<B>) {
         look::add_counters(&mut self.past_counters, process.node.counters());
         let unseen = process.backlog.into_iter().flatten().filter_map(|input| match input {
             Input::Submit(open) => Some(open),
@@ -238,6 +243,16 @@ impl<B: Body> World<B> {
     /// Whether a hold is keeping something back now.
     pub fn is_holding(&self, from: NodeId, to: NodeId) -> bool {
         Ends::both_lanes(from, to).into_iter().any(|ends| self.network.holds_packets(ends))
+    }
+
+    /// The first packet that a hold keeps back, for [`World::deliver`].
+    pub fn copy_held(&self, from: NodeId, to: NodeId, lane: Lane) -> Packet {
+        self.network.first_in_flight(Ends { from, to, lane }).expect("a packet is held").clone()
+    }
+
+    /// Hands over a packet out of turn, as a dead process's connection may after its successor's.
+    pub fn deliver(&mut self, from: NodeId, to: NodeId, packet: Packet) {
+        self.give(to, Input::Packet(from, packet));
     }
 
     pub fn release(&mut self, from: NodeId, to: NodeId) {

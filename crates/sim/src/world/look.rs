@@ -55,6 +55,11 @@ impl<B: Body> World<B> {
         self.machine(id).process.as_ref().map_or(Time::NEVER, |process| process.started_at)
     }
 
+    /// When the last of its processes to end had started.
+    pub fn last_started_at(&self, id: NodeId) -> Time {
+        self.machine(id).last_started_at
+    }
+
     /// Whether it is awake, and serves in the newest view.
     pub fn serves_newest(&self, id: NodeId) -> bool {
         let own = self.node(id).and_then(Node::view).map(|view| view.id);

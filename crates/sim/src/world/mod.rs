@@ -11,6 +11,7 @@ mod look;
 mod network;
 mod setup;
 mod threads;
+mod twins;
 mod writable;
 
 pub use bodies::{Body, Ended, Missing, Outcome, Ticket, Tx};
@@ -71,6 +72,9 @@ struct Machine<B> {
     process: Option<Process<B>>,
     /// Why the last process stopped itself.
     stopped: Option<String>,
+    /// When the last process to end had started.
+    last_started_at: Time,
+    twin: Option<Box<twins::Twin<B>>>,
     inputs: u64,
 }
 
@@ -144,6 +148,8 @@ impl<B: Body> World<B> {
             life: 0,
             process: None,
             stopped: None,
+            last_started_at: Time(0),
+            twin: None,
             inputs: 0,
         });
     }

@@ -298,6 +298,12 @@ impl<P: Debug> Network<P> {
         }
     }
 
+    /// A frozen process is back on the network. It soon learns that the `connections` that it had are gone.
+    pub fn process_thawed(&mut self, now: Time, node: NodeId, life: Life, connections: Vec<Ends>) {
+        self.process_started(now, node, life);
+        connections.into_iter().for_each(|ends| self.send_reset(now, ends.reversed()));
+    }
+
     /// What it had sent may or may not have left the machine. With power, its kernel resets its connections.
     pub fn process_died(&mut self, now: Time, node: NodeId, has_power: bool) {
         self.hosts[usize::from(node.0)].state = if has_power { HostState::Refusing } else { HostState::Dark };
@@ -375,6 +381,13 @@ impl<P: Debug> Network<P> {
     pub fn holds_packets(&self, ends: Ends) -> bool {
         let link = self.link_index.get(&ends).map(|&link| &self.links[link]);
         link.is_some_and(|link| matches!(link.hold, Hold::Yes) && !link.in_flight.is_empty())
+    }
+
+    pub fn first_in_flight(&self, ends: Ends) -> Option<&P> {
+        match self.links[*self.link_index.get(&ends)?].in_flight.front()? {
+            (_, Item::Packet(packet)) => Some(packet),
+            (_, Item::Reset(_)) => None,
+        }
     }
 
     pub fn release(&mut self, now: Time, released: impl Fn(Ends) -> bool) {

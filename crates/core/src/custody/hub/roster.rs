@@ -37,8 +37,6 @@ struct Member {
     /// Rises at every fencing.
     session: u32,
     accepted: Outcome,
-    /// That of the incarnation before. Its last `Attach` may be overtaken by its successor's first.
-    former: Outcome,
     durable: Outcome,
     debts: Debts,
     /// When it was last heard from, or began to owe something.
@@ -119,10 +117,7 @@ impl Roster {
         let memory_full = self.memory_full;
         let member = self.at_mut(seat);
         if member.accepted.incarnation != incarnation {
-            if member.former.incarnation != incarnation {
-                member.former = Outcome::new(incarnation);
-            }
-            std::mem::swap(&mut member.accepted, &mut member.former);
+            member.accepted = Outcome::new(incarnation);
         }
         member.attached = true;
         let (accepted, durable) = (Box::new(member.accepted.clone()), Box::new(member.durable.clone()));

@@ -3,6 +3,7 @@
 //! The library elects, replicates and commits. It is never ticked: when to campaign and whom to send
 //! heartbeats is decided outside, so its one random number, the election timeout, is never used.
 
+mod generations;
 mod log;
 pub(super) mod seats;
 mod shelf;
@@ -10,6 +11,7 @@ mod state;
 mod store;
 mod wire;
 
+pub use generations::Generation;
 pub(crate) use log::{LARGEST, Log, Position};
 pub(crate) use seats::{Seat, Seating};
 pub(crate) use state::{Entry, State};
@@ -240,7 +242,7 @@ impl Group {
     /// rule of one change of configuration at a time.
     pub fn propose(&mut self, entry: &Entry) {
         assert!(self.is_leader() && self.is_idle(), "only an idle leader proposes");
-        let reseats = matches!(entry, Entry::Reseat(_) | Entry::Settle);
+        let reseats = matches!(entry, Entry::Reseat(..) | Entry::Settle);
         let data = postcard::to_stdvec(entry).expect("an entry can be encoded")[..].into();
         // The library fills in the term and the index.
         assert!(self.node.raft.append_entry(&mut [Record { term: 0, reseats, data }.to_library(0)]));

@@ -1,5 +1,6 @@
 //! What the nodes agree on, and the entries that change it. An entry that makes no sense changes nothing.
 
+use super::generations::Generations;
 use super::seats::{Reseat, Seat, Seating};
 use crate::ledger::Cut;
 use crate::views::deal::Deal;
@@ -18,6 +19,7 @@ pub(crate) struct State {
     /// Drawn with the first view. It tells this cluster from another founded on the same addresses.
     pub lineage: Option<Incarnation>,
     pub seating: Seating,
+    pub generations: Generations,
     /// The voters are other nodes than they were, and a majority of them may not yet know that this is settled.
     pub resizing: bool,
     /// The membership and the last cut, as they were when the newest view was dealt.
@@ -53,8 +55,8 @@ pub(crate) enum Entry {
         dealer: Incarnation,
     },
     Cut(ViewId, Cut),
-    /// Starts a change of seats, which `Settle` ends.
-    Reseat(Reseat),
+    /// Starts a change of seats, which `Settle` ends. With the processes that get new ones.
+    Reseat(Reseat, Vec<(NodeId, Incarnation)>),
     Settle,
     /// Follows a `Settle` that changed the set of voting nodes. Whoever has this entry knows that one to be
     /// committed, and so no longer counts on the old voters.
@@ -179,11 +181,14 @@ impl State {
         match entry {
             Entry::View { deal, members, dealer } => self.apply_view(deal, members, dealer),
             Entry::Cut(view, cut) => self.apply_cut(view, cut),
-            Entry::Reseat(change) => {
+            Entry::Reseat(change, seated) => {
                 if let Some(seating) = self.seating.changed_by(&change) {
                     let nodes = |seats: &[Seat]| seats.iter().map(|seat| seat.node()).collect::<Vec<_>>();
                     self.resizing |= nodes(&seating.voters) != nodes(&seating.outgoing);
                     self.seating = seating;
+                    seated
+                        .into_iter()
+                        .for_each(|(node, process)| self.generations.note_seated(node, process));
                 }
             }
             Entry::Settle => self.seating.outgoing.clear(),

@@ -11,7 +11,7 @@ use crate::{NodeId, Time};
 use std::time::Duration;
 
 const MAGIC: [u8; 8] = *b"HRBVIEWS";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 /// The magic, then checksum, version and length (4 bytes each). The checksum covers all that follows it.
 const HEADER: usize = 20;
 const LARGEST_FILE: u64 = 64 << 20;

@@ -83,8 +83,9 @@ impl Leader {
                     .for_each(|sent| self.watch.note_round_trip(cx, from, Time(sent)));
                 self.hear_ack(cx, group, ack);
             }
-            Message::Knock(seat) if seat.node() == from && seat.0 != 0 => {
+            Message::Knock(seat, after) if seat.node() == from && seat.0 != 0 => {
                 self.news |= peer.hear(cx.now, (sender, seat), Standing::Knocking);
+                peer.knocked_after = after;
                 welcome(cx, group, Some(seat).filter(|&seat| group.state().seating.contains(seat)));
             }
             Message::Ping => self.watch.beat_one(cx, group, from),
@@ -243,7 +244,13 @@ impl Leader {
         }
         if let Some(change) = self.reseat(group) {
             cx.io.reached("views: changed seats");
-            return Some(Entry::Reseat(change));
+            let is_new = |seat: &&Seat| !state.seating.contains(**seat);
+            let seated = change.voters.iter().chain(&change.learners).filter(is_new).filter_map(|&seat| {
+                let (process, _) = self.watch.peers[&seat.node()].identity.filter(|&(_, own)| own == seat)?;
+                Some((seat.node(), process))
+            });
+            let seated = seated.collect();
+            return Some(Entry::Reseat(change, seated));
         }
         self.orders.retain(|order| !state.heeds(&order.command) && !state.overrules(order));
         self.orders
@@ -258,8 +265,10 @@ impl Leader {
         let (state, mut next) = (group.state(), Seating::default());
         let (seating, me) = (&state.seating, group.seat().node());
         for (&node, peer) in &self.watch.peers {
-            let asked_for =
-                peer.identity.filter(|_| peer.standing == Standing::Knocking).map(|(_, seat)| seat);
+            // Any other knock is from before the newest process was seated, maybe from one that is long dead.
+            let knocks =
+                peer.standing == Standing::Knocking && peer.knocked_after == state.generations.newest(node);
+            let asked_for = peer.identity.filter(|_| knocks).map(|(_, seat)| seat);
             // A removed leader leaves the unseating to its heir, but may first have to seat one that restarted.
             let votes_still = !state.is_member(me) && seats::find(&seating.voters, node).is_some();
             if state.is_member(node) || votes_still {

@@ -8,7 +8,7 @@
 //! others, long before its time is up. That delays no verdict on a node that is really gone.
 
 use super::lag::Lag;
-use crate::views::consensus::{Group, Seat, State};
+use crate::views::consensus::{Generation, Group, Seat, State};
 use crate::views::context::{Context, Pace};
 use crate::views::message::{Ack, Beat, Hail, Rank};
 use crate::views::{Member, Message};
@@ -37,6 +37,8 @@ pub(super) struct Peer {
     /// Who it last said it was.
     pub identity: Option<(Incarnation, Seat)>,
     pub standing: Standing,
+    /// If it is knocking: the generation that it knew to be the newest.
+    pub knocked_after: Generation,
     pub answered: Option<Time>,
     /// The first question since its last answer, by whatever way.
     asked: Option<Time>,
@@ -326,6 +328,7 @@ fn send_beat(cx: &mut Context, group: &Group, node: NodeId, peer: &mut Peer, bac
         leader: state.address(cx.io.me).cloned().unwrap_or_else(|| cx.me()),
         from: group.seat(),
         to,
+        generation: state.generations.newest(node),
         lineage: state.lineage,
         at: group.at(),
         commit: to.map_or(0, |seat| group.commit_for(seat)),

@@ -378,6 +378,8 @@ impl Cluster {
                 let done = self.now + Duration::from_micros(self.rng.u64(200..5000));
                 self.schedule(done, node, Happening::Disk(process.io.incarnation, id, file, op));
             }
+            // A peer that lies can tell a node that it has been replaced.
+            Effect::Stop(reason) if reason == crate::views::REPLACED && self.garbling > 0.0 => {}
             other => panic!("node {node}: {other:?}"),
         }
     }
