@@ -11,7 +11,15 @@ const FILE: &str = "name = 't'\nnodes = 2\nobjects = 1\nvalue_bytes = [8, 8]\nwa
 
 /// `fate` gives a transaction's outcome and latency, or `None` if it was never submitted.
 fn report(faults: Vec<Injected>, fate: impl Fn(usize, &Record) -> Option<(Outcome, Micros)>) -> Report {
-    let workload = Workload::parse(FILE).unwrap();
+    report_of(FILE, faults, fate)
+}
+
+fn report_of(
+    file: &str,
+    faults: Vec<Injected>,
+    fate: impl Fn(usize, &Record) -> Option<(Outcome, Micros)>,
+) -> Report {
+    let workload = Workload::parse(file).unwrap();
     let log = |node| {
         let generator = Generator::new(&workload, 1, node);
         let records = Arrivals::new(&workload, 1, node).filter_map(|arrival| {
@@ -108,4 +116,12 @@ fn a_latency_that_keeps_rising_is_a_backlog_and_a_passing_stall_is_not() {
         !backlog(|second| [20, 22, 19, 21, 20, 64, 110, 58, 71][second.max(0) as usize]),
         "a busy neighbour"
     );
+}
+
+#[test]
+fn the_last_of_three_bursts_makes_no_trend() {
+    let fate = |_, record: &Record| {
+        Some((Outcome::Committed, if record.arrival.due < 6 * SECOND { 70_000 } else { 400_000 }))
+    };
+    assert!(!report_of(&FILE.replace("every_s = 1", "every_s = 3"), Vec::new(), fate).growing_backlog);
 }

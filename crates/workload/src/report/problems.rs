@@ -9,6 +9,8 @@ const BACKLOG_MS: f64 = 3000.0;
 /// A rise of p99 by half and this much more is a backlog if it is steady, and by that much however it came about.
 const STEADY_RISE_MS: f64 = 20.0;
 const ANY_RISE_MS: f64 = 100.0;
+/// Fewer bursts are too few to tell a rise from one that was unlucky.
+const FEWEST_BURSTS: usize = 9;
 /// So many deaths are told one by one.
 const TOLD_DEATHS: usize = 3;
 
@@ -49,7 +51,8 @@ pub(super) fn failures(causes: &[(Cause, u64)]) -> Vec<Failed> {
 
 /// What its latencies show of one, if anything.
 pub(super) fn backlog(stream: &StreamReport) -> Option<String> {
-    match (stream.latency_ms.p99, rise(&stream.seconds)) {
+    let shows_trend = stream.bursts.is_empty() || stream.bursts.len() >= FEWEST_BURSTS;
+    match (stream.latency_ms.p99, rise(&stream.seconds).filter(|_| shows_trend)) {
         (_, Some((first, last))) => Some(format!("p99 rose from {first:.0} ms to {last:.0} ms")),
         (Some(p99), _) if p99 >= BACKLOG_MS => Some(format!("p99 is {:.1} s", p99 / 1e3)),
         _ => None,
