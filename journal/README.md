@@ -24,7 +24,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Peers](peers.md), [small clusters](small-clusters.md) | Nine nodes against PostgreSQL and Redis |
 | [Three copies](three-copies.md) | What the first promise costs, measured |
 | [Pacing](pacing.md) | Naps, Unix sockets, and batching more as a machine fills |
-| [Overload](overload.md) | A window at each hub, and when to refuse |
+| [Overload](overload.md), [push-back](push-back.md) | A window at each hub; callers that wait, and deadlines |
 | [Slow tours](slow-tours.md) | Why the peaked job collapsed on real machines, and three wrong guesses |
 | [Haste](haste.md) | Putting a hot object's neighbourhood first |
 | [Leaps](leaps.md) | Relaying between cells, and taking it back |

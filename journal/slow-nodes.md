@@ -2,6 +2,8 @@
 
 The code is `crates/core/src/views/leader/{watch,lag}.rs` and `crates/core/src/custody/hub/{curfew,roster}.rs`, and the stories are in `crates/sim/tests/slow_{links,minority}.rs`.
 
+A slow member is no longer refused: its requests [wait](push-back.md#members-on-slow-links). The rest stands.
+
 ## The problem
 [The audit](audit.md#the-repeat) adds up to 300 ms to the links of a minority. With the leader among them, the healthy majority
 stalled for up to 23 s, and a healthy node once answered `UNKNOWN`. Two fixes had failed, and each was a rule about the *leader*.

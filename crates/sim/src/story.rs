@@ -245,7 +245,7 @@ impl Txn {
     }
 
     /// Sets a deadline.
-    pub fn begin_within(self, span: Duration) -> Txn {
+    pub fn deadline_in(self, span: Duration) -> Txn {
         Txn { within: Some(span), ..self }
     }
 

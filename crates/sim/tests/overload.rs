@@ -101,9 +101,9 @@ fn backlogs_on_several_objects_leave_places_to_others() {
 fn a_transaction_that_misses_its_deadline_changes_nothing_and_one_that_has_begun_is_carried_through() {
     let mut story = Story::with(port());
     let ((_, [holder]), (_, [waiter])) = (cell(&story, 1), cell(&story, 3));
-    let long = story.submit(holder, txn().add("crane", 1).work(ms(180)).begin_within(ms(50)));
+    let long = story.submit(holder, txn().add("crane", 1).work(ms(180)).deadline_in(ms(50)));
     story.run_for(ms(20));
-    let hasty = story.submit(waiter, txn().add("crane", 10).begin_within(ms(20)));
+    let hasty = story.submit(waiter, txn().add("crane", 10).deadline_in(ms(20)));
     assert_eq!(story.wait_for(hasty).outcome, Outcome::Failed(Failure::DeadlineMissed));
     assert_eq!(story.outcome(long), None);
     story.expect_commit(long);
@@ -120,7 +120,7 @@ fn lasting_overload_with_deadlines_commits_as_much_as_without() {
         let ((_, [member]), mut before) = (cell(&story, 3), 0);
         for step in 0..4000 {
             (0..8).for_each(|n| {
-                _ = story.submit(member, txn().add(&format!("box {step}.{n}"), 1).begin_within(within))
+                _ = story.submit(member, txn().add(&format!("box {step}.{n}"), 1).deadline_in(within))
             });
             story.run_for(ms(1));
             if step == 3000 {

@@ -204,7 +204,7 @@ fn an_overloaded_object_delays_only_its_own_and_gives_up_only_those_with_a_deadl
     let (nodes, mut lifts) = (story.nodes(), Vec::new());
     let tickets = stream(&mut story, 1500, |story, number| {
         let lift = txn().add("crane", 1).work(ms(2));
-        let lift = if number % 2 == 0 { lift } else { lift.begin_within(ms(2000)) };
+        let lift = if number % 2 == 0 { lift } else { lift.deadline_in(ms(2000)) };
         lifts.push(story.submit(nodes[number * 23 % 60], lift));
     });
     let wait = usual_wait(&mut story, tickets.into_iter().map(|(_, ticket)| ticket));

@@ -147,7 +147,7 @@ fn slow_members_with_many_clients_do_not_jam_the_lines() {
             for (number, open) in clients.iter_mut().enumerate() {
                 if open.is_none_or(|ticket| story.outcome(ticket).is_some()) {
                     let (node, body) = (nodes[number % 9], contended(&mut rng));
-                    let body = if slow.contains(&node) { body.begin_within(ms(4000)) } else { body };
+                    let body = if slow.contains(&node) { body.deadline_in(ms(4000)) } else { body };
                     tickets.push(*open.insert(story.submit(node, body)));
                 }
             }
@@ -216,7 +216,7 @@ fn a_member_that_turns_slow_in_a_long_line_is_answered_by_its_deadline() {
         story.submit(member, txn().add("berth", 1));
         story.run_for(ms(2950));
     }
-    let slow = story.submit(member, txn().add("berth", 1).begin_within(ms(4000)));
+    let slow = story.submit(member, txn().add("berth", 1).deadline_in(ms(4000)));
     let quick = story.submit(holder, txn().add("berth", 1));
     story.run_for(ms(100));
     story.slow(member, ms(300));

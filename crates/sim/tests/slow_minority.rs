@@ -89,7 +89,7 @@ impl Crowd {
                     None => {}
                 }
                 // Only a deadline answers a client of a slow node before the link recovers. No other may miss it.
-                let body = self.draw().begin_within(BEARABLE * 3 / 4);
+                let body = self.draw().deadline_in(BEARABLE * 3 / 4);
                 self.clients[number] = Some(self.story.submit(nodes[number % nodes.len()], body));
             }
             self.story.run_for(STEP);

@@ -78,7 +78,7 @@ fn a_body_that_is_held_up_on_every_thread_that_it_shares_ends_on_its_own() {
 fn a_deadline_ends_the_wait_for_a_thread() {
     let (mut story, member, _) = with_threads(1);
     story.submit(member, txn().work(ms(4000)));
-    let hasty = story.submit(member, txn().add("berth", 1).begin_within(ms(10)));
+    let hasty = story.submit(member, txn().add("berth", 1).deadline_in(ms(10)));
     let ended = story.wait_for(hasty);
     assert_eq!(ended.outcome, Outcome::Failed(Failure::DeadlineMissed));
     assert_eq!(ended.trace.retries, 0);

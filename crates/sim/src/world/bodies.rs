@@ -10,7 +10,7 @@ use std::time::Duration;
 pub trait Body {
     fn declared(&self) -> Wants;
 
-    /// How soon after it is submitted it must have begun.
+    /// How soon after it is submitted it must have its objects.
     fn within(&self) -> Option<Duration> {
         None
     }
@@ -167,7 +167,7 @@ impl<B: Body> Open<B> {
         Ended { ticket, node, body, outcome, submitted_at, ended_at: now, runs, trace }
     }
 
-    /// What is left of the time in which it must begin.
+    /// What is left of that time.
     pub fn within(&self, now: Time) -> Option<Duration> {
         self.body.within().map(|span| span.saturating_sub(now - self.submitted_at))
     }

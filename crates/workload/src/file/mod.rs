@@ -70,7 +70,7 @@ pub struct Stream {
     pub always: Vec<u32>,
     #[serde(default)]
     pub access: AccessKind,
-    /// A transaction that has not begun this long after it was due is given up.
+    /// A transaction that still waits for its objects this long after it was due is given up.
     pub deadline_s: Option<f64>,
     #[serde(default)]
     pub work_us: f64,

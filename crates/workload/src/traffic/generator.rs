@@ -44,7 +44,7 @@ pub struct Transaction {
     pub writes: usize,
     /// The processor time that each run must burn.
     pub work: Duration,
-    /// By when it must have begun. The census has no deadline.
+    /// By when it must have its objects. The census has no deadline.
     pub deadline: Option<Micros>,
     /// The objects known ahead. It discovers the others.
     pub(super) known: SmallVec<[u32; 8]>,

@@ -1,0 +1,65 @@
+# Overload makes callers wait
+
+**Decision.** Overload refuses nobody. A member opens 8,192 transactions at once, and the rest wait for a place. A blocking call blocks, a future stays pending, and a
+socket is not read. On the majority's side only a *deadline* that the caller set turns a transaction away. That one rule replaced the six that raised `Overloaded`.
+
+The code is `crates/core/src/custody/{queue.rs,member/admission.rs}` and `crates/harbor/src/driver/room.rs`. The stories are in `crates/sim/tests/overload.rs`.
+
+## The problem
+The fifth promise is about every transaction that is *submitted*. We had written "accepted", and refused work even after accepting it: at a full member, at a member whose
+queue kept growing, at a member with too many bytes in flight, at an overloaded object, and by three rules for members on slow links. Our checks excused each of those,
+always. A hub planted to refuse half of all requests passed 1,000 seeds of 1,000, and unchanged Harbor refused 11% of the work in the random runs' calm phase.
+
+## Who waits, and where
+| Queue | Bounded by | Keeps a backlog apart by |
+|---|---|---|
+| The caller | Its own threads or futures. `submit`, which leaves only a callback, blocks from 65,536 on | Each caller waits by itself |
+| The member's admission | The callers | A queue for each backlogged object |
+| The hub's lobby, and the root's parking | The members' places | Members take turns; parked requests leave the window |
+
+**How many places may one object have?** A fixed share of an eighth lets eight backlogs fill the node. One budget for all contended work makes unrelated hot spots wait for each other.
+We took the rule by which switches share a buffer: a quarter of what is *free*. One backlog then gets a fifth of the places, n of them get 1 / (4 + n) each, and some are always left.
+We did not build the first two. Only declared objects are counted, so undeclared bodies on one hot key can still fill a node.
+
+## Deadlines
+A transaction that still waits for objects at its deadline is given up. The time that its body runs is added, or a long body would miss it for losing its first turn.
+
+- *Only until the body has begun* was our first rule. A body that discovers objects begins at once, and on a slow link it then waited up to 43 s with a deadline of 4.
+- *Only in the member's own queue* needs no care for requests that are out. But a deadline must also hold behind somebody's long body.
+- A request whose transaction has been given up keeps its place until the hub has replied. Otherwise dead requests would pile up at the root without bound.
+
+**First come, first served commits nothing under lasting overload.** The head of the queue is always about to miss its deadline, and misses it on the way. So a transaction with under a quarter of its
+time left goes only when nobody else waits, the youngest first. Last in, first out throughout would starve those with no deadline. A threshold of a half would cost a 6 s stall its oldest transactions,
+which could all have met a deadline of 10 s.
+
+An object that can do 1,000 a second, offered 3,000 for 30 s from 6 of 60 simulated nodes, beside 3,000 a second on other objects. Three seeds:
+
+| | Commits on that object | The others: refused | Their p99, ms |
+|---|--:|--:|--:|
+| Refusing (07b6fc3) | 29,941 to 29,969 | 0, 14 and 0 | 19.2 |
+| Waiting, with a deadline of 10 s | 37,864 to 37,928, in 40 s | None | 19.2 |
+
+The object is 95% busy or more either way. What is new is that its callers learn of the overload after 10 s, and not at once.
+
+## Members on slow links
+A turn on such a member keeps its objects for a round trip, so in a jam its hub [used to refuse it](slow-nodes.md). Now the request goes back to the lobby, and the member never hears of it.
+The question was how to keep it from starving. The longest wait on a *quick* node, in seconds, median and worst of 24 seeds of `slow_minority.rs`:
+
+| In a jam | 9 nodes | 15 nodes |
+|---|--:|--:|
+| Refusing (60 seeds, from that entry) | | 5.0; 8.2 |
+| Each slow member has one turn every 2 s that does not give way | 10.9; 22.3 | 23.6; 39.2 |
+| One such turn for the whole cell | 4.8; 8.4 | 11.2; 20.6 |
+| Every turn gives way, so some may starve | 3.8; 5.0 | 5.5; 9.1 |
+| **Every turn gives way, unless its transaction is 20 s old** | 3.8; 6.6 | 5.7; 8.2 |
+
+In the last row every client had a deadline of 9 s, so none grew that old; in the three before, those of slow nodes had one of 4 s that ended when the body began.
+The price is paid by a slow member's clients that set no deadline: they wait for as long as the link is slow and the lines are long.
+
+## When does a failure stop?
+A node that had been cut off for 8 s used to refuse at once, until it heard from the cluster again. So it refused what was submitted just *after* the partition healed, which the promise forbids: 13 of 2,000 seeds
+showed it. Now each transaction is held for its own 8 s. A client of a cut-off node so waits 8 s for each refusal, unless it sets a deadline. `/ready` still says at once that the node does not serve.
+
+## How we know
+Random runs send a wave of traffic at the very moment when the last fault ends, and all of it must commit within the bound on retries. A missed deadline is accepted only if the caller set one and it has passed.
+Nodes that were drawn with a very short time to give up get the default from that moment on, since no recovery could outlast it. The planted refusal of half the requests is now caught (`planted.rs`).
