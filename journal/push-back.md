@@ -24,7 +24,7 @@ We did not build the first two. Only declared objects are counted, so undeclared
 ## Deadlines
 A transaction that still waits for objects at its deadline is given up. The time that its body runs is added, or a long body would miss it for losing its first turn.
 
-- *Only until the body has begun* was our first rule. A body that discovers objects begins at once, and on a slow link it then waited up to 43 s with a deadline of 4.
+- *Only until the body has begun* was our first rule. But a body that discovers objects begins at once, and may then wait for as long as its link is slow.
 - *Only in the member's own queue* needs no care for requests that are out. But a deadline must also hold behind somebody's long body.
 - A request whose transaction has been given up keeps its place until the hub has replied. Otherwise dead requests would pile up at the root without bound.
 
