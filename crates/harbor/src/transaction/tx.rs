@@ -23,7 +23,11 @@ pub struct Tx {
     slots: Vec<Slot>,
     /// By which this run judges expiry, once it has met a key that expires.
     pub(super) frozen_time: Option<i64>,
+    /// A simulator's wall clock and dice, in place of the machine's.
+    simulated: Option<Box<(WallClock, fastrand::Rng)>>,
 }
+
+type WallClock = Box<dyn Fn() -> i64>;
 
 struct Slot {
     id: ObjectId,
@@ -36,12 +40,18 @@ struct Slot {
 impl Tx {
     /// This node's wall clock, by which keys and tokens expire.
     pub fn unix_millis(&self) -> i64 {
-        crate::envelope::unix_millis()
+        self.simulated.as_ref().map_or_else(crate::envelope::unix_millis, |simulated| simulated.0())
     }
 
     /// Draws a number, such as for a [mark](Envelope::mark). It is not fit for secrets.
     pub fn random(&mut self) -> u64 {
-        fastrand::u64(..)
+        self.simulated.as_mut().map_or_else(|| fastrand::u64(..), |simulated| simulated.1.u64(..))
+    }
+
+    /// Replaces the sources of [`Tx::unix_millis`] and [`Tx::random`] for this run.
+    #[cfg(feature = "simulation")]
+    pub fn simulate(&mut self, unix_millis: impl Fn() -> i64 + 'static, dice: fastrand::Rng) {
+        self.simulated = Some(Box::new((Box::new(unix_millis), dice)));
     }
 
     /// Whether using this key would need no trip.
@@ -81,7 +91,13 @@ impl Tx {
     /// or the body is run again. So this is only for writes that do no harm alone, such as a
     /// [mark](crate::Envelope::mark).
     pub fn commit_retaining(&mut self) -> Result<()> {
-        let writes = self.slots.iter_mut().filter_map(|slot| Some((slot.id, slot.written.take()?))).collect();
+        let mut writes = Vec::new();
+        for slot in &mut self.slots {
+            if let Some(value) = slot.written.take() {
+                slot.given = value.clone();
+                writes.push((slot.id, value));
+            }
+        }
         self.pause(Step::Confirm { read: self.read_so_far(), writes }, std::iter::empty())
     }
 
@@ -121,7 +137,14 @@ impl Tx {
     /// # Safety
     /// It must not outlive the yielder.
     pub(super) unsafe fn new(yielder: &Yielder, hasher: Hasher, leash: Arc<Leash>, objects: Objects) -> Tx {
-        Tx { yielder, hasher, leash, slots: objects.into_iter().map(Slot::new).collect(), frozen_time: None }
+        Tx {
+            yielder,
+            hasher,
+            leash,
+            slots: objects.into_iter().map(Slot::new).collect(),
+            frozen_time: None,
+            simulated: None,
+        }
     }
 
     fn suspend(&mut self, pause: Pause) -> Result<Objects> {

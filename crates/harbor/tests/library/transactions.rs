@@ -237,3 +237,17 @@ fn a_value_cannot_pass_for_a_record_on_disk() {
         assert_eq!(cluster.nodes[0].atomically(|tx| add(tx, "restarts", 1)).unwrap(), restarts);
     }
 }
+
+#[test]
+fn what_a_body_commits_in_mid_run_is_seen_by_it_and_outlasts_its_failure() {
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    let failed = node.transaction().writes(["mark", "cargo"]).run(|tx| {
+        add(tx, "mark", 1)?;
+        tx.commit_retaining()?;
+        add(tx, "cargo", 1)?;
+        Err::<(), _>(Error::abort(add(tx, "mark", 10)?.to_string()))
+    });
+    assert_eq!(failed.unwrap_err().to_string(), "11");
+    assert_eq!((read(node, "mark"), read(node, "cargo")), (Some(1), None));
+}
