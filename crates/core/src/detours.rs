@@ -10,7 +10,7 @@
 use crate::io::Io;
 use crate::post::{Batch, Body};
 use crate::views::{Member, View};
-use crate::{Effect, NodeId, Time};
+use crate::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -180,5 +180,5 @@ fn pick_a_way(io: &mut Io, view: &View, peer: NodeId, silent: &[NodeId]) -> Node
 
 fn send(io: &mut Io, via: NodeId, to: NodeId, errand: Errand) {
     let body = Body::Detour { view: io.post.view(), detour: Detour { from: io.me, to, errand } };
-    io.effects.push(Effect::Send(via, io.post.packet(body)));
+    io.post.send_aside(io.now, via, io.post.packet(body), &mut io.effects);
 }

@@ -45,7 +45,7 @@ impl Io {
             rng: fastrand::Rng::with_seed(seed),
             counters: Counters::default(),
             effects: Vec::new(),
-            post: Post::new(settings.id, incarnation),
+            post: Post::new(&settings, incarnation),
             complaints: Vec::new(),
             halted: false,
             view_is_ending: false,

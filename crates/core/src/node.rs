@@ -121,10 +121,13 @@ impl Node {
             }
             Body::Detour { view, ref detour } if view == current && detour.to != self.io.me => {
                 if detour.from == from && self.detour_patience(detour.to).is_some() {
-                    self.io.effects.push(Effect::Send(detour.to, packet));
+                    self.io.post.send_aside(self.io.now, detour.to, packet, &mut self.io.effects);
                 }
             }
             Body::Detour { view, detour } if view == current => self.end_detour(from, packet.sender, detour),
+            Body::Flow(signal) => {
+                self.io.post.flow.receive(self.io.now, from, packet.sender, signal, &mut self.io.effects)
+            }
             Body::Data { .. } | Body::Detour { .. } => {}
         }
     }
@@ -181,6 +184,7 @@ impl Node {
         self.io.advance(now);
         self.views.link_broken(&mut self.io, peer);
         if lane == Lane::Data {
+            self.io.post.link_broken(peer);
             self.lose_messages(peer);
         }
     }
@@ -268,7 +272,8 @@ impl Node {
         };
         effects.append(&mut self.io.effects);
         let flushed = effects.len();
-        let wake = wake.min(self.io.post.flush(self.io.now, &mut self.io.counters, effects));
+        let wake =
+            wake.min(self.io.post.flush(self.io.now, &self.io.settings, &mut self.io.counters, effects));
         let wake = wake.min(self.mind_detours(&effects[flushed..]));
         effects.append(&mut self.io.effects);
         self.io.in_drivers_time(wake)
@@ -348,7 +353,7 @@ impl Node {
         // A recovery of much data, or a run of views that fail, may outlast any patience. But the hub may be cut off
         // together with this node, and then no leader is heard.
         if self.ledger.take_word_from_hub() && self.views.status().leader.is_some() {
-            patience.note_progress();
+            patience.note_recovery(self.io.post.view());
         }
         if self.views.take_word_from_leader() {
             patience.hear_leader();
@@ -406,6 +411,11 @@ impl Node {
         let io = &mut self.io;
         match (message, &mut self.roles) {
             (Message::Probe(message), _) => self.probes.receive(io, from, message),
+            (Message::Part(part), _) => {
+                if let Some(whole) = io.post.join(from, part) {
+                    self.deliver_joined(from, &whole);
+                }
+            }
             _ if io.halted => {}
             (Message::Ledger(ledger::Message::Page(answer)), _) => self.scans.receive(io, *answer),
             (
@@ -427,6 +437,17 @@ impl Node {
                 self.before_live.push((from, message))
             }
             (_, None) => self.halt(from),
+        }
+    }
+
+    fn deliver_joined(&mut self, from: NodeId, encoded: &[u8]) {
+        self.io.reached("post: a message came in parts");
+        match postcard::from_bytes(encoded) {
+            Ok(Message::Part(_)) | Err(_) => {
+                self.io.counters.nonsense += 1;
+                self.lose_messages(from);
+            }
+            Ok(message) => self.deliver(from, message),
         }
     }
 
@@ -512,6 +533,11 @@ impl Node {
     /// It walks every round.
     pub fn holdings(&self) -> Holdings {
         self.ledger.holdings()
+    }
+
+    /// The bytes of writes in the round that this node, as a hub, has open.
+    pub fn open_round_bytes(&self) -> usize {
+        self.hub().map_or(0, |hub| hub.open_round_bytes())
     }
 
     fn hub(&self) -> Option<&custody::hub::Hub> {

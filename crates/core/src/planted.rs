@@ -21,6 +21,9 @@ pub enum Bug {
     /// A body that waits for objects keeps its thread, and one that waits for a thread is charged for it.
     WaitOnThreads,
     RefuseHalf,
+    OverfillRound,
+    // Post
+    NeverSplit,
     // Directory
     WriteDespiteCopies,
     MergeEarly,

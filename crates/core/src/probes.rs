@@ -10,8 +10,8 @@ use crate::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Probes queue behind data, so a link gets far longer than a heartbeat does. Counting probes, not time,
-/// means that a pause of this node's own counts for one at most.
+/// Probes queue behind data, so a link gets far longer than a heartbeat does, and one that is busy starts afresh.
+/// Counting probes, not time, means that a pause of this node's own counts for one at most.
 const UNANSWERED: u32 = 6;
 
 #[derive(Default)]
@@ -57,7 +57,7 @@ impl Probes {
             self.unanswered.entry(peer).or_default();
         }
         for (&peer, probes) in &mut self.unanswered {
-            *probes += 1;
+            *probes = if io.post.flow.busy_at(peer) > last_sent { 1 } else { *probes + 1 };
             if *probes > UNANSWERED {
                 self.silent = Some(peer);
             }

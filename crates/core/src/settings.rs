@@ -1,5 +1,6 @@
 //! What a node is told at its start. None of the durations affects safety.
 
+use crate::post::HEADER_BYTES;
 use crate::{NodeId, views::Member};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -183,6 +184,23 @@ pub struct Limits {
 }
 
 impl Limits {
+    pub const USUAL_WINDOW_BYTES: usize = 16 << 20;
+
+    /// A driver must carry a packet of this size on the data lane, and will be given none that is longer.
+    pub const fn frame_bytes(window_bytes: usize) -> usize {
+        window_bytes / 8 + 2 * HEADER_BYTES
+    }
+
+    /// A driver must queue so much on one link. Only a peer that has stopped reading can make it more.
+    pub const fn queue_bytes(window_bytes: usize) -> usize {
+        4 * window_bytes
+    }
+
+    /// A packet is full at this size, and a longer message goes in parts.
+    pub(crate) fn packet_bytes(&self) -> usize {
+        self.window_bytes / 16
+    }
+
     /// A turn or a record this light never waits for a window, so that large ones do not hold up small ones.
     pub(crate) fn light_bytes(&self) -> usize {
         self.window_bytes / 4096
@@ -198,7 +216,7 @@ impl Default for Limits {
             resting_bytes: 256 << 20,
             rounds_in_flight: 16,
             segment_bytes: 2 << 20,
-            window_bytes: 16 << 20,
+            window_bytes: Limits::USUAL_WINDOW_BYTES,
         }
     }
 }

@@ -7,6 +7,12 @@ pub fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
     postcard::serialize_with_flavor(value, Append(bytes)).expect("our own types can be serialized");
 }
 
+/// How many bytes [`append`] would add. It copies nothing.
+pub fn size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("our own types can be serialized")
+}
+
 struct Append<'a>(&'a mut Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Append<'_> {

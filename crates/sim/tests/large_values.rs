@@ -1,7 +1,7 @@
 //! Legal transactions of any size and number wait for room. None is refused, and no link or view ends.
 
 use harbor_core::NodeId;
-use harbor_sim::{Setup, Story, Txn, ms, txn};
+use harbor_sim::{DiskTrouble, Setup, Story, Txn, ms, txn};
 
 const WINDOW: usize = 64 << 10;
 
@@ -47,4 +47,73 @@ fn waiting_for_the_budget_costs_one_retry_at_most_and_holds_nobody_up() {
     assert_eq!(story.outcome(tickets[99]), None);
     assert_eq!(tickets.into_iter().map(|ticket| story.expect_commit(ticket).trace.retries).max(), Some(1));
     story.expect("chart", 100);
+}
+
+/// The world checks the size of every frame, queue and round.
+#[test]
+fn large_writes_to_kept_objects_wait_for_room_in_a_round() {
+    let mut story = Story::with(narrow().with(|settings| settings.limits.rounds_in_flight = 1));
+    let writers = story.nodes().into_iter().flat_map(|node| (0..5).map(move |client| (node, client)));
+    let small: Vec<_> =
+        writers.map(|(node, client)| (node, add_to_all(&format!("{node}/{client}"), 15))).collect();
+    for _ in 0..3 {
+        commit_all(&mut story, small.clone());
+    }
+    let large = small.iter().map(|(node, txn)| (*node, txn.clone().padded_to(WINDOW / 16)));
+    assert_eq!(commit_all(&mut story, large), 0);
+    assert!(story.reached("hub: a record on kept objects waits for room in a round") > 0);
+    story.expect("8/4/14", 4);
+}
+
+#[test]
+fn a_kept_object_goes_to_another_member_only_after_the_record_that_waits() {
+    let mut story = Story::with(narrow());
+    let (hub, member) = story.hub_and_member();
+    for _ in 0..3 {
+        story.commit(member, txn().add("chart", 1).add("log", 1));
+    }
+    // The first large record is not durable, so the second must wait.
+    story.nodes().into_iter().for_each(|node| story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(50)))));
+    story.submit(member, txn().add("log", 1).padded_to(WINDOW / 2));
+    story.run_for(ms(10));
+    let waits = story.reached("hub: a record on kept objects waits for room in a round");
+    let write = story.submit(member, txn().add("chart", 1).padded_to(WINDOW / 2));
+    story.run_until("the record waits", |story| {
+        story.reached("hub: a record on kept objects waits for room in a round") > waits
+    });
+    assert_eq!(story.read_on(hub, "chart"), 4);
+    story.expect_commit(write);
+}
+
+/// A window crosses in 60 ms, so these take many times as long as a turn, a ping or a probe may.
+#[test]
+fn a_long_transfer_costs_no_retry_no_session_and_no_view() {
+    let mut story = Story::with(narrow());
+    let (_, member) = story.hub_and_member();
+    story.nodes().into_iter().for_each(|node| story.slow(node, ms(15)));
+    let all = add_to_all("chart", 64).padded_to(WINDOW);
+    assert_eq!(commit_all(&mut story, [(member, add_to_all("chart", 64).padded_to(WINDOW / 4))]), 0);
+    assert_eq!(commit_all(&mut story, [(member, all)]), 0);
+}
+
+#[test]
+fn a_recovery_carries_a_round_that_takes_long_to_cross_the_links() {
+    let mut story = Story::with(narrow());
+    let (hub, member) = story.hub_and_member();
+    let hubs: Vec<_> = story.view().cells.iter().map(|cell| cell.hub).collect();
+    // The round reaches every disk, and no hub learns that.
+    for (&from, &to) in hubs.iter().zip(hubs.iter().cycle().skip(1)) {
+        story.hold_from(from, to, "Counts");
+        story.hold_from(to, from, "Counts");
+    }
+    let write = story.submit(member, add_to_all("chart", 64).padded_to(WINDOW));
+    story.run_for(ms(300));
+    assert_eq!(story.outcome(write), None);
+    let view = story.view().id;
+    story.kill(hub);
+    story.heal();
+    story.nodes().into_iter().for_each(|node| story.slow(node, ms(15)));
+    story.expect_commit(write);
+    assert_eq!(story.view().id.0, view.0 + 1);
+    story.expect("chart/63", 1);
 }

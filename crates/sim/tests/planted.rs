@@ -49,6 +49,8 @@ caught! {
     rerunning_without_settling: RerunWithoutSettling,
     waiting_on_threads: WaitOnThreads,
     refusing_for_no_reason: RefuseHalf,
+    overfilling_a_round: OverfillRound,
+    never_splitting_a_packet: NeverSplit,
     writing_despite_copies: WriteDespiteCopies,
 }
 

@@ -30,6 +30,8 @@ pub(crate) enum ToHub {
     Report(Box<Report>),
     /// Gives back a kept object. It follows every record that used the object.
     Return(ObjectId),
+    /// An empty record, to see whether the cluster commits anything. It waits behind no other.
+    Test(Box<Record>),
     Unpin(TxnId),
     Pong,
     /// The answer to `Attach` took this long, which is longer than a turn may.
@@ -180,14 +182,24 @@ pub(crate) struct Report {
     record: Option<Record>,
 }
 
+impl Grant {
+    pub fn value_bytes(&self) -> usize {
+        self.objects.iter().map(|(_, value)| value.len()).sum()
+    }
+}
+
 impl Report {
+    pub fn value_bytes(&self) -> usize {
+        self.record.iter().flat_map(|record| &record.writes).map(|(_, value)| value.len()).sum()
+    }
+
     fn written(&self) -> impl Iterator<Item = ObjectId> {
         self.record.iter().flat_map(|record| &record.writes).map(|&(object, _)| object)
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Record {
+pub(crate) struct Record {
     /// Rises through a member's incarnation, across sessions and views.
     number: u64,
     /// The member knows the fate of all its records below this one.

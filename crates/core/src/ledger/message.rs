@@ -98,7 +98,7 @@ pub(crate) enum ToMember {
         attached: bool,
     },
     Fetch(Box<Fetch>),
-    /// Answers a repeated `Report`: enough members have reported, and recovery is at work.
+    /// Answers a repeated `Report`: enough members have reported, and recovery is making headway.
     Recovering,
 }
 
@@ -128,6 +128,8 @@ pub(crate) enum ToRoot {
     },
     /// The sender has seen the last carried round become durable.
     Ready,
+    /// The sender has lately seen the recovery get further.
+    Headway,
 }
 
 /// What a node holds once it has sealed all earlier views.
@@ -156,6 +158,8 @@ pub(crate) enum ToLoader {
     },
     /// Every home is loaded. Write the tail again, and any tables, in the rounds through this one.
     Carry(Round),
+    /// From any hub: it has lately seen the recovery get further.
+    Headway,
 }
 
 /// What the root made of the reports.

@@ -113,8 +113,8 @@ impl Ledger {
         self.keeper.is_whole()
     }
 
-    /// Whether, since the last call, the hub has welcomed this node, or said that recovery is at work.
-    /// A recovery that waits or refuses says nothing.
+    /// Whether, since the last call, the hub has welcomed this node, or said that recovery is making headway.
+    /// A recovery that waits, refuses or is stuck says nothing.
     pub fn take_word_from_hub(&mut self) -> bool {
         self.keeper.take_word_from_hub()
     }
@@ -152,7 +152,7 @@ impl Ledger {
             (Message::Deputy(message), _) => deputy.receive(io, view, replicas, from, message),
             (Message::Root(message), _) => {
                 if let Some(coordinator) = coordinator {
-                    coordinator.receive(view, from, message);
+                    coordinator.receive(io, view, from, message);
                 }
             }
             (Message::Scan(message), steward) => {

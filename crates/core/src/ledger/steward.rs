@@ -5,7 +5,7 @@ use super::history::{Cut, before};
 use super::home::{self, Home};
 use super::hub::Hub;
 use super::message::{Message, ToHub, ToLoader, ToMember, ToRoot};
-use super::recovery::Loader;
+use super::recovery::{Headway, Loader};
 use super::replica::Replicas;
 use super::store::Store;
 use crate::io::Io;
@@ -19,6 +19,7 @@ pub(super) struct Steward {
     pub hub: Hub,
     home: Home,
     phase: Phase,
+    headway: Headway,
     /// The size of its tables as of the watermark.
     bytes: u64,
     /// The last round halved them. Only another round can tell all homes, and so let the log shrink.
@@ -49,6 +50,7 @@ impl Steward {
             hub: Hub::new(io, view, cell),
             home: Home::new(io, view),
             phase: Phase::Reporting,
+            headway: Headway::default(),
             bytes: 0,
             shrunk: false,
             bloated: false,
@@ -93,27 +95,36 @@ impl Steward {
                 self.home.closed(round, writes);
             }
             (Message::Hub(ToHub::Report(_)), Phase::Loading(_) | Phase::Carrying(_) | Phase::Ready) => {
-                io.send_now(from, ToMember::Recovering);
+                if self.headway.is_recent(io) {
+                    io.send_now(from, ToMember::Recovering);
+                }
             }
+            (Message::Loader(ToLoader::Headway), _) => self.headway.hear(io.now),
             (Message::Hub(message), _) => {
                 let durable = self.hub.durable();
                 self.hub.receive(io, view, from, message);
-                if self.hub.durable() > durable && self.rounds().is_some() {
-                    self.apply(io, view, replicas);
+                if self.hub.durable() > durable {
+                    match self.phase {
+                        Phase::Live(_) => self.apply(io, view, replicas),
+                        _ => self.headway.make(io.now),
+                    }
                 }
             }
             (Message::Loader(ToLoader::Plan(plan)), Phase::Reporting) if from == view.root => {
                 self.hub.open(plan.durable);
+                self.headway = Headway::begin(io.now);
                 self.phase = Loader::new(io, view, replicas, *plan)
                     .map_or(Phase::Reporting, |l| Phase::Loading(l.into()));
             }
             (Message::Copied(copied), Phase::Loading(loader)) => {
+                self.headway.make(io.now);
                 loader.copied(io, view, replicas, from, *copied)
             }
             (
                 Message::Loader(ToLoader::Fragments { member, shard, first, bundle }),
                 Phase::Loading(loader),
             ) => {
+                self.headway.make(io.now);
                 loader.add_fragments(view, member, shard.into(), first, &bundle);
             }
             (Message::Loader(ToLoader::Carry(last)), Phase::Loading(loader))
@@ -129,6 +140,9 @@ impl Steward {
 
     pub fn tick(&mut self, io: &mut Io, view: &View, replicas: &mut Replicas, store: &Store) -> Time {
         let mut wake = Time::NEVER;
+        if !matches!(self.phase, Phase::Reporting | Phase::Live(_)) {
+            self.headway.tell(io, view);
+        }
         match &mut self.phase {
             Phase::Reporting | Phase::Ready => {}
             Phase::Loading(loader) => wake = loader.tick(io, view, replicas),

@@ -5,6 +5,7 @@
 //! they stay whole, and are not copied once more.
 
 use super::Message;
+use crate::wire;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use smallvec::SmallVec;
@@ -12,12 +13,16 @@ use std::fmt;
 
 /// A link's next packet is likely to be as long as its last, but a burst should not hold on to memory.
 const RESERVED_BYTES: usize = 32 << 10;
+/// What it costs to note the place of a whole message, at most.
+const WHOLE_BYTES: usize = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Batch {
     packed: ByteBuf,
     /// Each with the length that `packed` had when it was sent.
     whole: SmallVec<[(usize, crate::ledger::Message); 1]>,
+    #[serde(skip)]
+    whole_bytes: usize,
     /// Whether a hot object's next step waits for it: it has a relay, or orders one.
     #[serde(skip)]
     pub is_awaited: bool,
@@ -32,13 +37,38 @@ pub(crate) struct Reader {
 }
 
 impl Batch {
-    pub fn push(&mut self, message: Message) {
-        use crate::custody::ToMember::{Pass, Supply};
-        self.is_awaited |= matches!(message, Message::Member(Pass { .. } | Supply { .. }));
+    /// Gives the message back if it is longer than `most` bytes.
+    pub fn push(&mut self, message: Message, most: usize) -> Result<(), Box<Message>> {
+        use crate::custody::ToHub::Report;
+        use crate::custody::ToMember::{Grant, Pass, Supply};
+        let start = self.packed.len();
         match message {
-            Message::Ledger(message) => self.whole.push((self.packed.len(), message)),
-            _ => crate::wire::append(&mut self.packed, &message),
+            Message::Ledger(message) => {
+                let bytes = wire::size(&message) + WHOLE_BYTES;
+                if bytes > most {
+                    return Err(Box::new(message.into()));
+                }
+                self.whole_bytes += bytes;
+                self.whole.push((start, message));
+            }
+            // These may be many megabytes, which would be copied in vain. Others are measured by packing them.
+            Message::Member(Grant(ref grant)) if grant.value_bytes() > most => return Err(message.into()),
+            Message::Hub(Report(ref report)) if report.value_bytes() > most => return Err(message.into()),
+            _ => {
+                wire::append(&mut self.packed, &message);
+                if self.packed.len() - start > most {
+                    self.packed.truncate(start);
+                    return Err(message.into());
+                }
+                self.is_awaited |= matches!(message, Message::Member(Pass { .. } | Supply { .. }));
+            }
         }
+        Ok(())
+    }
+
+    /// Known only to its sender.
+    pub fn bytes(&self) -> usize {
+        self.packed.len() + self.whole_bytes
     }
 
     /// Leaves an empty one in its place.

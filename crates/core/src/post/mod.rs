@@ -1,22 +1,33 @@
-//! Packets: batching messages per link, pacing the links, and noticing gaps.
+//! Packets: batching messages per link, pacing the links, bounding their bytes, and noticing gaps.
 //!
 //! Invariant: parts see a peer's messages of the current view in order, and are told of a gap before
 //! anything that follows it. This holds whatever the driver loses, so long as it does not reorder.
+//!
+//! Invariant: whatever the parts send, no packet on the data lane is longer than `Limits::frame_bytes`, and no more
+//! than `Limits::queue_bytes` of them are on their way over one link. The rest waits here.
 
 mod batch;
+mod flow;
+mod queue;
 
 pub(crate) use batch::Batch;
 
 use crate::detours::Detour;
 use crate::inspect::Counters;
-use crate::settings::Timing;
+use crate::planted::Bug;
+use crate::settings::{Settings, Timing};
 use crate::table::Map;
 use crate::views::Generation;
-use crate::{Effect, Incarnation, NodeId, Time, ViewId, custody, directory, ledger, probes, views};
+use crate::{Effect, Incarnation, NodeId, Time, ViewId, custody, directory, ledger, probes, views, wire};
+use flow::Flow;
+use queue::Queue;
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
+
+/// What a packet costs beyond its messages, at most.
+pub(crate) const HEADER_BYTES: usize = 64;
 
 /// What a driver carries from node to node. It is opaque, but can be serialized.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +51,7 @@ pub(crate) enum Body {
         view: ViewId,
         detour: Detour,
     },
+    Flow(flow::Signal),
 }
 
 /// Each lane between two nodes is a connection of its own, so that a backlog of data delays no heartbeat.
@@ -72,7 +84,7 @@ impl Packet {
     pub fn lane(&self) -> Lane {
         match self.body {
             Body::Control(_) => Lane::Control,
-            Body::Data { .. } | Body::Detour { .. } => Lane::Data,
+            Body::Data { .. } | Body::Detour { .. } | Body::Flow(_) => Lane::Data,
         }
     }
 }
@@ -94,6 +106,7 @@ messages! {
     Ledger(ledger::Message),
     Probe(probes::Message),
     Slices(directory::slices::Message),
+    Part(queue::Part),
 }
 
 impl Message {
@@ -114,7 +127,7 @@ impl Message {
 
 #[derive(Default)]
 struct Outgoing {
-    messages: Batch,
+    messages: Queue,
     count: u64,
     /// That of the most pressing message.
     pace_us: u64,
@@ -137,12 +150,17 @@ pub(crate) struct Post {
     expected: Map<NodeId, (Incarnation, u64)>,
     /// The newest of each peer that has been heard in this view.
     generations: Map<NodeId, Generation>,
+    /// The start of each peer's long message, until its last part comes.
+    begun: Map<NodeId, Option<Vec<u8>>>,
+    packet_bytes: usize,
+    pub flow: Flow,
 }
 
 impl Post {
-    pub fn new(me: NodeId, incarnation: Incarnation) -> Post {
+    pub fn new(settings: &Settings, incarnation: Incarnation) -> Post {
+        let never_splits = settings.has_planted(Bug::NeverSplit);
         Post {
-            me,
+            me: settings.id,
             incarnation,
             generation: Generation::default(),
             view: ViewId(0),
@@ -152,12 +170,27 @@ impl Post {
             to_self: Vec::new(),
             expected: Map::default(),
             generations: Map::default(),
+            begun: Map::default(),
+            packet_bytes: if never_splits { usize::MAX } else { settings.limits.packet_bytes() },
+            flow: Flow::new(incarnation, &settings.limits),
         }
     }
 
     /// Drops all that belongs to the older view.
     pub fn enter(&mut self, view: ViewId, generation: Generation) {
-        *self = Post { view, generation, ..Post::new(self.me, self.incarnation) };
+        (self.view, self.generation) = (view, generation);
+        self.generations.clear();
+        (self.outgoing, self.waiting, self.used, self.to_self, self.expected, self.begun) =
+            Default::default();
+    }
+
+    /// The driver has lost what it had for that peer. What waits here goes too, and shows as part of the same gap.
+    pub fn link_broken(&mut self, peer: NodeId) {
+        self.flow.link_broken(peer);
+        if let Some(link) = self.outgoing.get_mut(&peer).filter(|link| link.messages.has_backlog()) {
+            (link.messages, link.count, link.sent) = (Queue::default(), 0, link.sent + 1);
+            self.waiting.retain(|&waiting| waiting != peer);
+        }
     }
 
     pub fn view(&self) -> ViewId {
@@ -185,7 +218,7 @@ impl Post {
             return self.to_self.push(message);
         }
         let link = self.outgoing.entry(to).or_default();
-        if link.count == 0 {
+        if link.messages.is_empty() {
             self.waiting.push(to);
             link.pace_us = u64::MAX;
         }
@@ -193,9 +226,18 @@ impl Post {
             link.used = true;
             self.used.push(to);
         }
-        link.messages.push(message);
+        link.messages.push(message, self.packet_bytes);
         link.count += 1;
         link.pace_us = link.pace_us.min(pace.as_micros() as u64);
+    }
+
+    /// Sends a packet outside the link's order, or drops it if the link has no room.
+    pub fn send_aside(&mut self, now: Time, to: NodeId, packet: Packet, effects: &mut Vec<Effect>) {
+        let bytes = wire::size(&packet);
+        if self.flow.has_room(to) {
+            effects.push(Effect::Send(to, packet));
+            self.flow.count(now, to, bytes, false, effects);
+        }
     }
 
     /// Whether anything has been sent to that peer in this view.
@@ -233,30 +275,65 @@ impl Post {
     /// Notes a packet of the current view, and says whether it directly follows the last from that peer.
     pub fn follows(&mut self, from: NodeId, sender: Incarnation, number: u64) -> bool {
         let expected = self.expected.insert(from, (sender, number.wrapping_add(1)));
-        expected.unwrap_or((sender, 0)) == (sender, number)
+        let follows = expected.unwrap_or((sender, 0)) == (sender, number);
+        if !follows {
+            self.begun.remove(&from);
+        }
+        follows
+    }
+
+    /// Returns the encoded message, if this was its last part.
+    pub fn join(&mut self, from: NodeId, part: queue::Part) -> Option<Vec<u8>> {
+        part.join(self.begun.entry(from).or_default())
     }
 
     /// Sends what is due, and returns when the rest will be.
-    pub fn flush(&mut self, now: Time, counters: &mut Counters, effects: &mut Vec<Effect>) -> Time {
-        let mut wake = Time::NEVER;
+    ///
+    /// Backlogs get about a window of work at a call, in turn, so that the node soon gets back to its heartbeats.
+    pub fn flush(
+        &mut self,
+        now: Time,
+        settings: &Settings,
+        counters: &mut Counters,
+        effects: &mut Vec<Effect>,
+    ) -> Time {
+        let (mut wake, mut work) = (Time::NEVER, 0);
+        let mut served = Vec::new();
         self.waiting.retain(|&to| {
             let link = self.outgoing.get_mut(&to).expect("a waiting peer has a link");
-            let due = link.due();
+            let had_backlog = link.messages.has_backlog();
+            let due = match had_backlog {
+                false => link.due(),
+                true if work < settings.limits.window_bytes => now,
+                true => now + Duration::from_micros(1),
+            };
             if now < due {
                 wake = wake.min(due);
                 return true;
             }
-            counters.packets_sent += 1;
-            counters.messages_sent += std::mem::take(&mut link.count);
-            let body =
-                Body::Data { view: self.view, number: link.sent, messages: link.messages.take().into() };
-            effects.push(Effect::Send(
-                to,
-                Packet { sender: self.incarnation, generation: self.generation, body },
-            ));
-            (link.sent, link.last_sent) = (link.sent + 1, now);
+            while self.flow.has_room(to) {
+                let (messages, encoded) = link.messages.take(self.packet_bytes);
+                let bytes = messages.bytes() + HEADER_BYTES;
+                work += encoded;
+                counters.packets_sent += 1;
+                counters.messages_sent += std::mem::take(&mut link.count);
+                let body = Body::Data { view: self.view, number: link.sent, messages: messages.into() };
+                effects.push(Effect::Send(
+                    to,
+                    Packet { sender: self.incarnation, generation: self.generation, body },
+                ));
+                (link.sent, link.last_sent) = (link.sent + 1, now);
+                self.flow.count(now, to, bytes, link.messages.has_backlog(), effects);
+                if link.messages.is_empty() {
+                    return false;
+                }
+            }
+            *counters.rare.entry("post: a link waits for credit").or_default() += 1;
+            wake = wake.min(self.flow.remind(now, to, settings.timing.suspect_after, effects));
+            served.push(to);
             false
         });
+        self.waiting.append(&mut served);
         wake
     }
 }

@@ -2,14 +2,15 @@
 
 use super::conditions::{Owed, Place};
 use super::frame::{self, BadFrame};
+use harbor_core::settings::Limits;
 use harbor_core::{Incarnation, Lane, NodeId, Packet, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The largest packet.
-pub(super) const MAX_FRAME: usize = 128 << 20;
+/// The largest packet. The core bounds those of the data lane; the control lane's grow with the number of members.
+pub(super) const MAX_FRAME: usize = 8 * Limits::frame_bytes(Limits::USUAL_WINDOW_BYTES);
 /// The most that may wait on one link in one direction. More breaks the link.
-pub(super) const MAX_QUEUE: usize = 256 << 20;
+pub(super) const MAX_QUEUE: usize = Limits::queue_bytes(Limits::USUAL_WINDOW_BYTES);
 
 /// How much room an emptied buffer may keep. What it gives back, the next large packet must fault in again page by
 /// page, which took a tenth of a busy hub's time. Few links have large packets, and many have small ones.

@@ -16,6 +16,11 @@ pub(crate) enum Job {
     /// Gives objects their first values.
     Load(Generator, Range<u32>),
     Work(Box<Work>),
+    /// Gives [`ballast`] this size, and notes the size that it had.
+    Ballast {
+        bytes: usize,
+        found: usize,
+    },
 }
 
 pub(crate) struct Work {
@@ -58,6 +63,7 @@ impl Body for Job {
                     .map(|object| Want { object: id_of(object), mode: Mode::Write })
                     .collect();
             }
+            Job::Ballast { .. } => return Wants::from_elem(Want { object: ballast(), mode: Mode::Write }, 1),
             Job::Work(work) => work,
         };
         let mut wants = Wants::new();
@@ -87,6 +93,11 @@ impl Body for Job {
                 Ok(())
             }
             Job::Work(work) => work.run(tx),
+            Job::Ballast { bytes, found } => {
+                *found = tx.get(ballast(), Mode::Write)?.len();
+                tx.set(ballast(), vec![0; *bytes][..].into());
+                Ok(())
+            }
         }
     }
 }
@@ -134,6 +145,11 @@ pub(crate) fn id_of(object: u32) -> ObjectId {
 
 pub(crate) fn shadow_of(object: u32) -> ObjectId {
     object_id(1 << 32 | u64::from(object))
+}
+
+/// An object outside the workload, which serves only to fill the memory.
+pub(crate) fn ballast() -> ObjectId {
+    object_id(2 << 32)
 }
 
 pub(crate) fn check_shadow(seen: Seen, shadow: &Value) {

@@ -2,7 +2,7 @@
 
 mod job;
 
-pub(crate) use job::{Job, Quirks, check_shadow, id_of, shadow_of};
+pub(crate) use job::{Job, Quirks, ballast, check_shadow, id_of, shadow_of};
 
 use crate::{Ended, Outcome, World, ms};
 use harbor_core::client::{Failure, Trace};

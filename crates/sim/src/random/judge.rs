@@ -1,6 +1,7 @@
 //! Checks the promises that are about one transaction's answer.
 
 use super::chaos::{Chaos, Kind};
+use super::memory::Memory;
 use crate::clients::Job;
 use crate::{Body, Ended, Outcome};
 use harbor_core::client::{Failure, MAX_RETRIES};
@@ -10,6 +11,7 @@ use harbor_core::{Settings, Time};
 pub(super) struct Judge<'a> {
     pub settings: &'a Settings,
     pub chaos: &'a Chaos,
+    pub memory: Option<&'a Memory>,
     pub calm_since: Time,
 }
 
@@ -30,7 +32,10 @@ impl Judge<'_> {
             }
             Outcome::Failed(Failure::TimeLimit) => overruns || !(is_calm || self.chaos.has_spared(node)),
             Outcome::Failed(Failure::Unknown | Failure::Unavailable) | Outcome::Lost => !is_spared,
-            Outcome::Failed(Failure::TooLarge | Failure::OutOfMemory) => false,
+            Outcome::Failed(Failure::OutOfMemory) => {
+                work.record.writes > 0 && self.memory.is_some_and(|memory| memory.may_have_stopped(ended))
+            }
+            Outcome::Failed(Failure::TooLarge) => false,
         };
         assert!(allowed, "{outcome:?} with no excuse, for {ticket:?} on node {node}");
         // The rivals promise no bound.

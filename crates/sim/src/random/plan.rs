@@ -1,6 +1,8 @@
 //! Draws a cluster: its size, network, disks, limits and timing, and how badly it will be treated.
 
 use super::dice::Dice;
+use super::memory::Memory;
+use super::traffic::Traffic;
 use crate::{DiskModel, NetworkModel, Setup, ms};
 use fastrand::Rng;
 use harbor_core::settings::{Limits, Scheduler, Timing};
@@ -83,6 +85,24 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     settings.guards = !seed.is_multiple_of(5);
     setup.threads = [1, 2, 3, 4].get((seed % 7) as usize).copied().unwrap_or(setup.threads);
     (setup, severity)
+}
+
+/// Shrinks all the limits on bytes together, and may set one on memory. That is done once the workload is known, so that
+/// a window holds about as many of its values as a real one does of the largest.
+pub(super) fn fit_to(traffic: &mut Traffic, setup: &mut Setup, severity: Severity) -> Option<Memory> {
+    let (mut rng, settings) = (Rng::with_seed(crate::object_id(!setup.seed).0), &mut setup.settings);
+    let (nodes, workload) = (settings.members.len(), &traffic.workload);
+    let memory = Memory::draw(workload, nodes, &mut rng).filter(|_| severity != Severity::Beyond);
+    settings.memory_limit = memory.as_ref().map(|memory| memory.limit as u64);
+    if nodes <= 60 && rng.one_in(3) {
+        let least =
+            (16 * workload.value_bytes[1] as u64).max(settings.memory_limit.unwrap_or(0) / 4).max(2 << 10);
+        settings.limits.window_bytes = rng.scale(least..=4 * least) as usize;
+        if rng.bool() {
+            traffic.write_kept_objects();
+        }
+    }
+    memory
 }
 
 fn network(rng: &mut Rng) -> NetworkModel {

@@ -4,7 +4,7 @@
 use super::chaos::Chaos;
 use super::dice::Dice;
 use crate::World;
-use crate::clients::{Clients, Job, check_shadow, id_of, shadow_of};
+use crate::clients::{Clients, Job, ballast, check_shadow, id_of, shadow_of};
 use fastrand::Rng;
 use harbor_core::ledger::{Page, Scan, ScanFailure, ScanId};
 use harbor_core::{NodeId, ObjectId, Time, Value};
@@ -114,6 +114,7 @@ impl Snapshots {
             }
             clients.note_revealed(walk.since, now, &seen);
         }
+        walk.found.remove(&ballast());
         assert!(walk.found.is_empty(), "a walk lists objects that nobody wrote: {:?}", walk.found);
         self.completed += 1;
     }

@@ -69,6 +69,14 @@ impl Traffic {
         }
     }
 
+    /// Makes the first stream write many objects that its members keep, which no turn holds back.
+    pub fn write_kept_objects(&mut self) {
+        let (range, affinity) = ([0, self.workload.objects], Affinity::Node);
+        let own = Pick { share: 1.0, range, affinity, ..Pick::default() };
+        self.workload.streams[0] =
+            Stream { name: "stack".into(), writes: [2, 4], picks: vec![own], ..Stream::default() };
+    }
+
     /// Plans up to `most` transactions within `span`, from some of `nodes`.
     pub fn add_wave(&mut self, now: Time, span: Duration, most: u64, nodes: &[NodeId]) {
         let rng = &mut self.rng;

@@ -4,13 +4,15 @@ use super::Passed;
 use super::chaos::Chaos;
 use super::dice::Dice;
 use super::judge::Judge;
+use super::memory::Memory;
 use super::plan::{self, Severity, Skew};
 use super::redundancy;
 use super::snapshots::Snapshots;
 use super::traffic::Traffic;
 use crate::clients::{Clients, Job};
-use crate::{Setup, World, ms};
+use crate::{Outcome, Setup, World, ms};
 use fastrand::Rng;
+use harbor_core::client::Failure;
 use harbor_core::ledger::Scan;
 use harbor_core::views::Command;
 use harbor_core::{NodeId, Settings, Time};
@@ -26,6 +28,7 @@ pub(super) struct Trial {
     traffic: Traffic,
     chaos: Chaos,
     snapshots: Snapshots,
+    memory: Option<Memory>,
     is_loaded: bool,
     lookout: Lookout,
     /// What is submitted from this moment on must commit, within the bound on retries.
@@ -44,7 +47,8 @@ impl Trial {
         let mut rng = Rng::with_seed(crate::object_id(seed).0);
         let (mut setup, severity) = plan::draw(seed, skew, &mut rng);
         adjust(&mut setup);
-        let traffic = Traffic::draw(&setup, rng.fork());
+        let mut traffic = Traffic::draw(&setup, rng.fork());
+        let memory = plan::fit_to(&mut traffic, &mut setup, severity);
         let chaos = Chaos::new(&setup, severity, skew, rng.fork());
         if setup.trace {
             eprintln!("{severity:?} {:?}\n{setup:?}\n{:?}", chaos.kinds, traffic.workload);
@@ -57,6 +61,7 @@ impl Trial {
             world: World::new(setup),
             traffic,
             chaos,
+            memory,
             rng,
             is_loaded: false,
             lookout: Lookout::Off,
@@ -77,6 +82,7 @@ impl Trial {
         if self.severity == Severity::Beyond {
             self.overstep();
         } else {
+            self.fill_and_free_memory();
             self.work_in_peace();
             if self.severity == Severity::Rough && self.rng.bool() {
                 self.chaos.last_blow(&mut self.world);
@@ -115,6 +121,7 @@ impl Trial {
         self.settle("the start");
         let batch = self.rng.scale(4..=64) as u32;
         self.clients.load(&mut self.world, &self.chaos.living(), batch, |_| {});
+        self.world.forget_largest_record();
         self.is_loaded = true;
     }
 
@@ -124,6 +131,10 @@ impl Trial {
         let span = self.rng.span(ms(1)..=timing.suspect_after);
         self.add_wave(span, 200);
         self.add_wave(4 * timing.suspect_after, 40);
+        if let Some(memory) = &mut self.memory {
+            let bytes = self.rng.pick(&[0, memory.limit + 1]);
+            memory.resize(&mut self.world, self.rng.pick(&self.chaos.living()), bytes);
+        }
         let lead = span.mul_f64(self.rng.f64()) + self.rng.span(ms(0)..=4 * timing.widest_rtt);
         self.run_for(lead);
         self.begin_scans();
@@ -178,6 +189,35 @@ impl Trial {
         self.traffic.next_due() == Time::NEVER
             && self.chaos.is_over()
             && self.chaos.living().into_iter().all(is_ready)
+    }
+
+    /// Data can be added exactly while the ballast is away, whatever the faults have done with it.
+    fn fill_and_free_memory(&mut self) {
+        let Some(limit) = self.memory.as_ref().map(|memory| memory.limit) else { return };
+        let (for_the_news, refused) =
+            (2 * self.settings.timing.suspect_after, Outcome::Failed(Failure::OutOfMemory));
+        self.run_for(for_the_news);
+        let full = match self.resize_ballast(limit + 2) {
+            (Outcome::Committed, 0) => limit + 2,
+            answer if answer == (refused, limit + 1) => limit + 1,
+            (outcome, found) => panic!("{outcome:?}, with a ballast of {found} bytes and a limit of {limit}"),
+        };
+        self.run_for(for_the_news);
+        for _ in 0..4 {
+            assert_eq!(self.resize_ballast(full + 1), (refused, full), "the memory limit does not hold");
+        }
+        assert_eq!(self.resize_ballast(0), (Outcome::Committed, full), "the memory could not be freed");
+        self.run_for(for_the_news);
+        self.memory.iter_mut().for_each(|memory| memory.relieved_at = self.world.now());
+    }
+
+    /// On any node. Returns the answer, and the size that it had.
+    fn resize_ballast(&mut self, bytes: usize) -> (Outcome, usize) {
+        let answer = |trial: &Trial| trial.memory.as_ref()?.answer();
+        let node = self.rng.pick(&self.chaos.living());
+        self.memory.iter_mut().for_each(|memory| memory.resize(&mut self.world, node, bytes));
+        self.run_until(self.deadline(), ms(2), |trial| answer(trial).is_some());
+        answer(self).unwrap_or_else(|| panic!("stuck: the ballast got no answer\n{}", self.world.describe()))
     }
 
     /// The promise holds from the moment at which the last fault ends, long before the cluster has recovered.
@@ -287,8 +327,13 @@ impl Trial {
                 self.add_wave(2 * self.settings.timing.widest_rtt + ms(5), 30);
             }
             self.chaos.tend(&mut self.world);
-            let judge = Judge { settings: &self.settings, chaos: &self.chaos, calm_since: self.calm_since };
-            self.clients.collect(&mut self.world, |ended| judge.examine(ended));
+            let memory = self.memory.as_ref();
+            let judge =
+                Judge { settings: &self.settings, chaos: &self.chaos, memory, calm_since: self.calm_since };
+            self.clients.collect(&mut self.world, |ended| {
+                judge.examine(ended);
+                memory.inspect(|memory| memory.note(ended));
+            });
             self.snapshots.tend(&mut self.world, &mut self.clients, &self.chaos);
         }
         true

@@ -99,6 +99,7 @@ impl<B: Body> World<B> {
         self.machines[usize::from(id.0)].disk.interrupt(&mut self.rng);
         self.network.process_died(self.now, id, has_power);
         self.writable.forget(id);
+        self.bytes.forget(id);
         self.machine_mut(id).last_started_at = process.started_at;
         self.bury(id, process);
     }

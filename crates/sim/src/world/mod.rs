@@ -5,6 +5,7 @@
 
 mod agenda;
 mod bodies;
+mod bytes;
 mod disk;
 mod faults;
 mod look;
@@ -22,6 +23,7 @@ pub use setup::Setup;
 pub(crate) use agenda::Agenda;
 
 use bodies::{Open, Played};
+use bytes::Bytes;
 use disk::Disk;
 use fastrand::Rng;
 use harbor_core::client::{Call, RunId, Step, Trace, TxnId};
@@ -54,6 +56,7 @@ pub struct World<B> {
     submitted: u64,
     ended: Vec<Ended<B>>,
     writable: Writable,
+    bytes: Bytes,
     /// The counters of processes that are gone.
     past_counters: Counters,
     fingerprint: FxHasher,
@@ -123,6 +126,7 @@ impl<B: Body> World<B> {
             submitted: 0,
             ended: Vec::new(),
             writable: Writable::default(),
+            bytes: Bytes::new(&setup.settings.limits),
             past_counters: Counters::default(),
             fingerprint: FxHasher::default(),
             novelty: None,
@@ -173,6 +177,11 @@ impl<B: Body> World<B> {
     /// A node that has met something new to it since the last call: a good moment for a fault.
     pub fn take_novelty(&mut self) -> Option<NodeId> {
         self.novelty.take()
+    }
+
+    /// Tightens the check on rounds, once large records are over.
+    pub fn forget_largest_record(&mut self) {
+        self.bytes.largest_record = 0;
     }
 
     pub fn command(&mut self, node: NodeId, command: Command) {
@@ -243,6 +252,12 @@ impl<B: Body> World<B> {
         }
         self.note(id, format_args!("<- {input:?}"));
         (self.now, id).hash(&mut self.fingerprint);
+        match &input {
+            Input::Packet(from, packet) => self.bytes.note_read(*from, id, packet),
+            Input::Broken(peer, lane) => self.bytes.note_broken(id, *peer, *lane),
+            Input::Played(played) => self.bytes.note_step(&played.step),
+            _ => {}
+        }
         let (now, clock) = (self.now, self.clock(id));
         let machine = self.machine_mut(id);
         machine.inputs += 1;
@@ -318,6 +333,7 @@ impl<B: Body> World<B> {
         process.busy_until = now + loop_time.max(Duration::from_micros(1));
         process.poll_at =
             if wake == Time::NEVER { wake } else { process.busy_until.max(now + (wake - clock)) };
+        self.bytes.observe(id, &process.node);
         if self.setup.thorough {
             self.writable.observe(id, &process.node);
         }
@@ -356,6 +372,7 @@ impl<B: Body> World<B> {
 
     fn send(&mut self, from: NodeId, to: NodeId, mut packet: Packet) {
         assert_ne!(from, to, "a node sends a packet to itself");
+        self.bytes.note_sent(from, to, &packet);
         if self.setup.thorough {
             let bytes = postcard::to_stdvec(&packet).expect("a packet can be written");
             bytes.hash(&mut self.fingerprint);

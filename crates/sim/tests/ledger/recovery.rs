@@ -1,7 +1,8 @@
 //! Views that begin with something missing.
 
 use crate::*;
-use harbor_sim::ms;
+use harbor_core::client::Failure;
+use harbor_sim::{Outcome, ms};
 
 fn trouble(story: &Story) -> String {
     let statuses = story.nodes().into_iter().filter_map(|node| story.node(node)).map(|node| node.status());
@@ -189,4 +190,55 @@ fn a_member_that_died_while_joining_is_not_counted_as_a_lost_disk() {
     story.wipe(NodeId(1));
     start_all(&mut story);
     expect_filled(&mut story, 40);
+}
+
+#[test]
+fn clients_are_not_held_for_ever_by_a_recovery_that_stands_still() {
+    let mut story = Story::new(3);
+    let hub = story.view().cells[0].hub;
+    let others: Vec<_> = story.nodes().into_iter().filter(|&node| node != hub).collect();
+    // A round that only may be durable, which the next view must carry.
+    others.iter().for_each(|&node| story.hold_from(node, hub, "Stored"));
+    story.submit(hub, txn().add("berth", 1));
+    story.run_until("the round is on the disks", |story| {
+        others.iter().all(|&node| story.is_holding(node, hub))
+    });
+    let view = story.view().id;
+    story.kill(hub);
+    story.run_until("both are in the next view", |story| {
+        others
+            .iter()
+            .all(|&node| story.node(node).and_then(|node| node.view()).is_some_and(|new| new.id > view))
+    });
+    story.set_disk_trouble(others[0], Some(harbor_sim::DiskTrouble::Slow(ms(600_000))));
+    let held = story.submit(others[1], txn().add("crane", 1));
+    assert!(story.happens_within(ms(12_000), |story| story.outcome(held).is_some()));
+    assert_eq!(story.outcome(held), Some(Outcome::Failed(Failure::Unavailable)));
+}
+
+#[test]
+fn clients_are_not_held_for_ever_by_views_that_all_fail() {
+    let mut story = Story::new(5);
+    let (nodes, end, mut held) = (story.nodes(), story.now() + ms(60_000), None);
+    while held.is_none_or(|held| story.outcome(held).is_none()) {
+        assert!(story.now() < end, "the client still waits in {:?}", story.view().id);
+        let view = story.view();
+        story.pause(view.root);
+        story.run_until("the view has ended", |story| story.view().id > view.id);
+        story.resume(view.root);
+        // Every member is welcomed to the next, and no report gets through.
+        story.heal();
+        story.run_for(std::time::Duration::from_micros(50));
+        let hub = story.view().root;
+        nodes
+            .iter()
+            .filter(|&&node| node != hub)
+            .for_each(|&node| story.hold_from(node, hub, "Report(Report"));
+        story.run_for(ms(300));
+        held.get_or_insert_with(|| story.submit(nodes[0], txn().add("berth", 1)));
+    }
+    assert_eq!(story.outcome(held.unwrap()), Some(Outcome::Failed(Failure::Unavailable)));
+    story.heal();
+    story.settle();
+    story.expect("berth", 0);
 }

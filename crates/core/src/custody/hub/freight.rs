@@ -1,8 +1,8 @@
 //! A bound on the bytes of objects that are on their way over one link.
 //!
 //! Nobody knows how large an object is before it comes, so a few small requests can call for gigabytes.
-//! Sent at once, those would overflow the link and end the session or the view; and the same requests would
-//! then do it again. What waits here costs next to nothing, since values are shared.
+//! Sent at once, those would hold up all that follows them on the link, the rounds included.
+//! What waits here costs next to nothing, since values are shared.
 
 use crate::custody::{Parcel, ToHub};
 use crate::directory::Destination;
@@ -12,10 +12,6 @@ use crate::views::View;
 use crate::{NodeId, ObjectId};
 use std::collections::VecDeque;
 use std::sync::Arc;
-
-const WINDOW_BYTES: usize = 16 << 20;
-/// A hub tells another what has landed in steps of this. Small objects so cost hardly a message.
-const RECEIPT_BYTES: usize = WINDOW_BYTES / 4;
 
 /// Objects go straight from hub to hub, whatever way their orders came.
 ///
@@ -54,7 +50,7 @@ impl Mesh {
         io.counters.object_hops += u64::from(hub != io.me);
         let (window, shipment) =
             (self.outbound.entry(hub).or_default(), Shipment { object, parcel, to, hot });
-        if window.has_room() {
+        if window.has_room(io) {
             shipment.leave(io, hub, window);
         } else {
             io.reached("hub: an object waits for room on its link");
@@ -65,7 +61,8 @@ impl Mesh {
     pub fn note_arrival(&mut self, io: &mut Io, from: NodeId, parcel: &Parcel) {
         let landed = self.landed.entry(from).or_default();
         *landed += parcel.value.len();
-        if *landed >= RECEIPT_BYTES {
+        // Small objects so cost hardly a message.
+        if *landed >= io.settings.limits.window_bytes / 4 {
             io.send(from, ToHub::Landed { bytes: std::mem::take(landed) });
         }
     }
@@ -73,7 +70,7 @@ impl Mesh {
     pub fn take_receipt(&mut self, io: &mut Io, from: NodeId, bytes: usize) {
         let Some(window) = self.outbound.get_mut(&from) else { return };
         window.release(bytes);
-        while window.has_room()
+        while window.has_room(io)
             && let Some(shipment) = window.waiting.pop_front()
         {
             shipment.leave(io, from, window);
@@ -91,8 +88,8 @@ impl Shipment {
 
 impl<T> Window<T> {
     /// Any room is room for one more, however large.
-    pub fn has_room(&self) -> bool {
-        self.bytes < WINDOW_BYTES
+    pub fn has_room(&self, io: &Io) -> bool {
+        self.bytes < io.settings.limits.window_bytes
     }
 
     pub fn fill(&mut self, bytes: usize) {

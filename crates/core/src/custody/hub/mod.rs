@@ -9,6 +9,7 @@
 //! | [`leaps`] | which relays from other cells may be trusted |
 //! | [`roster`] | the members: sessions, outcomes, and who has fallen silent |
 //! | [`rounds`] | the open round's writes, and the acknowledgements that wait for the watermark |
+//! | [`postponed`] | turns and records that wait for room in a round |
 //! | [`doorstep`] | as a home: objects that leave the shard, or come back to it |
 //! | [`eviction`] | which idle objects to send home |
 //! | [`freight`] | how many bytes of objects are on their way over each link |
@@ -20,6 +21,7 @@ mod freight;
 mod gathering;
 mod leaps;
 mod lobby;
+mod postponed;
 mod reports;
 mod roster;
 mod rounds;
@@ -43,6 +45,7 @@ use eviction::Eviction;
 use freight::Mesh;
 use leaps::Leaps;
 use lobby::Lobby;
+use postponed::Postponed;
 use roster::{Roster, Seat};
 use rounds::Rounds;
 use shelf::{Shelf, Step};
@@ -60,6 +63,7 @@ pub(crate) struct Hub {
     turns: Turns,
     roster: Roster,
     rounds: Rounds,
+    postponed: Postponed,
     doorstep: Doorstep,
     eviction: Eviction,
     next_patrol: Time,
@@ -78,7 +82,8 @@ impl Hub {
             curfew: Curfew::default(),
             turns: Turns::new(Leaps::new(view.clone(), cell)),
             roster: Roster::new(&view.cells[usize::from(cell)].members),
-            rounds: Rounds::new(view.clone(), cell, first_round),
+            rounds: Rounds::new(io, view.clone(), cell, first_round),
+            postponed: Postponed::default(),
             doorstep: Doorstep::new(view.clone()),
             eviction: Eviction::default(),
             next_patrol: Time::NEVER,
@@ -118,7 +123,8 @@ impl Hub {
         match message {
             ToHub::Request(request) => self.take_request(io, seat, *request),
             ToHub::Report(report) => self.take_report(io, seat, *report),
-            ToHub::Return(object) => self.shelf.take_back(object, seat, &mut self.roster),
+            ToHub::Return(object) => self.take_return(seat, object),
+            ToHub::Test(record) => self.take_test(io, seat, *record),
             ToHub::Unpin(txn) => {
                 if let Some(pin) = self.roster.unpin(seat, txn) {
                     self.parent.send_up(io, Up::Unpin(pin));
@@ -180,6 +186,10 @@ impl Hub {
     /// Another hub has closed `round`. Whatever it sends from now on may bear a later stamp.
     pub fn witness(&mut self, io: &mut Io, from: NodeId, round: Round) {
         self.rounds.witness(io, from, round, &self.roster);
+        // What has waited goes ahead of whatever comes next.
+        if self.postponed.wake(self.rounds.open(), self.rounds.watermark()) {
+            self.settle(io);
+        }
     }
 
     pub fn link_broken(&mut self, io: &mut Io, peer: NodeId) {
@@ -276,9 +286,7 @@ impl Hub {
 
     /// Moves lines and turns along until nothing more can happen.
     fn settle(&mut self, io: &mut Io) {
-        if !self.rounds.is_full() {
-            self.turns.wake_postponed();
-        }
+        self.postponed.wake(self.rounds.open(), self.rounds.watermark());
         loop {
             self.release_held(io);
             while let Some(step) = self.shelf.next_step(io, &mut self.roster) {
@@ -287,7 +295,9 @@ impl Hub {
                     Step::Leap { from, leap } => self.turns.plan_leap(io, from, leap, &self.roster),
                 }
             }
-            if let Some(number) = self.turns.next_stirred() {
+            if let Some(step) = self.postponed.next_due() {
+                self.try_again(io, step);
+            } else if let Some(number) = self.turns.next_stirred() {
                 self.advance_turn(io, number);
             } else if let Some((seat, request)) =
                 self.lobby.next(io, |seat| self.roster.is_slow(seat) && self.curfew.is_on(io.now))
@@ -320,6 +330,7 @@ impl Hub {
     fn fence(&mut self, io: &mut Io, seat: Seat) {
         let Some(debts) = self.roster.detach(io, seat) else { return };
         self.lobby.drop_all_of(seat);
+        self.postponed.drop_all_of(seat);
         self.turns.drop_all_of(io, seat, &mut self.roster);
         for object in debts.recalls {
             self.shelf.stir(object);
@@ -335,6 +346,10 @@ impl Hub {
 impl Hub {
     pub fn objects_held(&self) -> usize {
         self.shelf.len()
+    }
+
+    pub fn open_round_bytes(&self) -> usize {
+        self.rounds.open_bytes()
     }
 
     pub fn writable_objects(&self) -> Vec<ObjectId> {

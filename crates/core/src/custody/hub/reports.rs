@@ -1,8 +1,10 @@
 //! How a turn ends: checking a member's record, stamping it, and passing its objects on.
 
 use super::Hub;
+use super::postponed::Step;
 use super::roster::Seat;
 use super::turns::{Next, Turn};
+use crate::ObjectId;
 use crate::client::Mode;
 use crate::custody::{Record, Report, ToMember};
 use crate::directory::{Level, Ticket, Up};
@@ -17,7 +19,7 @@ impl Hub {
         }
         report.written().for_each(|object| self.shelf.warm_value(object));
         let entitled = match report.grant {
-            None => report.written().all(|object| self.shelf.is_kept_for_writing(object, seat, &self.roster)),
+            None => true,
             Some(grant) => match self.turns.granted(grant, seat) {
                 Some(turn) => {
                     let held = Duration::from_micros(report.held_us);
@@ -37,8 +39,45 @@ impl Hub {
         match report {
             _ if !entitled => self.fence(io, seat),
             Report { grant: Some(grant), .. } => self.turns.hold_report(io.now, grant.turn, report),
-            Report { record: Some(record), .. } => self.accept(io, seat, record),
+            Report { record: Some(record), .. } => self.take_kept_record(io, seat, record),
             Report { record: None, .. } => {}
+        }
+    }
+
+    fn take_kept_record(&mut self, io: &mut Io, seat: Seat, record: Record) {
+        let must_wait = self.postponed.holds_up(seat) || !self.rounds.make_room(&record.writes);
+        if must_wait && !io.planted(Bug::OverfillRound) {
+            io.reached("hub: a record on kept objects waits for room in a round");
+            self.postponed.push(Step::Record(seat, record));
+        } else if record
+            .writes
+            .iter()
+            .all(|&(object, _)| self.shelf.is_kept_for_writing(object, seat, &self.roster))
+        {
+            self.accept(io, seat, record);
+        } else {
+            self.fence(io, seat);
+        }
+    }
+
+    pub(super) fn take_return(&mut self, seat: Seat, object: ObjectId) {
+        if self.postponed.holds_up(seat) {
+            self.postponed.push(Step::Return(seat, object));
+        } else {
+            self.shelf.take_back(object, seat, &mut self.roster);
+        }
+    }
+
+    pub(super) fn take_test(&mut self, io: &mut Io, seat: Seat, record: Record) {
+        self.roster.outcome(seat).receive(record.number, record.settled_below);
+        self.accept(io, seat, Record { writes: Vec::new(), ..record });
+    }
+
+    pub(super) fn try_again(&mut self, io: &mut Io, step: Step) {
+        match step {
+            Step::Turn(number) => self.advance_turn(io, number),
+            Step::Record(seat, record) => self.take_kept_record(io, seat, record),
+            Step::Return(seat, object) => self.take_return(seat, object),
         }
     }
 
@@ -53,8 +92,11 @@ impl Hub {
     pub(super) fn advance_turn(&mut self, io: &mut Io, number: u64) {
         match self.turns.next_step(io, number) {
             Next::Wait => {}
-            Next::Grant | Next::Confirm | Next::Finish if self.rounds.is_full() => {
-                self.turns.postpone(number)
+            Next::Grant | Next::Confirm | Next::Finish
+                if !self.rounds.make_room(self.turns.writes(number)) =>
+            {
+                io.reached("hub: a turn waits for room in a round");
+                self.postponed.push(Step::Turn(number));
             }
             Next::Grant => {
                 self.lobby.leave(number);
@@ -72,7 +114,7 @@ impl Hub {
     }
 
     fn finish(&mut self, io: &mut Io, number: u64) {
-        let (turn, report) = self.turns.close(number, &mut self.roster);
+        let (turn, report) = self.turns.close(io, number, &mut self.roster);
         self.lobby.leave(number);
         let (passed, body_us) = report.as_ref().map_or((0, 0), |report| (report.passed, report.body_us));
         let own = turn.slowness() + Duration::from_micros(body_us.into());

@@ -264,6 +264,11 @@ impl Roster {
             if io.now - member.last_silence > deadline * FORGIVE_AFTER {
                 member.doublings = 0;
             }
+            // Its answer may be behind large values, and a link that carries those is not silent.
+            let busy_at = io.post.flow.busy_at(member.id);
+            if busy_at > member.quiet_since {
+                (member.quiet_since, member.probed) = (busy_at, None);
+            }
             let patience =
                 (deadline * 3 / 4) * (1 << member.doublings) + member.slowness(&io.settings.timing);
             match member.probed {

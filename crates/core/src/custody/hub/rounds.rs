@@ -5,6 +5,10 @@
 //!
 //! Invariant: an object written in round r reaches another hub only after that hub has closed all rounds
 //! before r. So nobody reads from a later round than its own, and any prefix of rounds is a consistent state.
+//!
+//! Invariant: a round's bytes are bounded, however many hubs there are. Each hub has a share of it, and one record
+//! may overstep that. Records that are larger than a whole share go only in their hub's *own* rounds, which the hubs
+//! have in rotation; and only once those of its earlier own round are durable.
 
 use super::roster::{Roster, Seat};
 use crate::custody::outcome::Outcome;
@@ -29,8 +33,13 @@ pub(super) struct Rounds {
     /// The open round's, by the cell of their home.
     writes: Vec<Vec<Write>>,
     bytes: usize,
-    /// A round this large closes ahead of the pace. If it cannot, no more turns begin or end until it has.
+    /// This hub's share. A round this large closes ahead of the pace. If it cannot, records wait until it has.
     full_bytes: usize,
+    /// An own round takes large records until it has this many bytes.
+    own_bytes: usize,
+    /// The last round that took a large record.
+    last_large: Round,
+    watermark: Round,
     /// Members with a record in the open round, and their outcomes as of the last. These are copies, because a
     /// seat may pass to another incarnation before the round closes.
     seats: Vec<(Seat, Outcome)>,
@@ -42,13 +51,16 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
-    pub fn new(view: Arc<View>, cell: CellId, first: Round) -> Rounds {
+    pub fn new(io: &Io, view: Arc<View>, cell: CellId, first: Round) -> Rounds {
         let cell_of =
             |home| view.cells.iter().position(|cell| cell.hub == home).expect("every home is a hub");
         Rounds {
             homes: view.shards.iter().map(|shard| cell_of(shard.home)).collect(),
             writes: vec![Vec::new(); view.cells.len()],
-            full_bytes: ledger::round_allowance(&view).min(2 << 20),
+            full_bytes: ledger::round_allowance(&view).min(io.settings.limits.window_bytes / 8),
+            own_bytes: io.settings.limits.window_bytes / 2,
+            last_large: Round(0),
+            watermark: Round(0),
             view,
             cell,
             open: first,
@@ -64,8 +76,33 @@ impl Rounds {
         self.open
     }
 
-    pub fn is_full(&self) -> bool {
+    pub fn watermark(&self) -> Round {
+        self.watermark
+    }
+
+    pub fn open_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn is_full(&self) -> bool {
         self.bytes >= self.full_bytes
+    }
+
+    /// Whether the open round takes these writes. If not, it sees to it that a round comes that will.
+    pub fn make_room(&mut self, writes: &[(ObjectId, Value)]) -> bool {
+        if writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>() <= self.full_bytes {
+            return !self.is_full();
+        }
+        if self.watermark < self.last_large && self.last_large < self.open {
+            return false;
+        }
+        self.wanted = true;
+        let is_own = self.open.0 % self.view.cells.len() as u64 == u64::from(self.cell);
+        let has_room = is_own && self.bytes < self.own_bytes;
+        if has_room {
+            self.last_large = self.open;
+        }
+        has_room
     }
 
     pub fn append(&mut self, object: ObjectId, version: u64, value: Value) {
@@ -134,6 +171,7 @@ impl Rounds {
     /// A transaction, a read-only one too, is acknowledged when the watermark reaches its round. That covers
     /// every write that it read, and stops a hub that is cut off.
     pub fn acknowledge(&mut self, io: &mut Io, watermark: Round, roster: &mut Roster) {
+        self.watermark = watermark;
         let watermark = if io.planted(Bug::AcknowledgeBeforeDurable) { self.open } else { watermark };
         while let Some((_, seat, outcome)) = self.undurable.pop_front_if(|(round, ..)| *round <= watermark) {
             roster.tell_durable(io, seat, outcome);

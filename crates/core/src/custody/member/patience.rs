@@ -5,7 +5,12 @@
 //! that has a majority, and if it loses touch during the pause, it counts from there. If it is back in touch after
 //! it was lost, it counts afresh: once, or a link that flaps could keep it waiting on a stuck cluster for ever.
 
+use crate::ViewId;
 use std::time::Duration;
+
+/// A run of faults may end many views before any commits. But if more than this fail in a row, something is
+/// probably ending each in the same way, and will go on doing so.
+const FRUITLESS_VIEWS: u32 = 16;
 
 #[derive(Default)]
 pub(crate) struct Patience {
@@ -23,12 +28,22 @@ pub(crate) struct Patience {
     has_restarted: bool,
     probe_is_due: bool,
     ran_out: bool,
+    /// How many views have renewed it since there was progress, and the last of them.
+    views: (u32, ViewId),
 }
 
 impl Patience {
-    /// The cluster has made something durable, or is at work on that, or nobody is waiting for it.
+    /// The cluster has made something durable, or nobody is waiting for it.
     pub fn note_progress(&mut self) {
         *self = Patience::default();
+    }
+
+    /// This view has begun, or its recovery has got further.
+    pub fn note_recovery(&mut self, view: ViewId) {
+        self.views = (self.views.0.saturating_add((view != self.views.1).into()), view);
+        if self.views.0 <= FRUITLESS_VIEWS {
+            *self = Patience { views: self.views, ..Patience::default() };
+        }
     }
 
     pub fn hear_hub(&mut self) {
@@ -73,7 +88,7 @@ impl Patience {
             (self.was_lost, self.regained) = (true, None);
         } else if self.may_restart() && heard_both > *self.regained.get_or_insert(self.stalled) {
             // Both have been heard once more, since the first word may have come from a hub that it no longer has.
-            *self = Patience { has_restarted: true, ..Patience::default() };
+            *self = Patience { has_restarted: true, views: self.views, ..Patience::default() };
             return true;
         }
         self.ran_out |= self.stalled >= self.end(limit);

@@ -5,7 +5,7 @@
 
 use crate::client::TxnId;
 use crate::custody::outcome::Outcome;
-use crate::custody::{Record, Report, ToHub};
+use crate::custody::{Record, ToHub};
 use crate::io::Io;
 use crate::{Incarnation, NodeId, ObjectId, Time, Value, ViewId};
 use std::collections::BTreeMap;
@@ -144,8 +144,8 @@ impl Session {
     /// the ledger, that tests the cluster.
     pub fn test_cluster(&mut self, io: &mut Io) {
         if self.stage == Stage::Serving {
-            let record = Some(self.record(None, Vec::new(), false));
-            self.send(io, true, ToHub::Report(Box::new(Report { record, ..Report::default() })));
+            let record = self.record(None, Vec::new(), false);
+            self.send(io, true, ToHub::Test(Box::new(record)));
         } else if self.stage == Stage::Settling {
             // If the link has lost something, the hub sees the gap.
             self.send(io, true, ToHub::Pong);

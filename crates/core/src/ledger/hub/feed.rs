@@ -17,7 +17,7 @@ pub(super) struct Feed {
     pub sent: Round,
     /// Rounds, with their sizes.
     unacknowledged: Vec<(Round, usize)>,
-    /// Since when it has owed an answer.
+    /// Since when it has owed an answer, and its link has not been busy.
     owes_since: Time,
     knocked_at: Time,
     /// The base that would make it whole.
@@ -94,6 +94,7 @@ impl Feed {
     /// Knocks if the member is overdue. A knock also shows either end any gap in the link.
     pub fn check(&mut self, io: &mut Io) {
         let patience = io.settings.timing.suspect_after;
+        self.owes_since = self.owes_since.max(io.post.flow.busy_at(self.member));
         let overdue = match self.state {
             State::Absent => false,
             State::Answering => self.is_waiting() && io.now >= self.owes_since + patience / 2,

@@ -289,7 +289,8 @@ impl Hub {
         if self.slots.front().is_none_or(|slot| slot.missing > 0) {
             return;
         }
-        let stuck = io.now - *self.stuck_since.get_or_insert(io.now);
+        // While links are busy, the bundles may still be on their way.
+        let stuck = io.now - io.post.flow.any_busy_at().max(*self.stuck_since.get_or_insert(io.now));
         let patience = io.settings.timing.suspect_after;
         // Members that answer and do not store have slow disks. Only a smaller k could do without them.
         if (self.shortfall().is_some() && stuck >= patience) || (view.k > 1 && stuck >= patience * 10) {

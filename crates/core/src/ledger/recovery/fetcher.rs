@@ -30,6 +30,11 @@ pub(super) struct Fetcher {
 }
 
 impl Fetcher {
+    /// What was asked for may be on its way, and to ask again would only put more behind it.
+    pub fn note_headway(&mut self, io: &Io) {
+        self.deadline = io.now + io.settings.timing.suspect_after * 2;
+    }
+
     /// `wants` lists the next round that some home lacks of some old shard.
     pub fn tick(
         &mut self,

@@ -166,11 +166,13 @@ impl Loader {
         let mut given_up = Vec::new();
         let now = io.now;
         for (&shard, copying) in self.copying.iter_mut().filter(|(_, copying)| copying.until <= now) {
+            let (old, source) = copying.source();
             if copying.asked {
-                given_up.push(shard);
+                // The page may be behind others on a busy link.
+                copying.until = io.post.flow.busy_at(source) + io.settings.timing.suspect_after * 2;
+                given_up.extend((copying.until <= now).then_some(shard));
                 continue;
             }
-            let (old, source) = copying.source();
             let table = (old, self.plan.sources.len());
             io.send_now(
                 source,

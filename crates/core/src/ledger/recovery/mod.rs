@@ -12,11 +12,13 @@
 //! `journal/recovery.md` has the argument for safety.
 
 mod fetcher;
+mod headway;
 mod loader;
 mod stream;
 mod supplier;
 mod survey;
 
+pub(super) use headway::Headway;
 pub(super) use loader::Loader;
 pub(super) use supplier::Supplier;
 
@@ -48,13 +50,14 @@ enum Stage {
 }
 
 impl Coordinator {
-    pub fn receive(&mut self, view: &View, from: NodeId, message: ToRoot) {
+    pub fn receive(&mut self, io: &Io, view: &View, from: NodeId, message: ToRoot) {
         if !view.cells.iter().any(|cell| cell.hub == from) {
             return;
         }
         let stage = match message {
             ToRoot::Report(member, report) if self.plan.is_none() => return self.survey.add(member, *report),
             ToRoot::Report(..) => return,
+            ToRoot::Headway => return self.fetcher.note_headway(io),
             ToRoot::Loading(wants) => Stage::Loading(wants),
             ToRoot::Loaded { rewrite_rounds } => Stage::Loaded { rewrite_rounds },
             ToRoot::Ready => Stage::Ready,

@@ -13,21 +13,16 @@ use crate::directory::{Claim, Level};
 use crate::inspect::{HotObject, Waiter};
 use crate::io::Io;
 use crate::table::Map;
-use crate::{ObjectId, Round, Time};
+use crate::{ObjectId, Round, Time, Value};
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-
-/// A turn this light never waits for room, or one slow body with large objects would hold up all of its member's.
-const LIGHT_BYTES: usize = 4 << 10;
 
 pub(super) struct Turns {
     leaps: Leaps,
     turns: Map<u64, Turn>,
     /// Turns that may be able to take their next step.
     stirred: VecDeque<u64>,
-    /// Ready to begin or to end, but the open round has no room for their writes.
-    postponed: Vec<u64>,
     /// By member: the objects that are out with it, and the turns that wait for some to come back.
     windows: Map<Seat, Window<u64>>,
     deadlines: BTreeSet<(Time, u64)>,
@@ -123,7 +118,6 @@ impl Turns {
             leaps,
             turns: Map::default(),
             stirred: VecDeque::new(),
-            postponed: Vec::new(),
             windows: Map::default(),
             deadlines: BTreeSet::new(),
             relays: VecDeque::new(),
@@ -211,12 +205,12 @@ impl Turns {
         self.stirred.pop_front()
     }
 
-    pub fn postpone(&mut self, number: u64) {
-        self.postponed.push(number);
-    }
-
-    pub fn wake_postponed(&mut self) {
-        self.stirred.extend(self.postponed.drain(..));
+    /// Those of its record, if that has come.
+    pub fn writes(&self, number: u64) -> &[(ObjectId, Value)] {
+        match &self.turns[&number].stage {
+            Stage::Reported(Report { record: Some(record), .. }) => &record.writes,
+            _ => &[],
+        }
     }
 
     pub fn next_step(&self, io: &Io, number: u64) -> Next {
@@ -269,7 +263,7 @@ impl Turns {
         if turn.bytes > MAX_READ_BYTES {
             io.send(roster.id(turn.seat), ToMember::Refused(turn.request.ask, Failure::TooLarge));
             self.drop_turn(io, number, roster);
-        } else if window.has_room() || turn.bytes <= LIGHT_BYTES {
+        } else if window.has_room(io) || turn.bytes <= io.settings.limits.light_bytes() {
             window.fill(turn.bytes);
             self.grant(io, number, shelf, roster);
         } else {
@@ -279,11 +273,11 @@ impl Turns {
     }
 
     /// A grant is over, one way or another.
-    fn take_back(&mut self, seat: Seat, bytes: usize, roster: &mut Roster) {
+    fn take_back(&mut self, io: &Io, seat: Seat, bytes: usize, roster: &mut Roster) {
         roster.end_turn(seat);
         let window = self.windows.entry(seat).or_default();
         window.release(bytes);
-        if window.has_room() {
+        if window.has_room(io) {
             self.stirred.extend(window.waiting.drain(..));
         }
     }
@@ -386,12 +380,12 @@ impl Turns {
         }
     }
 
-    pub fn close(&mut self, number: u64, roster: &mut Roster) -> (Turn, Option<Report>) {
+    pub fn close(&mut self, io: &Io, number: u64, roster: &mut Roster) -> (Turn, Option<Report>) {
         let mut turn = self.turns.remove(&number).expect("a turn that ends is open");
         roster.close_turn(turn.seat);
         match std::mem::replace(&mut turn.stage, Stage::Dropped) {
             Stage::Reported(report) => {
-                self.take_back(turn.seat, turn.bytes, roster);
+                self.take_back(io, turn.seat, turn.bytes, roster);
                 (turn, Some(report))
             }
             _ => (turn, None),
@@ -399,12 +393,16 @@ impl Turns {
     }
 
     /// A member that has been probed is left for the roster to judge: it may be silent, not slow.
+    /// While its link is busy the grant or the report may still be on its way, and to start again would only add to that.
+    /// The member itself ends a body that overruns its limit.
     pub fn revoke_overdue(&mut self, io: &mut Io, roster: &mut Roster) {
         let overdue: Vec<u64> =
             self.deadlines.range(..=(io.now, u64::MAX)).map(|&(_, number)| number).collect();
         for number in overdue {
             let turn = &self.turns[&number];
-            if !roster.is_probed(turn.seat) {
+            let timing = &io.settings.timing;
+            let is_under_way = io.now < io.post.flow.busy_at(roster.id(turn.seat)) + timing.turn_deadline;
+            if !roster.is_probed(turn.seat) && !is_under_way {
                 io.counters.revocations += 1;
                 io.send_now(roster.id(turn.seat), ToMember::Revoked(turn.request.ask));
                 self.drop_turn(io, number, roster);

@@ -139,7 +139,7 @@ impl Turns {
                 was_heralded |= turn.heralded.take() == Some(era);
                 void.extend(&turn.followers);
                 let (seat, bytes) = (turn.seat, turn.bytes);
-                self.take_back(seat, bytes, roster);
+                self.take_back(io, seat, bytes, roster);
                 if next != number {
                     io.reached("hub: a relayed turn falls with the one before");
                 }
