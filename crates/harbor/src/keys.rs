@@ -62,38 +62,42 @@ impl Hasher {
 /// ```
 /// The header says whether the key is hidden, and holds the envelope. Plain bytes under a plain key have none.
 pub(crate) fn entries(bucket: &[u8]) -> impl Iterator<Item = Result<(Key<'_>, Envelope, Range<usize>)>> {
-    let mut rest = bucket;
+    let mut start = 0;
     std::iter::from_fn(move || {
-        if rest.is_empty() {
-            return None;
-        }
-        let Some((key, envelope, value, after)) = split_entry(std::mem::take(&mut rest)) else {
-            return Some(Err(Key::plain("?").misfit("its stored form is not one that this library wrote")));
-        };
-        rest = after;
-        let end = bucket.len() - rest.len();
-        Some(Ok((key, envelope, end - value.len()..end)))
+        let entry = (start < bucket.len()).then(|| entry_at(bucket, start))?;
+        start = entry.as_ref().map_or(bucket.len(), |(.., place)| place.end);
+        Some(entry.ok_or_else(malformed))
     })
 }
 
 /// Whether the key is hidden, and the envelope.
 type Header = (bool, Envelope);
 
-fn split_entry(bytes: &[u8]) -> Option<(Key<'_>, Envelope, &[u8], &[u8])> {
-    let (head, rest) = postcard::take_from_bytes::<usize>(bytes).ok()?;
+#[inline(always)]
+fn entry_at(bucket: &[u8], start: usize) -> Option<(Key<'_>, Envelope, Range<usize>)> {
+    let (head, rest) = postcard::take_from_bytes::<usize>(&bucket[start..]).ok()?;
     let (name, rest) = rest.split_at_checked(head / 2)?;
     let ((hidden, envelope), rest) =
         if head % 2 == 1 { postcard::take_from_bytes(rest).ok()? } else { (Header::default(), rest) };
     let (value, rest) = postcard::take_from_bytes::<&[u8]>(rest).ok()?;
-    Some((Key { name, hidden }, envelope, value, rest))
+    let end = bucket.len() - rest.len();
+    Some((Key { name, hidden }, envelope, end - value.len()..end))
 }
 
+fn malformed() -> Error {
+    Key::plain("?").misfit("its stored form is not one that this library wrote")
+}
+
+// Inlined all the way into `get_raw`: passing the envelope up through each call doubled the cost of a read.
+#[inline(always)]
 pub(crate) fn find(bucket: &[u8], wanted: Key) -> Result<Option<(Envelope, Range<usize>)>> {
-    for entry in entries(bucket) {
-        let (key, envelope, place) = entry?;
+    let mut start = 0;
+    while start < bucket.len() {
+        let Some((key, envelope, place)) = entry_at(bucket, start) else { return Err(malformed()) };
         if key == wanted {
             return Ok(Some((envelope, place)));
         }
+        start = place.end;
     }
     Ok(None)
 }

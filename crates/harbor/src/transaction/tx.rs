@@ -161,6 +161,7 @@ impl Tx {
         Step::Finished { read, writes }
     }
 
+    #[inline(always)]
     pub(crate) fn read(&mut self, key: Key, mode: Mode) -> Result<Option<(Envelope, Bytes)>> {
         let bucket = self.slot(key, mode)?.current();
         Ok(keys::find(bucket, key)?

@@ -90,6 +90,7 @@ impl Tx {
         }
     }
 
+    #[inline(always)]
     fn value(&mut self, key: Key, mode: Mode) -> Result<Option<(Kind, Bytes)>> {
         match self.read(key, mode)? {
             Some((Envelope { kind: Kind::Placeholder, .. }, _)) | None => Ok(None),
