@@ -40,6 +40,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | Using it | |
 |---|---|
 | [The Redis protocol](redis.md), [WATCH](watch.md) | An unmodified client's retry loop, with a bound |
+| [The envelope](envelope.md), [typed values](typed-values.md) | Keys that Rust and Redis share, and types that change |
 | [Observing](observing.md), [backups](backups.md), [local clusters](local-clusters.md) | The operator's side |
 
 | How we know | |

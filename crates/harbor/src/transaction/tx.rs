@@ -2,6 +2,7 @@
 
 use super::Bytes;
 use super::run::{Leash, Pause, Yielder};
+use super::values::Expiry;
 use crate::keys::{self, Hasher, Key, Names};
 use crate::{Envelope, Error, Failure, MAX_OBJECT_BYTES, Mode, Result};
 use harbor_core::client::{Objects, Step, Want, Wants};
@@ -21,8 +22,7 @@ pub struct Tx {
     leash: Arc<Leash>,
     /// Sorted by id.
     slots: Vec<Slot>,
-    /// By which this run judges expiry, once it has met a key that expires.
-    pub(super) frozen_time: Option<i64>,
+    pub(super) expiry: Expiry,
     /// A simulator's wall clock and dice, in place of the machine's.
     simulated: Option<Box<(WallClock, fastrand::Rng)>>,
 }
@@ -104,6 +104,7 @@ impl Tx {
     /// Forgets this run's writes so far.
     pub fn rollback(&mut self) {
         self.slots.iter_mut().for_each(|slot| slot.written = None);
+        self.delete_expired_again();
     }
 
     /// Whether this run's result will go unused, because it overran or its turn was taken away.
@@ -142,7 +143,7 @@ impl Tx {
             hasher,
             leash,
             slots: objects.into_iter().map(Slot::new).collect(),
-            frozen_time: None,
+            expiry: Expiry::default(),
             simulated: None,
         }
     }

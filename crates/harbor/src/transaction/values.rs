@@ -8,6 +8,15 @@ use crate::keys::Key;
 use crate::{Envelope, Kind, Mode, Result, typed};
 use serde::{Serialize, de::DeserializeOwned};
 
+/// What one run knows of expiry.
+#[derive(Default)]
+pub(super) struct Expiry {
+    /// The clock is read once in a run at most, so that no key expires between two reads of it.
+    now: Option<i64>,
+    /// The keys that it found expired.
+    met: Vec<Vec<u8>>,
+}
+
 impl Tx {
     /// `None` if the object does not exist.
     pub fn get<T: Serialize + DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
@@ -94,16 +103,24 @@ impl Tx {
     fn value(&mut self, key: Key, mode: Mode) -> Result<Option<(Kind, Bytes)>> {
         match self.read(key, mode)? {
             Some((Envelope { kind: Kind::Placeholder, .. }, _)) | None => Ok(None),
-            Some((envelope, _)) if envelope.expires.is_some() && envelope.has_expired(self.frozen_time()) => {
+            Some((envelope, _)) if envelope.expires.is_some() && self.has_expired(envelope) => {
+                self.expiry.met.push(key.name.into());
                 self.write(key, None).map(|()| None)
             }
             Some((envelope, bytes)) => Ok(Some((envelope.kind, bytes))),
         }
     }
 
-    /// The clock is read once in a run at most, so that no key expires between two reads of it.
-    fn frozen_time(&mut self) -> i64 {
-        let now = self.frozen_time.unwrap_or_else(|| self.unix_millis());
-        *self.frozen_time.insert(now)
+    fn has_expired(&mut self, envelope: Envelope) -> bool {
+        let now = self.expiry.now.unwrap_or_else(|| self.unix_millis());
+        envelope.has_expired(*self.expiry.now.insert(now))
+    }
+
+    /// For after a rollback: a body that fails may still tell its caller that a key was gone.
+    pub(super) fn delete_expired_again(&mut self) {
+        for key in std::mem::take(&mut self.expiry.met) {
+            // It fails only if the run is abandoned.
+            let _ = self.value(Key::plain(&key), Mode::Write);
+        }
     }
 }

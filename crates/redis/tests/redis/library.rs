@@ -1,5 +1,6 @@
 //! Keys that Redis clients and the Rust library share.
 
+use crate::client::number;
 use crate::cluster::{Cluster, eventually};
 use harbor::{Entry, Error, Harbor, Object, Snapshot};
 
@@ -64,6 +65,19 @@ fn the_library_sees_no_expired_key_and_deletes_one_that_it_meets() {
 }
 
 #[test]
+fn a_body_that_fails_still_deletes_the_expired_key_that_it_met() {
+    let cluster = Cluster::start(1);
+    cluster.client(0).ask("SET session x PX 50");
+    let resume = |tx: &mut harbor::Tx| {
+        tx.set_raw("visited", "yes")?;
+        tx.get_raw("session")?.ok_or_else(|| Error::abort("no such session"))?;
+        tx.delete_raw("visited")
+    };
+    eventually("it expires", || cluster.nodes[0].atomically(resume).is_err());
+    assert_eq!(cluster.objects(), 0);
+}
+
+#[test]
 fn no_key_expires_in_the_middle_of_a_run() {
     let cluster = Cluster::start(1);
     cluster.client(0).ask("SET lease x PX 150");
@@ -108,6 +122,54 @@ fn a_watch_notices_every_write_by_the_library() {
     set(harbor, "lock", b"taken");
     delete(harbor, "lock");
     assert_eq!(client.exec(&["SET noted 1"]), "*-1", "made and deleted again");
+}
+
+#[test]
+fn a_read_only_user_notices_them_too() {
+    let cluster = Cluster::start_with(1, |config, _| config.users = crate::security::users());
+    let (harbor, mut client) = (&cluster.nodes[0], cluster.client(0));
+    client.converse("AUTH viewer viewer-secret -> +OK\nWATCH ship -> +OK");
+    set(harbor, "ship", b"Aurora");
+    assert_eq!(client.exec(&["PING"]), "*-1", "made");
+    client.ask("WATCH ship");
+    assert_eq!(client.exec(&["PING"]), "*[+PONG]", "left alone");
+    client.ask("WATCH ship");
+    set(harbor, "ship", b"Aurora");
+    assert_eq!(client.exec(&["PING"]), "*-1", "written again");
+}
+
+#[test]
+fn bodies_commands_and_watch_loops_share_a_counter() {
+    const EACH: usize = 40;
+    let cluster = Cluster::start(3);
+    let add = |tx: &mut harbor::Tx| {
+        let counter = Object::<i64>::new("counter");
+        let sum = tx.get(&counter)?.unwrap_or(0) + 1;
+        tx.set(&counter, &sum).map(|()| sum)
+    };
+    let watch_loop = |client: &mut crate::client::Client| {
+        let mut attempt = || {
+            client.ask("WATCH counter");
+            let sum = client.ask("GET counter").trim_matches('"').parse::<i64>().unwrap() + 1;
+            (client.exec(&[&format!("SET counter {sum}")]) == "*[+OK]").then_some(sum)
+        };
+        (0..=crate::watch::BOUND).find_map(|_| attempt()).expect("the loop ends within its bound")
+    };
+    cluster.client(0).ask("SET counter 0");
+    let mut sums: Vec<i64> = std::thread::scope(|scope| {
+        let workers = Vec::from_iter((0..9).map(|worker| {
+            let (harbor, mut client) = (&cluster.nodes[worker % 3], cluster.client(worker));
+            let step = move |_| match worker / 3 {
+                0 => harbor.atomically(add).unwrap(),
+                1 => number(&client.ask("INCR counter")),
+                _ => watch_loop(&mut client),
+            };
+            scope.spawn(|| Vec::from_iter((0..EACH).map(step)))
+        }));
+        workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
+    });
+    sums.sort_unstable();
+    assert!(sums.into_iter().eq(1..=9 * EACH as i64));
 }
 
 #[test]
