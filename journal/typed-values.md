@@ -10,7 +10,7 @@ Values were `postcard`, which names nothing. Reordering two fields swapped them,
 
 ## The formats
 A struct of six fields; median ns (worst of seven), release build, on a 32-core Xeon loaded by other work. Each format was also given
-14 changed types, and 12 awkward values to read back unchanged. The table has what came back **wrong with no error**.
+16 changed types, and 12 awkward values to read back unchanged. The table has what came back **wrong with no error**.
 
 | Crate | Bytes | Write | Read | Wrong after a change of type | Wrong with no change |
 |---|--:|--:|--:|---|---|
@@ -43,7 +43,7 @@ So both need `Serialize` and `Deserialize`. One call on a `Tx`, in ns, before an
 | 100 of them | 2,412 → 7,017 | 3,101 → 72,868 | 8,864 → 65,031 |
 | A `Vec<u8>` of 100 kB | 100,015 → 100,012 | 83,986 → 3,519,929 | 110,201 → 145,939 |
 
-A struct costs a microsecond more, and large ones ten to twenty times as much as they did. Long byte strings belong in `set_raw`.
+A small struct costs under a microsecond more each way, but a large one costs 23 times as much to write, and 7 times to read. Long byte strings belong in `set_raw`.
 
 ## Strings
 To serde a `Vec<u8>` is a list like any other, and a `serde_json::Value` may be 42 or "42". So `set` tries the form of a string, and keeps it only
