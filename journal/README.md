@@ -14,6 +14,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [The ledger](ledger.md) | Erasure coding over every node, with checkpoints as ordinary writes |
 | [Recovery](recovery.md) | The cut, and why it loses nothing |
 | [Generations](generations.md) | Two processes under one node's id |
+| [Scans](scans.md) | Why every page waits for a round |
 | [Scrubbing](scrubbing.md) | Finding rot before the data is needed |
 | [Views](views.md), [Raft](raft.md), [noticing failures](failure-detection.md), [slow nodes](slow-nodes.md), [stalls](stalls.md) | Agreeing among 1,000 voters when no disk can be trusted |
 

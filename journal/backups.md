@@ -61,6 +61,22 @@ well. That closed a hole that we had not seen: a write that timed out and was se
 **Wrong at first.** Transactions that waited for that one look were refused if the node was told to stop meanwhile, though it had accepted
 them. The library's rolling-restart test caught it. A graceful stop now lets them in first.
 
+## A restore that has begun must be able to end
+
+It shuts every client out, so one that could not finish left a dead cluster. There were two such ways, and no way back.
+
+**The values that it replaces** count against the 64 MiB that a transaction may read, and batches were sized by the backup alone. A batch that is too large is now halved.
+
+**The memory limit** refused its writes halfway, and `FLUSHALL` could not make room, being a client.
+
+| Option | |
+|---|---|
+| Refuse unless the backup and the present data fit together | Refuses to put back a cluster's own backup once it is half full. And homes fill unevenly, so it is no guarantee |
+| Fail halfway, and leave it to the operator | An outage, for a limit that is meant to prevent one |
+| **Refuse a backup that is over the limit by itself; let any other pass it** | At worst a cluster holds twice its limit, and then refuses to grow as usual |
+
+`restore --abort` removes the mark and nothing else. Emptying the cluster would give a clean state, but would also delete what `--overwrite` had spared.
+
 ## What is left
 
 The walk asks for one page at a time, so its speed is set by round trips; asking several homes at once would be the next

@@ -51,3 +51,13 @@ A paused node's transactions wait out the pause, and would swamp the question of
 waited. The fault's own start and end are not enough to set them apart: a restarted node needs a moment to be
 readmitted, and a resumed one has a backlog. So a node remains a target until it commits again. That would
 hide a node that never came back, so the allowance ends after 10 s, and the report gives the time taken.
+
+## What a report says went wrong
+One list of sentences, `problems`, serves the text, the page and the JSON: each death, each reason for which transactions failed, each backlog.
+The exit code stays about wrong answers alone. Before, a death was a line among the progress messages, and none at all if a later fault restarted the node. A failure had no reason.
+
+A reviewer also got "growing backlog" on a run whose slowest transaction took 110 ms. The rule was that the last third's p99 is over 1.5 times the first's,
+plus 20 ms, and other work on the machine can do that. We could not repeat it: 9 such runs (32-core Xeon, loaded by other work) gave no warning, though single seconds
+went from 19 ms to 204. A wider margin alone would miss a slight overload. A backlog climbs steadily, and a neighbour comes in steps. So the
+margin stays 20 ms for a steady climb, and is 100 ms for any other. The rule also compared single bursts, which ranged from 73 to 248 ms in healthy runs; a trend now takes nine.
+One object offered 520 transactions a second of 2 ms each is still reported: p99 rose from 1,656 ms to 4,534.
