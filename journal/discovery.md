@@ -3,7 +3,7 @@
 **Decision.** A body that wants one more object hands its turn back and asks for the larger set. If what it has read changed
 meanwhile, it starts over inside the new turn. After two such losses it is a **ward**: the root **guards** what it has read against
 writers. At its sixth retry it takes the one **pin token**, under which it cannot lose. A Redis script is first *rehearsed*, so that
-most fetch all their keys in one trip.
+most fetch all their keys in one trip. For bodies that walk the same list, a member *reads ahead*.
 
 ## The problem
 
@@ -107,16 +107,46 @@ A script is rehearsed twice at most, for 10 ms and 16 keys, and only if it has r
 
 The two kinds now wait alike. The longest waits come when the audit's slow scripts hold a contended key for 150 to 260 ms, several in a row. One price is that the audit's scripts now seldom reach guards: only its slow scripts and `WATCH` loops do.
 
+## Reading ahead
+
+A thousand buyers each take the first free of 100 seats, declaring nothing. Once [they held no threads](running-bodies.md), all committed, but in 4 to 9 s.
+We expected a queue for the token, and there was none: nobody retried more than twice. The cost was 100,000 turns, on 50 objects each, and the profile was flat.
+
+So a member notes which discovery followed which. When that has foretold a body's discovery twice running, it asks for those that came next too, eight for each that the run has read.
+They are ordinary objects of an ordinary turn: a wrong guess costs a needless fetch, and never a retry. If a guess breaks the limit on size, it is dropped.
+
+That alone gained little. The crowd took each step together, just behind whoever had bought the last seat, so there was never anything ahead to read.
+Now a writer that has followed others for eight objects becomes a ward, and wards go one after the other.
+
+Seconds, for 1,000 buyers, on a 32-core Xeon loaded by other work:
+
+| | `get`: 1 node | 3 nodes | `get_for_update`: 1 node | 3 nodes |
+|---|--:|--:|--:|--:|
+| Neither | 3.9 | 9.2 | | |
+| Reading ahead | 2.5; 2.6 | 3.6; 4.8 | 4.4 | 13.2 |
+| **And guards for followers** (3 or 4 runs) | 0.30 to 0.37 | 0.77 to 1.03 | 0.32 to 0.40 | 0.65 to 0.72 |
+
+| Not built | Because |
+|---|---|
+| Steps that name only the new object | Wards would still take 100,000 round trips, one after the other |
+| Handing a body the objects of another's last turn | They are stale just where it matters, and each such read costs a retry |
+| Making followers sleep until the leader ends | Bodies that share only their first few objects would wait for each other |
+| Serving the walk from kept copies | An object is kept only when nobody is in line for it |
+
+A walk that nobody has made before still costs n² / 2 claims: one body that discovered 9,990 objects one by one took 21 s, about 7% of it in its own `Tx`, which counts against its time limit.
+A thousand that only read, setting out together down a fresh list of 100, took 1.0 s on one node. `tx.prefetch` is the cure for both.
+
 ## At most 8 retries
 
-A retry is a run beyond the first, or a turn taken away. Once failures stop there are three causes, all on one counter:
+A retry is a run beyond the first, or a turn taken away. Once failures stop there are four causes, all on one counter:
 
 1. **A relay fell** with the turn before it. Only a first try takes relays, so this happens once at most.
 2. **The turn was revoked.** Each revocation earns a longer deadline. The third deadline, and every one from the fifth retry on,
-   outlasts the body's time limit, so the body ends or fails first. Later retries never have this cause.
+   outlasts the body's time limit and its longest wait for a thread, so the body ends, fails or stands aside first. Later retries never have this cause.
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
+4. **A long body held up its thread**, while it was suspended there. [It starts over](running-bodies.md#a-run-cannot-change-threads), and at its sixth retry takes the token, and a thread to itself.
 
-So a body that never strays has 3 retries at most. One that strays and comes to its sixth gives up everything, and queues for
+So a body that never strays, and is never held up, has 3 retries at most. One that strays and comes to its sixth gives up everything, and queues for
 the token. The holder's requests are admitted at the root, and pin their objects on the way down. No vertex admits a writer
 of a pinned object, so nothing that the holder has read can change. Those who wait for it claim nothing, so it never waits for them. That run commits. The published bound of 8 leaves two to spare, and the simulator's random runs assert it.
 

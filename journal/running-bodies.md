@@ -1,4 +1,8 @@
-# Bodies run on the loop's own thread
+# Running bodies
+
+**Decision.** The thread that runs a node's loop runs bodies too, under an alarm. Each run has a stack of its own, and is suspended
+while it waits, so it holds no thread. Threads are only for bodies that run long or block, and a node has 32 for those. A body is
+charged only while it has one.
 
 ## The problem
 A body is the user's code. It may take a microsecond, block while it discovers an object, or never return, and the
@@ -20,26 +24,66 @@ time for each, the first wake-up included, in three runs on a busy 32-core Xeon 
 
 A hand-off costs 9 to 32 µs, and a polling watchdog as much; it also never lets an idle node sleep. The alarm costs 2.
 
-Two more we did not build. *Async bodies* would make discovery free of threads, but a body that spins would still
-freeze the loop, and Lua scripts would need a stack of their own anyway. *Running the body again after each
-discovery* needs no thread either, but a chain of n objects would take n runs, and we promise a constant.
-
 ## What we built
-Leader and followers (`crates/harbor/src/driver/crew.rs`). The leader unlocks the node's state and runs jobs itself, for
+`crates/harbor/src/driver/{crew,threads}.rs`. One worker leads. It unlocks the node's state and runs jobs itself, for
 a millisecond at most before it looks at its sockets again. A `timerfd` is set to 2 ms before the first job, and cancelled
-after the last. Followers sleep on that timer. If it rings, or a body says that it is about to block, one of them becomes
-the leader. The old leader finishes its job, reports it, and becomes a follower.
+after the last. A watchdog thread sleeps on that timer. If it rings, the watchdog takes the loop, and passes it to another worker
+when there is a job. It runs no body itself, so the loop goes on even when every worker is taken.
 
-- A body starts only while a follower exists. There are at most 512 threads; beyond that, bodies wait and the loop goes on.
-  Spare threads leave after two seconds, so a member normally has two.
-- A discovery asks the node first, on the body's own thread. If the object is there, as it always is in a one-node
-  cluster, no other thread stirs.
+- Idle workers leave after two seconds, so a member normally has one, and the watchdog.
 - Submitting from a callback or timer is a push onto a list: the loop's doorbell is rung only if it is asleep.
+- A body may not submit. The inner transaction would commit once for each run of the outer, even if that failed; we saw seven times.
+  Nor may a callback wait for a node, since enough of them would leave no thread to answer.
 
 In a profile of members at 250 transactions a second, setting and cancelling the alarm took 1.7% of their time, and
 sleeping and waking in `epoll` 27%.
 
+## A body that waits holds no thread
+At first a body that discovered an object blocked its thread, of which there were 512. With 3,000 of the README's first example at once, the
+waiters took them all. The run that had the turn queued behind them, was charged for that, and 82% failed with `TimeLimit`, in 103 s.
+
+| Option | Verdict |
+|---|---|
+| A capped pool of blocked threads, with a better queue | Throughput is the cap over the latency, and one hot key's waiters take the whole pool. 512 is already too few (below), and too many for a machine of many nodes |
+| Running the body again after each discovery | A chain of n objects takes n runs, and we promise a constant |
+| Async bodies | Every user pays in syntax, and Lua needs a stack of its own anyway |
+| **A stack for each run** (`corosensei`) | Chosen. Bodies stay plain closures |
+
+The 3,000 now take 0.08 to 0.11 s on one node, and 0.09 to 0.43 s on three (a 32-core Xeon, loaded by other work, as below).
+Chains of 3 to 8 discoveries between sites 36 ms apart, on 9 real processes for 10 s, one run each:
+
+| Chains a second | | Most threads in a process | In all | Committed | p99 | Largest process |
+|--:|---|--:|--:|--:|--:|--:|
+| 2,500 | Blocked threads | 128 | 856 | all | 595 ms | 453 MB |
+| | **Stacks** | 12 | 102 | all | 364 ms | 158 MB |
+| 10,000 | Blocked threads | 522 | 4,690 | 14% | never | 1,156 MB |
+| | **Stacks** | 13 | 100 | all | 476 ms | 167 MB |
+
+The older code is 07b6fc3, so other changes of that time, to overload above all, are in the difference too.
+
+A stack is 4 MiB of addresses with a guard page, and a worker keeps 16 more spares than it has in use. Each takes two of the 65,530 mappings that Linux
+allows a process, so a process makes 24,000 at most, and further runs wait to start. With 32,000 runs suspended at will on four nodes in one process, 23,969 had a stack,
+the process had 218 MB and 97 MB of page tables, and all committed.
+
+## A run cannot change threads
+Its stack may refer to thread-locals, so moving it would be unsound. A long body therefore holds up all that were suspended on its thread.
+
+- A worker that has lost the lead finishes its own runs, and starts no others unless threads are short. So most runs are held up once at most.
+- A run that has waited 100 ms for its thread starts over on another, if it has not been retried yet. Otherwise thirty bodies that each discover a key and then work
+  for 150 ms would take 4.5 s. After a retry it waits 5 s first, or long chains among long bodies would all end at the pin token.
+- Starting over is a retry. So the run that holds the pin token has a thread to itself, for which a 33rd may be made.
+
+## Waiting for a thread
+The driver tells the node when a thread takes a run up, and the 5 seconds count only from there. The oldest transaction goes first. Meanwhile the run holds its turn, which may be revoked like
+any other. So that the longest turn is never revoked, it lasts for twice the limit, and a run that has not started within the limit stands aside: it gives up its objects, and asks again
+when a thread comes to it. Its body has not been called, so that is no retry.
+
+The simulator had endless threads, which is why it saw none of this. It now deals them out as the driver does, and four random runs in seven have only 1 to 4. Of 6,000 seeds, a run started over
+in 933, and stood aside in 362. With the old rules planted (`WaitOnThreads`), seed 0 fails.
+
 ## What it costs the user
+A body must hold no lock across a call on its `Tx`, and the compiler cannot say so. Another body on that thread may want the lock, and then both are stuck for good.
+
 Bodies are `Fn + Sync`, not `FnMut`. When a slow run's turn is revoked, its thread cannot be stopped. If the next run had
 to wait for it, it would spend its own deadline waiting, and a body of four seconds could fail a limit of five. So runs
 may overlap.

@@ -29,9 +29,13 @@
 //!   `Fn`, and should affect the world only through its [`Tx`] and what it returns.
 //! - An `Err` or a panic aborts that transaction alone, with no writes. Like any result, it is returned only
 //!   once all that the body read is durable.
-//! - Bodies run on the node's own threads. One that blocks or runs long holds up the node for two milliseconds
-//!   at most. Past the time limit (five seconds by default) its transaction fails with [`Failure::TimeLimit`];
-//!   its thread comes back only when it returns, and the node has 512.
+//! - Bodies run on the node's own threads. One that waits for an object is suspended, and others run on its thread
+//!   meanwhile. So, as across an `.await`, **a body must hold no lock across a call on its [`Tx`]**.
+//! - One that blocks or runs long holds up the node for two milliseconds at most, but takes one of its
+//!   [`MAX_BUSY_BODIES`] threads until it returns, and bodies that were suspended there wait or start over. Past the
+//!   time limit (five seconds by default) its transaction fails with [`Failure::TimeLimit`].
+//! - A body cannot submit a transaction ([`Error::Nested`]). A callback can, but cannot wait for one
+//!   ([`Error::WouldBlockNode`]).
 //! - Sizes are limited by [`MAX_OBJECT_BYTES`], [`MAX_OBJECTS`], [`MAX_READ_BYTES`] and [`MAX_WRITE_BYTES`].
 //!
 //! # Inside

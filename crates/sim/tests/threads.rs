@@ -14,12 +14,28 @@ fn with_threads(threads: usize) -> (Story, NodeId, NodeId) {
 }
 
 #[test]
-fn bodies_that_wait_for_one_object_leave_the_thread_to_its_holder() {
-    let (mut story, member, _) = with_threads(1);
-    let booking = || txn().discover().read("berth").set("berth", 1).add("count", 1);
-    let bookings: Vec<_> = (0..500).map(|_| story.submit(member, booking())).collect();
-    bookings.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
-    story.expect("count", 500);
+fn bodies_that_wait_for_an_object_leave_the_thread_to_others() {
+    let (mut story, member, other) = with_threads(1);
+    let holder = story.submit(other, txn().add("berth", 1).work(ms(150)));
+    story.run_for(ms(5));
+    let waiters: Vec<_> = (0..500).map(|_| story.submit(member, txn().discover().add("berth", 1))).collect();
+    story.commit(member, txn().add("crane", 1));
+    assert_eq!(story.outcome(holder), None);
+    waiters.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    story.expect("berth", 501);
+}
+
+#[test]
+fn a_body_that_finds_every_thread_taken_time_after_time_keeps_the_bound() {
+    let (mut story, member, other) = with_threads(1);
+    story.submit(member, txn().work(ms(20_000)));
+    let victim = story.submit(member, txn().add("berth", 1));
+    (0..12).for_each(|_| _ = story.submit(member, txn().work(ms(20_000))));
+    while story.outcome(victim).is_none() {
+        story.commit(other, txn().add("berth", 1));
+        story.run_for(ms(1000));
+    }
+    assert!(story.expect_commit(victim).trace.retries <= MAX_RETRIES);
 }
 
 #[test]
