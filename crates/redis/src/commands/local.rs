@@ -52,7 +52,7 @@ pub fn command(args: &[Arg]) -> Outcome {
         }
         (Some(b"count"), []) => Ok(Reply::count(all().count())),
         (Some(b"list"), []) => Ok(Reply::bulks(COMMANDS.iter().map(|command| command.name))),
-        (Some(b"help"), _) => Ok(Reply::bulks(["COUNT", "DOCS", "GETKEYS", "INFO", "LIST"].into_iter())),
+        (Some(b"help"), _) => Ok(Reply::bulks(["COUNT", "DOCS", "GETKEYS", "INFO", "LIST"])),
         (Some(b"docs"), _) => Ok(Reply::Map(Vec::new())),
         (Some(b"getkeys"), request @ [_, ..]) => Ok(Reply::bulks(Request::parse(request.to_vec())?.keys())),
         _ => Err(format!("ERR unknown subcommand '{}'. Try COMMAND HELP.", quoted(&args[1])).into()),
