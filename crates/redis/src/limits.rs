@@ -19,6 +19,8 @@ pub const LINE_BYTES: usize = 64 << 10;
 pub const REQUEST_BYTES: usize = 32 * MIB;
 /// The replies to one command, block or script.
 pub const REPLY_BYTES: usize = 64 * MIB;
+/// All large replies that wait for their commits. Beyond this, a command with a large reply waits to be run again.
+pub const PENDING_REPLY_BYTES: usize = 512 * MIB;
 /// With more than this unsent, a connection's commands wait for the client to read...
 pub const UNSENT_BYTES: usize = 64 * MIB;
 /// ...for this long, and then it is closed.

@@ -129,7 +129,8 @@ impl Sandbox {
         // Any command may wait for a key, and thousands of scripts may wait at once.
         let allowance = RefCell::new(WAITING_SCRIPTS.allowance());
         let may_wait = |lua: &Lua| {
-            allowance.borrow_mut().resize(lua.used_memory()).map_err(|_| guard.stop(NO_SHARED_MEMORY.into()))
+            let held = lua.used_memory() + caller.keyspace.borrow().written_bytes();
+            allowance.borrow_mut().resize(held).map_err(|_| guard.stop(NO_SHARED_MEMORY.into()))
         };
         lua.scope(|scope| {
             let call = scope.create_function(|lua, args| {

@@ -4,6 +4,7 @@
 //! cannot tell, except that nobody gets in between: each job still succeeds or fails by itself.
 
 use super::host::{Clock, Host};
+use super::reply_room::ReplyRoom;
 use crate::commands::Request;
 use crate::error::{Outcome, REPLY_TOO_LARGE, settle};
 use crate::keyspace::{Entry, KeySet, Keyspace, Kind, Mark, reserved_key};
@@ -23,6 +24,7 @@ pub struct Batch {
     pub read_only: bool,
     pub rehearses: bool,
     pub clock: Arc<dyn Clock>,
+    pub room: Arc<ReplyRoom>,
 }
 
 /// What the client expects to be atomic.
@@ -102,6 +104,7 @@ impl Batch {
                 break;
             }
         }
+        self.room.resize(answered_bytes).map_err(harbor::Error::abort)?;
         Ok((answers, keyspace.finish()?))
     }
 }

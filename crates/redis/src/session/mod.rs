@@ -4,6 +4,7 @@ mod batch;
 pub mod greeting;
 pub mod host;
 mod pipeline;
+mod reply_room;
 mod stride;
 mod turn;
 pub mod walks;
@@ -22,6 +23,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use stride::Stride;
+use tokio::sync::Semaphore;
 use watch::{Contention, Watch};
 
 /// The Redis protocol over any transport: give it the client's bytes, and it writes the replies.
@@ -45,6 +47,7 @@ pub struct Service {
     host: Box<dyn Host>,
     clock: Arc<dyn Clock>,
     contention: Contention,
+    reply_room: Arc<Semaphore>,
     sessions_begun: AtomicUsize,
     sessions_open: AtomicUsize,
 }
@@ -88,6 +91,7 @@ impl Service {
             clock: host.clock(),
             host: Box::new(host),
             contention: Contention::default(),
+            reply_room: Semaphore::new(limits::PENDING_REPLY_BYTES).into(),
             sessions_begun: 0.into(),
             sessions_open: 0.into(),
         })

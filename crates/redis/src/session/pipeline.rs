@@ -3,6 +3,7 @@
 use super::Session;
 use super::batch::{Answer, Batch, Job};
 use super::host::Output;
+use super::reply_room::{NoRoom, ReplyRoom};
 use crate::error::{Error, is_interruption};
 use crate::limits;
 use crate::resp::Reply;
@@ -54,6 +55,7 @@ impl Session {
             read_only: self.is_read_only(),
             rehearses: true,
             clock: self.service.clock.clone(),
+            room: ReplyRoom::new(&self.service.reply_room).into(),
         };
         let mut answers = Vec::new().into_iter();
         for reply in replies {
@@ -85,6 +87,7 @@ impl Session {
             };
             match self.watch.run(&batch, &keys, alone, out.has_hung_up()).await {
                 Ok(answers) => return answers,
+                Err(harbor::Error::Aborted(reason)) if reason.is::<NoRoom>() => rest.room.wait().await,
                 Err(harbor::Error::Failed(Failure::TooLarge)) if count == 1 && rest.rehearses => {
                     rest.rehearses = false
                 }

@@ -47,6 +47,20 @@ fn small_requests_cannot_ask_for_huge_replies_or_values() {
 }
 
 #[test]
+fn more_large_replies_than_a_node_has_room_for_all_come_in_the_end() {
+    let cluster = Cluster::start(1);
+    cluster.client(0).call(&["SET", "big", &"x".repeat(1_000_000)]);
+    let greedy = format!("MGET{}", " big".repeat(50));
+    std::thread::scope(|scope| {
+        for mut client in [(); 16].map(|()| cluster.client(0)) {
+            let greedy = &greedy;
+            scope.spawn(move || assert!(client.exec(&["INCR runs", greedy]).len() > 50_000_000));
+        }
+    });
+    assert_eq!(cluster.client(0).ask("GET runs"), "\"16\"");
+}
+
+#[test]
 fn an_endless_block_is_refused() {
     let cluster = Cluster::start(1);
     let line = format!("SET key {}", "x".repeat(1_000_000));

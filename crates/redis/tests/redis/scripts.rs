@@ -158,6 +158,7 @@ fn the_published_attacks_on_lua_fail() {
         (format!("{huge} table.sort(t, function() return false end)"), "time limit"),
         (format!("local function f({}...) f() end f()", "p, ".repeat(190)), "limit"),
         (format!("local text = [{}[", "=".repeat(100_000)), "unfinished long string"),
+        ("error({err = 'ERR one\\r\\n+forged'})".into(), "one  +forged"),
         ("getmetatable('').__index = {}".into(), "attempt to index"),
         ("setmetatable(cjson.null, {})".into(), "table expected"),
         ("cjson.decode(('{\"a\":'):rep(1e5))".into(), "recursion limit"),
