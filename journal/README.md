@@ -43,6 +43,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 |---|---|
 | [The Redis protocol](redis.md), [WATCH](watch.md) | An unmodified client's retry loop, with a bound |
 | [The envelope](envelope.md), [typed values](typed-values.md) | Keys that Rust and Redis share, and types that change |
+| [Strangers](strangers.md), [Lua's advisories](lua-advisories.md) | What a hostile caller can take from a node |
 | [Observing](observing.md), [backups](backups.md), [local clusters](local-clusters.md) | The operator's side |
 
 | How we know | |

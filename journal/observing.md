@@ -64,9 +64,8 @@ served the page keeps about 12 MB more than its neighbours. Any number of viewer
   end after 3 s.
 - **No metrics library.** The node counts in integers that its loop owns, so a registry would only be a copy, made at
   each scrape. The text format is 40 lines, and a test gives the result to `promtool`.
-- **Passwords only look.** Anything that changes a cluster needs a token derived from the cluster file's secret, a
-  different one for each node. A browser never has one, so no other site can misuse it; nor can whoever takes over a
-  dead node's port.
+- **Passwords only look.** Anything that changes a cluster must be [signed](strangers.md#the-operator) with the cluster file's secret.
+  A browser never has that, so no other site can misuse it; nor can whoever takes over a dead node's port.
 
 ## What we got wrong
 

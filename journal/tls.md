@@ -6,8 +6,8 @@
   but then any one node could vote as all the others. The name is the node's id and not its host, so addresses can change.
 - **rustls with ring.** Its default provider, aws-lc, is a far larger C build. The price is no post-quantum key exchange.
 - **No session resumption.** Links last for days, and a cache in each of a thousand processes would buy nothing.
-- **The cluster's id and a fingerprint of its secret are checked with or without TLS.** That catches mistakes, not
-  attackers: without TLS the peer port trusts its network, which is why it stays on loopback unless told otherwise.
+- **The cluster's id and its secret are checked with or without TLS**, the secret by [a signature](strangers.md#peers-on-plain-tcp).
+  Without TLS, packets can still be read and changed on their way, which is why the peer port stays on loopback unless told otherwise.
 - We feed rustls from one large read of our own, as its own reads take 4 KB a system call.
 
 We had feared its buffers: tens of KB for each connection would rule out a mesh of 600. But there is no mesh. A member

@@ -156,6 +156,7 @@ fn the_published_attacks_on_lua_fail() {
         (format!("{huge} table.remove(t, 1)"), "out of bounds"),
         (format!("{huge} table.concat(t)"), "invalid value"),
         (format!("{huge} table.sort(t, function() return false end)"), "time limit"),
+        (format!("local function f({}...) error('called') end f()", "p, ".repeat(190)), "called"),
         (format!("local function f({}...) f() end f()", "p, ".repeat(190)), "limit"),
         (format!("local text = [{}[", "=".repeat(100_000)), "unfinished long string"),
         ("error({err = 'ERR one\\r\\n+forged'})".into(), "one  +forged"),
