@@ -12,10 +12,24 @@ compare processor time: that of one whole `harbor node`, under `redis-benchmark`
 | `LPUSH` onto one list, growing to 100 KB | 170 | 136 |
 | `HSET` into one hash, growing to 10,000 fields | 595 | 364 |
 
-## A thread for each connection
-A connection waits for commits, for turns and for slow clients, and as a thread it can simply block. A node with
-no clients, as nearly all of a 1,000-node benchmark are, has one sleeping thread. An event loop would save
-two wake-ups a command, and we did not build one. The first two rows bound what it could gain.
+## A few event loops
+Connections share up to four threads, each a `tokio` loop. The listener's is the first, and another starts for each 64 connections.
+A socket is not read while its commands wait, which is how a busy node holds its clients back.
+
+At first each connection had a thread, so that it could simply block. That allowed 10,000 threads, and cost two wake-ups a command.
+Four runs of each in turn, with the data in memory, on the same machine at a load of 40. The second build also has other changes, such as suspended bodies.
+
+| Thousands a second (µs of processor a command) | A thread each | Loops |
+|---|---|---|
+| `GET`, 1 connection | 3.7–6.1 (135–170) | 2.9–10.7 (78–233) |
+| `GET`, 50 | 16–40 (52–60) | 23–79 (20–45) |
+| `SET`, 50 | 14–38 (56–65) | 23–72 (21–44) |
+| `SET`, 50, pipelines of 16 | 168–387 (5.1–6.1) | 172–469 (3.1–5.2) |
+| `SET`, 1,000 | 21–36 (87–106) | 33–62 (30–41) |
+
+For one connection, and for pipelines, the noise is larger than any difference. In two earlier sets of three runs, on the disk, pipelined `SET` was
+slower with loops (155–297 against 277–364), though it took less processor time. A loop for each 16 connections was no faster than one for each 64.
+An idle member of a 40-node cluster has 5 threads either way, and 3.8 MB where it had 3.6.
 
 ## A pipeline is one transaction
 One transaction for each command would have to be chained to keep the order, and the library has no chains.

@@ -46,7 +46,15 @@ The hooks of a test cluster still take the token, because a paused node must fin
 `MGET big big ...` is 240 bytes that ask for 60 MB. Socket buffers were bounded, but replies on their way to them were not.
 Refusing would be simple, but a full node must make callers wait. A body cannot wait while it holds keys, so it aborts, and runs
 again once its connection has room for the largest reply. That costs one more run, and only while the room is short.
-REPLYFIGURES
+With 600 such clients behind one counter, a node's peak fell from 5.9 GB to 3.6.
+
+**Wrong guess:** that this was all. With no counter to put the bodies in line, the peak fell only from 38 GB to 22, because each body
+had a thread, and built its reply before it asked for room. With [few threads for bodies](running-bodies.md) it was 2.4 to 2.8 GB.
+
+## Under a flood
+Three nodes on plain TCP, each with 1,024 descriptors. For 14 s, two of them were sent 1.15 million connections, silent or with rubbish,
+on all three ports, while the third was killed and restarted. It rejoined. Six clients that logged in afresh every 20 commands
+had 11,600 increments acknowledged and no error, and the counter agreed. The two held about 750 descriptors, and 68 MB at most.
 
 ## Still open
 - Without TLS, whoever can *change* traffic can take over a link after its greeting, and a backup or a password can be read on its way.
