@@ -124,7 +124,7 @@ Seconds, for 1,000 buyers, on a 32-core Xeon loaded by other work:
 |---|--:|--:|--:|--:|
 | Neither | 3.9 | 9.2 | | |
 | Reading ahead | 2.5; 2.6 | 3.6; 4.8 | 4.4 | 13.2 |
-| **And guards for followers** (3 or 4 runs) | 0.30 to 0.37 | 0.77 to 1.03 | 0.32 to 0.40 | 0.65 to 0.72 |
+| **And guards for followers** (7 runs; 3) | 0.30 to 0.90 | 0.74 to 1.03 | 0.32 to 0.40 | 0.65 to 0.72 |
 
 | Not built | Because |
 |---|---|

@@ -49,7 +49,7 @@ waiters took them all. The run that had the turn queued behind them, was charged
 | Async bodies | Every user pays in syntax, and Lua needs a stack of its own anyway |
 | **A stack for each run** (`corosensei`) | Chosen. Bodies stay plain closures |
 
-The 3,000 now take 0.08 to 0.11 s on one node, and 0.09 to 0.43 s on three (a 32-core Xeon, loaded by other work, as below).
+The 3,000 now take 0.08 to 0.40 s on one node, and 0.09 to 0.47 s on three (a 32-core Xeon, loaded by other work, as below).
 Chains of 3 to 8 discoveries between sites 36 ms apart, on 9 real processes for 10 s, one run each:
 
 | Chains a second | | Most threads in a process | In all | Committed | p99 | Largest process |
@@ -62,7 +62,7 @@ Chains of 3 to 8 discoveries between sites 36 ms apart, on 9 real processes for 
 The older code is 07b6fc3, so other changes of that time, to overload above all, are in the difference too.
 
 A stack is 4 MiB of addresses with a guard page, and a worker keeps 16 more spares than it has in use. Each takes two of the 65,530 mappings that Linux
-allows a process, so a process makes 24,000 at most, and further runs wait to start. With 32,000 runs suspended at will on four nodes in one process, 23,969 had a stack,
+allows a process, so a process makes 24,000 at most, and further runs wait to start. With 32,000 bodies waiting for one future on four nodes in one process, 23,969 had a stack,
 the process had 218 MB and 97 MB of page tables, and all committed.
 
 ## A run cannot change threads
