@@ -25,6 +25,7 @@ take. Files are shared runs of bytes, so saving 600 disks for a later rewind cop
 
 **Bodies are replayed, not run on threads.** A body that lacks an object returns, and is played again from
 its start when the object comes. That also checks that a resumed body finds its reads unchanged.
+Each node has [a limited number of threads](running-bodies.md#waiting-for-a-thread) to play them on.
 
 **One checker, shared with `harbor bench`.** It needs every write to follow a read, which rules out blind
 writes and deletions. A general checker for those is a search that can take exponential time. Instead some

@@ -8,7 +8,7 @@ use super::{Tx, nesting};
 use crate::driver::panic_message;
 use crate::keys::{Hasher, Names};
 use crate::{Error, Result};
-use corosensei::{Coroutine, CoroutineResult};
+use corosensei::CoroutineResult;
 use harbor_core::client::{Objects, Step};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 /// Dropping a run abandons it: its body goes on to its end, and every call on its [`Tx`] fails.
 pub struct Run<T: 'static> {
     /// `None` only while it is taken apart.
-    coroutine: Option<Coroutine<Objects, Pause, (Step, Result<T>), Stack>>,
+    coroutine: Option<Coroutine<T>>,
     leash: Arc<Leash>,
 }
 
@@ -41,6 +41,7 @@ pub struct Leash<F: ?Sized = dyn Fn() + Send + Sync> {
     on_wake: F,
 }
 
+type Coroutine<T> = corosensei::Coroutine<Objects, Pause, (Step, Result<T>), Stack>;
 pub(super) type Yielder = corosensei::Yielder<Objects, Pause>;
 
 impl<T> Run<T> {
