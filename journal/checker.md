@@ -41,7 +41,7 @@ Its memory is 16 bytes an object and the open transactions, however long the run
 | 271.6 million | 35 GB | 230 s | 10 s | the same, very busy with other work |
 
 Those are flawless histories of the main job, made by the `checking_speed` test in
-`crates/cli/src/bench/history/tests.rs`. The replay also knows where each object was last written, so it
+`crates/bench/src/benchmark/history/tests.rs`. The replay also knows where each object was last written, so it
 counts the moves.
 
 ## Transactions with no answer

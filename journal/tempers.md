@@ -25,7 +25,7 @@ Repeating runs showed that the machine's noise was as large as these differences
 | that → freed pages given back at once | 0.78 → 0.85, 0.71 → 0.81 | 1.12 → 1.12, 1.14 → 1.10 | 26 → 21, 26 → 21 |
 | that → given back at once by plain members only | 0.62 → 0.62 | 1.10 → 1.09 | 27 → 21 |
 
-We chose mimalloc, tuned by role (`crates/cli/src/temper.rs`). A role holder has huge pages and keeps freed memory for a while:
+We chose mimalloc, tuned by role (`crates/cli/src/profile.rs`). A role holder has huge pages and keeps freed memory for a while:
 that saves a hub 12%. A plain member has neither. Each view sets the temper anew. The library sets no allocator; that
 choice belongs to the program that embeds it.
 

@@ -1,17 +1,13 @@
 //! The `harbor` program. Each subcommand is a module with its own `Args` and `run`.
 
-mod bench;
-mod changes;
-mod cluster;
-mod demo;
-mod html;
 mod node;
 mod operate;
-mod progress;
-mod sim;
-mod temper;
+mod profile;
 
 use clap::{Parser, Subcommand};
+#[cfg(feature = "bench")]
+use harbor_bench::{benchmark, demo, html, sim};
+use profile::MemoryProfile;
 use std::process::ExitCode;
 
 /// A distributed transactional memory: transactions stay put, and objects travel.
@@ -25,11 +21,12 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// See it work: a local cluster, a shift change, a storm on one berth and a killed node, all verified
+    #[cfg(feature = "bench")]
     Demo(demo::Args),
     /// Run one node in the foreground. With no flags: a durable one-node cluster on loopback
     Node(node::Args),
     /// Start, stop, change or break a cluster
-    Cluster(cluster::Args),
+    Cluster(operate::cluster::Args),
     /// Make the certificates, passwords and cluster file for nodes on real machines
     Init(operate::init::Args),
     /// Say how the cluster is, how many more failures it can take, and what to do
@@ -45,24 +42,28 @@ enum Command {
     /// Load a backup into an empty cluster, of any size
     Restore(operate::backup::RestoreArgs),
     /// Start a cluster, run a workload file on it, verify every answer, and stop it
-    Bench(bench::Args),
+    #[cfg(feature = "bench")]
+    Bench(benchmark::Args),
     /// Run a workload file, or random workloads and faults, in the deterministic simulator
+    #[cfg(feature = "bench")]
     Sim(sim::Args),
     /// Show saved runs side by side, in one HTML file
+    #[cfg(feature = "bench")]
     Report(html::Args),
 }
 
 fn main() -> ExitCode {
     // Before anything is allocated, for a huge page cannot be taken back.
-    temper::set(temper::Temper::Thrifty);
+    profile::set_memory(MemoryProfile::Small);
     let command = Cli::parse().command;
     if !matches!(command, Command::Node(_)) {
-        temper::set(temper::Temper::Fast);
+        profile::set_memory(MemoryProfile::Large);
     }
     let result = match command {
+        #[cfg(feature = "bench")]
         Command::Demo(args) => demo::run(args),
         Command::Node(args) => node::run(args),
-        Command::Cluster(args) => cluster::run(args),
+        Command::Cluster(args) => operate::cluster::run(args),
         Command::Init(args) => operate::init::run(args),
         Command::Status(args) => operate::status::run(args),
         Command::Why(args) => operate::why::run(args),
@@ -70,8 +71,11 @@ fn main() -> ExitCode {
         Command::Slow(args) => operate::slow::run(args),
         Command::Backup(args) => operate::backup::save(args),
         Command::Restore(args) => operate::backup::restore(args),
-        Command::Bench(args) => bench::run(args),
+        #[cfg(feature = "bench")]
+        Command::Bench(args) => benchmark::run(args),
+        #[cfg(feature = "bench")]
         Command::Sim(args) => sim::run(args),
+        #[cfg(feature = "bench")]
         Command::Report(args) => html::run(args),
     };
     match result {

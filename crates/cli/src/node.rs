@@ -2,16 +2,14 @@
 //!
 //! A thousand of these may share a machine. Beyond the library's threads, an idle one has one for each port.
 
-use crate::bench::agent::{self, Agent};
-use crate::cluster::{self, CONFIG_FILE};
 use anyhow::{Context, Result, ensure};
 use harbor::{Config, Harbor, NodeConfig, NodeId};
-use harbor_observe::server::Endpoint;
+use harbor_admin::cluster::{self, CONFIG_FILE, addresses};
+use harbor_admin::server::Endpoint;
 use rustix::process::{Pid, Signal};
 use std::io::IsTerminal;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::{fs, thread};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
@@ -28,7 +26,7 @@ pub struct Args {
     #[arg(long, requires = "config")]
     id: Option<u16>,
     /// Where the one-node cluster keeps its file and its data
-    #[arg(long, default_value = crate::operate::DEFAULT_DIR, conflicts_with = "config")]
+    #[arg(long, default_value = cluster::DEFAULT_DIR, conflicts_with = "config")]
     dir: PathBuf,
     /// Where the one-node cluster serves the Redis protocol [at first: 127.0.0.1:6379]
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "config")]
@@ -68,7 +66,7 @@ pub fn run(args: Args) -> Result<()> {
 
     // First the library, which decides whether these addresses may be opened at all.
     let harbor = Harbor::start(config, me.id)?;
-    crate::temper::follow_roles(&harbor);
+    crate::profile::follow_roles(&harbor);
     let _redis =
         listen(&me.resp, "resp")?.map(|listener| harbor_redis::serve_on(&harbor, listener)).transpose()?;
     start_admin_thread(&harbor, listen(&me.metrics, "metrics")?, &file)?;
@@ -101,7 +99,8 @@ fn prepare_one_node(args: &Args) -> Result<PathBuf> {
     let mut config: Config = if file.exists() {
         fs::read_to_string(&file)?.parse().with_context(|| file.display().to_string())?
     } else {
-        let mut config = cluster::one_node_config(&dir)?;
+        // It gets a `peer` address too, so that the cluster can grow.
+        let mut config = Config::new(addresses::on_free_ports(&dir, &[NodeId(0)])?);
         (config.nodes[0].resp, config.nodes[0].metrics) =
             (Some(DEFAULT_RESP.into()), Some(DEFAULT_METRICS.into()));
         config
@@ -129,14 +128,14 @@ fn listen(address: &Option<String>, key: &str) -> Result<Option<TcpListener>> {
 
 /// One thread for the HTTP port and for signals. Both are in place when this returns.
 fn start_admin_thread(harbor: &Harbor, listener: Option<TcpListener>, config_file: &Path) -> Result<()> {
-    let mut endpoint = Endpoint::new(harbor.clone(), Some(config_file.to_owned()))?;
-    if harbor.config().test_cluster {
-        let cluster_dir = config_file.parent().context("the cluster file is in no directory")?;
-        endpoint = endpoint.with_hook("faults", cluster::follow_faults(harbor.clone(), cluster_dir)?);
-        let agent = Agent::new(harbor.clone());
-        endpoint = endpoint.with_hook(agent::HOOK, Arc::new(move |request| agent.answer(request)));
-    }
-    let runtime = harbor_observe::server::runtime()?;
+    let endpoint = Endpoint::new(harbor.clone(), Some(config_file.to_owned()))?;
+    #[cfg(feature = "bench")]
+    let endpoint = if harbor.config().test_cluster {
+        harbor_bench::add_test_hooks(endpoint, harbor, config_file)?
+    } else {
+        endpoint
+    };
+    let runtime = harbor_admin::server::runtime()?;
     if let Some(listener) = listener {
         runtime.spawn(async {
             let Err(error) = endpoint.serve(listener).await;
@@ -170,7 +169,7 @@ fn announce(harbor: &Harbor, me: &NodeConfig) {
         node = me.id.0,
         data_dir = %me.data_dir.display(),
         redis = me.resp,
-        page = crate::operate::page_address(harbor.config(), me),
+        page = cluster::page_address(harbor.config(), me),
         "started"
     );
 }

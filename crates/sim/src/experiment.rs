@@ -222,8 +222,8 @@ impl Experiment<'_> {
     /// Must come before anything that would start them again.
     fn note_deaths(&mut self, nodes: impl Iterator<Item = usize>) {
         for node in nodes {
-            let last_words = self.world.why_stopped(id(node)).filter(|_| !self.is_killed(node));
-            self.deaths.extend(last_words.map(|words| Death { node, last_words: words.into() }));
+            let log_tail = self.world.why_stopped(id(node)).filter(|_| !self.is_killed(node));
+            self.deaths.extend(log_tail.map(|words| Death { node, log_tail: words.into() }));
         }
     }
 

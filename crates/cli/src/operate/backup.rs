@@ -1,10 +1,10 @@
 //! `harbor backup` and `harbor restore`
 
 use super::Dir;
-use crate::progress;
 use anyhow::{Context, Result};
-use harbor_observe::backup::{self, Contents, Progress};
-use harbor_observe::words::count;
+use harbor_admin::backup::{self, Contents, Progress};
+use harbor_admin::progress;
+use harbor_admin::words::count;
 use indicatif::HumanBytes;
 use std::path::PathBuf;
 
@@ -34,7 +34,7 @@ pub struct RestoreArgs {
 }
 
 pub fn save(args: BackupArgs) -> Result<()> {
-    let cluster = args.dir.open()?;
+    let cluster = super::open(&args.dir)?;
     let bar = progress::bytes("backing up", None);
     let show = move |progress: Progress| match progress {
         Progress::Received(bytes) => bar.inc(bytes),
@@ -57,7 +57,7 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
         println!("{} is intact, and holds {}.", file.display(), describe(contents));
         return Ok(());
     }
-    let cluster = args.dir.open()?;
+    let cluster = super::open(&args.dir)?;
     let bar = progress::bytes("restoring", Some(contents.bytes));
     let show = move |bytes| bar.inc(bytes);
     cluster.block_on(backup::restore(cluster.client(), file, contents, args.overwrite, show))?;
@@ -66,7 +66,7 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
 }
 
 fn abort(dir: &Dir) -> Result<()> {
-    let cluster = dir.open()?;
+    let cluster = super::open(dir)?;
     if cluster.block_on(backup::abort_restore(cluster.client()))? {
         println!(
             "Aborted. Clients now see part of the backup, mixed with any older keys. FLUSHALL deletes them all."

@@ -1,19 +1,16 @@
 //! `harbor init`: all that a cluster on real machines needs before its first start.
 
-use crate::cluster::CONFIG_FILE;
 use anyhow::{Context, Result, ensure};
 use harbor::config::{Role, Tls, User};
 use harbor::{Config, NodeConfig, NodeId};
-use harbor_observe::words::count;
-use harbor_workload::Topology;
-use std::collections::BTreeSet;
+use harbor_admin::cluster::CONFIG_FILE;
+use harbor_admin::cluster::addresses::{check_addresses, node_on};
+use harbor_admin::words::count;
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-/// For the Redis protocol, for other nodes, and for HTTP.
-const USUAL_PORTS: [u16; 3] = [6379, 7379, 9379];
 const USERS: [(&str, Role); 3] =
     [("admin", Role::Admin), ("app", Role::ReadWrite), ("viewer", Role::ReadOnly)];
 
@@ -80,46 +77,17 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn place_nodes(args: &Args) -> Result<Vec<NodeConfig>> {
-    let (sites, racks_per_site) = (args.sites.into(), args.racks_per_site.into());
-    let topology = Topology { nodes: args.hosts.len(), sites, racks_per_site };
+    let (sites, racks_per_site) = (usize::from(args.sites), usize::from(args.racks_per_site));
+    let share_of = |index: usize, shares: usize| index * shares / args.hosts.len();
     let place = |(index, host): (usize, &String)| {
         let node = node_on(host, NodeId(index.try_into()?), &args.data_dir.join("node"))?;
-        let (site, rack) =
-            (topology.site_of(index) as u16, (topology.rack_of(index) % racks_per_site) as u16);
+        let (site, rack) = (
+            share_of(index, sites) as u16,
+            (share_of(index, sites * racks_per_site) % racks_per_site) as u16,
+        );
         Ok(NodeConfig { site, rack, ..node })
     };
     let nodes: Vec<NodeConfig> = args.hosts.iter().enumerate().map(place).collect::<Result<_>>()?;
     check_addresses(&nodes)?;
     Ok(nodes)
-}
-
-pub fn check_addresses(nodes: &[NodeConfig]) -> Result<()> {
-    let mut taken = BTreeSet::new();
-    for address in nodes.iter().flat_map(|node| [&node.resp, &node.peer, &node.metrics]).flatten() {
-        ensure!(
-            taken.insert(address),
-            "two nodes would listen on {address}; give each a HOST:PORT, 3 ports apart"
-        );
-    }
-    Ok(())
-}
-
-/// A node on `host`, with its data in a directory beside `sibling`.
-pub fn node_on(host: &str, id: NodeId, sibling: &Path) -> Result<NodeConfig> {
-    let (name, ports) = match host.rsplit_once(':').filter(|_| !host.ends_with(']')) {
-        Some((name, port)) => {
-            let first =
-                port.parse().ok().filter(|port| (1..u16::MAX - 1).contains(port) && !name.ends_with(':'));
-            let first: u16 = first.with_context(|| format!("`{host}` is not HOST or HOST:PORT"))?;
-            (name, [first, first + 1, first + 2])
-        }
-        None => (host, USUAL_PORTS),
-    };
-    let [resp, peer, metrics] = ports.map(|port| Some(format!("{name}:{port}")));
-    Ok(NodeConfig {
-        resp,
-        peer,
-        metrics,
-        ..NodeConfig::new(id, sibling.with_file_name(format!("node-{id}")))
-    })
 }

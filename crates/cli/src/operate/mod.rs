@@ -2,38 +2,26 @@
 //! reach the nodes' HTTP ports.
 
 pub mod backup;
+pub mod cluster;
 pub mod init;
 pub mod slow;
 pub mod status;
 pub mod top;
 pub mod why;
 
-use crate::cluster::Cluster;
 use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
-use harbor::{Config, NodeConfig};
+use harbor_admin::cluster::Dir;
 use std::io::Write;
-use std::path::PathBuf;
 
-/// Where `harbor node` keeps a one-node cluster, and so where every other command looks unless told.
-pub const DEFAULT_DIR: &str = "harbor-data";
+// With the launcher built in, the commands also look after the nodes that it has started on this machine.
+#[cfg(not(feature = "bench"))]
+use harbor_admin::cluster::Cluster;
+#[cfg(feature = "bench")]
+use harbor_bench::launcher::LocalCluster as Cluster;
 
-#[derive(clap::Args)]
-pub struct Dir {
-    /// The cluster's directory: the one that holds its cluster.toml
-    #[arg(long = "dir", value_name = "DIR", default_value = DEFAULT_DIR, env = "HARBOR_DIR")]
-    pub path: PathBuf,
-}
-
-impl Dir {
-    pub fn open(&self) -> Result<Cluster> {
-        Cluster::open(&self.path)
-    }
-}
-
-pub fn page_address(config: &Config, node: &NodeConfig) -> String {
-    let scheme = if config.tls.as_ref().is_some_and(|tls| tls.clients) { "https" } else { "http" };
-    node.metrics.as_ref().map_or("none".to_owned(), |address| format!("{scheme}://{address}/"))
+fn open(dir: &Dir) -> Result<Cluster> {
+    Cluster::open(&dir.path)
 }
 
 /// Aligned columns. A heading that starts with `>` has its column set to the right.

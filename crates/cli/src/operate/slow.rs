@@ -2,8 +2,8 @@
 
 use super::{Dir, show, show_json, table};
 use anyhow::{Result, ensure};
-use harbor_observe::survey::Slow;
-use harbor_observe::words::{self, milliseconds};
+use harbor_admin::survey::Slow;
+use harbor_admin::words::{self, milliseconds};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 const KEYS_SHOWN: usize = 3;
@@ -20,7 +20,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let cluster = args.dir.open()?;
+    let cluster = super::open(&args.dir)?;
     let client = cluster.client();
     let (mut log, mut silent) = (Vec::<Slow>::new(), Vec::new());
     for (node, entries) in

@@ -2,8 +2,8 @@
 
 use super::{Dir, show, show_json, table};
 use anyhow::Result;
-use harbor_observe::survey::{ClusterStatus, Diagnosis, Health, NodeStatus};
-use harbor_observe::words::{count, thousands};
+use harbor_admin::survey::{ClusterStatus, Health, NodeStatus};
+use harbor_admin::words::{count, thousands};
 use indicatif::HumanBytes;
 
 /// In a cluster larger than this, nodes with no role are listed only on request.
@@ -22,11 +22,11 @@ pub struct Args {
 
 /// Succeeds whenever it can say how the cluster is, even if that is badly.
 pub fn run(args: Args) -> Result<()> {
-    let status = args.dir.open()?.status();
+    let status = super::open(&args.dir)?.status();
     if args.json {
         return show_json(&status);
     }
-    show(describe(&status.diagnosis))?;
+    show(&status.diagnosis)?;
     if status.diagnosis.health != Health::Unavailable {
         let ClusterStatus { view, objects, object_bytes, .. } = status;
         show(format_args!("\nView {view}: {} in {}.", count(objects, "object"), HumanBytes(object_bytes)))?;
@@ -39,15 +39,6 @@ pub fn run(args: Args) -> Result<()> {
         show(format_args!(" and {} with no role (--nodes lists them)", status.nodes.len() - listed.len()))?;
     }
     Ok(())
-}
-
-pub fn describe(diagnosis: &Diagnosis) -> String {
-    let mut lines = vec![diagnosis.summary.clone()];
-    for problem in &diagnosis.problems {
-        lines.push(format!("  - {}", problem.what));
-        lines.extend(problem.advice.iter().map(|advice| format!("    {advice}")));
-    }
-    lines.join("\n")
 }
 
 fn row(node: &NodeStatus) -> [String; 9] {

@@ -1,11 +1,11 @@
 //! `harbor top`: what the web page shows, in a terminal.
 
-use super::{Dir, show, show_json, slow, status, table};
-use crate::cluster::Cluster;
+use super::Cluster;
+use super::{Dir, show, show_json, slow, table};
 use anyhow::Result;
 use harbor::NodeId;
-use harbor_observe::survey::{Hot, Overview, Sample};
-use harbor_observe::words::{milliseconds, thousands};
+use harbor_admin::survey::{Hot, Overview, Sample};
+use harbor_admin::words::{milliseconds, thousands};
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut source = Source { cluster: args.dir.open()?, node: None, due: Instant::now() };
+    let mut source = Source { cluster: super::open(&args.dir)?, node: None, due: Instant::now() };
     if args.once || args.json || !std::io::stdout().is_terminal() {
         // A rate takes two looks.
         let overview = source.next().and_then(|_| source.next())?;
@@ -33,7 +33,7 @@ pub fn run(args: Args) -> Result<()> {
     loop {
         let screen = match source.next() {
             Ok(overview) => screen(&overview),
-            Err(_) => status::describe(&source.cluster.status().diagnosis),
+            Err(_) => source.cluster.status().diagnosis.to_string(),
         };
         show(format_args!("{CLEAR_SCREEN}{screen}"))?;
     }
@@ -61,7 +61,7 @@ impl Source {
 }
 
 fn screen(overview: &Overview) -> String {
-    let mut parts = vec![status::describe(&overview.status.diagnosis)];
+    let mut parts = vec![overview.status.diagnosis.to_string()];
     parts.extend(overview.history.back().map(throughput));
     parts.push(match &overview.hot[..] {
         [] => "Nobody is waiting for an object.".to_owned(),

@@ -2,8 +2,8 @@
 
 use super::{Dir, show, show_json, table};
 use anyhow::Result;
-use harbor_observe::survey::{Waiting, Why};
-use harbor_observe::words::milliseconds;
+use harbor_admin::survey::{Waiting, Why};
+use harbor_admin::words::milliseconds;
 
 const MOST_LISTED: usize = 20;
 
@@ -18,7 +18,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let why: Why = args.dir.open()?.ask_any(&Why::path(&args.key))?;
+    let why: Why = super::open(&args.dir)?.ask_any(&Why::path(&args.key))?;
     if args.json {
         return show_json(&why);
     }

@@ -55,7 +55,7 @@ pub struct Report {
 pub struct Death {
     pub node: usize,
     /// The end of its log.
-    pub last_words: String,
+    pub log_tail: String,
 }
 
 /// Transactions that were refused or unanswered for one reason.

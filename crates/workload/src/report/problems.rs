@@ -15,8 +15,8 @@ const FEWEST_BURSTS: usize = 9;
 const TOLD_DEATHS: usize = 3;
 
 pub(super) fn problems(deaths: &[Death], streams: &BTreeMap<String, StreamReport>) -> Vec<String> {
-    let tell = |Death { node, last_words }: &Death| {
-        format!("Node {node} died, and no fault explains it. Its log ends:\n{last_words}")
+    let tell = |Death { node, log_tail }: &Death| {
+        format!("Node {node} died, and no fault explains it. Its log ends:\n{log_tail}")
     };
     let mut problems = Vec::from_iter(deaths.iter().take(TOLD_DEATHS).map(tell));
     if deaths.len() > TOLD_DEATHS {

@@ -1,0 +1,155 @@
+//! Adding and removing members, and starting without some.
+//!
+//! The cluster's own log decides who is a member; the file only says where they are. But a node with an empty
+//! disk has nothing but the file, and if that listed only the first of three nodes, it would found a second
+//! cluster alone. So a change is not finished until the file lists the members as they are.
+
+use super::{CONFIG_FILE, Cluster};
+use crate::survey::{ClusterStatus, Health, NodeReport, Role, State, Survey};
+use crate::words::{self, count};
+use anyhow::{Result, bail, ensure};
+use harbor::{Command, NodeId};
+use std::time::{Duration, Instant};
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// A command may be lost on its way to the leader.
+const REPEAT_EVERY: Duration = Duration::from_secs(3);
+
+impl Cluster {
+    /// A change codes all the data again for the new membership, so it takes time in proportion.
+    pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
+
+    /// Adds a node on each of `hosts`, which the operator starts. `place` is as for [`Cluster::list_joiners`].
+    pub fn add(&mut self, hosts: &[String], place: Option<(u16, u16)>) -> Result<Vec<NodeId>> {
+        let fresh = self.nodes_on(hosts, self.unused_ids(|_| false))?;
+        let joiners = self.list_joiners(fresh, place)?;
+        Cluster::ask_operator_to_start(&joiners);
+        self.wait_for(&joiners, |_| true, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
+        self.admit_joiners()?;
+        self.wait_for(&joiners, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
+        Ok(joiners)
+    }
+
+    pub fn ask_operator_to_start(joiners: &[NodeId]) {
+        eprintln!("Copy {CONFIG_FILE} and its own files from tls/ to each new host, and start it there.");
+        eprintln!(
+            "Waiting for {} (it is safe to stop here, and run `harbor cluster add` later).",
+            words::nodes(joiners.to_vec())
+        );
+    }
+
+    /// Makes members of the nodes that the file lists as joiners. They must be running.
+    pub fn admit_joiners(&mut self) -> Result<()> {
+        let command = Command::Add(self.joiners().map(|node| node.member()).collect());
+        self.repeat_until(&command, |status| self.joiners().all(|node| is_member(status, node.id)))?;
+        self.edit_file(|config| {
+            config.nodes.iter_mut().for_each(|node| node.joiner = false);
+            Ok(())
+        })
+    }
+
+    /// Takes nodes out of the membership and the file. Their processes and disks are left as they are.
+    pub fn remove(&mut self, nodes: &[NodeId]) -> Result<()> {
+        self.end_membership(nodes)?;
+        self.unlist(nodes)
+    }
+
+    /// The first half of [`Cluster::remove`].
+    pub fn end_membership(&self, nodes: &[NodeId]) -> Result<()> {
+        let status = self.status();
+        if let Some(id) = nodes.iter().find(|&&id| self.config().node(id).is_err() && !is_member(&status, id))
+        {
+            bail!("this cluster has no node {id}");
+        }
+        self.await_majority_without(nodes)?;
+        self.repeat_until(&Command::Remove(nodes.to_vec()), |status| {
+            nodes.iter().all(|&id| !is_member(status, id))
+        })
+    }
+
+    /// The second half of [`Cluster::remove`].
+    pub fn unlist(&mut self, nodes: &[NodeId]) -> Result<()> {
+        self.edit_file(|config| {
+            config.nodes.retain(|node| !nodes.contains(&node.id));
+            Ok(())
+        })
+    }
+
+    /// Refuses unless most of those who stay are up. In a view change few are, so it waits if most answer.
+    fn await_majority_without(&self, leaving: &[NodeId]) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            let survey = self.block_on(Survey::take(&self.client));
+            let status = survey.status(self.config());
+            let staying =
+                Vec::from_iter(status.nodes.iter().filter(|node| node.member && !leaving.contains(&node.id)));
+            let up = staying.iter().filter(|node| node.state == State::Up).count();
+            if 2 * up > staying.len() {
+                return Ok(());
+            }
+            let answering = staying.iter().filter(|node| survey.reports.contains_key(&node.id)).count();
+            ensure!(
+                2 * answering > staying.len() && start.elapsed() < START_TIMEOUT,
+                "that would leave {}, of which {up} up: too few to serve. \
+                 Bring nodes back, or remove those that are down first",
+                count(staying.len(), "member")
+            );
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    /// Starts a cluster that is waiting for missing members. Without `confirmed`, only says what that risks.
+    pub fn force_start(&self, confirmed: bool) -> Result<()> {
+        let status = self.status();
+        ensure!(
+            status.diagnosis.health == Health::Unavailable,
+            "the cluster is serving; there is nothing to force"
+        );
+        ensure!(!status.diagnosis.half_restored, "it waits only for a restore to end; run that again");
+        let members = status.nodes.iter().filter(|node| node.member);
+        let missing =
+            Vec::from_iter(members.clone().filter(|node| node.state == State::Down).map(|node| node.id));
+        ensure!(missing.len() < members.count(), "no node answers; start those that you can first");
+        let without =
+            if missing.is_empty() { "what the lost disks held".into() } else { words::nodes(missing) };
+        let risks = format!(
+            "This starts the cluster without {without}. It sets aside Harbor's promises:\n\
+             \x20 - Acknowledged writes may be lost for good, if the disks here hold too little of them.\n\
+             \x20 - If the missing nodes are only out of reach, there may be two clusters that disagree.\n\
+             Starting the missing nodes, even on empty disks, risks nothing. If you cannot, copy the disks first."
+        );
+        ensure!(confirmed, "{risks}\nTo go ahead, add --accept-data-loss.");
+        eprintln!("{risks}");
+        self.repeat_until(&Command::ForceStart, |_| true)
+    }
+
+    /// Gives `command` until the newest view serves, and the command is `done` in it.
+    fn repeat_until(&self, command: &Command, done: impl Fn(&ClusterStatus) -> bool) -> Result<()> {
+        let timeout = if *command == Command::ForceStart { START_TIMEOUT } else { Cluster::CHANGE_TIMEOUT };
+        let (start, mut given) = (Instant::now(), None::<Instant>);
+        let spinner = crate::progress::spinner("waiting for the cluster");
+        loop {
+            let survey = self.block_on(Survey::take(&self.client));
+            let status = survey.status(self.config());
+            if survey.view_is_live() && done(&status) {
+                return Ok(());
+            }
+            ensure!(start.elapsed() < timeout, "not done in {timeout:?}.\n{}", status.diagnosis);
+            spinner.set_message(status.diagnosis.summary.clone());
+
+            let answering =
+                status.nodes.iter().filter(|node| node.member && survey.reports.contains_key(&node.id));
+            let listener = answering.max_by_key(|node| (node.roles.contains(&Role::Leader), node.serving));
+            if let Some(listener) = listener.filter(|_| given.is_none_or(|at| at.elapsed() > REPEAT_EVERY)) {
+                let body = serde_json::to_vec(command)?.into();
+                let answer = self.block_on(self.client.post(listener.id, "/api/command", body, REPEAT_EVERY));
+                given = answer.is_ok().then(Instant::now);
+            }
+            std::thread::sleep(Duration::from_millis(50 + status.nodes.len() as u64));
+        }
+    }
+}
+
+fn is_member(status: &ClusterStatus, id: NodeId) -> bool {
+    status.nodes.iter().any(|node| node.id == id && node.member)
+}

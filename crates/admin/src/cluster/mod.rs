@@ -1,0 +1,140 @@
+//! A cluster as its operator sees it: a directory with the cluster file, and the nodes' HTTP ports.
+
+pub mod addresses;
+mod membership;
+mod newcomers;
+pub mod ports;
+
+use crate::survey::{ClusterStatus, NodeReport, Survey};
+use crate::{Client, words};
+use anyhow::{Result, bail, ensure};
+use harbor::{Config, NodeConfig, NodeId};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::de::DeserializeOwned;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+
+pub const CONFIG_FILE: &str = "cluster.toml";
+/// Where `harbor node` keeps a one-node cluster, and so where every other command looks unless told.
+pub const DEFAULT_DIR: &str = "harbor-data";
+
+#[derive(clap::Args)]
+pub struct Dir {
+    /// The cluster's directory: the one that holds its cluster.toml
+    #[arg(long = "dir", value_name = "DIR", default_value = DEFAULT_DIR, env = "HARBOR_DIR")]
+    pub path: PathBuf,
+}
+
+pub struct Cluster {
+    dir: PathBuf,
+    client: Client,
+    runtime: Runtime,
+}
+
+impl Cluster {
+    /// Any directory with a cluster file. The nodes may be on other machines.
+    pub fn open(dir: &Path) -> Result<Cluster> {
+        ensure!(
+            dir.join(CONFIG_FILE).exists(),
+            "{} has no {CONFIG_FILE}; give --dir the directory of `harbor cluster up` or `harbor init`",
+            dir.display()
+        );
+        let dir = dir.canonicalize()?;
+        let config = Config::load(dir.join(CONFIG_FILE))?;
+        raise_file_limit();
+        Ok(Cluster { client: Client::new(config)?, runtime: crate::server::runtime()?, dir })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn config(&self) -> &Config {
+        self.client.config()
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn block_on<T>(&self, asking: impl Future<Output = T>) -> T {
+        self.runtime.block_on(asking)
+    }
+
+    /// Returns within two seconds, whatever state the nodes are in.
+    pub fn status(&self) -> ClusterStatus {
+        self.block_on(Survey::take(&self.client)).status(self.config())
+    }
+
+    /// Puts a question about the whole cluster to any node that serves.
+    pub fn ask_any<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.block_on(async {
+            self.client.get(self.client.serving_node().await?, path, Duration::from_secs(5)).await
+        })
+    }
+
+    /// Waits until each of `nodes` has given a report that is `good`. After each poll, `on_poll` gets the nodes
+    /// that are still awaited, and may end the wait with an error.
+    pub fn wait_for(
+        &self,
+        nodes: &[NodeId],
+        good: impl Fn(&NodeReport) -> bool,
+        timeout: Duration,
+        on_poll: impl Fn(&[NodeId]) -> Result<()>,
+    ) -> Result<()> {
+        let (start, mut awaited) = (Instant::now(), nodes.to_vec());
+        loop {
+            let asked = Instant::now();
+            let reports = self.block_on(self.client.get_each(awaited, "/api/node", Duration::from_secs(2)));
+            let pending = reports.into_iter().filter(|(_, report)| !report.as_ref().is_ok_and(&good));
+            awaited = pending.map(|(node, _)| node).collect();
+            on_poll(&awaited)?;
+            if awaited.is_empty() {
+                return Ok(());
+            }
+            if start.elapsed() > timeout {
+                bail!(
+                    "after {timeout:?}, still waiting for {}.\n{}",
+                    words::nodes(awaited),
+                    self.status().diagnosis
+                );
+            }
+            // Asking a thousand nodes is work, on a machine that is busy starting them.
+            std::thread::sleep(
+                (3 * asked.elapsed()).clamp(Duration::from_millis(10), Duration::from_secs(1)),
+            );
+        }
+    }
+
+    /// Keeps two commands from changing the directory at once, until the result is dropped.
+    pub fn lock(&self) -> Result<File> {
+        let dir = File::open(&self.dir)?;
+        dir.lock()?;
+        Ok(dir)
+    }
+
+    /// Changes the file as it is written, with its relative paths, and takes up the result.
+    fn edit_file(&mut self, edit: impl FnOnce(&mut Config) -> Result<()>) -> Result<()> {
+        let (_lock, file) = (self.lock()?, self.dir.join(CONFIG_FILE));
+        let mut config: Config = fs::read_to_string(&file)?.parse()?;
+        edit(&mut config)?;
+        config.validate()?;
+        config.save(&file)?;
+        *self = Cluster::open(&self.dir)?;
+        Ok(())
+    }
+}
+
+pub fn page_address(config: &Config, node: &NodeConfig) -> String {
+    let scheme = if config.tls.as_ref().is_some_and(|tls| tls.clients) { "https" } else { "http" };
+    node.metrics.as_ref().map_or("none".to_owned(), |address| format!("{scheme}://{address}/"))
+}
+
+/// Lets this process open as many files as its hard limit allows, and returns how many that is.
+pub fn raise_file_limit() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

@@ -1,0 +1,90 @@
+//! What one node says of itself.
+
+use crate::words::{self, in_ms};
+use harbor::{Harbor, Latencies, NodeId, SlowTransaction};
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, UNIX_EPOCH};
+
+/// How long a slow transaction counts as recent.
+const LATELY: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub pid: u32,
+    pub status: harbor::Status,
+    /// See [`Harbor::restore_is_unfinished`].
+    pub restore_is_unfinished: Option<bool>,
+    /// See [`Harbor::refusal`].
+    pub refusal: Option<String>,
+    /// Totals since the process started.
+    pub committed: u64,
+    pub failed: u64,
+    pub latencies: Latencies,
+    pub slowest_lately: Option<Slow>,
+}
+
+impl NodeReport {
+    /// Whether the node serves and has caught up.
+    pub fn is_ready(&self) -> bool {
+        self.status.serving && self.status.ledger.whole && self.restore_is_unfinished.is_some()
+    }
+
+    pub(crate) fn of(harbor: &Harbor) -> NodeReport {
+        let restore_is_unfinished = harbor.restore_is_unfinished();
+        let counters = harbor.counters();
+        let slow = harbor.slow_transactions();
+        let recent = slow.iter().filter(|slow| slow.finished.elapsed().is_ok_and(|age| age < LATELY));
+        NodeReport {
+            pid: std::process::id(),
+            status: harbor.status(),
+            restore_is_unfinished,
+            refusal: harbor.refusal(),
+            committed: counters.committed,
+            failed: counters.failed,
+            latencies: harbor.latencies(),
+            slowest_lately: recent.max_by_key(|slow| slow.total).map(|slow| Slow::new(harbor.id(), slow)),
+        }
+    }
+}
+
+/// An entry of the slow log. The five stages are those of [`harbor::Trace`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Slow {
+    pub node: NodeId,
+    /// Seconds since 1970, by that node's clock.
+    pub finished: f64,
+    pub total_ms: f64,
+    pub directory_ms: f64,
+    pub line_ms: f64,
+    pub travel_ms: f64,
+    pub body_ms: f64,
+    pub ledger_ms: f64,
+    pub retries: u8,
+    pub keys: Vec<String>,
+    pub failure: Option<String>,
+}
+
+impl Slow {
+    pub(crate) fn all_of(harbor: &Harbor) -> Vec<Slow> {
+        harbor.slow_transactions().iter().map(|slow| Slow::new(harbor.id(), slow)).collect()
+    }
+
+    fn new(node: NodeId, slow: &SlowTransaction) -> Slow {
+        // UTF-8 has no 0xff, so this puts the keys that people chose before those of scripts.
+        let mut keys = Vec::from_iter(&slow.keys);
+        keys.sort_by_key(|key| key.starts_with(&[0xff]));
+        Slow {
+            node,
+            finished: slow.finished.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
+            total_ms: in_ms(slow.total),
+            directory_ms: in_ms(slow.trace.directory),
+            line_ms: in_ms(slow.trace.line),
+            travel_ms: in_ms(slow.trace.travel),
+            body_ms: in_ms(slow.trace.body),
+            ledger_ms: in_ms(slow.trace.ledger),
+            retries: slow.trace.retries,
+            keys: keys.into_iter().map(|key| words::key(key)).collect(),
+            failure: slow.failure.map(|failure| format!("{failure:?}")),
+        }
+    }
+}

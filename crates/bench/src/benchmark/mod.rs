@@ -1,0 +1,195 @@
+//! `harbor bench`: runs a workload file on real processes, and verifies every answer.
+//!
+//! ```text
+//! conductor ──orders──► hosts    one on each machine: starts, kills and meters its nodes, keeps their histories
+//!     └─────requests──► agents   one inside each node: loads objects, generates traffic, takes the census
+//! ```
+//!
+//! The conductor is the first host's process. On one machine it is the only host.
+
+pub mod agent;
+mod clock;
+pub mod conductor;
+mod faults;
+mod history;
+pub mod hosts;
+mod phase;
+mod slices;
+
+use crate::flags::{SettingFlags, WorkloadFlags, departures};
+use anyhow::{Context, Result, bail, ensure};
+use conductor::Conductor;
+use harbor::config::Tuning;
+use harbor_workload::{Report, Workload};
+use hosts::{Hosts, Place};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The workload file
+    file: PathBuf,
+    /// Also write the report here
+    #[arg(long, value_name = "OUT")]
+    json: Option<PathBuf>,
+    /// Also draw the report, as one self-contained web page
+    #[arg(long, value_name = "OUT")]
+    html: Option<PathBuf>,
+    /// Decides the traffic, and the random targets of faults [default: a fresh one]
+    #[arg(long, value_name = "S")]
+    seed: Option<u64>,
+    /// Where the nodes keep their data, which is removed afterwards [default: a temporary folder]
+    #[arg(long, value_name = "D")]
+    dir: Option<PathBuf>,
+    /// Leave the nodes' data and logs in place
+    #[arg(long)]
+    keep_data: bool,
+    /// How long a due transaction may wait for its node's next wake-up [default: 1.3 link paces]
+    #[arg(long, value_name = "MICROSECONDS")]
+    slack_us: Option<u64>,
+    #[command(flatten)]
+    size: WorkloadFlags,
+    #[command(flatten)]
+    tuning: SettingFlags,
+    /// Any key of the cluster file's [settings], such as suspect_after_ms=800
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Mutual TLS between the nodes
+    #[arg(long)]
+    tls: bool,
+    #[command(flatten)]
+    machines: Machines,
+}
+
+#[derive(clap::Args)]
+#[command(
+    next_help_heading = "Across machines (run the same command on each; the network must be a trusted one)"
+)]
+struct Machines {
+    /// The machines' names. Nodes are dealt to them evenly, in order, and the first gathers and verifies
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',', requires = "host_index")]
+    hosts: Vec<String>,
+    /// Which of them this is, from 0
+    #[arg(long, value_name = "I", requires = "hosts")]
+    host_index: Option<usize>,
+    /// Inject no delay: leave it to the real network
+    #[arg(long)]
+    no_delay: bool,
+}
+
+/// All that decides a run. The first host's plan is everyone's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub workload: Workload,
+    pub seed: u64,
+    pub settings: Tuning,
+    pub tls: bool,
+    pub inject_delay: bool,
+    pub slack: Option<Duration>,
+    /// Empty on one machine.
+    pub hosts: Vec<String>,
+    /// For the report.
+    pub departures: BTreeMap<String, String>,
+}
+
+impl Plan {
+    /// On this machine, with default settings.
+    pub fn new(workload: Workload, seed: Option<u64>) -> Plan {
+        Plan {
+            settings: Tuning { evict_after_s: workload.evict_after_s, ..Default::default() },
+            workload,
+            // Short enough to type, and to survive a JSON reader that has only floats.
+            seed: seed.unwrap_or_else(|| fastrand::u64(1..1_000_000_000)),
+            tls: false,
+            inject_delay: true,
+            slack: None,
+            hosts: Vec::new(),
+            departures: BTreeMap::new(),
+        }
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let plan = args.plan()?;
+    let place = Place { dir: args.dir.clone(), keep: args.keep_data };
+    if let Some(index @ 1..) = args.machines.host_index {
+        return hosts::follow(&plan, index, &place);
+    }
+    let hosts = Hosts::start(&plan, &place)?;
+    // Better to hear of a wrong path now than after the run.
+    for path in args.json.iter().chain(&args.html) {
+        let folder_exists = std::path::absolute(path)?.parent().is_some_and(Path::is_dir);
+        ensure!(folder_exists, "cannot write {}: its folder does not exist", path.display());
+    }
+    let mut conductor = Conductor::start(plan, hosts)?;
+    let report = conductor.perform()?;
+    if let Some(path) = &args.json {
+        let json = serde_json::to_string_pretty(&report)? + "\n";
+        std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    if let Some(path) = &args.html {
+        crate::html::write(path, std::slice::from_ref(&report))?;
+    }
+    println!("{report}");
+    verdict(&report)
+}
+
+pub fn verdict(report: &Report) -> Result<()> {
+    match report.violation.as_deref().and_then(|violation| violation.lines().next()) {
+        Some(violation) => bail!("the run with seed {} did not verify: {violation}", report.seed),
+        None => Ok(()),
+    }
+}
+
+impl Args {
+    fn plan(&self) -> Result<Plan> {
+        let Machines { hosts, host_index, no_delay } = &self.machines;
+        let plan = Plan::new(self.size.read_workload(&self.file)?, self.seed);
+        ensure!(
+            host_index.is_none_or(|index| index < hosts.len()),
+            "--host-index must be below the number of --hosts"
+        );
+        ensure!(hosts.len() <= plan.workload.nodes, "there are more --hosts than nodes");
+        let mut departures = departures(&self.size, &self.tuning);
+        let more = [
+            ("tls", self.tls.then(|| "true".into())),
+            ("injected_delay", no_delay.then(|| "false".into())),
+            ("hosts", (!hosts.is_empty()).then(|| hosts.len().to_string())),
+            ("slack_us", self.slack_us.map(|us| us.to_string())),
+            ("set", (!self.set.is_empty()).then(|| self.set.join(" "))),
+        ];
+        departures.extend(more.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
+        Ok(Plan {
+            settings: self.settings(&plan.workload)?,
+            tls: self.tls,
+            inject_delay: !no_delay,
+            slack: self.slack_us.map(Duration::from_micros),
+            hosts: hosts.clone(),
+            departures,
+            ..plan
+        })
+    }
+
+    fn settings(&self, workload: &Workload) -> Result<Tuning> {
+        let set: Tuning = toml::from_str(&self.set.join("\n")).context("in --set")?;
+        let (tuning, in_ms) = (&self.tuning, |us: u64| us as f64 / 1e3);
+        Ok(Tuning {
+            scheduler: tuning.scheduler.or(set.scheduler),
+            cell_size: tuning.cell_size.map(usize::from).or(set.cell_size),
+            slices: tuning.slices.or(set.slices),
+            max_k: tuning.max_k.map(usize::from).or(set.max_k),
+            keep: tuning.no_keep.then_some(false).or(set.keep),
+            relay: tuning.no_relay.then_some(false).or(set.relay),
+            link_pace_ms: tuning.link_pace_us.map(in_ms).or(set.link_pace_ms),
+            round_pace_ms: tuning.round_pace_us.map(in_ms).or(set.round_pace_ms),
+            evict_after_s: set.evict_after_s.or(workload.evict_after_s),
+            // Without injected delay, the file still tells the nodes what network to expect.
+            widest_rtt_ms: set
+                .widest_rtt_ms
+                .or(self.machines.no_delay.then_some(workload.network.rtt_ms.wide)),
+            ..set
+        })
+    }
+}

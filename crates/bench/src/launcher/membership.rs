@@ -1,0 +1,55 @@
+//! Changes of membership that also start and stop the processes concerned.
+
+use super::{LocalCluster, layout, preflight};
+use anyhow::{Result, ensure};
+use harbor::{NodeConfig, NodeId};
+use harbor_admin::cluster::{Cluster, addresses};
+use harbor_admin::survey::NodeReport;
+
+impl LocalCluster {
+    /// As [`Cluster::add`].
+    pub fn add(&mut self, hosts: &[String], place: Option<(u16, u16)>) -> Result<Vec<NodeId>> {
+        let fresh = self.nodes_on(hosts, self.unused_ids())?;
+        self.join(fresh, place)
+    }
+
+    /// Adds `count` processes on this machine. Any that an interrupted command left waiting are among them.
+    pub fn add_local(&mut self, count: usize, place: Option<(u16, u16)>) -> Result<Vec<NodeId>> {
+        let count = count.saturating_sub(self.joiners().count());
+        ensure!(count == 0 || !self.local.is_empty(), "this cluster runs on other machines; give --hosts");
+        preflight::check(self.dir(), count, self.config().nodes.len() + count)?;
+        let fresh = addresses::on_free_ports(self.dir(), &Vec::from_iter(self.unused_ids().take(count)))?;
+        self.join(fresh, place)
+    }
+
+    /// As [`Cluster::remove`], and kills those that run here.
+    pub fn remove(&mut self, nodes: &[NodeId]) -> Result<()> {
+        self.end_membership(nodes)?;
+        self.kill(nodes)?;
+        self.cluster.unlist(nodes)?;
+        self.local = layout::local_nodes(self.config());
+        Ok(())
+    }
+
+    fn join(&mut self, fresh: Vec<NodeConfig>, place: Option<(u16, u16)>) -> Result<Vec<NodeId>> {
+        let joiners = self.cluster.list_joiners(fresh, place)?;
+        self.local = layout::local_nodes(self.config());
+        if self.among_local(&joiners) != joiners {
+            Cluster::ask_operator_to_start(&joiners);
+        }
+        self.start(&joiners)?;
+        self.wait_for(&joiners, |_| true, Cluster::CHANGE_TIMEOUT, |nodes| self.check_running(nodes))?;
+        self.cluster.admit_joiners()?;
+        self.wait_for(&joiners, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |nodes| {
+            self.check_running(nodes)
+        })?;
+        if self.config().test_cluster {
+            self.save_disks(&joiners)?;
+        }
+        Ok(joiners)
+    }
+
+    fn unused_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.cluster.unused_ids(|id| self.log_file(id).exists())
+    }
+}

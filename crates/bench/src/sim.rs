@@ -1,0 +1,137 @@
+//! `harbor sim`: a workload file, or random workloads and faults, in the deterministic simulator.
+
+use crate::flags::{SettingFlags, WorkloadFlags, departures};
+use anyhow::{Context, bail, ensure};
+use harbor_sim::Setup;
+use harbor_sim::experiment::{self, Progress};
+use harbor_sim::random::{Campaign, Failed, Passed, Skew};
+use harbor_workload::{Report, Workload};
+use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
+use rayon::prelude::*;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A workload file. Without one, each seed draws its own cluster, traffic and faults
+    file: Option<PathBuf>,
+    /// Half-open [default: 1..2 with a file, 0..1000 without]
+    #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
+    seeds: Option<Range<u64>>,
+    /// Skew the random faults to long, overlapping partial partitions
+    #[arg(long, conflicts_with = "file")]
+    long_partitions: bool,
+    /// Skew the random faults to two processes under one node's id
+    #[arg(long, conflicts_with_all = ["file", "long_partitions"])]
+    stand_ins: bool,
+    /// Also write the report here. Several seeds of a file give a list of reports
+    #[arg(long, value_name = "OUT")]
+    json: Option<PathBuf>,
+    /// Also draw the report, as one HTML file
+    #[arg(long, value_name = "OUT", requires = "file")]
+    html: Option<PathBuf>,
+    /// How many seeds to run at once [default: one for each core; with a file, one]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Print every input and effect of every node to standard error
+    #[arg(long)]
+    trace: bool,
+    #[command(flatten)]
+    size: WorkloadFlags,
+    #[command(flatten)]
+    tuning: SettingFlags,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    // A file at full size takes several gigabytes for each seed.
+    let threads = args.threads.unwrap_or(usize::from(args.file.is_some() || args.trace));
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+    pool.install(|| match &args.file {
+        Some(file) => run_file(&args, &args.size.read_workload(file)?),
+        None => run_random(&args),
+    })
+}
+
+fn run_file(args: &Args, workload: &Workload) -> anyhow::Result<()> {
+    let bars = MultiProgress::new();
+    let simulate = |seed: u64| {
+        let mut setup = experiment::setup_for(workload, seed);
+        args.adjust(&mut setup);
+        let bar = bars.add(progress_bar(0));
+        let mut report = experiment::simulate(workload, setup, &mut |Progress { stage, done, total }| {
+            bar.set_message(stage);
+            bar.set_length(total);
+            bar.set_position(done);
+        });
+        report.settings = departures(&args.size, &args.tuning);
+        report.settings.insert("simulated".into(), "true".into());
+        bar.finish_and_clear();
+        bars.suspend(|| println!("{report}"));
+        report
+    };
+    let reports: Vec<Report> = args.seeds.clone().unwrap_or(1..2).into_par_iter().map(simulate).collect();
+    match &reports[..] {
+        [report] => args.write_json(report)?,
+        reports => args.write_json(&reports)?,
+    }
+    args.html.iter().try_for_each(|path| crate::html::write(path, &reports))?;
+    if let Some(report) = reports.iter().find(|report| !report.verified) {
+        bail!("seed {} did not verify: {}", report.seed, report.violation.as_deref().unwrap_or_default());
+    }
+    Ok(())
+}
+
+fn run_random(args: &Args) -> anyhow::Result<()> {
+    let seeds = args.seeds.clone().unwrap_or(0..1000);
+    let bar = progress_bar(seeds.end - seeds.start).with_message("seeds");
+    let watch = |result: &Result<Passed, Failed>| {
+        if let Err(failed) = result {
+            bar.suspend(|| eprintln!("seed {} failed at {}", failed.seed, failed.place));
+        }
+        bar.inc(1);
+    };
+    let skew = match (args.long_partitions, args.stand_ins) {
+        (true, _) => Skew::Partitions,
+        (_, true) => Skew::StandIns,
+        _ => Skew::None,
+    };
+    let campaign = Campaign::run(seeds.clone(), skew, |setup| args.adjust(setup), watch);
+    bar.finish_and_clear();
+    print!("{campaign}");
+    args.write_json(&campaign)?;
+    ensure!(campaign.failed.is_empty(), "{} of the seeds {seeds:?} failed", campaign.failed.len());
+    Ok(())
+}
+
+impl Args {
+    fn adjust(&self, setup: &mut Setup) {
+        let (tuning, settings) = (&self.tuning, &mut setup.settings);
+        setup.trace |= self.trace;
+        settings.scheduler = tuning.scheduler.unwrap_or(settings.scheduler);
+        settings.cell_size = tuning.cell_size.map(usize::from).or(settings.cell_size);
+        settings.max_k = tuning.max_k.map(usize::from).or(settings.max_k);
+        settings.slices = tuning.slices.map_or(settings.slices, usize::from);
+        settings.relay &= !tuning.no_relay;
+        settings.keep &= !tuning.no_keep;
+        let timing = &mut settings.timing;
+        timing.link_pace = tuning.link_pace_us.map_or(timing.link_pace, Duration::from_micros);
+        timing.round_pace = tuning.round_pace_us.map_or(timing.round_pace, Duration::from_micros);
+    }
+
+    fn write_json(&self, report: &impl serde::Serialize) -> anyhow::Result<()> {
+        let Some(path) = &self.json else { return Ok(()) };
+        let json = serde_json::to_string_pretty(report)?;
+        std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+fn progress_bar(total: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len} {elapsed}");
+    ProgressBar::new(total).with_style(style.expect("the template is valid"))
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
+    let range = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    range.filter(|range| !range.is_empty()).ok_or_else(|| "give A..B with A below B; 7..8 is seed 7".into())
+}

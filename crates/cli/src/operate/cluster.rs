@@ -1,0 +1,120 @@
+//! `harbor cluster ...`: changes of membership, and the launcher's commands where it is built in.
+
+use super::{Cluster, Dir, open};
+use anyhow::Result;
+use harbor::NodeId;
+use harbor_admin::cluster::CONFIG_FILE;
+use harbor_admin::words;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    #[cfg(feature = "bench")]
+    #[command(flatten)]
+    Launcher(harbor_bench::launcher::Command),
+    /// Add members while the cluster serves
+    Add(Add),
+    /// Remove members, running or not, while the cluster serves
+    Remove {
+        #[command(flatten)]
+        dir: Dir,
+        /// One id, or several with commas
+        #[arg(long, required = true, value_delimiter = ',')]
+        node: Vec<u16>,
+    },
+    /// Add a member in another's rack, and then remove that other
+    Replace {
+        #[command(flatten)]
+        dir: Dir,
+        #[arg(long)]
+        node: u16,
+        /// The new member's machine, as for `harbor init`; by default, this one
+        #[arg(long, required = !cfg!(feature = "bench"))]
+        host: Option<String>,
+    },
+    /// Start a cluster that waits for members that will not come back. This can lose data
+    ForceStart {
+        #[command(flatten)]
+        dir: Dir,
+        /// Without this, the command only says what it would risk
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct Add {
+    #[command(flatten)]
+    dir: Dir,
+    /// How many processes to add on this machine
+    #[cfg(feature = "bench")]
+    #[arg(long, conflicts_with = "hosts")]
+    nodes: Option<usize>,
+    /// Other machines, as for `harbor init`
+    #[arg(long, value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// By default, the site and the rack with fewest nodes
+    #[arg(long)]
+    site: Option<u16>,
+    #[arg(long, default_value_t = 0, requires = "site")]
+    rack: u16,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match args.command {
+        #[cfg(feature = "bench")]
+        Action::Launcher(command) => harbor_bench::launcher::run(command),
+        Action::Add(args) => change_members(&args.dir, |cluster| {
+            let place = args.site.map(|site| (site, args.rack));
+            #[cfg(feature = "bench")]
+            if let Some(count) = args.nodes {
+                return cluster.add_local(count, place).map(announce_added);
+            }
+            cluster.add(&args.hosts, place).map(announce_added)
+        }),
+        Action::Remove { dir, node } => {
+            change_members(&dir, |cluster| remove(cluster, &Vec::from_iter(node.into_iter().map(NodeId))))
+        }
+        Action::Replace { dir, node, host } => change_members(&dir, |cluster| {
+            let old = cluster.config().node(NodeId(node))?.clone();
+            let place = Some((old.site, old.rack));
+            announce_added(match host {
+                #[cfg(feature = "bench")]
+                None => cluster.add_local(1, place)?,
+                host => cluster.add(host.as_slice(), place)?,
+            });
+            remove(cluster, &[old.id])
+        }),
+        Action::ForceStart { dir, accept_data_loss } => {
+            open(&dir)?.force_start(accept_data_loss)?;
+            println!(
+                "The cluster serves. Wipe the missing nodes before you start them again, or remove them."
+            );
+            Ok(())
+        }
+    }
+}
+
+fn announce_added(nodes: Vec<NodeId>) {
+    println!("Added {}.", words::nodes(nodes));
+}
+
+fn remove(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<()> {
+    cluster.remove(nodes)?;
+    println!("Removed {}. A removed node may be stopped, and its disk erased.", words::nodes(nodes.to_vec()));
+    Ok(())
+}
+
+fn change_members(dir: &Dir, change: impl FnOnce(&mut Cluster) -> Result<()>) -> Result<()> {
+    let mut cluster = open(dir)?;
+    change(&mut cluster)?;
+    if !cluster.config().nodes.iter().all(harbor_admin::cluster::addresses::is_local) {
+        println!("Now copy {CONFIG_FILE} to every host: a node that loses its disk relies on it.");
+    }
+    Ok(())
+}
