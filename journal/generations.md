@@ -56,6 +56,16 @@ A random run may now freeze a machine and start a stand-in, on an empty, copied 
 The history shows a write that is on too few disks only if the one that matters fails before the log is trimmed. So whenever all members say
 that they are whole, the simulator now counts the disks that each needed round is on.
 
+| Put back | Seeds | Applied twice, or though refused | On too few disks |
+|---|---|--:|--:|
+| The old behaviour | 2,500 ordinary | 34 | 0 |
+| | 700 with `--stand-ins` | 125 | 6 |
+| Only that peers hear a replaced process | 700 with `--stand-ins` | 4 | 0 |
+| Nothing | 2,500 ordinary, 12,000 with `--stand-ins` | 0 | 0 |
+
+In 9,363 of those 12,000 runs a process found that it was replaced. With the old behaviour, one story loses an acknowledged write *in silence*:
+when no surviving disk has the round, nobody knows that there was one.
+
 ## Limits
 - The simulator has only one of the two on the network at a time. `crates/cli/tests/operate/twins.rs` runs both at once, on real processes.
 - Two processes that *share* a data directory are kept apart by its lock alone.

@@ -64,7 +64,8 @@ is its 600 disks, of 11 MB each. They grow to 28 MB in a longer run, which then 
 
 ## Can the checks fail?
 
-`tests/planted.rs` switches on each bug of `planted.rs` and runs the ordinary seeds until one fails.
+`tests/planted.rs` switches on each bug of `planted.rs` and runs the ordinary seeds until one fails in the way that the bug should.
+Two hunts for [replaced processes](generations.md#how-we-know) use skewed seeds.
 
 All were caught the first time that we tried, by these seeds:
 

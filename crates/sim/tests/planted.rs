@@ -10,6 +10,9 @@ const MOST_SEEDS: u64 = 20_000;
 
 /// What a failure must say, to count: the words of the check that the bug should trip.
 const APPLIED_TWICE: &[&str] = &["a value that no transaction committed"];
+const MISSING_WRITE: &[&str] = &["lost write", "stale read"];
+const WRONG_ANSWER: &[&str] = &[APPLIED_TWICE[0], "lost write", "stale read", "read from the future"];
+const LOST_LOG: &[&str] = &["cannot be rebuilt", "have lost their disks", TOO_FEW_COPIES[0]];
 const TOO_FEW_COPIES: &[&str] = &["a minority could lose"];
 
 fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
@@ -37,21 +40,21 @@ macro_rules! caught {
 }
 
 caught! {
-    acknowledging_one_fragment_short: AcknowledgeOneShort,
-    skipping_the_seal: SkipSeal,
-    skipping_a_sync: SkipSync,
-    scanning_without_a_round: ScanWithoutRound,
-    trusting_a_restarted_node: TrustRestartedNode,
+    acknowledging_one_fragment_short: AcknowledgeOneShort => TOO_FEW_COPIES,
+    skipping_the_seal: SkipSeal => MISSING_WRITE,
+    skipping_a_sync: SkipSync => LOST_LOG,
+    scanning_without_a_round: ScanWithoutRound => MISSING_WRITE,
+    trusting_a_restarted_node: TrustRestartedNode => WRONG_ANSWER,
     letting_a_replaced_process_run_its_transactions_again: ReadmitReplacedProcess => APPLIED_TWICE,
-    accepting_a_fenced_record: AcceptFencedRecord,
-    accepting_a_revoked_record: AcceptRevokedRecord,
-    acknowledging_before_durable: AcknowledgeBeforeDurable,
-    rerunning_without_settling: RerunWithoutSettling,
-    waiting_on_threads: WaitOnThreads,
-    refusing_for_no_reason: RefuseHalf,
-    overfilling_a_round: OverfillRound,
-    never_splitting_a_packet: NeverSplit,
-    writing_despite_copies: WriteDespiteCopies,
+    accepting_a_fenced_record: AcceptFencedRecord => WRONG_ANSWER,
+    accepting_a_revoked_record: AcceptRevokedRecord => APPLIED_TWICE,
+    acknowledging_before_durable: AcknowledgeBeforeDurable => WRONG_ANSWER,
+    rerunning_without_settling: RerunWithoutSettling => APPLIED_TWICE,
+    waiting_on_threads: WaitOnThreads => &["Failed(TimeLimit) with no excuse"],
+    refusing_for_no_reason: RefuseHalf => &["with no excuse"],
+    overfilling_a_round: OverfillRound => &["a round is over the limit"],
+    never_splitting_a_packet: NeverSplit => &["a frame is over the limit"],
+    writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
 }
 
 #[test]
