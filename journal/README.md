@@ -36,7 +36,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before dealing |
 | [Hails](hails.md) | A stalled link must not end a view |
 | [Running bodies](running-bodies.md) | A stack for each run, and few threads |
-| [Syncing](syncing.md), [tempers](tempers.md) | What a sync and an allocation cost |
+| [Syncing](syncing.md), [the process profile](process-profile.md) | What a sync and an allocation cost |
 | [TLS](tls.md), [injected delay](injected-delay.md) | The links between nodes |
 
 | Using it | |

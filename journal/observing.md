@@ -14,7 +14,7 @@ paused. It matters most exactly when the protocol is stuck. And all of observati
 | **The asker contacts every node at once** | Works | Nothing | Built |
 
 The first two fail on paper, so we did not measure them. With the third, a node knows only itself, and the picture is
-a pure function of the answers (`crates/admin/src/survey`). A paused node still accepts connections, because the
+a pure function of the answers (`crates/admin/src/monitor`). A paused node still accepts connections, because the
 kernel does that, so only a timeout can tell. Asking all at once makes that one timeout, however many are paused.
 The view lists every member, so it is not part of each report: it is fetched afterwards, from two nodes.
 
@@ -50,12 +50,12 @@ for each row, so compare only within a row. Medians, with their ranges ([every r
 A page makes its node ask about 750 questions a second, and each opened a connection. A comment said that idle connections would cost more
 than they saved; nobody had measured it. With them kept, the cost is lost in the runs' own spread of 3%: the minus sign is noise, not a gain.
 Watching costs the same at any rate, so its share at the full rate should be smaller. The counting itself cannot be switched off, and is in both columns.
-Scraping still opens a connection each time in this experiment, and TLS was off. The glances between surveys (below) came after it, and add about
+Scraping still opens a connection each time in this experiment, and TLS was off. The samples between polls (below) came after it, and add about
 90 questions a second whose cost we have not measured.
 
 Under load `hot_objects` also walks a role holder's waiting
-transactions, once a survey. What a transaction itself pays is a few additions to plain integers. A node that has
-served the page keeps about 12 MB more than its neighbours. Any number of viewers on one node share one survey.
+transactions, once a poll. What a transaction itself pays is a few additions to plain integers. A node that has
+served the page keeps about 12 MB more than its neighbours. Any number of viewers on one node share one poll.
 
 ## Smaller choices
 

@@ -66,7 +66,7 @@ The noise was larger than any one change. So we ran two clusters at the same tim
 | Change | Gain, mean of 8 pairs |
 |---|--:|
 | Links keep their buffers, where they shrank them after each large packet and faulted them in again; large packets are read in place | 6% |
-| [Allocating the block that was freed last](tempers.md#the-block-that-was-freed-last) | 15% |
+| [Allocating the block that was freed last](process-profile.md#the-block-that-was-freed-last) | 15% |
 | One unit of code generation for each of `harbor` and `harbor-core` | 12% |
 | Instead of that, optimizing the whole program at once. It took 6 minutes to build, against 3 | 12% |
 

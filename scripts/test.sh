@@ -2,15 +2,33 @@
 # Formatting, lints and every test. It needs a Rust toolchain and a C compiler.
 #
 # Some tests compare Harbor with outside programs, or drive it with them: Redis, redis-py, Jedis, Chromium and
-# promtool. They are installed where that is possible; otherwise those tests say that they were skipped.
+# promtool. Where one is missing, its tests say that they were skipped. Nothing is installed unless you ask:
+#
+#   scripts/test.sh --install-tools    first installs those programs (as root), and rustfmt and clippy
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-if command -v rustup >/dev/null && ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
-    rustup component add rustfmt clippy
-fi
-scripts/test-tools.sh || [ -z "${CI:-}" ]
+case "$*" in
+"") ;;
+--install-tools)
+    if command -v rustup >/dev/null && ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
+        rustup component add rustfmt clippy
+    fi
+    scripts/test-tools.sh
+    ;;
+*)
+    echo "usage: $0 [--install-tools]" >&2
+    exit 2
+    ;;
+esac
 
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- --deny warnings
+# The production program: it must build, and hold nothing that is only for tests.
+cargo clippy --package harbor-cli --no-default-features --locked -- --deny warnings
+production=$(cargo tree --package harbor-cli --no-default-features --locked --edges normal --format '{p} [{f}]')
+if grep -E 'harbor-(bench|sim|workload) |harbor(-[a-z]+)? v.*\[.*fault' <<<"$production"; then
+    echo "The production program must not depend on the above." >&2
+    exit 1
+fi
 cargo test --workspace --locked --no-fail-fast

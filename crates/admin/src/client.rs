@@ -1,6 +1,6 @@
 //! The asking end of the admin channel.
 
-use crate::server::{CHALLENGE_PATH, HOOKS_PATH, signature_for, token_for};
+use crate::access::{CHALLENGE_PATH, HOOKS_PATH, signature_for, token_for};
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use futures_util::future::{join_all, select_ok};
@@ -50,7 +50,7 @@ impl Client {
     }
 
     pub async fn get<T: DeserializeOwned>(&self, node: NodeId, path: &str, timeout: Duration) -> Result<T> {
-        let body = within(timeout, self.look(node, path)).await?;
+        let body = within(timeout, self.get_bytes(node, path)).await?;
         serde_json::from_slice(&body).map_err(|error| anyhow!("is it another version of Harbor? {error}"))
     }
 
@@ -99,18 +99,18 @@ impl Client {
         send(&mut connection, request).await
     }
 
-    /// Looking twice does no harm, so if a kept connection turns out dead, a new one is tried.
-    async fn look(&self, node: NodeId, path: &str) -> Result<Bytes> {
+    /// A GET is safe to repeat, so if a kept connection turns out dead, a new one is tried.
+    async fn get_bytes(&self, node: NodeId, path: &str) -> Result<Bytes> {
         let kept = self.idle.as_ref().and_then(|idle| idle.lock().remove(&node));
         if let Some(connection) = kept
-            && let Ok(body) = self.look_over(connection, node, path).await
+            && let Ok(body) = self.get_over(connection, node, path).await
         {
             return Ok(body);
         }
-        self.look_over(self.connect(node).await?, node, path).await
+        self.get_over(self.connect(node).await?, node, path).await
     }
 
-    async fn look_over(&self, mut connection: Connection, node: NodeId, path: &str) -> Result<Bytes> {
+    async fn get_over(&self, mut connection: Connection, node: NodeId, path: &str) -> Result<Bytes> {
         let request = self.request(node, Method::GET, path, Bytes::new())?;
         let body = read_all(send(&mut connection, request).await?).await?;
         if let Some(idle) = &self.idle {
@@ -123,8 +123,8 @@ impl Client {
         let stream = TcpStream::connect(self.address_of(node)?).await?;
         stream.set_nodelay(true)?;
         match &self.tls {
-            Some(tls) => speak_http(tls.connect(harbor::tls::server_name(node), stream).await?).await,
-            None => speak_http(stream).await,
+            Some(tls) => start_http(tls.connect(harbor::tls::server_name(node), stream).await?).await,
+            None => start_http(stream).await,
         }
     }
 
@@ -143,7 +143,7 @@ impl Client {
     }
 }
 
-async fn speak_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<Connection> {
+async fn start_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<Connection> {
     let (connection, pump) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(pump);
     Ok(connection)

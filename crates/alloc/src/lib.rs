@@ -2,7 +2,7 @@
 //!
 //! A role holder frees values all over a heap that is far larger than its cache. mimalloc gives each back to its own
 //! page, and hands out blocks that were freed long ago, so nearly every allocation misses the cache. The block
-//! that was freed last is still in it. `journal/tempers.md` has the measurements.
+//! that was freed last is still in it. `journal/process-profile.md` has the measurements.
 //!
 //! ```
 //! #[global_allocator]

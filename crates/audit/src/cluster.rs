@@ -82,14 +82,14 @@ impl Cluster {
         self.run(&format!("cluster start --node {node}")).map(drop)
     }
 
-    /// Strikes all of `nodes` at once. If they are isolated, each run of consecutive ids forms an island.
-    pub fn strike(&self, action: &str, nodes: &[NodeId]) -> Result<()> {
+    /// Applies a fault to all of `nodes` at once. If they are isolated, each run of consecutive ids forms an island.
+    pub fn apply_fault(&self, action: &str, nodes: &[NodeId]) -> Result<()> {
         self.run_all(targets(nodes).iter().map(|target| format!("cluster fault {action} {target}")))
     }
 
     /// Delays what they send, and what they are sent.
     pub fn slow(&self, delay_ms: u32, nodes: &[NodeId]) -> Result<()> {
-        self.strike(&format!("--delay-ms {delay_ms} slow"), nodes)
+        self.apply_fault(&format!("--delay-ms {delay_ms} slow"), nodes)
     }
 
     /// Cuts the links between two groups, and no other.

@@ -13,12 +13,12 @@ use fastrand::Rng;
 
 use crate::check::{Promise, Violation, check, longest_wait, most_conflicts};
 use crate::cluster::{Cluster, Node};
-use crate::faults::{Episode, Saboteur};
+use crate::faults::{Episode, FaultInjector};
 use crate::history::{Answer, History, State};
 use crate::load::{Clients, Load, Login, Server};
 
 /// Only a cluster that is stuck takes this long, even on a crowded machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const CALM: Duration = Duration::from_secs(3);
 
 pub struct Plan {
@@ -46,11 +46,11 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
     let mut rng = Rng::with_seed(plan.seed);
     let cluster = Cluster::up(&plan.program, &plan.dir, plan.nodes, if rng.bool() { 3 } else { 1 })?;
     let load =
-        Load::new(cluster.status()?.nodes.iter().map(Node::server).collect(), Login::default(), PATIENCE);
-    let mut saboteur = Saboteur::new(&cluster, &load, rng.fork());
+        Load::new(cluster.status()?.nodes.iter().map(Node::server).collect(), Login::default(), TIMEOUT);
+    let mut injector = FaultInjector::new(&cluster, &load, rng.fork());
     let played = load.during(plan.clients, rng, || {
-        saboteur.recover()?;
-        plan.episodes.iter().try_for_each(|&episode| saboteur.play(episode))?;
+        injector.recover()?;
+        plan.episodes.iter().try_for_each(|&episode| injector.play(episode))?;
         // Time for each client to find out that its connection is to a node's earlier life.
         sleep(CALM / 3);
         let calm_from = load.now();

@@ -1,6 +1,6 @@
 //! `harbor demo`: a short benchmark that tells a story, on a cluster sized to this machine.
 
-use crate::benchmark::conductor::Conductor;
+use crate::benchmark::coordinator::Coordinator;
 use crate::benchmark::hosts::{Hosts, Place};
 use crate::benchmark::{self, Plan};
 use crate::launcher::{LocalCluster, available_memory};
@@ -16,7 +16,7 @@ const STORM_AT_S: f64 = 5.0;
 const KILL_AT_S: f64 = 10.0;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct DemoArgs {
     /// Afterwards keep the cluster up, under light traffic, until Ctrl-C
     #[arg(long)]
     stay: bool,
@@ -28,7 +28,7 @@ pub struct Args {
     dir: Option<PathBuf>,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: DemoArgs) -> Result<()> {
     let cores = std::thread::available_parallelism()?.get().min(32);
     let room = available_memory().map_or(usize::MAX, |bytes| (bytes / MEMORY_PER_NODE) as usize);
     let nodes = args.nodes.map_or((NODES_PER_CORE * cores).min(room).max(6), usize::from);
@@ -37,9 +37,9 @@ pub fn run(args: Args) -> Result<()> {
 
     let plan = Plan::new(workload.clone(), None);
     let hosts = Hosts::start(&plan, &Place { dir: args.dir, keep: false })?;
-    let mut conductor = Conductor::start(plan, hosts)?;
-    println!("\nWatch it at {}\n", page(&conductor.cluster));
-    let report = conductor.perform()?;
+    let mut coordinator = Coordinator::start(plan, hosts)?;
+    println!("\nWatch it at {}\n", page(&coordinator.cluster));
+    let report = coordinator.run()?;
     println!("\n{report}");
     benchmark::verdict(&report)?;
     if !args.stay {
@@ -47,8 +47,8 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     println!("\nEvery node was killed for that check. They now come back from their disks.");
-    conductor.encore(quiet_hour(workload))?;
-    invite(&conductor.cluster);
+    coordinator.restart_with(light_traffic(workload))?;
+    invite(&coordinator.cluster);
     loop {
         std::thread::park();
     }
@@ -101,7 +101,7 @@ fn shift_change(nodes: usize, rate: usize) -> Result<Workload> {
 }
 
 /// Little enough to leave the machine usable, with a storm now and then to look at.
-fn quiet_hour(mut workload: Workload) -> Workload {
+fn light_traffic(mut workload: Workload) -> Workload {
     workload.scale_rates(0.03);
     (workload.warmup_s, workload.duration_s) = (0.0, 3600.0);
     workload.streams[1].every_s = Some(15.0);

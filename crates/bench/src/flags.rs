@@ -69,11 +69,11 @@ impl WorkloadFlags {
 }
 
 /// For the report. It gives the nodes and the duration anyway.
-pub fn departures(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<String, String> {
+pub fn overrides(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<String, String> {
     fn text(value: Option<impl std::fmt::Debug>) -> Option<String> {
         value.map(|value| format!("{value:?}").to_lowercase())
     }
-    let departures = [
+    let overrides = [
         ("rate_scale", text(size.rate_scale)),
         ("warmup_s", text(size.warmup)),
         ("scheduler", text(tuning.scheduler)),
@@ -85,7 +85,7 @@ pub fn departures(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<Strin
         ("link_pace_us", text(tuning.link_pace_us)),
         ("round_pace_us", text(tuning.round_pace_us)),
     ];
-    departures.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()
+    overrides.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()
 }
 
 fn parse_scheduler(name: &str) -> Result<Scheduler, value::Error> {

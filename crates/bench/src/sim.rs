@@ -1,6 +1,6 @@
 //! `harbor sim`: a workload file, or random workloads and faults, in the deterministic simulator.
 
-use crate::flags::{SettingFlags, WorkloadFlags, departures};
+use crate::flags::{SettingFlags, WorkloadFlags, overrides};
 use anyhow::{Context, bail, ensure};
 use harbor_sim::Setup;
 use harbor_sim::experiment::{self, Progress};
@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct SimArgs {
     /// A workload file. Without one, each seed draws its own cluster, traffic and faults
     file: Option<PathBuf>,
     /// Half-open [default: 1..2 with a file, 0..1000 without]
@@ -43,7 +43,7 @@ pub struct Args {
     tuning: SettingFlags,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: SimArgs) -> anyhow::Result<()> {
     // A file at full size takes several gigabytes for each seed.
     let threads = args.threads.unwrap_or(usize::from(args.file.is_some() || args.trace));
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
@@ -53,7 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
-fn run_file(args: &Args, workload: &Workload) -> anyhow::Result<()> {
+fn run_file(args: &SimArgs, workload: &Workload) -> anyhow::Result<()> {
     let bars = MultiProgress::new();
     let simulate = |seed: u64| {
         let mut setup = experiment::setup_for(workload, seed);
@@ -64,7 +64,7 @@ fn run_file(args: &Args, workload: &Workload) -> anyhow::Result<()> {
             bar.set_length(total);
             bar.set_position(done);
         });
-        report.settings = departures(&args.size, &args.tuning);
+        report.settings = overrides(&args.size, &args.tuning);
         report.settings.insert("simulated".into(), "true".into());
         bar.finish_and_clear();
         bars.suspend(|| println!("{report}"));
@@ -82,7 +82,7 @@ fn run_file(args: &Args, workload: &Workload) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn run_random(args: &Args) -> anyhow::Result<()> {
+fn run_random(args: &SimArgs) -> anyhow::Result<()> {
     let seeds = args.seeds.clone().unwrap_or(0..1000);
     let bar = progress_bar(seeds.end - seeds.start).with_message("seeds");
     let watch = |result: &Result<Passed, Failed>| {
@@ -104,7 +104,7 @@ fn run_random(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-impl Args {
+impl SimArgs {
     fn adjust(&self, setup: &mut Setup) {
         let (tuning, settings) = (&self.tuning, &mut setup.settings);
         setup.trace |= self.trace;

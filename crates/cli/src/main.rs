@@ -1,4 +1,4 @@
-//! The `harbor` program. Each subcommand is a module with its own `Args` and `run`.
+//! The `harbor` program. Each subcommand is a module with its own arguments and `run`.
 
 mod node;
 mod operate;
@@ -22,34 +22,34 @@ struct Cli {
 enum Command {
     /// See it work: a local cluster, a shift change, a storm on one berth and a killed node, all verified
     #[cfg(feature = "bench")]
-    Demo(demo::Args),
+    Demo(demo::DemoArgs),
     /// Run one node in the foreground. With no flags: a durable one-node cluster on loopback
-    Node(node::Args),
+    Node(node::NodeArgs),
     /// Start, stop, change or break a cluster
-    Cluster(operate::cluster::Args),
+    Cluster(operate::cluster::ClusterArgs),
     /// Make the certificates, passwords and cluster file for nodes on real machines
-    Init(operate::init::Args),
+    Init(operate::init::InitArgs),
     /// Say how the cluster is, how many more failures it can take, and what to do
-    Status(operate::status::Args),
+    Status(operate::status::StatusArgs),
     /// Say where an object is, and who waits for it
-    Why(operate::why::Args),
+    Why(operate::why::WhyArgs),
     /// Show the hottest objects and the longest waits, live
-    Top(operate::top::Args),
+    Top(operate::top::TopArgs),
     /// List the latest slow transactions, and where their time went
-    Slow(operate::slow::Args),
+    Slow(operate::slow::SlowArgs),
     /// Save one consistent state of a running cluster to a file
     Backup(operate::backup::BackupArgs),
     /// Load a backup into an empty cluster, of any size
     Restore(operate::backup::RestoreArgs),
     /// Start a cluster, run a workload file on it, verify every answer, and stop it
     #[cfg(feature = "bench")]
-    Bench(benchmark::Args),
+    Bench(benchmark::BenchArgs),
     /// Run a workload file, or random workloads and faults, in the deterministic simulator
     #[cfg(feature = "bench")]
-    Sim(sim::Args),
+    Sim(sim::SimArgs),
     /// Show saved runs side by side, in one HTML file
     #[cfg(feature = "bench")]
-    Report(html::Args),
+    Report(html::ReportArgs),
 }
 
 fn main() -> ExitCode {

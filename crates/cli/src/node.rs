@@ -18,7 +18,7 @@ const DEFAULT_RESP: &str = "127.0.0.1:6379";
 const DEFAULT_METRICS: &str = "127.0.0.1:9379";
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct NodeArgs {
     /// The cluster file, as `harbor init` writes it. Without one: a durable one-node cluster on loopback
     #[arg(long, value_name = "FILE", requires = "id")]
     config: Option<PathBuf>,
@@ -45,7 +45,7 @@ pub struct Args {
     die_with: Option<i32>,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: NodeArgs) -> Result<()> {
     if let Some(parent) = args.die_with {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(
@@ -87,7 +87,7 @@ fn start_logging(level: LevelFilter) {
 }
 
 /// Returns the cluster file. Other commands find the node through it, so it must show today's addresses.
-fn prepare_one_node(args: &Args) -> Result<PathBuf> {
+fn prepare_one_node(args: &NodeArgs) -> Result<PathBuf> {
     // A first start that cannot listen should leave nothing behind.
     if !args.dir.exists() {
         listen(&args.resp.clone().or(Some(DEFAULT_RESP.into())), "resp")?;
@@ -135,7 +135,7 @@ fn start_admin_thread(harbor: &Harbor, listener: Option<TcpListener>, config_fil
     } else {
         endpoint
     };
-    let runtime = harbor_admin::server::runtime()?;
+    let runtime = harbor_admin::runtime()?;
     if let Some(listener) = listener {
         runtime.spawn(async {
             let Err(error) = endpoint.serve(listener).await;

@@ -1,4 +1,5 @@
-//! How much of its machine a process asks for. `journal/tempers.md` has the measurements.
+//! The process profile: how a node tunes its allocator and its scheduling priority to its roles.
+//! Raising the priority takes root or `CAP_SYS_NICE`. `journal/process-profile.md` has the measurements.
 
 use harbor::Harbor;
 use rustix::process::{Pid, getpriority_process, setpriority_process};
@@ -9,9 +10,9 @@ use std::sync::{Arc, Mutex};
 static ALLOCATOR: harbor_alloc::Allocator = harbor_alloc::Allocator;
 
 /// Steps of `nice` by which a role holder goes ahead of plain members: about fifteen times their weight.
-const PRECEDENCE: i32 = 12;
+const ROLE_BOOST: i32 = 12;
 /// The same for a member that waits for a hot object.
-const HASTE: i32 = 8;
+const HOT_BOOST: i32 = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum MemoryProfile {
@@ -22,53 +23,53 @@ pub enum MemoryProfile {
 }
 
 /// The `nice` of this process's threads.
-struct Standing {
-    usual: i32,
-    /// What its roles earn it.
-    earned: i32,
-    /// The thread that goes ahead of that, for a hot object's sake.
-    hasty: Option<Pid>,
+struct Priority {
+    initial: i32,
+    for_roles: i32,
+    /// The thread that has [`HOT_BOOST`] just now.
+    boosted_thread: Option<Pid>,
 }
 
 /// Only speed depends on any of this, so whatever the system refuses is done without.
 pub fn follow_roles(harbor: &Harbor) {
-    let (me, usual) = (harbor.id(), getpriority_process(None).unwrap_or(0));
-    let standing = Arc::new(Mutex::new(Standing { usual, earned: usual, hasty: None }));
-    let for_haste = standing.clone();
-    harbor.watch_haste(move |in_haste| for_haste.lock().expect("no holder panics").set_haste(in_haste));
+    let (me, initial) = (harbor.id(), getpriority_process(None).unwrap_or(0));
+    let priority = Arc::new(Mutex::new(Priority { initial, for_roles: initial, boosted_thread: None }));
+    let for_boost = priority.clone();
+    harbor.watch_haste(move |boosted| for_boost.lock().expect("no holder panics").set_hot_boost(boosted));
     harbor.watch_views(move |view, leads| {
         let holds_role = view.holders.contains_key(&me);
         set_memory(if holds_role { MemoryProfile::Large } else { MemoryProfile::Small });
         // On a full machine a hub would get the share of one member, while it does the work of twenty.
         // The leader has little to do, but a view change waits for it, and so does every failure detector.
-        standing.lock().expect("no holder panics").set_precedence(holds_role || leads);
+        priority.lock().expect("no holder panics").set_role_boost(holds_role || leads);
     });
 }
 
-impl Standing {
-    fn set_precedence(&mut self, goes_ahead: bool) {
-        self.earned = if goes_ahead { self.usual - PRECEDENCE } else { self.usual };
-        self.level_threads();
+impl Priority {
+    fn set_role_boost(&mut self, boosted: bool) {
+        self.for_roles = if boosted { self.initial - ROLE_BOOST } else { self.initial };
+        self.apply_to_all_threads();
     }
 
     /// Linux keeps `nice` for each thread. New threads inherit it.
-    fn level_threads(&self) {
+    fn apply_to_all_threads(&self) {
         for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
             if let Some(id) = thread.file_name().to_str().and_then(|name| name.parse().ok()) {
-                let _ = setpriority_process(Pid::from_raw(id), self.earned);
+                let _ = setpriority_process(Pid::from_raw(id), self.for_roles);
             }
         }
     }
 
-    fn set_haste(&mut self, in_haste: bool) {
-        match self.hasty.take() {
-            Some(thread) if thread == gettid() => _ = setpriority_process(Some(thread), self.earned),
+    fn set_hot_boost(&mut self, boosted: bool) {
+        match self.boosted_thread.take() {
+            Some(thread) if thread == gettid() => _ = setpriority_process(Some(thread), self.for_roles),
             // It may have ended since, and its id have gone to another process.
-            Some(_) => self.level_threads(),
+            Some(_) => self.apply_to_all_threads(),
             None => {}
         }
-        if in_haste && self.earned == self.usual {
-            let _ = setpriority_process(Some(*self.hasty.insert(gettid())), self.usual - HASTE);
+        if boosted && self.for_roles == self.initial {
+            let _ =
+                setpriority_process(Some(*self.boosted_thread.insert(gettid())), self.initial - HOT_BOOST);
         }
     }
 }

@@ -12,14 +12,14 @@
 mod cluster;
 mod mangle;
 mod targets;
-mod warden;
+mod watchdog;
 
 use clap::{Parser, ValueEnum};
 use fastrand::Rng;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
-use targets::Tally;
+use targets::Counts;
 
 #[derive(Parser)]
 #[command(about)]
@@ -55,7 +55,7 @@ enum Target {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let episode: fn(&mut Rng, &mut Tally) = match args.target {
+    let episode: fn(&mut Rng, &mut Counts) = match args.target {
         Target::Client => targets::client::episode,
         Target::Frames => targets::frames::episode,
         Target::Packets => targets::packets::episode,
@@ -64,19 +64,19 @@ fn main() -> ExitCode {
         Target::Values => targets::values::episode,
         Target::Canary => targets::canary,
     };
-    warden::start();
+    watchdog::start();
     let (began, next_seed) = (Instant::now(), AtomicU64::new(args.seed));
     let (inputs, accepted) = (AtomicU64::new(0), AtomicU64::new(0));
     let work = || {
         while inputs.load(Relaxed) < args.inputs {
-            let (seed, mut tally) = (next_seed.fetch_add(1, Relaxed), Tally::default());
-            warden::oversee(seed, || episode(&mut Rng::with_seed(seed), &mut tally));
-            inputs.fetch_add(tally.inputs.max(1), Relaxed);
-            accepted.fetch_add(tally.accepted, Relaxed);
+            let (seed, mut counts) = (next_seed.fetch_add(1, Relaxed), Counts::default());
+            watchdog::supervise(seed, || episode(&mut Rng::with_seed(seed), &mut counts));
+            inputs.fetch_add(counts.inputs.max(1), Relaxed);
+            accepted.fetch_add(counts.accepted, Relaxed);
         }
     };
     std::thread::scope(|scope| (0..args.threads).for_each(|_| drop(scope.spawn(work))));
-    let (episodes, panics) = (next_seed.into_inner() - args.seed, warden::report());
+    let (episodes, panics) = (next_seed.into_inner() - args.seed, watchdog::report());
     println!(
         "{inputs:?} inputs in {episodes} episodes and {:.0?}; {accepted:?} got past the first checks; {panics} panics",
         began.elapsed()

@@ -1,6 +1,6 @@
 //! What clients saw: the only evidence that the checker and the report accept.
 
-use crate::{Arrival, Micros, Tag};
+use crate::{Arrival, Micros, Seen, Tag, Transaction};
 use harbor_core::client::{Failure, Trace};
 use smallvec::SmallVec;
 
@@ -24,12 +24,6 @@ pub struct Record {
     pub answered: Micros,
     pub retries: u8,
     pub stages: Stages,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Seen {
-    pub object: u32,
-    pub tag: Tag,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +54,25 @@ pub trait Log: Sync {
 impl Log for Vec<Record> {
     fn records(&self) -> impl Iterator<Item = Record> {
         self.iter().cloned()
+    }
+}
+
+impl Transaction {
+    /// Its entry in the history, to be made before it is submitted.
+    pub fn record(&self, submitted: Micros) -> Record {
+        Record {
+            arrival: self.arrival,
+            seed: self.seed,
+            writes: self.writes,
+            submitted,
+            ran: false,
+            seen: SmallVec::new(),
+            outcome: Outcome::Open,
+            failure: None,
+            answered: submitted,
+            retries: 0,
+            stages: Stages::default(),
+        }
     }
 }
 

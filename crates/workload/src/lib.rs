@@ -19,10 +19,10 @@ mod traffic;
 pub use check::{Anomaly, Verified, Violation, check};
 pub use fault::{Action, Fault, Observer, Step, Target, timeline};
 pub use file::{AccessKind, Affinity, Invalid, Network, Pick, Rtt, Stream, Workload};
-pub use history::{Log, Outcome, Record, Seen, Stages};
+pub use history::{Log, Outcome, Record, Stages};
 pub use report::Report;
 pub use topology::Topology;
-pub use traffic::{Access, Arrival, Arrivals, Generator, Run, Tag, Transaction};
+pub use traffic::{Access, Arrival, Arrivals, Generator, Run, Seen, Tag, Transaction};
 
 /// Microseconds from second 0, where measuring begins. The warm-up has negative times.
 pub type Micros = i64;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-/// Nodes are numbered from 0 and dealt evenly, in order, to sites and then to racks.
+/// Nodes are numbered from 0 and divided evenly, in order, among sites and then among racks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Topology {
     pub nodes: usize,

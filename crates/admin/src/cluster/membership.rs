@@ -5,7 +5,7 @@
 //! cluster alone. So a change is not finished until the file lists the members as they are.
 
 use super::{CONFIG_FILE, Cluster};
-use crate::survey::{ClusterStatus, Health, NodeReport, Role, State, Survey};
+use crate::monitor::{ClusterPoll, ClusterStatus, Health, NodeReport, Role, State};
 use crate::words::{self, count};
 use anyhow::{Result, bail, ensure};
 use harbor::{Command, NodeId};
@@ -79,15 +79,15 @@ impl Cluster {
     fn await_majority_without(&self, leaving: &[NodeId]) -> Result<()> {
         let start = Instant::now();
         loop {
-            let survey = self.block_on(Survey::take(&self.client));
-            let status = survey.status(self.config());
+            let poll = self.block_on(ClusterPoll::take(&self.client));
+            let status = poll.status(self.config());
             let staying =
                 Vec::from_iter(status.nodes.iter().filter(|node| node.member && !leaving.contains(&node.id)));
             let up = staying.iter().filter(|node| node.state == State::Up).count();
             if 2 * up > staying.len() {
                 return Ok(());
             }
-            let answering = staying.iter().filter(|node| survey.reports.contains_key(&node.id)).count();
+            let answering = staying.iter().filter(|node| poll.reports.contains_key(&node.id)).count();
             ensure!(
                 2 * answering > staying.len() && start.elapsed() < START_TIMEOUT,
                 "that would leave {}, of which {up} up: too few to serve. \
@@ -129,16 +129,16 @@ impl Cluster {
         let (start, mut given) = (Instant::now(), None::<Instant>);
         let spinner = crate::progress::spinner("waiting for the cluster");
         loop {
-            let survey = self.block_on(Survey::take(&self.client));
-            let status = survey.status(self.config());
-            if survey.view_is_live() && done(&status) {
+            let poll = self.block_on(ClusterPoll::take(&self.client));
+            let status = poll.status(self.config());
+            if poll.view_is_live() && done(&status) {
                 return Ok(());
             }
             ensure!(start.elapsed() < timeout, "not done in {timeout:?}.\n{}", status.diagnosis);
             spinner.set_message(status.diagnosis.summary.clone());
 
             let answering =
-                status.nodes.iter().filter(|node| node.member && survey.reports.contains_key(&node.id));
+                status.nodes.iter().filter(|node| node.member && poll.reports.contains_key(&node.id));
             let listener = answering.max_by_key(|node| (node.roles.contains(&Role::Leader), node.serving));
             if let Some(listener) = listener.filter(|_| given.is_none_or(|at| at.elapsed() > REPEAT_EVERY)) {
                 let body = serde_json::to_vec(command)?.into();

@@ -1,11 +1,11 @@
 //! A cluster as its operator sees it: a directory with the cluster file, and the nodes' HTTP ports.
 
 pub mod addresses;
+mod joiners;
 mod membership;
-mod newcomers;
 pub mod ports;
 
-use crate::survey::{ClusterStatus, NodeReport, Survey};
+use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport};
 use crate::{Client, words};
 use anyhow::{Result, bail, ensure};
 use harbor::{Config, NodeConfig, NodeId};
@@ -44,7 +44,7 @@ impl Cluster {
         let dir = dir.canonicalize()?;
         let config = Config::load(dir.join(CONFIG_FILE))?;
         raise_file_limit();
-        Ok(Cluster { client: Client::new(config)?, runtime: crate::server::runtime()?, dir })
+        Ok(Cluster { client: Client::new(config)?, runtime: crate::runtime()?, dir })
     }
 
     pub fn dir(&self) -> &Path {
@@ -65,7 +65,7 @@ impl Cluster {
 
     /// Returns within two seconds, whatever state the nodes are in.
     pub fn status(&self) -> ClusterStatus {
-        self.block_on(Survey::take(&self.client)).status(self.config())
+        self.block_on(ClusterPoll::take(&self.client)).status(self.config())
     }
 
     /// Puts a question about the whole cluster to any node that serves.

@@ -3,14 +3,11 @@
 //! It runs on the caller's single-threaded runtime, and wakes only for a request. Calls into the node block,
 //! so they run on threads that end when they have been idle for a moment.
 
-mod access;
 mod page;
 mod routes;
 
-pub(crate) use access::{CHALLENGE_PATH, HOOKS_PATH, signature_for, token_for};
-
-use crate::survey::Watch;
-use access::{Access, access_of};
+use crate::access::{Access, access_of};
+use crate::monitor::Sampler;
 use anyhow::Result;
 use harbor::Harbor;
 use hyper::server::conn::http1;
@@ -24,31 +21,29 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsAcceptor;
 
 /// How long a connection may take over its handshake, or sit between requests.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Endpoint {
     harbor: Harbor,
     tls: Option<TlsAcceptor>,
-    watch: Watch,
+    sampler: Sampler,
     hooks: BTreeMap<&'static str, Hook>,
 }
 
 /// Answers `POST /api/test/NAME`. It may block.
 pub type Hook = Arc<dyn Fn(&[u8]) -> Result<Vec<u8>, String> + Send + Sync>;
 
-/// One open connection.
-struct Guest {
+struct OpenConnection {
     task: JoinHandle<Result<()>>,
-    standing: Arc<Mutex<Standing>>,
+    auth: Arc<Mutex<AuthState>>,
 }
 
-/// What a connection's last request has left behind.
-struct Standing {
+/// The access of a connection's last request, and the challenge that it may sign next.
+struct AuthState {
     access: Access,
     challenge: Option<String>,
 }
@@ -57,7 +52,7 @@ impl Endpoint {
     /// `config_file` is read again when it changes, to learn the addresses of nodes that joined later.
     pub fn new(harbor: Harbor, config_file: Option<PathBuf>) -> Result<Endpoint> {
         let tls = harbor::tls::acceptor(harbor.config(), harbor.id())?.map(TlsAcceptor::from);
-        Ok(Endpoint { watch: Watch::new(config_file), tls, hooks: BTreeMap::new(), harbor })
+        Ok(Endpoint { sampler: Sampler::new(config_file), tls, hooks: BTreeMap::new(), harbor })
     }
 
     /// Only the nodes of a test cluster run hooks.
@@ -69,7 +64,8 @@ impl Endpoint {
     pub async fn serve(self, listener: std::net::TcpListener) -> Result<Infallible> {
         listener.set_nonblocking(true)?;
         let (listener, endpoint) = (TcpListener::from_std(listener)?, Arc::new(self));
-        let (mut guests, room) = (Vec::<Guest>::new(), endpoint.harbor.config().connection_limits().http);
+        let (mut open, room) =
+            (Vec::<OpenConnection>::new(), endpoint.harbor.config().connection_limits().http);
         loop {
             let accepted = listener.accept().await;
             let Ok((stream, _)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept HTTP"))
@@ -77,69 +73,50 @@ impl Endpoint {
                 tokio::time::sleep(Duration::from_secs(1)).await;
                 continue;
             };
-            // A newcomer always gets in, or idle connections could make a healthy node look dead.
-            guests.retain(|guest| !guest.task.is_finished());
-            if guests.len() == room {
-                let oldest_of_the_lowliest = (0..room).min_by_key(|&at| guests[at].standing.lock().access);
-                guests.remove(oldest_of_the_lowliest.unwrap_or(0)).task.abort();
+            // A new connection always gets in, or idle connections could make a healthy node look dead.
+            open.retain(|connection| !connection.task.is_finished());
+            if open.len() == room {
+                let oldest_least_trusted = (0..room).min_by_key(|&at| open[at].auth.lock().access);
+                open.remove(oldest_least_trusted.unwrap_or(0)).task.abort();
             }
-            let standing = Arc::new(Mutex::new(Standing { access: Access::Stranger, challenge: None }));
-            guests.push(Guest {
-                task: tokio::spawn(endpoint.clone().greet(stream, standing.clone())),
-                standing,
+            let auth = Arc::new(Mutex::new(AuthState { access: Access::Stranger, challenge: None }));
+            open.push(OpenConnection {
+                task: tokio::spawn(endpoint.clone().serve_connection(stream, auth.clone())),
+                auth,
             });
             tokio::task::yield_now().await;
         }
     }
 
-    async fn greet(self: Arc<Self>, stream: TcpStream, standing: Arc<Mutex<Standing>>) -> Result<()> {
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream, auth: Arc<Mutex<AuthState>>) -> Result<()> {
         stream.set_nodelay(true)?;
         match &self.tls {
             Some(tls) => {
-                self.converse(tokio::time::timeout(PATIENCE, tls.accept(stream)).await??, &standing).await
+                self.serve_requests(tokio::time::timeout(TIMEOUT, tls.accept(stream)).await??, &auth).await
             }
-            None => self.converse(stream, &standing).await,
+            None => self.serve_requests(stream, &auth).await,
         }
     }
 
-    async fn converse(
+    async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        standing: &Mutex<Standing>,
+        auth: &Mutex<AuthState>,
     ) -> Result<()> {
         let service = service_fn(|request| async {
-            let challenge = standing.lock().challenge.take();
+            let challenge = auth.lock().challenge.take();
             let access = access_of(&request, self.harbor.config(), self.harbor.id(), challenge);
-            standing.lock().access = access;
-            Ok::<_, Infallible>(self.answer(request, standing).await)
+            auth.lock().access = access;
+            Ok::<_, Infallible>(self.answer(request, auth).await)
         });
         http1::Builder::new()
             .timer(TokioTimer::new())
-            .header_read_timeout(PATIENCE)
+            .header_read_timeout(TIMEOUT)
             .max_buf_size(64 << 10)
-            // A node that was paused must still act on what it was told meanwhile, though the teller has left.
+            // A node that was paused must still act on what it was told meanwhile, though the client has gone.
             .half_close(true)
             .serve_connection(TokioIo::new(stream), service)
             .await?;
         Ok(())
     }
-}
-
-/// A runtime for an [`Endpoint`] or a [`Client`](crate::Client). It keeps no thread of its own.
-pub fn runtime() -> std::io::Result<Runtime> {
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(16)
-        .thread_keep_alive(Duration::from_secs(3))
-        .thread_name("admin-call")
-        .build()
-}
-
-/// Calls into the node without holding up other requests.
-pub(crate) async fn with_node<T: Send + 'static>(
-    harbor: &Harbor,
-    call: impl FnOnce(&Harbor) -> T + Send + 'static,
-) -> Result<T> {
-    let harbor = harbor.clone();
-    Ok(tokio::task::spawn_blocking(move || call(&harbor)).await?)
 }

@@ -1,8 +1,9 @@
 //! Everything that the HTTP port serves, and to whom.
 
-use super::access::{Access, CHALLENGE_PATH, HOOKS_PATH, digest_of, new_challenge};
-use super::{Endpoint, Standing, page, with_node};
-use crate::survey::{NodeReport, Slow};
+use super::{AuthState, Endpoint, page};
+use crate::access::{Access, CHALLENGE_PATH, HOOKS_PATH, digest_of, new_challenge};
+use crate::monitor::{NodeReport, Slow};
+use crate::runtime::with_node;
 use crate::{backup, metrics, words};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -23,14 +24,14 @@ const BINARY: &str = "application/octet-stream";
 type Response = hyper::Response<BoxBody<Bytes, Infallible>>;
 
 impl Endpoint {
-    pub(super) async fn answer(&self, request: Request<Incoming>, standing: &Mutex<Standing>) -> Response {
-        let access = standing.lock().access;
+    pub(super) async fn answer(&self, request: Request<Incoming>, auth: &Mutex<AuthState>) -> Response {
+        let access = auth.lock().access;
         let answer = match (request.method(), request.uri().path(), access) {
             (&Method::GET, "/health", _) => self.health().await,
             (&Method::GET, "/ready", _) => self.readiness().await,
             (_, _, Access::Stranger) => Ok(unauthorized()),
             (&Method::GET, CHALLENGE_PATH, _) => {
-                Ok(reply(TEXT, standing.lock().challenge.insert(new_challenge()).clone()))
+                Ok(reply(TEXT, auth.lock().challenge.insert(new_challenge()).clone()))
             }
             (&Method::GET, path, _) => self.look(path, request.uri().query().unwrap_or("")).await,
             (&Method::POST, _, Access::Operator(digest)) => self.act(request, digest).await,
@@ -79,8 +80,8 @@ impl Endpoint {
             }
 
             // The whole cluster, as this node finds it by asking the others.
-            "/api/overview" => json(&self.watch.overview(harbor).await?),
-            "/api/why" => json(&self.watch.why(harbor, words::parse_key(&parameter(query, "key")?)).await?),
+            "/api/overview" => json(&self.sampler.overview(harbor).await?),
+            "/api/why" => json(&self.sampler.why(harbor, words::parse_key(&parameter(query, "key")?)).await?),
 
             _ => Ok(page::file(path).map_or_else(not_found, |(kind, contents)| reply(kind, contents))),
         }

@@ -1,11 +1,11 @@
-//! The kinds of trouble. Each begins with all nodes up, and leaves the mending to [`Saboteur::recover`].
+//! The kinds of trouble. Each begins with all nodes up, and leaves the mending to [`FaultInjector::recover`].
 
 use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::{Harm, Saboteur, disk};
+use super::{FaultInjector, Harm, disk};
 use crate::history::{NodeId, State};
 
 /// Longer than a node holds transactions without a majority (`give_up_after_ms`), so that it must answer.
@@ -42,7 +42,7 @@ pub enum Episode {
     Crawl,
 }
 
-impl Saboteur<'_> {
+impl FaultInjector<'_> {
     pub fn play(&mut self, episode: Episode) -> Result<()> {
         self.copy_some_disks()?;
         self.wait_up_to(1000);
@@ -250,7 +250,7 @@ impl Saboteur<'_> {
         let killed = if self.rng.bool() { &nodes } else { victims };
         self.harm(Harm::Kill, killed)?;
         for &node in victims {
-            disk::copy(&self.member(node).data_dir, &self.shelf("lost", node))?;
+            disk::copy(&self.member(node).data_dir, &self.set_aside_dir("lost", node))?;
         }
         self.harm(Harm::Wipe, victims)?;
         self.start_the_dead()?;
@@ -260,7 +260,7 @@ impl Saboteur<'_> {
         self.load.note(emptied, State::CutOff(nodes.clone()));
         self.harm(Harm::Kill, victims)?;
         for &node in victims {
-            disk::copy(&self.shelf("lost", node), &self.member(node).data_dir)?;
+            disk::copy(&self.set_aside_dir("lost", node), &self.member(node).data_dir)?;
         }
         Ok(())
     }

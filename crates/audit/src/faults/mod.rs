@@ -19,7 +19,7 @@ use crate::history::{NodeId, State};
 use crate::load::Load;
 pub use episodes::Episode;
 
-pub struct Saboteur<'a> {
+pub struct FaultInjector<'a> {
     cluster: &'a Cluster,
     load: &'a Load,
     rng: Rng,
@@ -49,10 +49,10 @@ impl Harm {
     const TO_DISKS: [Harm; 3] = [Harm::Wipe, Harm::Rewind, Harm::Corrupt];
 }
 
-impl<'a> Saboteur<'a> {
+impl<'a> FaultInjector<'a> {
     pub fn new(cluster: &'a Cluster, load: &'a Load, rng: Rng) -> Self {
         let (dead, damaged, struck) = Default::default();
-        Saboteur { cluster, load, rng, members: Vec::new(), dead, damaged, struck, open: Vec::new() }
+        FaultInjector { cluster, load, rng, members: Vec::new(), dead, damaged, struck, open: Vec::new() }
     }
 
     /// Ends all faults, and waits until every node is up and commits.
@@ -72,7 +72,7 @@ impl<'a> Saboteur<'a> {
     }
 
     fn await_all_up(&mut self) -> Result<()> {
-        let deadline = self.load.now() + self.load.patience;
+        let deadline = self.load.now() + self.load.timeout;
         loop {
             let status = self.cluster.status()?;
             if status.nodes.iter().all(|node| node.state == "up") {
@@ -80,7 +80,7 @@ impl<'a> Saboteur<'a> {
                 self.damaged.clear();
                 return Ok(());
             }
-            ensure!(self.load.now() < deadline, "no recovery in {:?}: {status}", self.load.patience);
+            ensure!(self.load.now() < deadline, "no recovery in {:?}: {status}", self.load.timeout);
             for node in status.nodes.iter().filter(|node| node.pid.is_none()) {
                 ensure!(self.damaged.remove(&node.id), "node {} stopped by itself", node.id);
                 self.say(format!("node {} refuses its damaged disk; starting it empty", node.id));
@@ -100,13 +100,13 @@ impl<'a> Saboteur<'a> {
         match harm {
             Harm::Pause => {
                 self.open.push((self.load.now(), State::Paused(nodes.to_vec())));
-                self.cluster.strike("pause", nodes)
+                self.cluster.apply_fault("pause", nodes)
             }
-            Harm::Isolate => self.cluster.strike("isolate", nodes),
+            Harm::Isolate => self.cluster.apply_fault("isolate", nodes),
             Harm::Slow => self.cluster.slow(self.rng.u32(10..300), nodes),
             Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt => {
                 let alive: Vec<_> = nodes.iter().copied().filter(|&node| self.dead.insert(node)).collect();
-                self.cluster.strike("kill", &alive)?;
+                self.cluster.apply_fault("kill", &alive)?;
                 nodes.iter().try_for_each(|&node| self.harm_disk(harm, node))
             }
         }
@@ -116,7 +116,7 @@ impl<'a> Saboteur<'a> {
         let dir = self.member(node).data_dir.clone();
         match harm {
             Harm::Wipe => disk::wipe(&dir),
-            Harm::Rewind => disk::copy(&self.shelf("old", node), &dir),
+            Harm::Rewind => disk::copy(&self.set_aside_dir("old", node), &dir),
             Harm::Corrupt => disk::corrupt(&dir, &mut self.rng.fork()),
             _ => return Ok(()),
         }
@@ -131,7 +131,7 @@ impl<'a> Saboteur<'a> {
     /// Copies some disks, so that there are copies of all ages to rewind to.
     fn copy_some_disks(&mut self) -> Result<()> {
         for node in &self.members {
-            let copy = self.shelf("old", node.id);
+            let copy = self.set_aside_dir("old", node.id);
             if !copy.exists() || self.rng.u32(0..4) == 0 {
                 disk::copy(&node.data_dir, &copy)?;
             }
@@ -179,7 +179,7 @@ impl<'a> Saboteur<'a> {
         self.members.iter().find(|node| node.id == id).expect("only members are harmed")
     }
 
-    fn shelf(&self, name: &str, node: NodeId) -> PathBuf {
+    fn set_aside_dir(&self, name: &str, node: NodeId) -> PathBuf {
         self.cluster.dir.join(format!("{name}-disks/{node}"))
     }
 

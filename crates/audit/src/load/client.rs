@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use super::codec::interpret;
 use super::resp::{Connection, Reply};
-use super::wording::interpret;
 use super::{Load, Server};
 use crate::history::{Answer, Request, Txn, WatchLoop, Way};
 
@@ -95,7 +95,7 @@ impl<'a> Client<'a> {
 
     /// The read under the watch counts as a transaction of its own, and again as part of the `EXEC`.
     fn watch_once(&mut self, txn: &Txn) -> Option<Answer> {
-        let watch = self.load.wording.watch(txn);
+        let watch = self.load.codec.watch(txn);
         self.connect()?.call(&[watch]).ok().filter(|reply| matches!(reply, Reply::Text(_)))?;
         let seen = self.send(&Txn { reads: txn.reads.clone(), ..self.load.mix.blank(Way::Command) })?;
         let mut exec = self.exchange(&Txn { id: self.load.mix.blank(Way::Watch).id, ..txn.clone() })?;
@@ -110,7 +110,7 @@ impl<'a> Client<'a> {
     /// `None` if nothing was sent, for lack of a connection.
     fn exchange(&mut self, txn: &Txn) -> Option<Request> {
         let load = self.load;
-        let commands = load.wording.commands(txn);
+        let commands = load.codec.commands(txn);
         let connection = self.connect()?;
         let sent = load.now();
         let reply = connection.call(&commands);
@@ -125,7 +125,7 @@ impl<'a> Client<'a> {
     fn connect(&mut self) -> Option<&mut Connection> {
         if self.connection.is_none() {
             self.connection =
-                Connection::open(&self.server.address, &self.load.login, self.load.patience).ok();
+                Connection::open(&self.server.address, &self.load.login, self.load.timeout).ok();
         }
         self.connection.as_mut()
     }

@@ -1,9 +1,9 @@
 //! The clients, and the record that they keep.
 
 mod client;
+mod codec;
 mod mix;
 mod resp;
-mod wording;
 
 use std::collections::BTreeSet;
 use std::iter::repeat_n;
@@ -17,9 +17,9 @@ use fastrand::Rng;
 
 use crate::history::{History, Key, NodeId, Period, Request, State, Txn, Way};
 use client::Client;
+use codec::Codec;
 use mix::Mix;
 pub use resp::Login;
-use wording::Wording;
 
 const PROBE_EVERY: Duration = Duration::from_millis(40);
 const PROBES_TO_A_SLOW_ONE: u32 = 25;
@@ -30,9 +30,9 @@ pub struct Load {
     servers: Mutex<Vec<Server>>,
     login: Login,
     /// How long to wait for an answer, or for the cluster to recover.
-    pub patience: Duration,
+    pub timeout: Duration,
     mix: Mix,
-    wording: Wording,
+    codec: Codec,
     history: Mutex<History>,
     stopping: AtomicBool,
 }
@@ -53,7 +53,7 @@ pub struct Server {
     pub address: String,
 }
 
-/// Stops the clients even if their director panics.
+/// Stops the clients even if the code that drives them panics.
 struct StopOnDrop<'a>(&'a AtomicBool);
 
 impl Drop for StopOnDrop<'_> {
@@ -63,14 +63,14 @@ impl Drop for StopOnDrop<'_> {
 }
 
 impl Load {
-    pub fn new(servers: Vec<Server>, login: Login, patience: Duration) -> Self {
+    pub fn new(servers: Vec<Server>, login: Login, timeout: Duration) -> Self {
         Load {
             began: Instant::now(),
             servers: Mutex::new(servers),
             login,
-            patience,
+            timeout,
             mix: Mix::new(),
-            wording: Wording { prefix: format!("audit:{:08x}", fastrand::u32(..)) },
+            codec: Codec { prefix: format!("audit:{:08x}", fastrand::u32(..)) },
             history: Mutex::default(),
             stopping: AtomicBool::new(false),
         }
@@ -126,10 +126,10 @@ impl Load {
     }
 
     fn insist(&self, server: &Server, mut txn: impl FnMut() -> Txn) -> Result<()> {
-        let deadline = self.now() + self.patience;
+        let deadline = self.now() + self.timeout;
         let mut client = Client::new(self, server.clone(), Rng::new());
         while client.send(&txn()).is_none() {
-            ensure!(self.now() < deadline, "node {} committed nothing for {:?}", server.id, self.patience);
+            ensure!(self.now() < deadline, "node {} committed nothing for {:?}", server.id, self.timeout);
             sleep(Duration::from_millis(20));
         }
         Ok(())

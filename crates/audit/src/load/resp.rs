@@ -1,16 +1,22 @@
 //! Just enough of a Redis client. It never retries or reconnects, so the history misses nothing.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use redis_protocol::resp2::decode::decode;
+use redis_protocol::resp2::types::OwnedFrame;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
-pub struct Connection(BufReader<Box<dyn Stream>>);
+pub struct Connection {
+    stream: Box<dyn Stream>,
+    /// Not yet decoded.
+    received: Vec<u8>,
+}
 
 trait Stream: Read + Write + Send {}
 impl<S: Read + Write + Send> Stream for S {}
@@ -52,7 +58,7 @@ impl Login {
 }
 
 impl Connection {
-    pub fn open(address: &str, login: &Login, patience: Duration) -> io::Result<Self> {
+    pub fn open(address: &str, login: &Login, timeout: Duration) -> io::Result<Self> {
         let resolved = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
         let socket = TcpStream::connect_timeout(&resolved, Duration::from_secs(2))?;
         // With nobody listening on a local port, TCP may connect a socket to itself.
@@ -60,8 +66,8 @@ impl Connection {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(patience))?;
-        socket.set_write_timeout(Some(patience))?;
+        socket.set_read_timeout(Some(timeout))?;
+        socket.set_write_timeout(Some(timeout))?;
         let stream: Box<dyn Stream> = match &login.tls {
             None => Box::new(socket),
             Some(config) => {
@@ -71,7 +77,7 @@ impl Connection {
                 Box::new(StreamOwned::new(tls, socket))
             }
         };
-        let mut connection = Connection(BufReader::new(stream));
+        let mut connection = Connection { stream, received: Vec::new() };
         if let Some(auth) = &login.auth
             && let Reply::Error(why) = connection.call(std::slice::from_ref(auth))?
         {
@@ -89,29 +95,97 @@ impl Connection {
                 write!(bytes, "${}\r\n{word}\r\n", word.len())?;
             }
         }
-        self.0.get_mut().write_all(&bytes)?;
-        self.0.get_mut().flush()?;
+        self.stream.write_all(&bytes)?;
+        self.stream.flush()?;
         commands.iter().try_fold(Reply::Nil, |_, _| self.read())
     }
 
     fn read(&mut self) -> io::Result<Reply> {
-        let mut line = String::new();
-        self.0.read_line(&mut line)?;
-        let line = line.strip_suffix("\r\n").ok_or(io::ErrorKind::UnexpectedEof)?;
-        let length = |digits: &str| digits.parse::<usize>().map_err(io::Error::other);
-        Ok(match line.split_at_checked(1) {
-            Some(("+" | ":", text)) => Reply::Text(text.into()),
-            Some(("-", text)) => Reply::Error(text.into()),
-            Some(("$" | "*", "-1")) => Reply::Nil,
-            Some(("$", digits)) => {
-                let mut bytes = vec![0; length(digits)? + 2];
-                self.0.read_exact(&mut bytes)?;
-                Reply::Text(String::from_utf8_lossy(&bytes[..bytes.len() - 2]).into())
+        loop {
+            match decode(&self.received) {
+                Ok(Some((frame, length))) => {
+                    self.received.drain(..length);
+                    return Ok(frame.into());
+                }
+                Ok(None) => self.receive()?,
+                // An answer, so that the checker reports it.
+                Err(_) => {
+                    let garbage = std::mem::take(&mut self.received);
+                    return Ok(Reply::Error(format!("not RESP: {}", garbage.escape_ascii())));
+                }
             }
-            Some(("*", digits)) => {
-                Reply::Array((0..length(digits)?).map(|_| self.read()).collect::<io::Result<_>>()?)
+        }
+    }
+
+    fn receive(&mut self) -> io::Result<()> {
+        let mut chunk = [0; 16 << 10];
+        match self.stream.read(&mut chunk) {
+            Ok(0) => Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
+            length => self.received.write_all(&chunk[..length?]),
+        }
+    }
+}
+
+impl From<OwnedFrame> for Reply {
+    fn from(frame: OwnedFrame) -> Reply {
+        match frame {
+            OwnedFrame::Null => Reply::Nil,
+            OwnedFrame::SimpleString(bytes) | OwnedFrame::BulkString(bytes) => {
+                Reply::Text(String::from_utf8_lossy(&bytes).into())
             }
-            _ => Reply::Error(format!("not RESP: {line}")),
-        })
+            OwnedFrame::Integer(number) => Reply::Text(number.to_string()),
+            OwnedFrame::Error(why) => Reply::Error(why),
+            OwnedFrame::Array(items) => Reply::Array(items.into_iter().map(Reply::from).collect()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives its bytes one at a time.
+    struct Trickle(&'static [u8]);
+
+    impl Read for Trickle {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.0.read(&mut buffer[..1])
+        }
+    }
+
+    impl Write for Trickle {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    fn receiving(bytes: &'static [u8]) -> Connection {
+        Connection { stream: Box::new(Trickle(bytes)), received: Vec::new() }
+    }
+
+    #[test]
+    fn replies_are_read_however_they_are_split() {
+        let mut connection =
+            receiving(b"*4\r\n+OK\r\n:-7\r\n$0\r\n\r\n$-1\r\n*-1\r\n-TRYAGAIN soon\r\n$3\r\nab");
+        let text = |text: &str| Reply::Text(text.into());
+        assert_eq!(
+            connection.read().unwrap(),
+            Reply::Array(vec![text("OK"), text("-7"), text(""), Reply::Nil])
+        );
+        assert_eq!(connection.read().unwrap(), Reply::Nil);
+        assert_eq!(connection.read().unwrap(), Reply::Error("TRYAGAIN soon".into()));
+        assert_eq!(connection.read().unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+    }
+
+    #[test]
+    fn garbage_is_an_answer_and_not_a_broken_connection() {
+        assert!(
+            matches!(receiving(b"?what\r\n").read(), Ok(Reply::Error(why)) if why.starts_with("not RESP"))
+        );
     }
 }

@@ -6,7 +6,7 @@ use super::hosts::{Activity, Hosts, Order};
 use crate::launcher::LocalCluster;
 use anyhow::Result;
 use harbor::NodeId;
-use harbor_admin::survey::{ClusterStatus, NodeStatus};
+use harbor_admin::monitor::{ClusterStatus, NodeStatus};
 use harbor_admin::words;
 use harbor_workload::report::{Death, Injected};
 use harbor_workload::{Action, Micros, Observer, Step, Target, Workload, timeline};
@@ -14,12 +14,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Roles and holdings are surveyed this long before a fault, so that the fault itself is on time. A survey
+/// Roles and holdings are polled this long before a fault, so that the fault itself is on time. A poll
 /// waits for paused nodes, and so must begin earlier while there are any.
-const SURVEY_LEAD: Micros = 200_000;
-const SURVEY_LEAD_WITH_PAUSED: Micros = 1_400_000;
-/// A fault that comes this soon after a survey does without another, unless roles decide its victims.
-const SURVEY_LASTS: Micros = 2_000_000;
+const POLL_LEAD: Micros = 200_000;
+const POLL_LEAD_WITH_PAUSED: Micros = 1_400_000;
+/// A fault that comes this soon after a poll does without another, unless roles decide its victims.
+const POLL_LASTS: Micros = 2_000_000;
 
 pub struct Faults {
     workload: Workload,
@@ -30,12 +30,12 @@ pub struct Faults {
     /// The victims of rewinds that could be chosen at second 0. `None` until the disks are saved.
     chosen_early: Option<BTreeMap<usize, Vec<usize>>>,
     /// The latest, and when it was taken.
-    survey: Option<(Micros, ClusterStatus)>,
+    poll: Option<(Micros, ClusterStatus)>,
     /// Whether that was for the next step.
-    surveyed: bool,
+    polled: bool,
     pub injected: Vec<Injected>,
-    /// The last word of each process that we killed.
-    pub departed: Vec<Progress>,
+    /// The final counters of each process that we killed.
+    pub killed_progress: Vec<Progress>,
     pub deaths: Vec<Death>,
 }
 
@@ -49,10 +49,10 @@ impl Faults {
             steps: steps.collect(),
             workload: workload.clone(),
             chosen_early: None,
-            survey: None,
-            surveyed: false,
+            poll: None,
+            polled: false,
             injected: Vec::new(),
-            departed: Vec::new(),
+            killed_progress: Vec::new(),
             deaths: Vec::new(),
             seed,
             clock,
@@ -66,11 +66,11 @@ impl Faults {
         if self.chosen_early.is_none() {
             return Some(0);
         }
-        if !self.needs_survey(step) {
+        if !self.needs_poll(step) {
             return Some(step.at);
         }
         let none_paused = self.under(|action| action == Action::Pause).is_empty();
-        Some(step.at - if none_paused { SURVEY_LEAD } else { SURVEY_LEAD_WITH_PAUSED })
+        Some(step.at - if none_paused { POLL_LEAD } else { POLL_LEAD_WITH_PAUSED })
     }
 
     /// Does the next thing, and says what, if it is worth saying.
@@ -80,19 +80,19 @@ impl Faults {
             self.save_disks(hosts)?;
             return Ok(None);
         }
-        if self.needs_survey(&step) {
-            (self.survey, self.surveyed) = (Some((self.clock.now(), self.cluster.status())), true);
+        if self.needs_poll(&step) {
+            (self.poll, self.polled) = (Some((self.clock.now(), self.cluster.status())), true);
             return Ok(None);
         }
         self.steps.pop_front();
-        self.surveyed = false;
-        if step.undo { self.undo(hosts, step.fault) } else { self.strike(hosts, step.fault) }.map(Some)
+        self.polled = false;
+        if step.undo { self.undo(hosts, step.fault) } else { self.apply_fault(hosts, step.fault) }.map(Some)
     }
 
-    fn needs_survey(&self, step: &Step) -> bool {
+    fn needs_poll(&self, step: &Step) -> bool {
         let by_role = matches!(self.workload.faults[step.fault].target, Target::Role(_) | Target::Holder(_));
-        let recent = self.survey.as_ref().is_some_and(|(taken, _)| step.at < taken + SURVEY_LASTS);
-        !step.undo && !self.surveyed && (by_role || !recent)
+        let recent = self.poll.as_ref().is_some_and(|(taken, _)| step.at < taken + POLL_LASTS);
+        !step.undo && !self.polled && (by_role || !recent)
     }
 
     /// The nodes that are now under a fault of some kinds.
@@ -128,38 +128,40 @@ impl Faults {
             if matches!(fault.target, Target::Holder(_) | Target::Busiest(_) | Target::Role(_)) {
                 saved.extend(0..self.workload.nodes);
             } else {
-                saved.extend(chosen.entry(index).or_insert(self.choose(index, &Scene::default())).iter());
+                saved.extend(
+                    chosen.entry(index).or_insert(self.choose(index, &RunObserver::default())).iter(),
+                );
             }
         }
         self.chosen_early = Some(chosen);
         hosts.order::<()>(Order::SaveDisks(ids(saved))).map(drop)
     }
 
-    fn choose(&self, index: usize, scene: &Scene) -> Vec<usize> {
+    fn choose(&self, index: usize, observer: &RunObserver) -> Vec<usize> {
         let seed = self.seed.wrapping_add((index as u64) << 32);
-        self.workload.faults[index].target.resolve(&self.workload.topology(), scene, seed)
+        self.workload.faults[index].target.resolve(&self.workload.topology(), observer, seed)
     }
 
-    fn strike(&mut self, hosts: &mut Hosts, index: usize) -> Result<String> {
-        let (_, survey) = self.survey.as_ref().expect("a survey comes before the first fault");
+    fn apply_fault(&mut self, hosts: &mut Hosts, index: usize) -> Result<String> {
+        let (_, poll) = self.poll.as_ref().expect("a poll comes before the first fault");
         let fault = &self.workload.faults[index];
-        let mut scene = Scene {
-            statuses: survey.nodes.iter().map(|status| (status.id.0.into(), status)).collect(),
+        let mut observer = RunObserver {
+            statuses: poll.nodes.iter().map(|status| (status.id.0.into(), status)).collect(),
             down: self.under(|action| action != Action::Slow),
             activity: Vec::new(),
         };
         if matches!(fault.target, Target::Holder(_) | Target::Busiest(_)) {
-            scene.activity = hosts.order::<Vec<Activity>>(Order::Observe { fault: index })?.concat();
+            observer.activity = hosts.order::<Vec<Activity>>(Order::Observe { fault: index })?.concat();
         }
         let early = self.chosen_early.as_ref().and_then(|chosen| chosen.get(&index).cloned());
-        let nodes = early.unwrap_or_else(|| self.choose(index, &scene));
+        let nodes = early.unwrap_or_else(|| self.choose(index, &observer));
         if fault.action.kills() {
             // The fault's end would start them again, and hide that.
             self.deaths.extend(self.find_deaths(hosts, nodes.iter().copied())?);
-            let reachable = ids(nodes.iter().copied().filter(|node| !scene.down.contains(node)));
+            let reachable = ids(nodes.iter().copied().filter(|node| !observer.down.contains(node)));
             let answers =
                 agent::ask_all(&self.cluster, &reachable, |_| Request::Progress, Duration::from_millis(200));
-            self.departed.extend(answers.into_iter().flatten());
+            self.killed_progress.extend(answers.into_iter().flatten());
         }
         let begun = self.clock.now();
         hosts.order::<()>(Order::Strike {
@@ -168,9 +170,9 @@ impl Faults {
             delay: fault.delay(),
         })?;
 
-        let statuses = nodes.iter().filter_map(|node| scene.statuses.get(node));
+        let statuses = nodes.iter().filter_map(|node| observer.statuses.get(node));
         let objects_held = statuses.map(|status| status.objects_held as u64).sum();
-        let roles: BTreeSet<String> = nodes.iter().flat_map(|&node| scene.roles(node)).collect();
+        let roles: BTreeSet<String> = nodes.iter().flat_map(|&node| observer.roles(node)).collect();
         let said = format!(
             "{:.1} s: {} {}",
             begun as f64 / 1e6,
@@ -204,14 +206,14 @@ impl Faults {
 }
 
 #[derive(Default)]
-struct Scene<'a> {
+struct RunObserver<'a> {
     statuses: BTreeMap<usize, &'a NodeStatus>,
     down: BTreeSet<usize>,
     /// Only for the targets that need it.
     activity: Vec<Activity>,
 }
 
-impl Observer for Scene<'_> {
+impl Observer for RunObserver<'_> {
     fn is_up(&self, node: usize) -> bool {
         !self.down.contains(&node)
     }

@@ -1,24 +1,24 @@
 //! `harbor bench`: runs a workload file on real processes, and verifies every answer.
 //!
 //! ```text
-//! conductor ──orders──► hosts    one on each machine: starts, kills and meters its nodes, keeps their histories
-//!     └─────requests──► agents   one inside each node: loads objects, generates traffic, takes the census
+//! coordinator ──orders──► hosts    one on each machine: starts, kills and meters its nodes, keeps their histories
+//!      └──────requests──► agents   one inside each node: loads objects, generates traffic, takes the census
 //! ```
 //!
-//! The conductor is the first host's process. On one machine it is the only host.
+//! The coordinator is the first host's process. On one machine it is the only host.
 
 pub mod agent;
+mod all_objects;
 mod clock;
-pub mod conductor;
+pub mod coordinator;
 mod faults;
 mod history;
 pub mod hosts;
 mod phase;
-mod slices;
 
-use crate::flags::{SettingFlags, WorkloadFlags, departures};
+use crate::flags::{SettingFlags, WorkloadFlags, overrides};
 use anyhow::{Context, Result, bail, ensure};
-use conductor::Conductor;
+use coordinator::Coordinator;
 use harbor::config::Tuning;
 use harbor_workload::{Report, Workload};
 use hosts::{Hosts, Place};
@@ -28,7 +28,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct BenchArgs {
     /// The workload file
     file: PathBuf,
     /// Also write the report here
@@ -68,7 +68,7 @@ pub struct Args {
     next_help_heading = "Across machines (run the same command on each; the network must be a trusted one)"
 )]
 struct Machines {
-    /// The machines' names. Nodes are dealt to them evenly, in order, and the first gathers and verifies
+    /// The machines' names. Nodes are divided among them evenly, in order, and the first gathers and verifies
     #[arg(long, value_name = "A,B,...", value_delimiter = ',', requires = "host_index")]
     hosts: Vec<String>,
     /// Which of them this is, from 0
@@ -91,7 +91,7 @@ pub struct Plan {
     /// Empty on one machine.
     pub hosts: Vec<String>,
     /// For the report.
-    pub departures: BTreeMap<String, String>,
+    pub overrides: BTreeMap<String, String>,
 }
 
 impl Plan {
@@ -106,12 +106,12 @@ impl Plan {
             inject_delay: true,
             slack: None,
             hosts: Vec::new(),
-            departures: BTreeMap::new(),
+            overrides: BTreeMap::new(),
         }
     }
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: BenchArgs) -> Result<()> {
     let plan = args.plan()?;
     let place = Place { dir: args.dir.clone(), keep: args.keep_data };
     if let Some(index @ 1..) = args.machines.host_index {
@@ -123,8 +123,8 @@ pub fn run(args: Args) -> Result<()> {
         let folder_exists = std::path::absolute(path)?.parent().is_some_and(Path::is_dir);
         ensure!(folder_exists, "cannot write {}: its folder does not exist", path.display());
     }
-    let mut conductor = Conductor::start(plan, hosts)?;
-    let report = conductor.perform()?;
+    let mut coordinator = Coordinator::start(plan, hosts)?;
+    let report = coordinator.run()?;
     if let Some(path) = &args.json {
         let json = serde_json::to_string_pretty(&report)? + "\n";
         std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
@@ -143,7 +143,7 @@ pub fn verdict(report: &Report) -> Result<()> {
     }
 }
 
-impl Args {
+impl BenchArgs {
     fn plan(&self) -> Result<Plan> {
         let Machines { hosts, host_index, no_delay } = &self.machines;
         let plan = Plan::new(self.size.read_workload(&self.file)?, self.seed);
@@ -152,7 +152,7 @@ impl Args {
             "--host-index must be below the number of --hosts"
         );
         ensure!(hosts.len() <= plan.workload.nodes, "there are more --hosts than nodes");
-        let mut departures = departures(&self.size, &self.tuning);
+        let mut overrides = overrides(&self.size, &self.tuning);
         let more = [
             ("tls", self.tls.then(|| "true".into())),
             ("injected_delay", no_delay.then(|| "false".into())),
@@ -160,14 +160,14 @@ impl Args {
             ("slack_us", self.slack_us.map(|us| us.to_string())),
             ("set", (!self.set.is_empty()).then(|| self.set.join(" "))),
         ];
-        departures.extend(more.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
+        overrides.extend(more.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
         Ok(Plan {
             settings: self.settings(&plan.workload)?,
             tls: self.tls,
             inject_delay: !no_delay,
             slack: self.slack_us.map(Duration::from_micros),
             hosts: hosts.clone(),
-            departures,
+            overrides,
             ..plan
         })
     }

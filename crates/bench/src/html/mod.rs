@@ -8,7 +8,7 @@ use harbor_workload::Report;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ReportArgs {
     /// Reports saved by `bench --json` or `sim --json`. Each is labelled with its file's name
     #[arg(required = true, value_name = "JSON")]
     runs: Vec<PathBuf>,
@@ -17,7 +17,7 @@ pub struct Args {
     html: PathBuf,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: ReportArgs) -> Result<()> {
     let reports: Vec<Report> = args.runs.iter().map(|path| read(path)).collect::<Result<_>>()?;
     let labels =
         args.runs.iter().map(|path| path.file_stem().unwrap_or_default().to_string_lossy().into_owned());

@@ -194,7 +194,7 @@ fn fault(args: FaultArgs) -> Result<()> {
         ensure!(action == Action::Isolate, "only `isolate` takes --from");
         return sever(&cluster, nodes, cluster.resolve(&from, seed.wrapping_add(1))?, args.for_s);
     }
-    cluster.strike(action, &nodes, args.delay_ms)?;
+    cluster.apply_fault(action, &nodes, args.delay_ms)?;
     if action == Action::Stop {
         cluster.await_stop(&nodes)?;
     }

@@ -1,13 +1,13 @@
 //! The faults of a workload file, and the choice of their victims.
 //!
-//! The network faults in force are listed in one file. A node reads it when it starts and whenever it is nudged, so a
-//! partition outlives a restart, and nudges may come late or in any order.
+//! The network faults in force are listed in one file. A node reads it when it starts and whenever it is notified, so a
+//! partition outlives a restart, and notifications may come late or in any order.
 
 use super::{LocalCluster, cpu_time};
 use anyhow::{Result, ensure};
 use harbor::{Fault, Harbor, NodeId};
+use harbor_admin::monitor::{ClusterStatus, NodeStatus, State, Why};
 use harbor_admin::server::Hook;
-use harbor_admin::survey::{ClusterStatus, NodeStatus, State, Why};
 use harbor_workload::{Action, Micros, Observer, Target, Topology};
 use std::fs;
 use std::path::Path;
@@ -18,7 +18,7 @@ const FAULTS_FILE: &str = "faults.json";
 
 impl LocalCluster {
     /// Does any fault of a workload file to this machine's share of `nodes`. Only `Slow` minds `delay`.
-    pub fn strike(&self, action: Action, nodes: &[NodeId], delay: Duration) -> Result<()> {
+    pub fn apply_fault(&self, action: Action, nodes: &[NodeId], delay: Duration) -> Result<()> {
         match action {
             Action::Kill => self.kill(nodes),
             Action::Wipe => self.wipe(nodes),
@@ -33,7 +33,7 @@ impl LocalCluster {
         }
     }
 
-    /// Ends the fault that [`LocalCluster::strike`] began with the same arguments, and no other.
+    /// Ends the fault that [`LocalCluster::apply_fault`] began with the same arguments, and no other.
     pub fn undo(&self, action: Action, nodes: &[NodeId], delay: Duration) -> Result<()> {
         match action {
             Action::Kill | Action::Wipe | Action::Rewind => self.start(nodes),
@@ -91,7 +91,7 @@ impl LocalCluster {
         let [paused, running] =
             [paused, running].map(|group| Vec::from_iter(group.iter().map(|(node, _)| *node)));
         let answers = self.ask_all("faults", &running, |_| Vec::new(), Duration::from_secs(10));
-        // A paused node finds the nudge in its socket when it wakes.
+        // A paused node finds the notification in its socket when it wakes.
         self.ask_all("faults", &paused, |_| Vec::new(), Duration::from_millis(100));
         // One that refuses the connection is dead, or has yet to read the file for the first time.
         let is_absent = |error: &anyhow::Error| error.downcast_ref::<std::io::Error>().is_some();
@@ -119,31 +119,31 @@ impl LocalCluster {
     }
 
     fn choose(&self, target: &Target, seed: u64) -> Result<Vec<NodeId>> {
-        let mut scene = Scene { status: self.status(), holder: None };
-        scene.status.nodes.retain(|node| node.member);
+        let mut observer = StatusObserver { status: self.status(), holder: None };
+        observer.status.nodes.retain(|node| node.member);
         if let Target::Holder(object) = target {
             let why: Why = self.ask_any(&Why::path(&object.to_string()))?;
-            scene.holder = why.place.and_then(|place| place.member);
+            observer.holder = why.place.and_then(|place| place.member);
         }
-        let topology = Topology { nodes: scene.status.nodes.len(), sites: 1, racks_per_site: 1 };
-        let chosen = target.resolve(&topology, &scene, seed);
-        Ok(chosen.into_iter().map(|index| scene.node(index).id).collect())
+        let topology = Topology { nodes: observer.status.nodes.len(), sites: 1, racks_per_site: 1 };
+        let chosen = target.resolve(&topology, &observer, seed);
+        Ok(chosen.into_iter().map(|index| observer.node(index).id).collect())
     }
 }
 
 /// A cluster as seen from outside, its members numbered in order.
-struct Scene {
+struct StatusObserver {
     status: ClusterStatus,
     holder: Option<NodeId>,
 }
 
-impl Scene {
+impl StatusObserver {
     fn node(&self, index: usize) -> &NodeStatus {
         &self.status.nodes[index]
     }
 }
 
-impl Observer for Scene {
+impl Observer for StatusObserver {
     fn is_up(&self, node: usize) -> bool {
         self.node(node).state != State::Down
     }

@@ -4,7 +4,7 @@ use super::{LocalCluster, layout, preflight};
 use anyhow::{Result, ensure};
 use harbor::{NodeConfig, NodeId};
 use harbor_admin::cluster::{Cluster, addresses};
-use harbor_admin::survey::NodeReport;
+use harbor_admin::monitor::NodeReport;
 
 impl LocalCluster {
     /// As [`Cluster::add`].

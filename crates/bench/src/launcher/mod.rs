@@ -29,7 +29,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use harbor::{Config, NodeId};
 use harbor_admin::cluster::{CONFIG_FILE, Cluster};
-use harbor_admin::survey::{ClusterStatus, NodeReport};
+use harbor_admin::monitor::{ClusterStatus, NodeReport};
 use harbor_workload::Topology;
 use process::Process;
 use rustix::process::Signal;
@@ -41,7 +41,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 /// How long a killed process may take to go: it must finish any sync that it has begun.
-const EXIT_PATIENCE: Duration = Duration::from_secs(60);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A [`Cluster`] together with those of its processes that run on this machine.
 pub struct LocalCluster {
@@ -187,7 +187,7 @@ impl LocalCluster {
 
     /// Returns once the processes are gone.
     pub fn kill(&self, nodes: &[NodeId]) -> Result<()> {
-        let deadline = Instant::now() + EXIT_PATIENCE;
+        let deadline = Instant::now() + EXIT_TIMEOUT;
         for process in self.signal(nodes, Signal::KILL) {
             ensure!(process.exits_by(deadline), "process {} does not die; is its disk stuck?", process.pid());
         }
@@ -201,7 +201,7 @@ impl LocalCluster {
 
     /// Returns once processes that were asked to end are gone. A paused one never hears, and is killed.
     pub fn await_stop(&self, nodes: &[NodeId]) -> Result<()> {
-        let deadline = Instant::now() + EXIT_PATIENCE;
+        let deadline = Instant::now() + EXIT_TIMEOUT;
         for process in
             nodes.iter().filter_map(|&node| self.process(node)).filter(|process| !process.is_paused())
         {
@@ -212,7 +212,7 @@ impl LocalCluster {
 
     /// Returns once the processes stand still.
     pub fn pause(&self, nodes: &[NodeId]) -> Result<()> {
-        let deadline = Instant::now() + EXIT_PATIENCE;
+        let deadline = Instant::now() + EXIT_TIMEOUT;
         for process in self.signal(nodes, Signal::STOP) {
             ensure!(
                 process.stops_by(deadline),

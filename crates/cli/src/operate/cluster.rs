@@ -7,7 +7,7 @@ use harbor_admin::cluster::CONFIG_FILE;
 use harbor_admin::words;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ClusterArgs {
     #[command(subcommand)]
     command: Action,
 }
@@ -65,7 +65,7 @@ struct Add {
     rack: u16,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: ClusterArgs) -> Result<()> {
     match args.command {
         #[cfg(feature = "bench")]
         Action::Launcher(command) => harbor_bench::launcher::run(command),

@@ -15,7 +15,7 @@ const USERS: [(&str, Role); 3] =
     [("admin", Role::Admin), ("app", Role::ReadWrite), ("viewer", Role::ReadOnly)];
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct InitArgs {
     /// A new directory for the cluster file, the certificates and the passwords
     #[arg(long)]
     dir: PathBuf,
@@ -23,7 +23,7 @@ pub struct Args {
     /// 9379 (HTTP); or, given as HOST:PORT, that port and the next two
     #[arg(long, required = true, value_delimiter = ',')]
     hosts: Vec<String>,
-    /// The hosts are dealt evenly, in order, to sites and then to racks
+    /// The hosts are divided evenly, in order, among sites and then among racks
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     sites: u16,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
@@ -33,7 +33,7 @@ pub struct Args {
     data_dir: PathBuf,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: InitArgs) -> Result<()> {
     let mut config = Config::new(place_nodes(&args)?);
     config.validate()?;
     let file = args.dir.join(CONFIG_FILE);
@@ -76,7 +76,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn place_nodes(args: &Args) -> Result<Vec<NodeConfig>> {
+fn place_nodes(args: &InitArgs) -> Result<Vec<NodeConfig>> {
     let (sites, racks_per_site) = (usize::from(args.sites), usize::from(args.racks_per_site));
     let share_of = |index: usize, shares: usize| index * shares / args.hosts.len();
     let place = |(index, host): (usize, &String)| {

@@ -2,14 +2,14 @@
 
 use super::{Dir, show, show_json, table};
 use anyhow::{Result, ensure};
-use harbor_admin::survey::Slow;
+use harbor_admin::monitor::Slow;
 use harbor_admin::words::{self, milliseconds};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 const KEYS_SHOWN: usize = 3;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct SlowArgs {
     #[command(flatten)]
     dir: Dir,
     /// How many of the latest to show
@@ -19,7 +19,7 @@ pub struct Args {
     json: bool,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: SlowArgs) -> Result<()> {
     let cluster = super::open(&args.dir)?;
     let client = cluster.client();
     let (mut log, mut silent) = (Vec::<Slow>::new(), Vec::new());

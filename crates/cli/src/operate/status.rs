@@ -2,7 +2,7 @@
 
 use super::{Dir, show, show_json, table};
 use anyhow::Result;
-use harbor_admin::survey::{ClusterStatus, Health, NodeStatus};
+use harbor_admin::monitor::{ClusterStatus, Health, NodeStatus};
 use harbor_admin::words::{count, thousands};
 use indicatif::HumanBytes;
 
@@ -10,7 +10,7 @@ use indicatif::HumanBytes;
 const FITS_A_SCREEN: usize = 30;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct StatusArgs {
     #[command(flatten)]
     dir: Dir,
     #[arg(long)]
@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 /// Succeeds whenever it can say how the cluster is, even if that is badly.
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: StatusArgs) -> Result<()> {
     let status = super::open(&args.dir)?.status();
     if args.json {
         return show_json(&status);

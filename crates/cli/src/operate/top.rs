@@ -4,7 +4,7 @@ use super::Cluster;
 use super::{Dir, show, show_json, slow, table};
 use anyhow::Result;
 use harbor::NodeId;
-use harbor_admin::survey::{Hot, Overview, Sample};
+use harbor_admin::monitor::{Hot, Overview, Sample};
 use harbor_admin::words::{milliseconds, thousands};
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct TopArgs {
     #[command(flatten)]
     dir: Dir,
     /// Print one screen and stop, as when the output is not a terminal
@@ -23,7 +23,7 @@ pub struct Args {
     json: bool,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: TopArgs) -> Result<()> {
     let mut source = Source { cluster: super::open(&args.dir)?, node: None, due: Instant::now() };
     if args.once || args.json || !std::io::stdout().is_terminal() {
         // A rate takes two looks.
@@ -39,7 +39,7 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-/// Keeps to one node while it answers, for that node remembers the last survey and the names of objects.
+/// Keeps to one node while it answers, for that node remembers the last poll and the names of objects.
 struct Source {
     cluster: Cluster,
     node: Option<NodeId>,

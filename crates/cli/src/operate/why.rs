@@ -2,13 +2,13 @@
 
 use super::{Dir, show, show_json, table};
 use anyhow::Result;
-use harbor_admin::survey::{Waiting, Why};
+use harbor_admin::monitor::{Waiting, Why};
 use harbor_admin::words::milliseconds;
 
 const MOST_LISTED: usize = 20;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct WhyArgs {
     /// The object's name, which is its Redis key. Write \xNN for any byte
     key: String,
     #[command(flatten)]
@@ -17,7 +17,7 @@ pub struct Args {
     json: bool,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: WhyArgs) -> Result<()> {
     let why: Why = super::open(&args.dir)?.ask_any(&Why::path(&args.key))?;
     if args.json {
         return show_json(&why);

@@ -21,7 +21,7 @@ fn a_cluster_grows_from_1_to_3_to_50_and_shrinks_again_under_load() {
     bank.wait_for_progress();
     cluster.wait_until_healthy();
 
-    // The newcomers alone must now hold all that the first node ever did.
+    // The joiners alone must now hold all that the first node ever did.
     cluster.run("cluster fault wipe nodes:0-1");
     bank.close_and_audit(&cluster, 49);
 }

@@ -1,6 +1,6 @@
 //! What someone with no password and no certificate can do to a node's three ports.
 
-use crate::support::{Cluster, PATIENCE, connect, eventually, expect};
+use crate::support::{Cluster, TIMEOUT, connect, eventually, expect};
 use harbor::config::{Role, User};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use std::io::{BufRead, BufReader, Read, Write};
@@ -73,7 +73,7 @@ fn many_clients_share_a_few_threads() {
 fn strangers_cannot_pile_up_replies() {
     let cluster = node_with_descriptors(1000);
     let mut stranger = TcpStream::connect(cluster.resp_address(0)).unwrap();
-    stranger.set_read_timeout(Some(PATIENCE)).unwrap();
+    stranger.set_read_timeout(Some(TIMEOUT)).unwrap();
     // Each line earns an error thirty times its size.
     let _ = stranger.write_all(&b"a\n".repeat(500_000));
     let mut replies = Vec::new();

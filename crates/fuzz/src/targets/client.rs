@@ -1,7 +1,7 @@
 //! An input is a few Redis requests, mangled word by word or byte by byte, and cut in two at random.
 //! Whatever comes back must be well-formed.
 
-use super::{Tally, scratch};
+use super::{Counts, scratch};
 use crate::mangle::mangle;
 use fastrand::Rng;
 use futures_lite::future::block_on;
@@ -14,7 +14,7 @@ const REQUESTS: &str = include_str!("requests.txt");
 const EXTREMES: &str = "0 1 -1 2 255 256 70000 2147483648 -2147483649 9223372036854775807 -9223372036854775808 \
                         18446744073709551615 4611686018427387904 1e4900 -1e-4940 0x1p3 inf nan -0 ";
 
-pub fn episode(rng: &mut Rng, tally: &mut Tally) {
+pub fn episode(rng: &mut Rng, counts: &mut Counts) {
     let dir = scratch();
     let service = Service::new(&Harbor::open(dir.path()).expect("the node starts"));
     let word = |word: &str| word.replace('·', " ").into_bytes();
@@ -41,8 +41,8 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
             rest =
                 skip_reply(rest).unwrap_or_else(|| panic!("{} got a malformed reply", input.escape_ascii()));
         }
-        tally.inputs += 1;
-        tally.accepted += u64::from(output.first().is_some_and(|&kind| kind != b'-'));
+        counts.inputs += 1;
+        counts.accepted += u64::from(output.first().is_some_and(|&kind| kind != b'-'));
     }
 }
 

@@ -1,7 +1,7 @@
 //! An input is a node's disk with one record mangled, or a file cut short. The cluster starts on it, and
 //! runs until it commits again or has had its chance.
 
-use super::Tally;
+use super::Counts;
 use crate::cluster::{Cluster, Disk};
 use crate::mangle::mangle;
 use fastrand::Rng;
@@ -11,7 +11,7 @@ use std::time::Duration;
 const INPUTS: usize = 500;
 const STEP: Duration = Duration::from_millis(50);
 
-pub fn episode(rng: &mut Rng, tally: &mut Tally) {
+pub fn episode(rng: &mut Rng, counts: &mut Counts) {
     let mut cluster = Cluster::start(rng.fork(), vec![Disk::new(); if rng.u8(..16) == 0 { 3 } else { 1 }], 0);
     let commits = rng.u64(1..12);
     while cluster.commits < commits {
@@ -23,14 +23,14 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
         let disk = rng.choice(&mut disks).expect("there is a node");
         let (file, bytes) = rng.choice(disk).expect("a node that ran has files");
         damage(rng, *file, bytes);
-        tally.inputs += 1;
+        counts.inputs += 1;
         let mut restarted = Cluster::start(rng.fork(), disks, 0);
         restarted.offer_work();
         let serves = (0..100).any(|_| {
             restarted.run_honestly(STEP);
             restarted.commits > 0
         });
-        tally.accepted += u64::from(serves);
+        counts.accepted += u64::from(serves);
     }
 }
 

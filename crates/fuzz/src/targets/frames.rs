@@ -1,7 +1,7 @@
 //! An input is one connection to a real node's port for peers: what another node really said on calling
 //! it, mangled.
 
-use super::{Tally, scratch};
+use super::{Counts, scratch};
 use crate::mangle::mangle;
 use fastrand::Rng;
 use harbor::{Config, Harbor, NodeConfig, NodeId};
@@ -11,7 +11,7 @@ use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
 const INPUTS: usize = 10_000;
 const HEADER: usize = 8;
 
-pub fn episode(rng: &mut Rng, tally: &mut Tally) {
+pub fn episode(rng: &mut Rng, counts: &mut Counts) {
     let (dir, host) = (scratch(), Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), 2));
     let ports = [0, 1, 2].map(|_| TcpListener::bind((host, 0)).expect("loopback has a free port"));
     let nodes = (0..).zip(&ports).map(|(id, port)| NodeConfig {
@@ -20,12 +20,12 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
     });
     let config = Config::new(nodes.collect());
     let [port, ..] = { ports };
-    let (address, said) = (port.local_addr().expect("it is bound"), overhear(&config, port));
+    let (address, said) = (port.local_addr().expect("it is bound"), capture_greeting(&config, port));
 
     let name = postcard::to_stdvec(&config.cluster).expect("it can be written");
     let node = Harbor::start(config, NodeId(0)).expect("the node starts");
     for _ in 0..INPUTS {
-        let mut payloads = [renumbered(&said[0], tally.inputs), said[1].clone(), said[1].clone()];
+        let mut payloads = [renumbered(&said[0], counts.inputs), said[1].clone(), said[1].clone()];
         let mut stream = Vec::new();
         let victim = rng.usize(..=payloads.len());
         for (index, payload) in payloads.iter_mut().enumerate() {
@@ -44,14 +44,14 @@ pub fn episode(rng: &mut Rng, tally: &mut Tally) {
         // The node must hang up. Only to a caller that it accepts does it name its cluster.
         let mut answer = Vec::new();
         let _ = caller.read_to_end(&mut answer);
-        tally.inputs += 1;
-        tally.accepted += u64::from(answer.windows(name.len()).any(|bytes| bytes == name));
+        counts.inputs += 1;
+        counts.accepted += u64::from(answer.windows(name.len()).any(|bytes| bytes == name));
     }
     node.halt();
 }
 
 /// The greeting and the first packet that node 1 sends to whoever listens in node 0's place.
-fn overhear(config: &Config, port: TcpListener) -> [Vec<u8>; 2] {
+fn capture_greeting(config: &Config, port: TcpListener) -> [Vec<u8>; 2] {
     let caller = Harbor::start(config.clone(), NodeId(1)).expect("the node starts");
     let (mut stream, _) = port.accept().expect("node 1 calls");
     let said = [(); 2].map(|()| {

@@ -9,18 +9,18 @@ pub mod values;
 use fastrand::Rng;
 
 #[derive(Default)]
-pub struct Tally {
+pub struct Counts {
     pub inputs: u64,
     /// Inputs that were not thrown out at first sight. If there are few, the target tests little.
     pub accepted: u64,
 }
 
 /// Believes a length that it reads.
-pub fn canary(rng: &mut Rng, tally: &mut Tally) {
+pub fn canary(rng: &mut Rng, counts: &mut Counts) {
     let mut bytes = b"\x05berth".to_vec();
     crate::mangle::mangle(rng, &mut bytes, b"");
-    tally.inputs += 1;
-    tally.accepted += u64::from(bytes[1..=usize::from(bytes[0])].is_ascii());
+    counts.inputs += 1;
+    counts.accepted += u64::from(bytes[1..=usize::from(bytes[0])].is_ascii());
 }
 
 /// In memory if possible: syncs are not what is tested here.

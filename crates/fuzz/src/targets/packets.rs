@@ -1,7 +1,7 @@
 //! An input is a packet of a busy cluster, mangled on its way. One that still decodes is a lie, and the
 //! nodes go on with whatever they make of it, through restarts and changes of view.
 
-use super::Tally;
+use super::Counts;
 use crate::cluster::{Cluster, Disk};
 use crate::mangle::mangle;
 use fastrand::Rng;
@@ -13,16 +13,16 @@ const STEP: Duration = Duration::from_millis(3);
 /// Lies may make a storm, which a real driver's bounded queues would break.
 const MOST_IN_FLIGHT: usize = 5000;
 
-pub fn episode(rng: &mut Rng, tally: &mut Tally) {
-    run(rng, tally, 0);
+pub fn episode(rng: &mut Rng, counts: &mut Counts) {
+    run(rng, counts, 0);
 }
 
-pub fn sliced_episode(rng: &mut Rng, tally: &mut Tally) {
+pub fn sliced_episode(rng: &mut Rng, counts: &mut Counts) {
     let slices = rng.usize(1..4);
-    run(rng, tally, slices);
+    run(rng, counts, slices);
 }
 
-fn run(rng: &mut Rng, tally: &mut Tally, slices: usize) {
+fn run(rng: &mut Rng, counts: &mut Counts, slices: usize) {
     let mut cluster = Cluster::start(rng.fork(), vec![Disk::new(); [2, 3, 5, 7][rng.usize(..4)]], slices);
     let (honest_steps, one_in) = (rng.usize(..STEPS / 4), 1 << rng.u8(..6));
     let mut previous = Vec::new();
@@ -48,10 +48,10 @@ fn run(rng: &mut Rng, tally: &mut Tally, slices: usize) {
             }
             // A lost packet would soon end the view, so it is mangled again until it decodes, nearly always.
             let lie = (0..8).find_map(|_| {
-                tally.inputs += 1;
+                counts.inputs += 1;
                 distort(rng, &packet, &previous).filter(|lie| lie.is_legible() || rng.u8(..50) == 0)
             });
-            tally.accepted += u64::from(lie.is_some());
+            counts.accepted += u64::from(lie.is_some());
             previous = postcard::to_stdvec(&packet).expect("a packet can be written");
             cluster.deliver(from, to, lie.unwrap_or(packet));
         }

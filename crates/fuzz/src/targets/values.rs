@@ -1,7 +1,7 @@
 //! An input is a mangled bucket: a key, its envelope and its value. A body reads it as each of several types.
 //! Whatever it gets, and can store again, must read back the same.
 
-use super::Tally;
+use super::Counts;
 use crate::mangle::mangle;
 use fastrand::Rng;
 use harbor::simulation::{Hasher, Leash, Progress, Run, Stack};
@@ -17,9 +17,9 @@ const KEY: &str = "k";
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(tag = "type")]
-enum Cargo {
+enum Payload {
     Empty,
-    Crate { weight: f32, seals: BTreeSet<u16>, inside: Option<Box<Cargo>> },
+    Crate { weight: f32, seals: BTreeSet<u16>, inside: Option<Box<Payload>> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,19 +34,24 @@ const SAMPLES: [fn(&mut Tx) -> Result<()>; 8] = [
     |tx| set(tx, "Ærø".to_owned()),
     |tx| set(tx, vec![0u8, 255]),
     |tx| set(tx, json!({"a": [1, -1, null, "x", 0.1, {}]})),
-    |tx| set(tx, Cargo::Crate { weight: 1.5, seals: [1, 300].into(), inside: Some(Box::new(Cargo::Empty)) }),
+    |tx| {
+        set(
+            tx,
+            Payload::Crate { weight: 1.5, seals: [1, 300].into(), inside: Some(Box::new(Payload::Empty)) },
+        )
+    },
     |tx| set(tx, Place::Yard { stacks: [(-1, vec![Place::Sea, Place::Berth(7, i128::MIN)])].into() }),
     |tx| store(tx, Kind::Integer, b"18446744073709551616"),
     |tx| store(tx, Kind::Placeholder, b""),
 ];
 
-pub fn episode(rng: &mut Rng, tally: &mut Tally) {
+pub fn episode(rng: &mut Rng, counts: &mut Counts) {
     let samples = SAMPLES.map(|sample| run(&[], sample).0);
     for _ in 0..INPUTS {
         let [mut bucket, other] = [(); 2].map(|()| samples[rng.usize(..samples.len())].clone());
         mangle(rng, &mut bucket, &other);
-        tally.inputs += 1;
-        tally.accepted += u64::from(run(&bucket, read_as_each_type).1);
+        counts.inputs += 1;
+        counts.accepted += u64::from(run(&bucket, read_as_each_type).1);
     }
 }
 
@@ -58,7 +63,7 @@ fn read_as_each_type(tx: &mut Tx) -> Result<bool> {
         reads_as::<String>,
         reads_as::<Vec<u8>>,
         reads_as::<serde_json::Value>,
-        reads_as::<Option<Cargo>>,
+        reads_as::<Option<Payload>>,
         reads_as::<Place>,
     ];
     Ok(readers.iter().filter(|reads| reads(tx)).count() > 0 || is_raw)

@@ -1,7 +1,7 @@
 //! Works the report out from the history and from what the driver measured.
 
 use super::problems::{backlog, failures, problems};
-use super::tally::{NEVER, Tally, first_commit_after, tally};
+use super::totals::{NEVER, Totals, first_commit_after, totals};
 use super::{
     Bucket, Burst, Checked, FaultReport, Injected, Latency, Measured, Millis, NodeUsage, Report, Retries,
 };
@@ -21,11 +21,12 @@ impl Report {
         verdict: &Result<Verified, Violation>,
         mut measured: Measured,
     ) -> Report {
-        let tallies = tally(workload, seed, logs, &measured.faults);
-        let commits_apart: u64 = tallies.iter().map(|tally| tally.committed_on_faulted_nodes).sum();
-        let streams = workload.streams.iter().zip(tallies);
+        let totals_by_stream = totals(workload, seed, logs, &measured.faults);
+        let commits_apart: u64 =
+            totals_by_stream.iter().map(|totals| totals.committed_on_faulted_nodes).sum();
+        let streams = workload.streams.iter().zip(totals_by_stream);
         let streams: BTreeMap<_, _> = streams
-            .map(|(stream, tally)| (stream.name.clone(), stream_report(workload, stream, tally)))
+            .map(|(stream, totals)| (stream.name.clone(), stream_report(workload, stream, totals)))
             .collect();
         let commits = commits_apart + streams.values().map(|stream| stream.committed).sum::<u64>();
         let Verified { transactions, in_doubt, in_doubt_applied, moves } =
@@ -66,40 +67,40 @@ impl Report {
     }
 }
 
-fn stream_report(workload: &Workload, stream: &Stream, mut tally: Tally) -> StreamReport {
-    tally.latencies.par_iter_mut().for_each(|latencies| latencies.sort_unstable());
-    let seconds = tally.latencies.iter().zip(&tally.acknowledged).map(|(sorted, &acknowledged)| {
+fn stream_report(workload: &Workload, stream: &Stream, mut totals: Totals) -> StreamReport {
+    totals.latencies.par_iter_mut().for_each(|latencies| latencies.sort_unstable());
+    let seconds = totals.latencies.iter().zip(&totals.acknowledged).map(|(sorted, &acknowledged)| {
         let committed = sorted.partition_point(|&latency| latency < NEVER) as u64;
         let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|share| percentile(sorted, share));
         Second { committed, p50_ms, p99_ms, max_ms, failed: sorted.len() as u64 - committed, acknowledged }
     });
     let seconds: Vec<Second> = seconds.collect();
-    let mut sorted: Vec<u32> = tally.latencies.into_iter().flatten().collect();
+    let mut sorted: Vec<u32> = totals.latencies.into_iter().flatten().collect();
     sorted.par_sort_unstable();
     let committed = sorted.partition_point(|&latency| latency < NEVER);
     let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|share| percentile(&sorted, share));
     let period = stream.period(workload);
-    let stages = ["submit"].into_iter().chain(Stages::NAMES).zip(&tally.stages).map(|(name, spans)| Stage {
+    let stages = ["submit"].into_iter().chain(Stages::NAMES).zip(&totals.stages).map(|(name, spans)| Stage {
         name: name.into(),
         mean_ms: spans.mean() / 1e3,
         p99_ms: spans.value_at_quantile(0.99) as f64 / 1e3,
     });
     let report = StreamReport {
-        offered: sorted.len() as u64 + tally.on_faulted_nodes,
+        offered: sorted.len() as u64 + totals.on_faulted_nodes,
         committed: committed as u64,
-        refused: tally.refused,
-        unanswered: tally.unanswered,
-        on_faulted_nodes: tally.on_faulted_nodes,
-        failures: failures(&tally.causes),
+        refused: totals.refused,
+        unanswered: totals.unanswered,
+        on_faulted_nodes: totals.on_faulted_nodes,
+        failures: failures(&totals.causes),
         per_s: committed as f64 / in_seconds(period.end - period.start),
         growing_backlog: false,
         latency_ms: Latency { p50, p99, p999, max },
         retries: Retries {
-            per_commit: ratio(tally.retries as f64, committed as u64),
-            max: tally.most_retries,
+            per_commit: ratio(totals.retries as f64, committed as u64),
+            max: totals.most_retries,
         },
         seconds,
-        bursts: tally
+        bursts: totals
             .bursts
             .iter()
             .map(|(&due, &slowest)| Burst { at_s: in_seconds(due), done_ms: millis(slowest) })

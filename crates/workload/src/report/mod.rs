@@ -2,8 +2,8 @@
 
 mod build;
 mod problems;
-mod tally;
 mod text;
+mod totals;
 
 use crate::{Action, Micros};
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,6 @@
 //! What went wrong in a run, short of a wrong answer: deaths, failed transactions and backlogs.
 
-use super::tally::Cause;
+use super::totals::Cause;
 use super::{Death, Failed, Second, StreamReport};
 use std::collections::BTreeMap;
 

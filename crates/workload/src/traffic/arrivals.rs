@@ -8,7 +8,7 @@ use std::ops::Range;
 /// One node's arrivals from all streams, in order of time, the warm-up's first.
 #[derive(Clone, Debug)]
 pub struct Arrivals {
-    sources: Vec<Source>,
+    clocks: Vec<StreamClock>,
     next_number: u64,
 }
 
@@ -27,7 +27,7 @@ impl Arrival {
 
 impl Arrivals {
     pub fn new(workload: &Workload, seed: u64, node: usize) -> Arrivals {
-        let mut sources = Vec::new();
+        let mut clocks = Vec::new();
         for (index, stream) in workload.streams.iter().enumerate() {
             if !stream.submitters(workload).contains(&node) {
                 continue;
@@ -36,16 +36,16 @@ impl Arrivals {
             for period in warm_up.into_iter().chain([stream.period(workload)]) {
                 let seed = mix(mix(mix(seed, node as u64), index as u64), period.start as u64);
                 let process = Process::new(workload, stream, node, &period, seed);
-                let mut source = Source { stream: index as u16, end: period.end, process, due: None };
-                source.advance();
-                sources.push(source);
+                let mut clock = StreamClock { stream: index as u16, end: period.end, process, due: None };
+                clock.advance();
+                clocks.push(clock);
             }
         }
-        Arrivals { sources, next_number: 0 }
+        Arrivals { clocks, next_number: 0 }
     }
 
     pub fn next_due(&self) -> Option<Micros> {
-        self.sources.iter().filter_map(|source| source.due).min()
+        self.clocks.iter().filter_map(|clock| clock.due).min()
     }
 }
 
@@ -54,16 +54,16 @@ impl Iterator for Arrivals {
 
     fn next(&mut self) -> Option<Arrival> {
         let due = self.next_due()?;
-        let source = self.sources.iter_mut().find(|source| source.due == Some(due))?;
-        source.advance();
+        let clock = self.clocks.iter_mut().find(|clock| clock.due == Some(due))?;
+        clock.advance();
         self.next_number += 1;
-        Some(Arrival { number: self.next_number - 1, stream: source.stream, due })
+        Some(Arrival { number: self.next_number - 1, stream: clock.stream, due })
     }
 }
 
 /// One stream, in the warm-up or after it.
 #[derive(Clone, Debug)]
-struct Source {
+struct StreamClock {
     stream: u16,
     end: Micros,
     process: Process,
@@ -104,7 +104,7 @@ impl Process {
     }
 }
 
-impl Source {
+impl StreamClock {
     fn advance(&mut self) {
         let due = match &mut self.process {
             Process::Poisson { time, mean_gap, random } => {

@@ -1,8 +1,7 @@
 //! Which objects one node's transactions use.
 
 use super::value::Values;
-use crate::{Access, AccessKind, Arrival, Micros, Outcome, Random, Record, Run, SECOND, Stages, Stream, Tag};
-use crate::{Workload, mix};
+use crate::{AccessKind, Arrival, Micros, Random, SECOND, Stream, Tag, Workload, mix};
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use smallvec::SmallVec;
@@ -49,6 +48,13 @@ pub struct Transaction {
     /// The objects known ahead. It discovers the others.
     pub(super) known: SmallVec<[u32; 8]>,
     declared: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Access {
+    pub object: u32,
+    /// Whether the run will write it, after reading it.
+    pub write: bool,
 }
 
 impl Generator {
@@ -106,11 +112,6 @@ impl Generator {
         }
     }
 
-    /// Begins one run of the transaction's body.
-    pub fn run(&self, transaction: &Transaction) -> Run {
-        Run::new(self.clone(), transaction.clone())
-    }
-
     pub(super) fn values(&self) -> &Values {
         &self.0.values
     }
@@ -162,22 +163,5 @@ impl Transaction {
     pub fn declared(&self) -> impl Iterator<Item = Access> + Clone {
         let declared = self.known[..self.declared].iter().enumerate();
         declared.map(|(index, &object)| Access { object, write: index < self.writes })
-    }
-
-    /// Its entry in the history, to be made before it is submitted.
-    pub fn record(&self, submitted: Micros) -> Record {
-        Record {
-            arrival: self.arrival,
-            seed: self.seed,
-            writes: self.writes,
-            submitted,
-            ran: false,
-            seen: SmallVec::new(),
-            outcome: Outcome::Open,
-            failure: None,
-            answered: submitted,
-            retries: 0,
-            stages: Stages::default(),
-        }
     }
 }

@@ -7,6 +7,6 @@ mod run;
 mod value;
 
 pub use arrivals::{Arrival, Arrivals};
-pub use generator::{Generator, Transaction};
-pub use run::{Access, Run};
-pub use value::Tag;
+pub use generator::{Access, Generator, Transaction};
+pub use run::Run;
+pub use value::{Seen, Tag};

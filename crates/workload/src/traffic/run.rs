@@ -1,6 +1,6 @@
 //! A transaction's body, as a state machine, so that a driver may block between reads or not.
 
-use crate::{Generator, Random, Seen, Tag, Transaction, mix};
+use crate::{Access, Generator, Random, Seen, Tag, Transaction, mix};
 use rand::SeedableRng;
 use smallvec::SmallVec;
 
@@ -18,18 +18,15 @@ pub struct Run {
     next: Option<u32>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Access {
-    pub object: u32,
-    /// Whether the run will write it, after reading it.
-    pub write: bool,
+impl Generator {
+    /// Begins one run of the transaction's body.
+    pub fn run(&self, transaction: &Transaction) -> Run {
+        let next = transaction.known.first().copied();
+        Run { generator: self.clone(), transaction: transaction.clone(), seen: SmallVec::new(), next }
+    }
 }
 
 impl Run {
-    pub(super) fn new(generator: Generator, transaction: Transaction) -> Run {
-        Run { next: transaction.known.first().copied(), generator, transaction, seen: SmallVec::new() }
-    }
-
     /// The object to read next. The same until [`Run::read`] is called.
     pub fn next_access(&self) -> Option<Access> {
         self.next.map(|object| Access { object, write: self.seen.len() < self.transaction.writes })

@@ -1,11 +1,18 @@
 //! What an object holds: the tag of the run that wrote it, then filler that follows from the tag.
 
-use crate::{Seen, mix};
+use crate::mix;
 
 /// Names one version of an object. It is a hash of which transaction wrote it, and of all that this read,
 /// so no write is blind and two runs that saw different states write different values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tag(pub u64);
+
+/// An object, and the version of it that a run read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seen {
+    pub object: u32,
+    pub tag: Tag,
+}
 
 impl Tag {
     /// What was loaded before the clock started.

@@ -24,7 +24,7 @@ pub struct Client {
 }
 
 /// A transaction on its way, shared by its runs and its answer.
-struct Flight {
+struct InFlight {
     client: Arc<Client>,
     transaction: Transaction,
     slot: Mutex<Slot>,
@@ -78,7 +78,7 @@ impl Client {
         if let Some(deadline) = transaction.deadline {
             declared = declared.deadline(Instant::now() + clock.until(deadline));
         }
-        let flight = Arc::new(Flight { client: self.clone(), transaction, slot: Mutex::new(slot) });
+        let flight = Arc::new(InFlight { client: self.clone(), transaction, slot: Mutex::new(slot) });
         let (running, unfinished) = (flight.clone(), Unfinished::new(self.clone()));
         declared.submit(
             move |tx| running.run(tx),
@@ -92,7 +92,7 @@ impl Client {
     }
 }
 
-impl Flight {
+impl InFlight {
     fn run(&self, tx: &mut Tx) -> harbor::Result<()> {
         let client = &self.client;
         let mut run = client.generator.run(&self.transaction);

@@ -40,7 +40,7 @@ fn records_come_back_as_written_across_chunks_and_restarts() {
     assert!(file.finish(0).unwrap().records().eq(expected));
 }
 
-/// `DURATION_S=1800 cargo test --release -p harbor-cli checking_speed -- --ignored --nocapture`
+/// `DURATION_S=1800 cargo test --release -p harbor-bench checking_speed -- --ignored --nocapture`
 #[test]
 #[ignore = "a measurement, which needs 20 MB of memory for each second of the main job"]
 fn checking_speed() {

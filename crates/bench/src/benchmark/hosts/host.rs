@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, thread};
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// File names and contents.
 pub type Certificates = BTreeMap<String, Vec<u8>>;
@@ -120,7 +120,7 @@ impl Host {
             Order::SaveDisks(nodes) => cluster.save_disks(&nodes)?,
             Order::Strike { action, nodes, delay } => {
                 self.meter()?.note_cpu(&nodes);
-                cluster.strike(action, &nodes, delay)?;
+                cluster.apply_fault(action, &nodes, delay)?;
             }
             Order::Undo { action, nodes, delay } => {
                 cluster.undo(action, &nodes, delay)?;
@@ -155,12 +155,12 @@ impl Host {
         self.histories =
             local.iter().map(|&node| Ok((node, HistoryFile::create()?))).collect::<Result<_>>()?;
         let request = |node| preparation(&self.plan, self.histories[&node].path());
-        agent::ask_all::<()>(&self.cluster, local, request, PATIENCE).into_iter().collect()
+        agent::ask_all::<()>(&self.cluster, local, request, TIMEOUT).into_iter().collect()
     }
 
     fn generate(&mut self, clock: Clock) -> Result<()> {
         let request = |_| Request::Generate { clock, slack: self.plan.slack, restarted: false };
-        let answers = agent::ask_all::<()>(&self.cluster, self.cluster.local_nodes(), request, PATIENCE);
+        let answers = agent::ask_all::<()>(&self.cluster, self.cluster.local_nodes(), request, TIMEOUT);
         self.meter = Some(Meter::start(self.cluster.clone(), clock, self.plan.workload.end()));
         answers.into_iter().collect()
     }
@@ -178,10 +178,10 @@ impl Host {
                     &cluster,
                     &nodes,
                     |node| preparation(&plan, paths[&node].clone()),
-                    PATIENCE / 10,
+                    TIMEOUT / 10,
                 );
                 let request = |_| Request::Generate { clock, slack: plan.slack, restarted: true };
-                let mut answers = agent::ask_all::<()>(&cluster, &nodes, request, PATIENCE / 10).into_iter();
+                let mut answers = agent::ask_all::<()>(&cluster, &nodes, request, TIMEOUT / 10).into_iter();
                 nodes.retain(|_| answers.next().is_some_and(|answer| answer.is_err()));
             }
         });

@@ -78,7 +78,7 @@ impl Workspace {
 
     /// Cleans up after Ctrl-C or SIGTERM. After SIGKILL the folder stays, but the nodes die all the same.
     pub fn guard(&self, cluster: Arc<LocalCluster>) -> Result<()> {
-        let (folder, runtime) = (self.folder.clone(), harbor_admin::server::runtime()?);
+        let (folder, runtime) = (self.folder.clone(), harbor_admin::runtime()?);
         let _inside = runtime.enter();
         let mut signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
         std::thread::spawn(move || {

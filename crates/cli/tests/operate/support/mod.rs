@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 /// Long enough for the slowest machine: no test here is about speed.
-pub const PATIENCE: Duration = Duration::from_secs(90);
+pub const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct Cluster {
     scratch: TempDir,
@@ -175,8 +175,8 @@ impl Drop for Cluster {
 
 pub fn connect(address: &str) -> redis::RedisResult<redis::Connection> {
     let connection =
-        redis::Client::open(format!("redis://{address}"))?.get_connection_with_timeout(PATIENCE)?;
-    connection.set_read_timeout(Some(PATIENCE))?;
+        redis::Client::open(format!("redis://{address}"))?.get_connection_with_timeout(TIMEOUT)?;
+    connection.set_read_timeout(Some(TIMEOUT))?;
     Ok(connection)
 }
 
@@ -191,7 +191,7 @@ pub fn eventually<T, E: std::fmt::Display>(mut attempt: impl FnMut() -> Result<T
     loop {
         match attempt() {
             Ok(value) => return value,
-            Err(error) => assert!(start.elapsed() < PATIENCE, "still, after {PATIENCE:?}:\n{error}"),
+            Err(error) => assert!(start.elapsed() < TIMEOUT, "still, after {TIMEOUT:?}:\n{error}"),
         }
         std::thread::sleep(Duration::from_millis(50));
     }

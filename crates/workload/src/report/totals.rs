@@ -18,7 +18,7 @@ const GRACE: Micros = 10 * SECOND;
 
 /// One stream's transactions. Times are in microseconds.
 #[derive(Clone)]
-pub(super) struct Tally {
+pub(super) struct Totals {
     pub refused: u64,
     pub unanswered: u64,
     /// Those two together, by cause.
@@ -52,10 +52,10 @@ struct Outage {
     still_works: bool,
 }
 
-/// One tally for each stream.
-pub(super) fn tally(workload: &Workload, seed: u64, logs: &[impl Log], faults: &[Injected]) -> Vec<Tally> {
-    let empty = || vec![Tally::new(workload); workload.streams.len()];
-    let count_node = |mut tallies: Vec<Tally>, node: usize| {
+/// One totals for each stream.
+pub(super) fn totals(workload: &Workload, seed: u64, logs: &[impl Log], faults: &[Injected]) -> Vec<Totals> {
+    let empty = || vec![Totals::new(workload); workload.streams.len()];
+    let count_node = |mut totals_by_stream: Vec<Totals>, node: usize| {
         let log = &logs[node];
         let outages = outages(workload, node, log, faults);
         let mut records = log.records().filter(|record| !record.is_census()).peekable();
@@ -63,7 +63,7 @@ pub(super) fn tally(workload: &Workload, seed: u64, logs: &[impl Log], faults: &
             let record = records.next_if(|record| record.arrival.number == arrival.number);
             if arrival.due >= 0 {
                 let stream = usize::from(arrival.stream);
-                tallies[stream].count(
+                totals_by_stream[stream].count(
                     &arrival,
                     record.as_ref(),
                     &outages,
@@ -71,9 +71,9 @@ pub(super) fn tally(workload: &Workload, seed: u64, logs: &[impl Log], faults: &
                 );
             }
         }
-        tallies
+        totals_by_stream
     };
-    let merge = |left: Vec<Tally>, right| left.into_iter().zip(right).map(|(a, b)| a.merge(b)).collect();
+    let merge = |left: Vec<Totals>, right| left.into_iter().zip(right).map(|(a, b)| a.merge(b)).collect();
     let per_thread = logs.len().div_ceil(rayon::current_num_threads());
     (0..logs.len())
         .into_par_iter()
@@ -98,10 +98,10 @@ fn outages(workload: &Workload, node: usize, log: &impl Log, faults: &[Injected]
     faults.iter().filter(|fault| fault.nodes.contains(&node)).map(outage).collect()
 }
 
-impl Tally {
-    fn new(workload: &Workload) -> Tally {
+impl Totals {
+    fn new(workload: &Workload) -> Totals {
         let seconds = workload.duration_s.ceil() as usize;
-        Tally {
+        Totals {
             refused: 0,
             unanswered: 0,
             causes: Vec::new(),
@@ -167,7 +167,7 @@ impl Tally {
         }
     }
 
-    fn merge(mut self, other: Tally) -> Tally {
+    fn merge(mut self, other: Totals) -> Totals {
         self.refused += other.refused;
         self.unanswered += other.unanswered;
         other.causes.into_iter().for_each(|(cause, count)| self.count_cause(cause, count));

@@ -1,6 +1,6 @@
 //! In plain words: what is wrong, how much more the cluster can take, and what to do.
 
-use super::{NodeStatus, State, Survey};
+use super::{ClusterPoll, NodeStatus, State};
 use crate::words::{self, count};
 use harbor::{Config, NodeId};
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ pub struct Problem {
 }
 
 /// How many members there are, and how many are in which state.
-struct Tally {
+struct MemberCounts {
     members: usize,
     up: usize,
     /// Up, or catching up.
@@ -56,36 +56,34 @@ impl std::fmt::Display for Diagnosis {
 }
 
 impl Diagnosis {
-    pub(super) fn new(survey: &Survey, config: &Config, nodes: &[NodeStatus]) -> Diagnosis {
-        let tally = Tally::of(nodes);
+    pub(super) fn new(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) -> Diagnosis {
+        let counts = MemberCounts::of(nodes);
         // A node that has lost the majority takes a moment to notice.
-        let serving = tally.answering >= tally.majority() && nodes.iter().any(|node| node.serving);
-        let can_lose = if serving { tally.up.saturating_sub(tally.majority()) } else { 0 };
-        let half_restored = survey.reports.values().any(|report| report.restore_is_unfinished == Some(true));
+        let serving = counts.answering >= counts.majority() && nodes.iter().any(|node| node.serving);
+        let can_lose = if serving { counts.up.saturating_sub(counts.majority()) } else { 0 };
+        let half_restored = poll.reports.values().any(|report| report.restore_is_unfinished == Some(true));
 
-        let mut problems = missing_nodes(survey, nodes, serving);
+        let mut problems = missing_nodes(poll, nodes, serving);
         problems.extend(half_restored.then(unfinished_restore));
-        problems.extend(quoted_troubles(survey, nodes, serving));
-        problems.extend(rotting_disks(survey));
-        problems.extend(strays(survey, config, nodes));
+        problems.extend(quoted_troubles(poll, nodes, serving));
+        problems.extend(damaged_disks(poll));
+        problems.extend(file_mismatches(poll, config, nodes));
         problems.extend(fragile_site(nodes, can_lose));
 
         let (health, summary) = match serving {
             true if half_restored => (Health::Unavailable, "Not serving: a restore has not ended.".into()),
-            true => tally.describe_service(can_lose),
-            false if survey.reports.is_empty() => {
-                (Health::Unavailable, "Not serving: no node answers.".into())
-            }
-            false => (Health::Unavailable, tally.describe_outage()),
+            true => counts.describe_service(can_lose),
+            false if poll.reports.is_empty() => (Health::Unavailable, "Not serving: no node answers.".into()),
+            false => (Health::Unavailable, counts.describe_outage()),
         };
         Diagnosis { health, summary, can_lose, half_restored, problems }
     }
 }
 
-impl Tally {
-    fn of(nodes: &[NodeStatus]) -> Tally {
+impl MemberCounts {
+    fn of(nodes: &[NodeStatus]) -> MemberCounts {
         let states = nodes.iter().filter(|node| node.member).map(|node| node.state);
-        Tally {
+        MemberCounts {
             members: states.clone().count(),
             up: states.clone().filter(|&state| state == State::Up).count(),
             answering: states.filter(|&state| state != State::Down).count(),
@@ -97,7 +95,7 @@ impl Tally {
     }
 
     fn describe_service(&self, can_lose: usize) -> (Health, String) {
-        let Tally { members, up, .. } = *self;
+        let MemberCounts { members, up, .. } = *self;
         let margin = |noun| match can_lose {
             0 => "The next failure will stop it.".to_owned(),
             _ => format!("It can lose {} and carry on.", count(can_lose, noun)),
@@ -115,7 +113,7 @@ impl Tally {
     }
 
     fn describe_outage(&self) -> String {
-        let (Tally { members, answering, .. }, needed) = (self, self.majority());
+        let (MemberCounts { members, answering, .. }, needed) = (self, self.majority());
         if *answering >= needed {
             return format!("Not serving yet: {answering} of {members} nodes answer.");
         }
@@ -132,19 +130,22 @@ fn unfinished_restore() -> Problem {
     }
 }
 
-fn rotting_disks(survey: &Survey) -> Option<Problem> {
-    let rotting = survey.reports.iter().filter(|(_, report)| report.status.ledger.damaged_bundles > 0);
-    let ids = Vec::from_iter(rotting.map(|(&id, _)| id));
+fn damaged_disks(poll: &ClusterPoll) -> Option<Problem> {
+    let damaged = poll.reports.iter().filter(|(_, report)| report.status.ledger.damaged_bundles > 0);
+    let ids = Vec::from_iter(damaged.map(|(&id, _)| id));
     (!ids.is_empty()).then(|| Problem {
         what: format!("Found damage on disk: {}.", words::nodes(ids)),
-        advice: Some("The cluster mends it. But a disk that has rotted may again, so change it.".to_owned()),
+        advice: Some(
+            "The cluster repairs it. But a disk that has damaged data once may do so again, so replace it."
+                .to_owned(),
+        ),
     })
 }
 
-fn missing_nodes(survey: &Survey, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
+fn missing_nodes(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
     let mut groups = BTreeMap::<(String, &str), Vec<NodeId>>::new();
     for node in nodes.iter().filter(|node| node.member && node.state != State::Up) {
-        let group = explain_absence(survey, node, serving);
+        let group = explain_absence(poll, node, serving);
         groups.entry(group).or_default().push(node.id);
     }
     let problem = |((what, advice), ids): ((String, &str), Vec<NodeId>)| Problem {
@@ -155,9 +156,9 @@ fn missing_nodes(survey: &Survey, nodes: &[NodeStatus], serving: bool) -> Vec<Pr
 }
 
 /// What is the matter with a node that is not up, and what to do about it.
-fn explain_absence(survey: &Survey, node: &NodeStatus, serving: bool) -> (String, &'static str) {
-    let refusal = survey.reports.get(&node.id).and_then(|report| report.refusal.as_ref());
-    match (node.state, survey.silent.get(&node.id), refusal) {
+fn explain_absence(poll: &ClusterPoll, node: &NodeStatus, serving: bool) -> (String, &'static str) {
+    let refusal = poll.reports.get(&node.id).and_then(|report| report.refusal.as_ref());
+    match (node.state, poll.silent.get(&node.id), refusal) {
         (State::CatchingUp, ..) if !serving => {
             ("Running, and waiting for the cluster".into(), "Leave them running.")
         }
@@ -189,17 +190,17 @@ fn explain_absence(survey: &Survey, node: &NodeStatus, serving: bool) -> (String
 }
 
 /// The protocol knows best why it is stuck, and its words include the remedy.
-fn quoted_troubles(survey: &Survey, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
-    let mut sayers = BTreeMap::<&str, Vec<NodeId>>::new();
+fn quoted_troubles(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
+    let mut reporters = BTreeMap::<&str, Vec<NodeId>>::new();
     // Nodes that are cut off believe the rest to be dead, and following their advice would split the cluster.
     let credible = nodes.iter().filter(|node| !serving || node.state != State::Down);
-    for status in credible.filter_map(|node| Some(&survey.reports.get(&node.id)?.status)) {
+    for status in credible.filter_map(|node| Some(&poll.reports.get(&node.id)?.status)) {
         for trouble in [&status.views.trouble, &status.ledger.trouble].into_iter().flatten() {
-            sayers.entry(trouble).or_default().push(status.id);
+            reporters.entry(trouble).or_default().push(status.id);
         }
     }
-    let leader = survey.leader();
-    let mut troubles = Vec::from_iter(sayers);
+    let leader = poll.leader();
+    let mut troubles = Vec::from_iter(reporters);
     troubles
         .sort_by_key(|(_, ids)| std::cmp::Reverse((leader.is_some_and(|id| ids.contains(&id)), ids.len())));
     troubles.retain(|(trouble, _)| !(serving && trouble.contains(FORCE)));
@@ -211,7 +212,7 @@ fn quoted_troubles(survey: &Survey, nodes: &[NodeStatus], serving: bool) -> Vec<
 }
 
 /// Where the cluster file and the membership disagree.
-fn strays(survey: &Survey, config: &Config, nodes: &[NodeStatus]) -> Vec<Problem> {
+fn file_mismatches(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) -> Vec<Problem> {
     let is_member = |id| nodes.binary_search_by_key(&id, |node| node.id).is_ok_and(|at| nodes[at].member);
     let outside =
         |joiner| config.nodes.iter().filter(move |node| node.joiner == joiner && !is_member(node.id));
@@ -225,7 +226,7 @@ fn strays(survey: &Survey, config: &Config, nodes: &[NodeStatus]) -> Vec<Problem
         ),
         (unlisted, "Missing from this cluster file", "Copy the newest file here."),
     ];
-    let found = groups.into_iter().filter(|(ids, ..)| survey.view.is_some() && !ids.is_empty());
+    let found = groups.into_iter().filter(|(ids, ..)| poll.view.is_some() && !ids.is_empty());
     let problem = |(ids, what, advice): (Vec<NodeId>, &str, &str)| Problem {
         what: format!("{what}: {}.", words::nodes(ids)),
         advice: Some(advice.to_owned()),

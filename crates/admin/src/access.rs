@@ -19,7 +19,7 @@ pub(crate) const HOOKS_PATH: &str = "/api/test/";
 const PURPOSE: &str = "operator's request";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Access {
+pub(crate) enum Access {
     Stranger,
     Reader,
     /// May also call the hooks of a test cluster.
@@ -33,7 +33,7 @@ pub(crate) fn token_for(config: &Config, node: NodeId) -> String {
     hex::encode(config.secret.derive(&format!("admin channel of node {node}")))
 }
 
-pub(super) fn new_challenge() -> String {
+pub(crate) fn new_challenge() -> String {
     hex::encode(random_bytes::<16>())
 }
 
@@ -50,7 +50,7 @@ pub(crate) fn signature_for(
     format!("Signed {digest}:{}", hex::encode(signature))
 }
 
-pub(super) fn digest_of(body: &[u8]) -> [u8; 32] {
+pub(crate) fn digest_of(body: &[u8]) -> [u8; 32] {
     ring::digest::digest(&ring::digest::SHA256, body).as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }
 
@@ -59,7 +59,7 @@ fn signed_text(node: NodeId, challenge: &str, path: &str, digest: &str) -> Strin
 }
 
 /// `challenge` is the one that this connection was last given, if it is still unused.
-pub(super) fn access_of<B>(
+pub(crate) fn access_of<B>(
     request: &Request<B>,
     config: &Config,
     node: NodeId,

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 const MOST_SHOWN: usize = 10;
 const LINGER: Duration = Duration::from_secs(10);
-/// From this many waiters on, an object is worth naming between two surveys.
+/// From this many waiters on, an object is worth naming between two polls.
 const CROWD: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub struct Hot {
     pub longest_wait_ms: f64,
 }
 
-/// A storm can come and go between two looks, so each object stays listed for a while, as it was at its worst.
+/// A storm can come and go between two samples, so each object stays listed for a while, as it was at its worst.
 #[derive(Default)]
 pub(super) struct HotList {
     peaks: Vec<Peak>,
@@ -53,8 +53,8 @@ impl HotList {
         self.peaks.iter().map(show).collect()
     }
 
-    /// A look between two surveys, for crowds alone.
-    pub async fn glance(&mut self, client: &Client, view: &View) {
+    /// A sample between two polls, which notes only objects with many waiters.
+    pub async fn sample_hot(&mut self, client: &Client, view: &View) {
         let mut crowded = sum_over_holders(client, view).await;
         crowded.retain(|_, peak| peak.hot.waiting >= CROWD);
         if !crowded.is_empty() {

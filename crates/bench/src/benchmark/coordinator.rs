@@ -5,7 +5,7 @@ use super::clock::Clock;
 use super::faults::{Faults, ids, roles_of};
 use super::hosts::{Hosts, Order, Usage};
 use super::phase::Phase;
-use super::{Plan, slices};
+use super::{Plan, all_objects};
 use crate::launcher::LocalCluster;
 use anyhow::{Context, Result, bail};
 use harbor::NodeId;
@@ -14,32 +14,32 @@ use harbor_workload::{Action, Micros, Report, SECOND, Workload, check};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-const STARTING: Duration = Duration::from_secs(180);
+const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long the last transactions may go without any being answered. Longer than Harbor holds one.
-const SILENCE: Duration = Duration::from_secs(15);
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long they may take in all, unless the run itself was longer.
-const DRAINING_S: f64 = 60.0;
+const DRAIN_TIMEOUT_S: f64 = 60.0;
 
-pub struct Conductor {
+pub struct Coordinator {
     hosts: Hosts,
     plan: Plan,
     pub cluster: Arc<LocalCluster>,
     cores: usize,
 }
 
-impl Conductor {
+impl Coordinator {
     /// Returns once the cluster serves.
-    pub fn start(plan: Plan, hosts: Hosts) -> Result<Conductor> {
-        let mut conductor = Conductor { cluster: hosts.cluster(), hosts, plan, cores: 0 };
-        conductor.start_nodes()?;
-        Ok(conductor)
+    pub fn start(plan: Plan, hosts: Hosts) -> Result<Coordinator> {
+        let mut coordinator = Coordinator { cluster: hosts.cluster(), hosts, plan, cores: 0 };
+        coordinator.start_nodes()?;
+        Ok(coordinator)
     }
 
     /// Leaves the nodes stopped, and their disks as they are.
-    pub fn perform(&mut self) -> Result<Report> {
+    pub fn run(&mut self) -> Result<Report> {
         let clock = self.load_and_generate()?;
         let mut faults = Faults::new(&self.plan.workload, self.plan.seed, clock, self.cluster.clone());
-        self.accompany(clock, &mut faults)?;
+        self.run_until_end(clock, &mut faults)?;
         let usage = self.hosts.order::<Vec<Usage>>(Order::Usage)?.concat();
         let survivors = self.drain(&faults);
         let mut measured = self.measure(usage, &survivors, &faults);
@@ -59,7 +59,7 @@ impl Conductor {
     }
 
     /// Starts the stopped cluster again, and leaves this traffic running on it, unwatched.
-    pub fn encore(&mut self, workload: Workload) -> Result<()> {
+    pub fn restart_with(&mut self, workload: Workload) -> Result<()> {
         self.plan.workload = workload;
         self.start_nodes()?;
         self.hosts.order::<()>(Order::Prepare(Box::new(self.plan.workload.clone())))?;
@@ -70,7 +70,8 @@ impl Conductor {
         let nodes = self.plan.workload.nodes;
         let phase = Phase::begin(format!("Starting {nodes} nodes"), Some(nodes as u64));
         self.cores = self.hosts.order::<usize>(Order::Start)?.into_iter().sum();
-        self.cluster.wait_until_serving(STARTING, |serving| phase.show(serving as u64, String::new()))?;
+        self.cluster
+            .wait_until_serving(START_TIMEOUT, |serving| phase.show(serving as u64, String::new()))?;
         phase.end();
         Ok(())
     }
@@ -78,8 +79,13 @@ impl Conductor {
     fn load_and_generate(&mut self) -> Result<Clock> {
         self.hosts.order::<()>(Order::Prepare(Box::new(self.plan.workload.clone())))?;
         let all = ids(0..self.plan.workload.nodes);
-        let loaded =
-            slices::visit_all_objects("Loading", &self.cluster, &self.plan.workload, &all, Request::Load);
+        let loaded = all_objects::visit_all_objects(
+            "Loading",
+            &self.cluster,
+            &self.plan.workload,
+            &all,
+            Request::Load,
+        );
         if let Some(Death { node, log_tail }) = self.hosts.find_dead(all)?.first() {
             bail!("node {node} died while the objects were loaded. Its log ends:\n{log_tail}");
         }
@@ -94,7 +100,7 @@ impl Conductor {
     }
 
     /// Injects the faults and shows progress, until the measured time is over.
-    fn accompany(&mut self, clock: Clock, faults: &mut Faults) -> Result<()> {
+    fn run_until_end(&mut self, clock: Clock, faults: &mut Faults) -> Result<()> {
         let (begin, end) = (self.plan.workload.begin(), self.plan.workload.end());
         let phase = Phase::begin(format!("Running {}", self.plan.workload.name), Some((end - begin) as u64));
         let (mut counted_at, mut commits) = (begin, 0);
@@ -116,12 +122,12 @@ impl Conductor {
         Ok(())
     }
 
-    /// Waits for the last answers. Returns the last word of each node that can still speak.
+    /// Waits for the last answers. Returns the final counters of each node that still answers.
     fn drain(&self, faults: &Faults) -> Vec<(NodeId, Progress)> {
         let phase = Phase::begin("Waiting for the last answers".into(), None);
         let nodes = self.nodes_not_under(faults, |action| action.kills() || action == Action::Pause);
         let deadline =
-            Instant::now() + Duration::from_secs_f64(self.plan.workload.duration_s.max(DRAINING_S));
+            Instant::now() + Duration::from_secs_f64(self.plan.workload.duration_s.max(DRAIN_TIMEOUT_S));
         let (mut fewest, mut last_fall) = (u64::MAX, Instant::now());
         loop {
             let answers = agent::ask_all::<Progress>(
@@ -136,7 +142,7 @@ impl Conductor {
             if unfinished < fewest {
                 (fewest, last_fall) = (unfinished, Instant::now());
             }
-            if unfinished == 0 || last_fall.elapsed() > SILENCE || Instant::now() > deadline {
+            if unfinished == 0 || last_fall.elapsed() > STALL_TIMEOUT || Instant::now() > deadline {
                 phase.end();
                 return heard;
             }
@@ -153,7 +159,7 @@ impl Conductor {
         };
         let mut measured = Measured {
             cores: self.cores,
-            settings: self.plan.departures.clone(),
+            settings: self.plan.overrides.clone(),
             faults: faults.injected.clone(),
             nodes: usage.into_iter().map(node).collect(),
             ..Measured::default()
@@ -163,7 +169,7 @@ impl Conductor {
                 node.roles = roles_of(&status);
             }
         }
-        let lives = survivors.iter().map(|(_, progress)| progress).chain(&faults.departed);
+        let lives = survivors.iter().map(|(_, progress)| progress).chain(&faults.killed_progress);
         for (name, count) in lives.clone().flat_map(|life| &life.counters) {
             *measured.counters.entry(name.clone()).or_default() += count;
         }
@@ -182,7 +188,7 @@ impl Conductor {
         if nodes.len() <= self.plan.workload.topology().minority() {
             nodes = self.nodes_not_under(faults, |action| action.kills() || action == Action::Pause);
         }
-        if let Err(error) = slices::visit_all_objects(
+        if let Err(error) = all_objects::visit_all_objects(
             "Reading back",
             &self.cluster,
             &self.plan.workload,

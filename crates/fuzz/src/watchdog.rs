@@ -48,7 +48,7 @@ pub fn start() {
 }
 
 /// A panic ends only its episode, so that one run finds many.
-pub fn oversee(seed: u64, episode: impl FnOnce()) {
+pub fn supervise(seed: u64, episode: impl FnOnce()) {
     SEED.set(Some(seed));
     RUNNING.lock().insert(seed, Instant::now());
     let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(episode));

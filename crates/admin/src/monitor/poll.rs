@@ -1,6 +1,6 @@
 //! Which nodes are up, and who plays which role.
 
-use super::{Diagnosis, NodeReport};
+use super::NodeReport;
 use crate::Client;
 use futures_util::future::select_ok;
 use harbor::{Config, NodeId, View};
@@ -9,29 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-/// Both count from the start of a survey. With time to start and to print, they keep `harbor status` under two seconds.
+/// Both count from the start of a poll. With time to start and to print, they keep `harbor status` under two seconds.
 const REPORT_DEADLINE: Duration = Duration::from_millis(1100);
 const VIEW_DEADLINE: Duration = Duration::from_millis(1550);
 
 /// What every node of the cluster file answered.
-pub struct Survey {
+pub struct ClusterPoll {
     pub reports: BTreeMap<NodeId, NodeReport>,
     /// Why the others did not.
     pub silent: BTreeMap<NodeId, String>,
     /// The newest that any node has entered.
     pub view: Option<View>,
-}
-
-/// The output of `harbor status --json`. Scripts rely on these names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ClusterStatus {
-    pub view: u64,
-    #[serde(flatten)]
-    pub diagnosis: Diagnosis,
-    pub objects: u64,
-    pub object_bytes: u64,
-    /// The members, and any running node that is about to become one.
-    pub nodes: Vec<NodeStatus>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,40 +63,32 @@ pub enum Role {
     Leader,
 }
 
-impl Survey {
-    pub async fn take(client: &Client) -> Survey {
+impl ClusterPoll {
+    pub async fn take(client: &Client) -> ClusterPoll {
         let start = Instant::now();
-        let mut survey = Survey { reports: BTreeMap::new(), silent: BTreeMap::new(), view: None };
+        let mut poll = ClusterPoll { reports: BTreeMap::new(), silent: BTreeMap::new(), view: None };
         for (node, answer) in client.get_each(client.nodes(), "/api/node", REPORT_DEADLINE).await {
             match answer {
-                Ok(report) => drop(survey.reports.insert(node, report)),
-                Err(error) => drop(survey.silent.insert(node, error.root_cause().to_string())),
+                Ok(report) => drop(poll.reports.insert(node, report)),
+                Err(error) => drop(poll.silent.insert(node, error.root_cause().to_string())),
             }
         }
         // A view lists every member, which is too much to have from each. Two witnesses, in case one dies.
-        let witnesses = survey.in_newest_view().take(2);
+        let witnesses = poll.in_newest_view().take(2);
         let left = VIEW_DEADLINE.saturating_sub(start.elapsed());
         let asked = witnesses.map(|report| Box::pin(client.get(report.status.id, "/api/view", left)));
         let asked = Vec::from_iter(asked);
         if !asked.is_empty() {
-            survey.view = select_ok(asked).await.ok().and_then(|(view, _)| view);
+            poll.view = select_ok(asked).await.ok().and_then(|(view, _)| view);
         }
-        survey
+        poll
     }
 
-    pub fn status(&self, config: &Config) -> ClusterStatus {
+    /// The members, and any running node that is about to become one, by id.
+    pub(super) fn nodes(&self, config: &Config) -> Vec<NodeStatus> {
         let mut nodes = self.list_nodes(config);
-        self.deal_roles(&mut nodes);
-        let nodes: Vec<NodeStatus> = nodes.into_values().collect();
-        let homes = nodes.iter().filter(|node| node.roles.contains(&Role::Home));
-        let ledgers = homes.filter_map(|home| Some(&self.reports.get(&home.id)?.status.ledger));
-        ClusterStatus {
-            view: self.in_newest_view().next().map_or(0, |report| report.status.views.view.0),
-            diagnosis: Diagnosis::new(self, config, &nodes),
-            objects: ledgers.clone().map(|ledger| ledger.objects).sum(),
-            object_bytes: ledgers.map(|ledger| ledger.object_bytes).sum(),
-            nodes,
-        }
+        self.fill_in_roles(&mut nodes);
+        nodes.into_values().collect()
     }
 
     /// Whether `view` has finished its recovery, and so its membership is final.
@@ -127,7 +107,7 @@ impl Survey {
         followers.into_iter().max_by_key(|&(_, count)| count).map(|(leader, _)| leader)
     }
 
-    fn in_newest_view(&self) -> impl Iterator<Item = &NodeReport> {
+    pub(super) fn in_newest_view(&self) -> impl Iterator<Item = &NodeReport> {
         let newest = self.reports.values().map(|report| report.status.views.view).max();
         self.reports.values().filter(move |report| Some(report.status.views.view) == newest)
     }
@@ -175,7 +155,7 @@ impl Survey {
         listed.collect()
     }
 
-    fn deal_roles(&self, nodes: &mut BTreeMap<NodeId, NodeStatus>) {
+    fn fill_in_roles(&self, nodes: &mut BTreeMap<NodeId, NodeStatus>) {
         let mut roles = Vec::from_iter(self.leader().map(|leader| (leader, Role::Leader)));
         if let Some(view) = &self.view {
             roles.push((view.root, Role::Root));

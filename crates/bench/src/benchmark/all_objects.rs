@@ -1,4 +1,4 @@
-//! Has many nodes load, or read, all the objects. Whoever is free takes the next slice, and a slice that
+//! Has many nodes load, or read, all the objects. Whoever is free takes the next range, and a range that
 //! fails goes to another node.
 
 use super::agent::{self, Request};
@@ -14,10 +14,10 @@ use std::time::{Duration, Instant};
 
 /// Together these bound the objects in flight, and so the memory that loading takes beyond what it stores.
 const MOST_WORKERS: usize = 64;
-const BATCHES_IN_A_SLICE: u32 = 8;
-const SLICE_TIMEOUT: Duration = Duration::from_secs(15);
+const BATCHES_IN_A_RANGE: u32 = 8;
+const RANGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long nothing at all may succeed.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn visit_all_objects(
     name: &str,
@@ -28,26 +28,26 @@ pub fn visit_all_objects(
 ) -> Result<()> {
     anyhow::ensure!(!nodes.is_empty(), "no node is left");
     let phase = Phase::begin(format!("{name} {} objects", workload.objects), Some(workload.objects.into()));
-    let size = BATCHES_IN_A_SLICE * agent::batch(workload);
+    let size = BATCHES_IN_A_RANGE * agent::batch(workload);
     let (next_object, turn, last_success) = (Cell::new(0), Cell::new(0), Cell::new(Instant::now()));
     let worker = async |_| {
         while next_object.get() < workload.objects {
             let end = next_object.get().saturating_add(size).min(workload.objects);
-            let slice = next_object.replace(end)..end;
+            let range = next_object.replace(end)..end;
             loop {
-                // A large prime stride spreads neighbouring slices over the cells.
+                // A large prime step spreads neighbouring ranges over the cells.
                 let node = nodes[turn.replace(turn.get() + 1) * 65_537 % nodes.len()];
-                match agent::ask::<()>(cluster, node, request(slice.clone()), SLICE_TIMEOUT).await {
+                match agent::ask::<()>(cluster, node, request(range.clone()), RANGE_TIMEOUT).await {
                     Ok(()) => break,
-                    Err(error) if last_success.get().elapsed() > PATIENCE => {
-                        return Err(error.context(format!("nothing has committed for {PATIENCE:?}")));
+                    Err(error) if last_success.get().elapsed() > TIMEOUT => {
+                        return Err(error.context(format!("nothing has committed for {TIMEOUT:?}")));
                     }
                     Err(error) => phase.note(format!("{error:#}")),
                 }
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
             last_success.set(Instant::now());
-            phase.advance(slice.len() as u64);
+            phase.advance(range.len() as u64);
         }
         Ok(())
     };

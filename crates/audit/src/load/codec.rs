@@ -13,12 +13,12 @@ const BALLAST_EVERY: TxnId = 16;
 const BALLAST_KEYS: TxnId = 64;
 const BALLAST_BYTES: usize = 32 << 10;
 
-/// Words the transactions of one run, whose keys and tokens all begin with `prefix`.
-pub struct Wording {
+/// Encodes the transactions of one run, whose keys and tokens all begin with `prefix`.
+pub struct Codec {
     pub prefix: String,
 }
 
-impl Wording {
+impl Codec {
     pub fn commands(&self, txn: &Txn) -> Vec<Command> {
         let token = txn.token.then(|| vec!["ONCE".into(), format!("{}:{}", self.prefix, txn.id)]);
         let single = match txn.way {

@@ -1,9 +1,9 @@
-//! A node that surveys the cluster on behalf of the web page or `harbor top`, for as long as they keep asking.
+//! A node that polls the cluster on behalf of the web page or `harbor top`, for as long as they keep asking.
 
 use super::hot::HotList;
-use super::{ClusterStatus, Hot, NodeReport, Slow, Survey, Why};
+use super::{ClusterPoll, ClusterStatus, Hot, NodeReport, Slow, Why};
 use crate::Client;
-use crate::server::with_node;
+use crate::runtime::with_node;
 use crate::words::in_ms;
 use anyhow::{Context, Result};
 use harbor::{Config, Harbor, Latencies, NodeId, View};
@@ -17,8 +17,8 @@ use tokio::task::JoinHandle;
 
 const SAMPLES_KEPT: usize = 300;
 const SLOWEST_SHOWN: usize = 8;
-/// The mean time between two glances at the hot objects.
-const GLANCE_GAP: Duration = Duration::from_millis(600);
+/// The mean time between two samples at the hot objects.
+const HOT_SAMPLE_GAP: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Overview {
@@ -34,7 +34,7 @@ pub struct Overview {
     pub slow: Vec<Slow>,
 }
 
-/// The whole cluster, between two surveys.
+/// The whole cluster, between two polls.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sample {
     /// Seconds since 1970.
@@ -46,11 +46,11 @@ pub struct Sample {
     pub p99_ms: Option<f64>,
 }
 
-pub(crate) struct Watch {
+pub(crate) struct Sampler {
     config_file: Option<PathBuf>,
     /// With the time at which the file that it came from was changed.
     client: Mutex<Option<(Option<SystemTime>, Client)>>,
-    /// Held throughout a survey, so that any number of viewers cost the cluster no more than one.
+    /// Held throughout a poll, so that any number of viewers cost the cluster no more than one.
     past: Mutex<Past>,
     /// Held throughout a `why`, which takes a connection to every role holder.
     asking_why: Mutex<()>,
@@ -61,13 +61,13 @@ pub(crate) struct Watch {
 struct Past {
     last: Option<(Instant, Arc<Overview>)>,
     reports: BTreeMap<NodeId, NodeReport>,
-    /// Goes on for one period after each survey.
+    /// Goes on for one period after each poll.
     glancing: Option<JoinHandle<()>>,
 }
 
-impl Watch {
-    pub fn new(config_file: Option<PathBuf>) -> Watch {
-        Watch {
+impl Sampler {
+    pub fn new(config_file: Option<PathBuf>) -> Sampler {
+        Sampler {
             config_file,
             client: Mutex::default(),
             past: Mutex::default(),
@@ -93,16 +93,16 @@ impl Watch {
         }
 
         let now = Instant::now();
-        let survey = Survey::take(&client).await;
+        let poll = ClusterPoll::take(&client).await;
         past.glancing.take().inspect(JoinHandle::abort);
         let mut hot = Vec::new();
-        if let Some(view) = &survey.view {
+        if let Some(view) = &poll.view {
             hot = self.hot.lock().await.ask(&client, view).await;
             past.glancing =
-                Some(tokio::spawn(glance(self.hot.clone(), client.clone(), view.clone(), period)));
+                Some(tokio::spawn(sample_hot(self.hot.clone(), client.clone(), view.clone(), period)));
         }
         let mut slow =
-            Vec::from_iter(survey.reports.values().filter_map(|report| report.slowest_lately.clone()));
+            Vec::from_iter(poll.reports.values().filter_map(|report| report.slowest_lately.clone()));
         slow.sort_by(|a, b| b.total_ms.total_cmp(&a.total_ms));
         slow.truncate(SLOWEST_SHOWN);
 
@@ -112,12 +112,12 @@ impl Watch {
                 last.history.iter().skip((last.history.len() + 1).saturating_sub(SAMPLES_KEPT)).cloned(),
             );
             if now - *then < 10 * period {
-                history.push_back(Sample::between(&past.reports, &survey.reports, now - *then, &mut rates));
+                history.push_back(Sample::between(&past.reports, &poll.reports, now - *then, &mut rates));
             }
         }
-        let status = survey.status(client.config());
+        let status = poll.status(client.config());
         let overview = Arc::new(Overview { period_ms: in_ms(period), status, history, rates, hot, slow });
-        (past.last, past.reports) = (Some((now, overview.clone())), survey.reports);
+        (past.last, past.reports) = (Some((now, overview.clone())), poll.reports);
         Ok(overview)
     }
 
@@ -133,12 +133,12 @@ impl Watch {
     }
 }
 
-/// At random moments: surveys are seconds apart and regular, so storms that are regular too could slip between them all.
-async fn glance(hot: Arc<Mutex<HotList>>, client: Client, view: View, span: Duration) {
+/// At random moments: polls are seconds apart and regular, so storms that are regular too could slip between them all.
+async fn sample_hot(hot: Arc<Mutex<HotList>>, client: Client, view: View, span: Duration) {
     let start = Instant::now();
     while start.elapsed() < span {
-        tokio::time::sleep(GLANCE_GAP.mul_f64(0.5 + fastrand::f64())).await;
-        hot.lock().await.glance(&client, &view).await;
+        tokio::time::sleep(HOT_SAMPLE_GAP.mul_f64(0.5 + fastrand::f64())).await;
+        hot.lock().await.sample_hot(&client, &view).await;
     }
 }
 

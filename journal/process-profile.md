@@ -26,7 +26,7 @@ Repeating runs showed that the machine's noise was as large as these differences
 | that → given back at once by plain members only | 0.62 → 0.62 | 1.10 → 1.09 | 27 → 21 |
 
 We chose mimalloc, tuned by role (`crates/cli/src/profile.rs`). A role holder has huge pages and keeps freed memory for a while:
-that saves a hub 12%. A plain member has neither. Each view sets the temper anew. The library sets no allocator; that
+that saves a hub 12%. A plain member has neither. Each view sets the profile anew. The library sets no allocator; that
 choice belongs to the program that embeds it.
 
 Our wrong guess was that the 15% could be had back. Members gained nothing from any allocator. They run for some tens of

@@ -1,0 +1,32 @@
+//! The result of a poll, with its diagnosis.
+
+use super::{ClusterPoll, Diagnosis, NodeStatus, Role};
+use harbor::Config;
+use serde::{Deserialize, Serialize};
+
+/// The output of `harbor status --json`. Scripts rely on these names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub view: u64,
+    #[serde(flatten)]
+    pub diagnosis: Diagnosis,
+    pub objects: u64,
+    pub object_bytes: u64,
+    /// The members, and any running node that is about to become one.
+    pub nodes: Vec<NodeStatus>,
+}
+
+impl ClusterPoll {
+    pub fn status(&self, config: &Config) -> ClusterStatus {
+        let nodes = self.nodes(config);
+        let homes = nodes.iter().filter(|node| node.roles.contains(&Role::Home));
+        let ledgers = homes.filter_map(|home| Some(&self.reports.get(&home.id)?.status.ledger));
+        ClusterStatus {
+            view: self.in_newest_view().next().map_or(0, |report| report.status.views.view.0),
+            diagnosis: Diagnosis::new(self, config, &nodes),
+            objects: ledgers.clone().map(|ledger| ledger.objects).sum(),
+            object_bytes: ledgers.map(|ledger| ledger.object_bytes).sum(),
+            nodes,
+        }
+    }
+}
