@@ -3,18 +3,20 @@
 //! The node counts in plain integers that it owns, and a scrape reads them: there is no registry, and no
 //! atomic on a transaction's path. No label names an object or a peer, so the number of series is fixed.
 
-use harbor::{Harbor, Latencies, Status};
+use harbor::Harbor;
+use harbor::inspect::Latencies;
+use harbor::internal::Status;
 use std::fmt::{Display, Write};
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub fn render(harbor: &Harbor) -> String {
     let mut page = Page::default();
-    let status = harbor.status();
+    let status = harbor.internal().status();
     page.labelled("build_info", GAUGE, "The version of Harbor.", "version", [(env!("CARGO_PKG_VERSION"), 1)]);
     membership(&mut page, harbor, &status);
     transactions(&mut page, harbor, &status);
-    latency(&mut page, &harbor.latencies());
+    latency(&mut page, &harbor.inspect().latencies());
     storage(&mut page, harbor, &status);
     process(&mut page, harbor);
     page.0
@@ -27,14 +29,14 @@ fn membership(page: &mut Page, harbor: &Harbor, status: &Status) {
     page.flag(
         "restore_unfinished",
         "Whether the cluster holds only part of a backup.",
-        harbor.restore_is_unfinished() == Some(true),
+        harbor.internal().restore_is_unfinished() == Some(true),
     );
     let troubled = views.trouble.is_some() || ledger.trouble.is_some();
     page.flag("trouble", "Whether this node has something to tell `harbor status`.", troubled);
     page.gauge("view", "The number of the newest view that this node has entered.", views.view.0);
     page.gauge("members_down", "Members that the leader does not hear from; 0 elsewhere.", views.down.len());
 
-    let Some(view) = harbor.view() else { return };
+    let Some(view) = harbor.internal().view() else { return };
     page.gauge("members", "Nodes in the membership.", view.members.len());
     page.gauge("members_expendable", "The largest minority: how many members may be lost in all.", view.f());
     let roles = view.roles_of(*id).into_iter().chain([("leader", views.leader == Some(*id))]);
@@ -48,7 +50,7 @@ fn membership(page: &mut Page, harbor: &Harbor, status: &Status) {
 }
 
 fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
-    let counters = harbor.counters();
+    let counters = harbor.internal().counters();
     page.gauge("open_transactions", "Transactions accepted and not yet answered.", status.open_txns);
     for (name, help, total) in [
         ("commits_total", "Transactions of this node that committed.", counters.committed),
@@ -75,7 +77,7 @@ fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
         counters.rare,
     );
 
-    let hottest = harbor.hot_objects(1).pop();
+    let hottest = harbor.internal().hot_objects(1).pop();
     let (waiting, longest) =
         hottest.map_or((0, 0.0), |(hot, _)| (hot.waiting, hot.longest_wait.as_secs_f64()));
     page.gauge("hottest_object_waiters", "Transactions that wait here for the most wanted object.", waiting);
@@ -143,7 +145,7 @@ fn storage(page: &mut Page, harbor: &Harbor, status: &Status) {
 }
 
 fn process(page: &mut Page, harbor: &Harbor) {
-    let usage = harbor.usage();
+    let usage = harbor.inspect().usage();
     page.gauge("links", "Open connections to other nodes.", usage.links);
     page.counter(
         "broken_links_total",

@@ -35,8 +35,10 @@ pub fn follow_roles(harbor: &Harbor) {
     let (me, initial) = (harbor.id(), getpriority_process(None).unwrap_or(0));
     let priority = Arc::new(Mutex::new(Priority { initial, for_roles: initial, boosted_thread: None }));
     let for_boost = priority.clone();
-    harbor.watch_haste(move |boosted| for_boost.lock().expect("no holder panics").set_hot_boost(boosted));
-    harbor.watch_views(move |view, leads| {
+    harbor.internal().watch_priority_boost(move |boosted| {
+        for_boost.lock().expect("no holder panics").set_hot_boost(boosted)
+    });
+    harbor.internal().watch_views(move |view, leads| {
         let holds_role = view.holders.contains_key(&me);
         set_memory(if holds_role { MemoryProfile::Large } else { MemoryProfile::Small });
         // On a full machine a hub would get the share of one member, while it does the work of twenty.

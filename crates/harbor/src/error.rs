@@ -26,7 +26,7 @@ pub enum Error {
     Nested,
     #[error("code on a node's own thread cannot wait for a node; use `submit`, or another thread")]
     WouldBlockNode,
-    /// See [`Restore`](crate::Restore).
+    /// See [`Restore`](crate::backup::Restore).
     #[error("the cluster holds only part of a backup; wait for the restore to end, or run it again")]
     Restoring,
     /// See [`Snapshot`](crate::Snapshot).
@@ -76,4 +76,9 @@ impl Error {
     pub(crate) fn io(action: impl std::fmt::Display) -> impl FnOnce(std::io::Error) -> Error {
         move |cause| Error::Io { action: action.to_string(), cause }
     }
+}
+
+pub(crate) fn panic_message(panic: &(dyn std::any::Any + Send)) -> String {
+    let text = panic.downcast_ref::<&str>().copied().or(panic.downcast_ref::<String>().map(String::as_str));
+    text.unwrap_or("no message").into()
 }

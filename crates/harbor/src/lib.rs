@@ -38,56 +38,53 @@
 //!   ([`Error::WouldBlockNode`]).
 //! - Sizes are limited by [`MAX_OBJECT_BYTES`], [`MAX_OBJECTS`], [`MAX_READ_BYTES`] and [`MAX_WRITE_BYTES`].
 //!
-//! # Inside
-//! The protocol is in `harbor_core`, and touches nothing. Here, `driver` runs it, over `net` and `disk`;
-//! `transaction`, `typed` and `keys` turn typed objects and closures into what it understands.
+//! # Where to look
+//! - [`Harbor`] is a running node. [`Transaction`] describes a transaction, and [`Tx`] is what its body sees.
+//! - [`Harbor::inspect`] watches a node, and [`Harbor::admin`] changes the cluster and takes [backups](backup).
+//! - [`config`] describes a cluster, and [`tls`] secures it.
+
+// For those who read the source. The protocol is in `harbor_core`, and touches nothing. Each module here uses only
+// those below it:
+//
+//   admin, internal    the handles for operators, and for Harbor's other crates
+//   backup             saving and restoring
+//   api                `Harbor`, and submitting transactions
+//   runtime            the event loop and the worker threads, which drive the protocol
+//   body, net, disk    what the runtime drives: the user's closures, sockets and files
+//   encoding, tls      keys and values as bytes; certificates
+//   config
+//   os, error
 
 #[cfg(not(target_os = "linux"))]
 compile_error!("Harbor's driver needs Linux: it is built on epoll, timerfd and direct I/O");
 
+mod admin;
+mod api;
+pub mod backup;
+mod body;
 pub mod config;
 mod disk;
-mod driver;
-mod envelope;
+mod encoding;
 mod error;
-mod handle;
-mod inspect;
-mod keys;
+#[doc(hidden)]
+pub mod internal;
 mod net;
-mod pool;
-mod private_file;
-mod restore;
-mod scan;
-mod sys;
+mod os;
+mod runtime;
 pub mod tls;
-mod transaction;
-mod typed;
 
+pub use admin::Admin;
+pub use api::inspect::{self, Inspect};
+pub use api::{Entry, Harbor, Idempotent, Page, Pending, Snapshot, Transaction};
+pub use body::{Bytes, Object, Tx};
 pub use config::{Config, NodeConfig};
 pub use disk::DISK_VERSION;
-pub use envelope::{Envelope, Kind};
+pub use encoding::envelope::{Envelope, Kind};
 pub use error::{Error, Result};
-pub use handle::Harbor;
+pub use harbor_core::NodeId;
 pub use harbor_core::client::{
     FREE_CONFIRMATIONS, Failure, MAX_BUSY_BODIES, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_READ_BYTES, MAX_RETRIES,
     MAX_WRITE_BYTES, Mode, Trace,
 };
-pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
-#[doc(hidden)]
-pub use harbor_core::planted;
 pub use harbor_core::settings::Scheduler;
-pub use harbor_core::views::{Command, Member, View};
-pub use harbor_core::{NodeId, ObjectId};
-pub use inspect::{Latencies, SlowTransaction, Usage};
-pub use net::{Fault, WIRE_VERSION, listen};
-pub use restore::Restore;
-pub use scan::{Entry, Page, Snapshot};
-pub use transaction::{Bytes, Idempotent, Object, Pending, Transaction, Tx};
-
-/// Real bodies, for a driver other than ours. No part of the stable interface.
-#[cfg(feature = "simulation")]
-pub mod simulation {
-    pub use crate::keys::{Hasher, Names};
-    pub use crate::transaction::run::{Leash, Pause, Progress, Run};
-    pub use crate::transaction::stack::Stack;
-}
+pub use net::{WIRE_VERSION, listen};

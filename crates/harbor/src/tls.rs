@@ -6,8 +6,9 @@
 pub use rustls;
 
 use crate::config::{Config, NodeConfig, Tls, host_of};
-use crate::private_file::write_private;
-use crate::{Error, NodeId, Result};
+use crate::error::{Error, Result};
+use crate::os::write_private;
+use harbor_core::NodeId;
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};

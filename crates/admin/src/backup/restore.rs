@@ -1,4 +1,4 @@
-//! Restoring a backup: the command's end, and the node's. [`harbor::Restore`] keeps clients out meanwhile.
+//! Restoring a backup: the command's end, and the node's. [`harbor::backup::Restore`] keeps clients out meanwhile.
 
 use super::{Contents, PATIENCE, RETRY_PAUSE, open, size};
 use crate::{Client, words};
@@ -127,16 +127,18 @@ pub(crate) fn take_step(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
     let obstacle = match step {
         Step::Begin { overwrite: true, bytes } => lack_of_room(harbor, bytes),
         Step::Begin { overwrite: false, bytes } => lack_of_room(harbor, bytes).or(other_data(harbor, id)?),
-        Step::Abort => harbor.unfinished_restore()?.is_none().then_some(Obstacle::NothingToAbort),
+        Step::Abort => harbor.admin().unfinished_restore()?.is_none().then_some(Obstacle::NothingToAbort),
         _ => None,
     };
     match step {
         _ if obstacle.is_some() => {}
-        Step::Begin { .. } => harbor.restore(id).begin()?,
-        Step::Expect => harbor.expect_restore(),
-        Step::Write(entries) => harbor.restore(id).write(entries)?,
-        Step::Finish => harbor.restore(id).finish()?,
-        Step::Abort => harbor.unfinished_restore()?.map_or(Ok(()), |id| harbor.restore(id).finish())?,
+        Step::Begin { .. } => harbor.admin().restore(id).begin()?,
+        Step::Expect => harbor.admin().restore(id).expect(),
+        Step::Write(entries) => harbor.admin().restore(id).write(entries)?,
+        Step::Finish => harbor.admin().restore(id).finish()?,
+        Step::Abort => {
+            harbor.admin().unfinished_restore()?.map_or(Ok(()), |id| harbor.admin().restore(id).finish())?
+        }
     }
     Ok(postcard::to_stdvec(&obstacle)?)
 }
@@ -144,13 +146,14 @@ pub(crate) fn take_step(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
 /// Only the backup counts. How much of the present data it would replace is not known until it has.
 fn lack_of_room(harbor: &Harbor, bytes: u64) -> Option<Obstacle> {
     let limit_mb = harbor.config().settings.memory_limit_mb?;
-    let homes = BTreeSet::from_iter(harbor.view()?.shards.iter().map(|shard| shard.home)).len() as u64;
+    let homes =
+        BTreeSet::from_iter(harbor.internal().view()?.shards.iter().map(|shard| shard.home)).len() as u64;
     (bytes.div_ceil(1 << 20) > limit_mb.saturating_mul(homes))
         .then_some(Obstacle::MemoryLimit { limit_mb, homes })
 }
 
 fn other_data(harbor: &Harbor, id: u64) -> Result<Option<Obstacle>> {
-    if let Some(unfinished) = harbor.unfinished_restore()? {
+    if let Some(unfinished) = harbor.admin().unfinished_restore()? {
         return Ok((unfinished != id).then_some(Obstacle::AnotherRestore));
     }
     let mut next = Some(0);

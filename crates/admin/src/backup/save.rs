@@ -87,7 +87,7 @@ pub(crate) fn stream(harbor: Harbor) -> Channel<Bytes> {
 /// Stops as soon as `send` returns `None`.
 fn send_frames(harbor: &Harbor, mut send: impl FnMut(Frame) -> Option<()>) -> Option<()> {
     let (mut entries, mut bytes) = (Vec::new(), 0);
-    for page in harbor.backup() {
+    for page in harbor.admin().backup() {
         let page = match page {
             Ok(page) => page,
             Err(error) => return send(Frame::Failed(error.to_string())),

@@ -8,7 +8,8 @@ use super::{CONFIG_FILE, Cluster};
 use crate::monitor::{ClusterPoll, ClusterStatus, Health, NodeReport, Role, State};
 use crate::words::{self, count};
 use anyhow::{Result, bail, ensure};
-use harbor::{Command, NodeId};
+use harbor::NodeId;
+use harbor::internal::Command;
 use std::time::{Duration, Instant};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);

@@ -3,7 +3,8 @@
 use super::NodeReport;
 use crate::Client;
 use futures_util::future::select_ok;
-use harbor::{Config, NodeId, View};
+use harbor::internal::View;
+use harbor::{Config, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -178,7 +179,7 @@ impl ClusterPoll {
 
 impl State {
     /// `heard`: whether the leader hears from the node, if there is a leader to ask.
-    fn of(status: &harbor::Status, heard: Option<bool>, too_few_to_serve: bool) -> State {
+    fn of(status: &harbor::internal::Status, heard: Option<bool>, too_few_to_serve: bool) -> State {
         let counts = status.views.admitted && status.ledger.whole;
         if counts && too_few_to_serve {
             State::Up

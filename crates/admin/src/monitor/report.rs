@@ -1,7 +1,8 @@
 //! What one node says of itself.
 
 use crate::words::{self, in_ms};
-use harbor::{Harbor, Latencies, NodeId, SlowTransaction};
+use harbor::inspect::{Latencies, SlowTransaction};
+use harbor::{Harbor, NodeId};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -11,7 +12,7 @@ const LATELY: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub pid: u32,
-    pub status: harbor::Status,
+    pub status: harbor::internal::Status,
     /// See [`Harbor::restore_is_unfinished`].
     pub restore_is_unfinished: Option<bool>,
     /// See [`Harbor::refusal`].
@@ -30,18 +31,18 @@ impl NodeReport {
     }
 
     pub(crate) fn of(harbor: &Harbor) -> NodeReport {
-        let restore_is_unfinished = harbor.restore_is_unfinished();
-        let counters = harbor.counters();
-        let slow = harbor.slow_transactions();
+        let restore_is_unfinished = harbor.internal().restore_is_unfinished();
+        let counters = harbor.internal().counters();
+        let slow = harbor.inspect().slow_transactions();
         let recent = slow.iter().filter(|slow| slow.finished.elapsed().is_ok_and(|age| age < LATELY));
         NodeReport {
             pid: std::process::id(),
-            status: harbor.status(),
+            status: harbor.internal().status(),
             restore_is_unfinished,
-            refusal: harbor.refusal(),
+            refusal: harbor.internal().refusal(),
             committed: counters.committed,
             failed: counters.failed,
-            latencies: harbor.latencies(),
+            latencies: harbor.inspect().latencies(),
             slowest_lately: recent.max_by_key(|slow| slow.total).map(|slow| Slow::new(harbor.id(), slow)),
         }
     }
@@ -66,7 +67,7 @@ pub struct Slow {
 
 impl Slow {
     pub(crate) fn all_of(harbor: &Harbor) -> Vec<Slow> {
-        harbor.slow_transactions().iter().map(|slow| Slow::new(harbor.id(), slow)).collect()
+        harbor.inspect().slow_transactions().iter().map(|slow| Slow::new(harbor.id(), slow)).collect()
     }
 
     fn new(node: NodeId, slow: &SlowTransaction) -> Slow {

@@ -6,7 +6,9 @@ use crate::Client;
 use crate::runtime::with_node;
 use crate::words::in_ms;
 use anyhow::{Context, Result};
-use harbor::{Config, Harbor, Latencies, NodeId, View};
+use harbor::inspect::Latencies;
+use harbor::internal::View;
+use harbor::{Config, Harbor, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
@@ -78,8 +80,10 @@ impl Sampler {
 
     pub async fn why(&self, harbor: &Harbor, key: Vec<u8>) -> Result<Why> {
         let _turn = self.asking_why.lock().await;
-        let view = with_node(harbor, Harbor::view).await?.context("this node is in no view yet")?;
-        Ok(Why::ask(&self.client(harbor).await?, &view, &key, harbor.object_id(&key)).await)
+        let view = with_node(harbor, |harbor| harbor.internal().view())
+            .await?
+            .context("this node is in no view yet")?;
+        Ok(Why::ask(&self.client(harbor).await?, &view, &key, harbor.internal().object_id(&key)).await)
     }
 
     pub async fn overview(&self, harbor: &Harbor) -> Result<Arc<Overview>> {

@@ -3,7 +3,8 @@
 use crate::Client;
 use crate::words::{self, count, in_ms, milliseconds};
 use anyhow::Result;
-use harbor::{Mode, NodeId, ObjectId, Sighting, View};
+use harbor::internal::{ObjectId, Sighting, View};
+use harbor::{Mode, NodeId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -139,7 +140,7 @@ impl Why {
 }
 
 impl Waiting {
-    fn new(waiter: &harbor::Waiter, at: NodeId, parked: bool) -> Waiting {
+    fn new(waiter: &harbor::internal::Waiter, at: NodeId, parked: bool) -> Waiting {
         let writes = waiter.mode == Mode::Write;
         Waiting {
             node: waiter.node,
@@ -159,7 +160,7 @@ pub(super) fn sighting_path(object: ObjectId) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use harbor::Waiter;
+    use harbor::internal::Waiter;
 
     fn waiter(node: u16, running: bool, ms: u64) -> Waiter {
         Waiter { node: NodeId(node), mode: Mode::Write, running, waited: Duration::from_millis(ms) }

@@ -7,7 +7,8 @@ use crate::runtime::with_node;
 use crate::{backup, metrics, words};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use harbor::{Command, Harbor, ObjectId};
+use harbor::Harbor;
+use harbor::internal::{Command, ObjectId};
 use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
@@ -45,16 +46,16 @@ impl Endpoint {
 
     /// The node's loop turns. A node that fails this is worth restarting; one that is only unready is not.
     async fn health(&self) -> Result<Response> {
-        with_node(&self.harbor, Harbor::status).await?;
+        with_node(&self.harbor, |harbor| harbor.internal().status()).await?;
         Ok(plain(StatusCode::OK, "alive"))
     }
 
     /// It runs transactions, and counts toward the majority: the next node of a rolling restart may go.
     async fn readiness(&self) -> Result<Response> {
-        let status = with_node(&self.harbor, Harbor::status).await?;
+        let status = with_node(&self.harbor, |harbor| harbor.internal().status()).await?;
         ensure!(status.serving, "not serving");
         ensure!(status.ledger.whole, "catching up");
-        let unfinished = with_node(&self.harbor, Harbor::restore_is_unfinished).await?;
+        let unfinished = with_node(&self.harbor, |harbor| harbor.internal().restore_is_unfinished()).await?;
         ensure!(!unfinished.context("starting")?, "a restore has not ended");
         Ok(plain(StatusCode::OK, "ready"))
     }
@@ -66,17 +67,17 @@ impl Endpoint {
 
             // This node alone.
             "/api/node" => self.report(NodeReport::of).await,
-            "/api/serving" => self.report(|harbor| harbor.status().serving).await,
-            "/api/view" => self.report(Harbor::view).await,
-            "/api/hot" => self.report(|harbor| harbor.hot_objects(20)).await,
+            "/api/serving" => self.report(|harbor| harbor.internal().status().serving).await,
+            "/api/view" => self.report(|harbor| harbor.internal().view()).await,
+            "/api/hot" => self.report(|harbor| harbor.internal().hot_objects(20)).await,
             "/api/slow" => self.report(Slow::all_of).await,
             "/api/sighting" => {
                 let object = ObjectId(parameter(query, "object")?.parse()?);
-                self.report(move |harbor| harbor.sighting_of(object)).await
+                self.report(move |harbor| harbor.internal().sighting_of(object)).await
             }
             "/api/key" => {
                 let object = ObjectId(parameter(query, "object")?.parse()?);
-                self.report(move |harbor| harbor.key_of(object)).await
+                self.report(move |harbor| harbor.internal().key_of(object)).await
             }
 
             // The whole cluster, as this node finds it by asking the others.
@@ -95,7 +96,7 @@ impl Endpoint {
             "/api/command" => {
                 let command: Command = serde_json::from_slice(&body)?;
                 tracing::info!(?command, "the operator gave a command");
-                self.report(|harbor| harbor.command(command)).await
+                self.report(|harbor| harbor.internal().command(command)).await
             }
             "/api/backup" => Ok(respond(BINARY, backup::stream(self.harbor.clone()).boxed())),
             "/api/restore" => Ok(reply(

@@ -2,8 +2,9 @@
 
 use super::{LocalCluster, preflight};
 use anyhow::{Context, Result, bail, ensure};
+use harbor::NodeId;
 use harbor::config::{Network, RoundTrips};
-use harbor::{Fault, NodeId};
+use harbor::internal::Fault;
 use harbor_admin::cluster::{CONFIG_FILE, Dir, page_address, ports};
 use harbor_admin::progress;
 use harbor_admin::words::{self, count};

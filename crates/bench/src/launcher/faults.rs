@@ -5,7 +5,8 @@
 
 use super::{LocalCluster, cpu_time};
 use anyhow::{Result, ensure};
-use harbor::{Fault, Harbor, NodeId};
+use harbor::internal::Fault;
+use harbor::{Harbor, NodeId};
 use harbor_admin::monitor::{ClusterStatus, NodeStatus, State, Why};
 use harbor_admin::server::Hook;
 use harbor_workload::{Action, Micros, Observer, Target, Topology};
@@ -171,7 +172,10 @@ pub fn follow_faults(harbor: Harbor, cluster_dir: &Path) -> Result<Hook> {
             Some(added) => added.to_vec(),
             None => [&[Fault::Heal], &wanted[..]].concat(),
         };
-        steps.into_iter().try_for_each(|step| harbor.inject(step)).map_err(|error| error.to_string())?;
+        steps
+            .into_iter()
+            .try_for_each(|step| harbor.internal().inject(step))
+            .map_err(|error| error.to_string())?;
         *in_force = wanted;
         Ok(Vec::new())
     });

@@ -4,7 +4,7 @@
 use super::Counts;
 use crate::mangle::mangle;
 use fastrand::Rng;
-use harbor::simulation::{Hasher, Leash, Progress, Run, Stack};
+use harbor::internal::simulation::{Hasher, Progress, Run, RunHandle, Stack};
 use harbor::{Envelope, Error, Kind, Object, Result, Tx};
 use harbor_core::client::Step;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -92,7 +92,7 @@ fn store(tx: &mut Tx, kind: Kind, bytes: &[u8]) -> Result<()> {
 fn run<T: 'static>(bucket: &[u8], body: fn(&mut Tx) -> Result<T>) -> (Vec<u8>, T) {
     let hasher = Hasher::seeded(0);
     let objects = [(hasher.id_of(KEY.as_bytes()), bucket.into())].into_iter().collect();
-    let mut run = Run::new(Stack::new().expect("there is memory"), hasher, Leash::new(|| {}), body);
+    let mut run = Run::new(Stack::new().expect("there is memory"), hasher, RunHandle::new(|| {}), body);
     match run.resume(objects) {
         Progress::Finished(Step::Finished { writes, .. }, Ok(result)) => {
             (writes.first().map_or(Vec::new(), |(_, bucket)| bucket.to_vec()), result)

@@ -23,8 +23,8 @@ pub use credentials::{ClusterId, Role, Secret, Tls, User, random_bytes};
 pub use descriptors::ConnectionLimits;
 pub use tuning::{Network, RoundTrips, Tuning};
 
-use crate::Error;
-use crate::private_file::write_private;
+use crate::error::Error;
+use crate::os::write_private;
 use harbor_core::{NodeId, Settings, views::Member};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;

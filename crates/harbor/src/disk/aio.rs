@@ -5,11 +5,11 @@
 
 use super::file::Aligned;
 use super::{Batch, Directory};
-use crate::sys::{Bell, check};
+use crate::os::EventFd;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 
 const DEPTH: usize = 8;
@@ -18,10 +18,10 @@ const IOCB_FLAG_RESFD: u32 = 1;
 
 pub(super) struct Aio {
     context: libc::c_ulong,
-    /// Rings at each completion.
-    pub bell: Bell,
+    /// Signalled at each completion.
+    pub completed: EventFd,
     /// By the address of the buffer, which the kernel reads until it has reported.
-    flights: Mutex<FxHashMap<u64, (Batch, Aligned)>>,
+    in_flight: Mutex<FxHashMap<u64, (Batch, Aligned)>>,
     /// No other node may have the directory while a write of ours is in flight.
     _directory: Arc<Directory>,
 }
@@ -38,10 +38,12 @@ struct Completion {
 
 impl Aio {
     pub fn new(directory: Arc<Directory>) -> io::Result<Aio> {
-        let (bell, mut context) = (Bell::new()?, 0 as libc::c_ulong);
+        let (completed, mut context) = (EventFd::new()?, 0 as libc::c_ulong);
         // SAFETY: `context` outlives the call.
-        check(unsafe { libc::syscall(libc::SYS_io_setup, DEPTH, &raw mut context) })?;
-        Ok(Aio { context, bell, flights: Mutex::default(), _directory: directory })
+        if unsafe { libc::syscall(libc::SYS_io_setup, DEPTH, &raw mut context) } < 0 {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(Aio { context, completed, in_flight: Mutex::default(), _directory: directory })
     }
 
     /// Gives the batch back if the kernel will not take it. Blocks while the disk's queue is full.
@@ -54,12 +56,12 @@ impl Aio {
         (request.aio_lio_opcode, request.aio_rw_flags) = (IOCB_CMD_PWRITE, libc::RWF_DSYNC);
         (request.aio_fildes, request.aio_offset) = (handle.file.as_raw_fd() as u32, offset as i64);
         (request.aio_data, request.aio_buf, request.aio_nbytes) = (address, address, data.len() as u64);
-        (request.aio_flags, request.aio_resfd) = (IOCB_FLAG_RESFD, self.bell.as_raw_fd() as u32);
-        self.flights.lock().insert(address, (batch, buffer));
+        (request.aio_flags, request.aio_resfd) = (IOCB_FLAG_RESFD, self.completed.as_fd().as_raw_fd() as u32);
+        self.in_flight.lock().insert(address, (batch, buffer));
         let requests = [&raw mut request];
-        // SAFETY: the kernel copies the request. The buffer stays in `flights` until it is reported.
+        // SAFETY: the kernel copies the request. The buffer stays in `in_flight` until it is reported.
         let taken = unsafe { libc::syscall(libc::SYS_io_submit, self.context, 1usize, requests.as_ptr()) };
-        if taken == 1 { None } else { self.flights.lock().remove(&address).map(|(batch, _)| batch) }
+        if taken == 1 { None } else { self.in_flight.lock().remove(&address).map(|(batch, _)| batch) }
     }
 
     /// Never waits.
@@ -72,7 +74,7 @@ impl Aio {
                 libc::syscall(libc::SYS_io_getevents, self.context, 0usize, DEPTH, list, &raw const at_once)
             };
             for completion in &completions[..count.max(0) as usize] {
-                let (batch, buffer) = self.flights.lock().remove(&completion.key).expect("we submitted it");
+                let (batch, buffer) = self.in_flight.lock().remove(&completion.key).expect("we submitted it");
                 let result = match completion.result {
                     ..0 => Err(io::Error::from_raw_os_error(-completion.result as i32)),
                     written if written as usize == buffer.len() => Ok(Vec::new()),

@@ -1,8 +1,8 @@
 //! A node's data directory: whose it is, and which files are in it.
 
 use crate::config::{ClusterId, Config};
-use crate::private_file::write_private;
-use crate::{Error, Result};
+use crate::error::{Error, Result};
+use crate::os::write_private;
 use harbor_core::NodeId;
 use harbor_core::disk::File;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ const IDENTITY: &str = "identity.toml";
 pub(crate) const OWN_CONFIG: &str = "harbor.toml";
 
 /// A node that was just killed keeps its lock until the kernel has finished its writes.
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Locked for as long as this exists.
 pub(crate) struct Directory {
@@ -28,7 +28,7 @@ pub(crate) struct Directory {
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
-struct Identity {
+struct DirectoryOwner {
     cluster: ClusterId,
     node: NodeId,
     #[serde(with = "hex")]
@@ -50,8 +50,8 @@ impl Directory {
             match handle.try_lock() {
                 Ok(()) => return Ok(Directory { path, handle }),
                 Err(TryLockError::Error(error)) => return Err(problem(&path, error)),
-                Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_PATIENCE => {
-                    std::thread::sleep(LOCK_PATIENCE / 100);
+                Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_TIMEOUT => {
+                    std::thread::sleep(LOCK_TIMEOUT / 100);
                 }
                 Err(TryLockError::WouldBlock) => {
                     return Err(problem(
@@ -66,7 +66,7 @@ impl Directory {
     /// Checks that it is this node's, or makes it so if it is empty. Returns the protocol's files.
     pub fn claim(&self, config: &Config, node: NodeId) -> Result<Vec<(File, u64)>> {
         let mine =
-            Identity { cluster: config.cluster, node, secret_fingerprint: config.secret.fingerprint() };
+            DirectoryOwner { cluster: config.cluster, node, secret_fingerprint: config.secret.fingerprint() };
         match fs::read(self.path.join(IDENTITY)) {
             Ok(bytes) => check(&bytes, &mine).map_err(|why| problem(&self.path, why))?,
             Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -132,7 +132,7 @@ impl Directory {
     }
 }
 
-fn check(bytes: &[u8], mine: &Identity) -> Result<(), String> {
+fn check(bytes: &[u8], mine: &DirectoryOwner) -> Result<(), String> {
     let damaged =
         |_| format!("its {IDENTITY} is damaged; restore it, or empty the directory to let the node catch up");
     let Version { disk_version } = toml::from_slice(bytes).map_err(damaged)?;
@@ -142,7 +142,7 @@ fn check(bytes: &[u8], mine: &Identity) -> Result<(), String> {
              run the release that wrote it, or restore a backup into a new cluster"
         ));
     }
-    let found: Identity = toml::from_slice(bytes).map_err(damaged)?;
+    let found: DirectoryOwner = toml::from_slice(bytes).map_err(damaged)?;
     if (found.cluster, found.node) != (mine.cluster, mine.node) {
         return Err(format!(
             "it belongs to node {} of cluster {}, not to node {} of cluster {}; check `data_dir`",

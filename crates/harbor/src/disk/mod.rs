@@ -9,8 +9,7 @@ mod tests;
 pub use directory::DISK_VERSION;
 pub(crate) use directory::{Directory, OWN_CONFIG};
 
-use crate::pool::Pool;
-use crate::sys::{EACH_SIGNAL, Epoll};
+use crate::os::{BlockingPool, EACH_SIGNAL, Epoll};
 use aio::Aio;
 use file::Handle;
 use harbor_core::disk::{File, Op, OpId, OpResult};
@@ -25,13 +24,13 @@ pub(crate) const COMPLETIONS: u64 = 1;
 const MAX_OPEN_FILES: usize = 16;
 const THREADS: usize = 4;
 
-pub(crate) type Chore = Box<dyn FnOnce() + Send>;
+pub(crate) type DiskTask = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Disk {
     directory: Arc<Directory>,
     /// `None` where the kernel refuses it. Threads then do everything.
     aio: Option<Arc<Aio>>,
-    pool: Pool,
+    pool: BlockingPool,
     on_finished: Arc<dyn Fn(Finished) + Send + Sync>,
     /// Files that are open, or have work.
     files: FxHashMap<File, Queue>,
@@ -67,13 +66,13 @@ impl Disk {
         on_finished: impl Fn(Finished) + Send + Sync + 'static,
     ) -> Disk {
         let aio = Aio::new(directory.clone())
-            .and_then(|aio| epoll.add(&aio.bell, COMPLETIONS, EACH_SIGNAL).map(|()| aio));
+            .and_then(|aio| epoll.add(&aio.completed, COMPLETIONS, EACH_SIGNAL).map(|()| aio));
         let aio =
             aio.inspect_err(|error| tracing::info!("no asynchronous I/O ({error}); syncing on threads"));
         Disk {
             directory,
             aio: aio.ok().map(Arc::new),
-            pool: Pool::new("harbor-disk", THREADS),
+            pool: BlockingPool::new("harbor-disk", THREADS),
             on_finished: Arc::new(on_finished),
             files: FxHashMap::default(),
             startable: Vec::new(),
@@ -94,8 +93,8 @@ impl Disk {
     }
 
     /// Starts what can be started. Handing a write to the kernel is quick unless the disk's queue is full, so
-    /// such chores are first offered to `brief`, which may run them without waking a thread, or give them back.
-    pub fn start(&mut self, mut brief: impl FnMut(Chore) -> Option<Chore>) {
+    /// such tasks are first offered to `brief`, which may run them without waking a thread, or give them back.
+    pub fn start(&mut self, mut brief: impl FnMut(DiskTask) -> Option<DiskTask>) {
         while let Some(file) = self.startable.pop() {
             let queue = self.files.get_mut(&file).expect("it has work");
             let (ids, op) = queue.next_batch();
@@ -110,7 +109,7 @@ impl Disk {
             }
             let is_brief = aio.is_some();
             let (directory, on_finished) = (self.directory.clone(), self.on_finished.clone());
-            let chore: Chore = Box::new(move || {
+            let task: DiskTask = Box::new(move || {
                 let batch = match (&aio, &op) {
                     (Some(aio), Op::Write { offset, data, .. }) => aio.write(batch, *offset, data),
                     _ => Some(batch),
@@ -120,8 +119,8 @@ impl Disk {
                     on_finished(Finished(batch, result));
                 }
             });
-            if let Some(chore) = if is_brief { brief(chore) } else { Some(chore) } {
-                self.pool.run(chore);
+            if let Some(task) = if is_brief { brief(task) } else { Some(task) } {
+                self.pool.run(task);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::config::{Config, NodeConfig, Secret};
-use crate::sys::Events;
+use crate::os::Events;
 use harbor_core::NodeId;
 use harbor_core::disk::ALIGN;
 use std::collections::BTreeMap;

@@ -1,12 +1,12 @@
 //! Injected delay and injected faults. `journal/injected-delay.md` has the reasons.
 
 use crate::config::Network;
-use crate::sys;
+use crate::os;
 use harbor_core::NodeId;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// A fault of the network, for [`Harbor::inject`](crate::Harbor::inject).
+/// A fault of the network, for [`Internal::inject`](crate::internal::Internal::inject).
 ///
 /// Each of the `nodes` enforces it in both directions, so only they need be told; others ignore it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub(super) struct Owed {
 impl Owed {
     /// How much of the delay has passed already, in a socket's buffer. It is known only on the same machine.
     pub fn elapsed(self) -> Duration {
-        sys::uptime().saturating_sub(self.sent)
+        os::uptime().saturating_sub(self.sent)
     }
 }
 
@@ -72,7 +72,7 @@ impl Conditions {
     }
 
     pub fn owed(&self, served_here: bool) -> Option<Owed> {
-        (self.network.is_some() && !served_here).then(|| Owed { sent: sys::uptime() })
+        (self.network.is_some() && !served_here).then(|| Owed { sent: os::uptime() })
     }
 
     /// How long this end holds one packet. Only one of the two ends adds the time for the `distance`.

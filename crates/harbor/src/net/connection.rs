@@ -7,7 +7,7 @@ use super::link::{LinkId, MAX_FRAME, Route, Token, resting_capacity};
 use super::socket::Socket;
 use super::{FIRST_CONNECTION, LISTENER, Net, Reminder};
 use crate::config::random_bytes;
-use crate::sys::{READABLE, WRITABLE};
+use crate::os::{READABLE, Readiness, WRITABLE};
 use harbor_core::{Packet, Time};
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
@@ -61,7 +61,7 @@ impl From<io::Error> for Hangup {
 
 impl Net {
     /// Serves an event from `epoll`.
-    pub fn ready(&mut self, now: Time, token: Token, readiness: u32) {
+    pub fn ready(&mut self, now: Time, token: Token, readiness: Readiness) {
         if token < FIRST_CONNECTION {
             return self.accept(now, (token - LISTENER) as usize);
         }
@@ -70,7 +70,7 @@ impl Net {
         }
         // A greeting, or a step of the TLS handshake, may have left something to say.
         let talkative = |connection: &Connection| !connection.greeted || !connection.preamble.is_empty();
-        if readiness & WRITABLE != 0 || self.connections.get(&token).is_some_and(talkative) {
+        if readiness.contains(WRITABLE) || self.connections.get(&token).is_some_and(talkative) {
             self.write(now, token);
         }
     }
@@ -98,7 +98,9 @@ impl Net {
 
     pub(super) fn set_listening(&self, on: bool) {
         for (token, listener) in (LISTENER..).zip(&self.listeners) {
-            self.epoll.modify(listener, token, if on { READABLE } else { 0 }).expect("it is registered");
+            self.epoll
+                .modify(listener, token, if on { READABLE } else { Readiness::empty() })
+                .expect("it is registered");
         }
     }
 

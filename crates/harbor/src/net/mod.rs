@@ -23,10 +23,9 @@ pub use conditions::Fault;
 pub use greeting::WIRE_VERSION;
 
 use crate::config::{Config, NodeConfig, host_of};
-use crate::driver::Clock;
-use crate::pool::Pool;
-use crate::sys::{Epoll, READABLE};
-use crate::{Error, Result, tls};
+use crate::error::{Error, Result};
+use crate::os::{BlockingPool, Clock, Epoll, READABLE};
+use crate::tls;
 use conditions::{Conditions, Place};
 use connection::Connection;
 use greeting::Identity;
@@ -56,7 +55,7 @@ pub(crate) struct Net {
     listeners: Vec<socket2::Socket>,
     tls: Option<tls::Mutual>,
     conditions: Conditions,
-    resolver: Pool,
+    resolver: BlockingPool,
     on_resolved: Arc<dyn Fn(Resolved) + Send + Sync>,
     links: FxHashMap<LinkId, Link>,
     connections: FxHashMap<Token, Connection>,
@@ -124,7 +123,7 @@ impl Net {
             tls: config.tls.as_ref().map(|tls| tls::Mutual::load(tls, node.id)).transpose()?,
             listeners: node.peer.as_deref().map(listen).transpose()?.unwrap_or_default(),
             conditions: Conditions::new(place, config.network),
-            resolver: Pool::new("harbor-dns", 4),
+            resolver: BlockingPool::new("harbor-dns", 4),
             on_resolved: Arc::new(on_resolved),
             links: FxHashMap::default(),
             connections: FxHashMap::default(),

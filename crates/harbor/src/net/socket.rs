@@ -7,7 +7,7 @@ use harbor_core::NodeId;
 use rustix::buffer::spare_capacity;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd};
 
 /// The rest of a frame this long is read straight into place. A greeting is shorter, so no stranger is given the room.
 const LARGE_BACKLOG: usize = 4 * MAX_GREETING;
@@ -135,9 +135,9 @@ impl Write for Quiet<'_> {
     }
 }
 
-impl AsRawFd for Socket {
-    fn as_raw_fd(&self) -> RawFd {
-        self.stream.as_raw_fd()
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
     }
 }
 

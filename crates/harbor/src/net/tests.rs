@@ -2,8 +2,7 @@
 
 use super::*;
 use crate::config::{Network, RoundTrips, Secret};
-use crate::driver::Clock;
-use crate::sys::Events;
+use crate::os::Events;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::mpsc;
@@ -453,7 +452,7 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
 fn measure_injected_delay() {
     const TRIPS: u64 = 500;
     let play = |end: &mut End, serves_first: bool| {
-        crate::sys::sharpen_timers();
+        crate::os::sharpen_timers();
         let mut trips = Vec::new();
         for trip in 0..TRIPS {
             let start = Instant::now();

@@ -3,6 +3,7 @@
 //! A small packet costs far less on a Unix socket, and most of a rack's packets are small. Each node listens on
 //! both. The Unix socket is an abstract one, named after the node's address, so it needs no file and no setting.
 
+use rustix::io::Errno;
 use rustix::net::sockopt::socket_peercred;
 use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
 use std::io;
@@ -24,7 +25,7 @@ pub(super) fn dial(address: SocketAddr) -> io::Result<Socket> {
     // Our end's port may be the very one on which a stopped node will want to listen again.
     socket.set_reuse_address(true)?;
     match socket.connect(&address.into()) {
-        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        Err(error) if error.raw_os_error() != Some(Errno::INPROGRESS.raw_os_error()) => Err(error),
         _ => Ok(socket),
     }
 }

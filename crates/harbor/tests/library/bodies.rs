@@ -22,7 +22,7 @@ fn a_body_that_does_not_return_fails_alone_and_is_logged() {
     assert!(matches!(stuck.wait(), Err(Error::Failed(Failure::TimeLimit))));
     drop(closed);
     assert_eq!(read(harbor, "berth"), Some(1));
-    let slow = harbor.slow_transactions();
+    let slow = harbor.inspect().slow_transactions();
     assert!(slow.iter().any(|slow| slow.failure == Some(Failure::TimeLimit) && slow.keys == [b"berth"]));
 }
 
@@ -50,13 +50,13 @@ fn bodies_that_block_take_few_threads_and_those_go_away() {
     pending.extend((MAX_BUSY_BODIES..700).map(block));
     eventually(|| blocked.load(SeqCst) == MAX_BUSY_BODIES);
     let (fired, timer) = mpsc::channel();
-    harbor.at(Instant::now(), Duration::ZERO, move || fired.send(()).unwrap());
+    harbor.internal().at(Instant::now(), Duration::ZERO, move || fired.send(()).unwrap());
     timer.recv_timeout(PATIENCE).unwrap();
-    assert_eq!(harbor.usage().threads, MAX_BUSY_BODIES + 1);
+    assert_eq!(harbor.inspect().usage().threads, MAX_BUSY_BODIES + 1);
 
     drop(closed);
     pending.into_iter().for_each(|pending| assert_eq!(pending.wait().unwrap(), 1));
-    eventually(|| harbor.usage().threads <= 2);
+    eventually(|| harbor.inspect().usage().threads <= 2);
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn a_body_whose_thread_is_taken_for_ever_starts_over_on_another() {
         });
         eventually(|| door.waiters() == 1);
         let (home, gate, (tell, told)) = (threads.lock().unwrap()[before], gate.clone(), mpsc::channel());
-        harbor.at(Instant::now(), Duration::ZERO, move || {
+        harbor.internal().at(Instant::now(), Duration::ZERO, move || {
             let shares = std::thread::current().id() == home;
             tell.send(shares).unwrap();
             drop(shares.then(|| gate.read()));
@@ -201,7 +201,7 @@ fn a_callback_may_hold_the_last_handle() {
     let dir = tempfile::tempdir().unwrap();
     let (harbor, (let_go, dropped)) = (Harbor::open(dir.path()).unwrap(), mpsc::channel());
     let (last, (go, ready)) = (harbor.clone(), mpsc::channel());
-    harbor.at(Instant::now(), Duration::ZERO, move || {
+    harbor.internal().at(Instant::now(), Duration::ZERO, move || {
         ready.recv().map(|()| drop(last)).unwrap();
         let_go.send(()).unwrap();
     });
@@ -217,7 +217,7 @@ fn halting_answers_every_transaction_and_never_denies_a_commit() {
     let harbor = cluster.nodes[0].clone();
     let submit = |key: usize| harbor.transaction().run_async(move |tx| add(tx, &key.to_string(), 1));
     let mut pending: Vec<_> = (0..2000).map(submit).collect();
-    eventually(|| harbor.counters().committed > 0);
+    eventually(|| harbor.internal().counters().committed > 0);
     pending.extend((2000..3000).map(submit));
     harbor.halt();
     pending.push(submit(3000));
@@ -237,9 +237,9 @@ fn an_idle_node_falls_asleep_for_good() {
     let harbor = &cluster.nodes[0];
     harbor.atomically(|tx| add(tx, "n", 1)).unwrap();
     eventually(|| {
-        let before = harbor.usage().wakeups;
+        let before = harbor.inspect().usage().wakeups;
         std::thread::sleep(Duration::from_secs(1));
-        harbor.usage().wakeups == before
+        harbor.inspect().usage().wakeups == before
     });
 }
 

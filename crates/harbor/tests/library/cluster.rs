@@ -2,7 +2,8 @@
 
 use crate::{Cluster, PATIENCE, add, eventually, read};
 use harbor::config::{Network, RoundTrips};
-use harbor::{Config, Error, Failure, Fault, Harbor, NodeId, Object, tls};
+use harbor::internal::Fault;
+use harbor::{Config, Error, Failure, Harbor, NodeId, Object, tls};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
@@ -65,18 +66,20 @@ fn an_isolated_node_answers_nothing_until_it_is_healed() {
     });
     let [alone, other, _] = &cluster.nodes[..] else { unreachable!() };
     alone.atomically(|tx| add(tx, "n", 1)).unwrap();
-    alone.inject(Fault::Isolate { nodes: vec![alone.id()] }).unwrap();
+    alone.internal().inject(Fault::Isolate { nodes: vec![alone.id()] }).unwrap();
     eventually(|| other.transaction().token("second").run(|tx| add(tx, "n", 1)).is_ok());
     let stale = alone.atomically(|tx| tx.get(&Object::<i64>::new("n")));
     assert!(matches!(stale, Err(Error::Failed(Failure::Unavailable | Failure::Unknown))), "{stale:?}");
-    alone.inject(Fault::Heal).unwrap();
+    alone.internal().inject(Fault::Heal).unwrap();
     eventually(|| alone.atomically(|tx| tx.get(&Object::<i64>::new("n"))).is_ok_and(|n| n == Some(2)));
 }
 
 #[test]
 fn only_a_test_cluster_obeys_faults() {
     let cluster = crate::one_node();
-    assert!(cluster.nodes[0].inject(Fault::Heal).unwrap_err().to_string().contains("test_cluster"));
+    assert!(
+        cluster.nodes[0].internal().inject(Fault::Heal).unwrap_err().to_string().contains("test_cluster")
+    );
 }
 
 #[test]
@@ -105,7 +108,7 @@ fn a_rolling_restart_under_load_refuses_nothing_on_other_nodes() {
             committed += 50 + load.join().unwrap();
         });
         assert!(matches!(leaving.atomically(|_| Ok(())), Err(Error::Failed(Failure::Unavailable))));
-        eventually(|| cluster.nodes[index].status().ledger.whole);
+        eventually(|| cluster.nodes[index].internal().status().ledger.whole);
     }
     assert_eq!(read(&cluster.nodes[0], "n"), Some(committed));
 }
@@ -123,9 +126,11 @@ fn a_hot_object_is_named_by_a_node_that_waits_for_it() {
         })
     };
     let pending: Vec<_> = cluster.nodes.iter().map(wait).collect();
-    let named = |node: &Harbor| node.hot_objects(3).iter().any(|(_, key)| key.as_deref() == Some(b"berth/4"));
+    let named = |node: &Harbor| {
+        node.internal().hot_objects(3).iter().any(|(_, key)| key.as_deref() == Some(b"berth/4"))
+    };
     eventually(|| cluster.nodes.iter().any(named));
-    assert!(cluster.nodes.iter().any(|node| !node.sighting("berth/4").line.is_empty()));
+    assert!(cluster.nodes.iter().any(|node| !node.internal().sighting("berth/4").line.is_empty()));
     drop(closed);
     pending.into_iter().for_each(|pending| _ = pending.wait().unwrap());
 }
@@ -145,10 +150,10 @@ fn a_node_of_another_cluster_says_why_it_cannot_serve() {
 #[test]
 fn a_watcher_is_told_of_the_present_view_and_the_next() {
     let cluster = Cluster::start(3, |_, _| {});
-    let first = cluster.nodes[0].view().unwrap();
+    let first = cluster.nodes[0].internal().view().unwrap();
     let (tell, told) = std::sync::mpsc::channel();
     let root = usize::from(first.root.0);
-    cluster.nodes[(root + 1) % 3].watch_views(move |view, _| _ = tell.send(view.root));
+    cluster.nodes[(root + 1) % 3].internal().watch_views(move |view, _| _ = tell.send(view.root));
     assert_eq!(told.recv_timeout(PATIENCE), Ok(first.root));
     cluster.nodes[root].halt();
     while told.recv_timeout(PATIENCE).unwrap() == first.root {}
@@ -160,13 +165,13 @@ fn an_isolated_hub_serves_no_stale_scan() {
         config.test_cluster = true;
         config.settings.give_up_after_ms = Some(3000.0);
     });
-    let hub = usize::from(cluster.nodes[0].view().unwrap().cells[0].hub.0);
+    let hub = usize::from(cluster.nodes[0].internal().view().unwrap().cells[0].hub.0);
     let (alone, other) = (&cluster.nodes[hub], &cluster.nodes[(hub + 1) % 3]);
     alone.atomically(|tx| tx.set_raw("berth", "Aurora")).unwrap();
-    alone.inject(Fault::Isolate { nodes: vec![alone.id()] }).unwrap();
+    alone.internal().inject(Fault::Isolate { nodes: vec![alone.id()] }).unwrap();
     eventually(|| other.atomically(|tx| tx.set_raw("berth", "Borealis")).is_ok());
     let stale = alone.scan(0, 100);
     assert!(matches!(stale, Err(Error::Failed(Failure::Unavailable))), "{stale:?}");
-    alone.inject(Fault::Heal).unwrap();
+    alone.internal().inject(Fault::Heal).unwrap();
     eventually(|| alone.scan(0, 100).is_ok_and(|page| page.entries[0].value == b"Borealis"));
 }

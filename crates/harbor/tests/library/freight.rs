@@ -14,7 +14,7 @@ fn cluster() -> (Cluster, Vec<Harbor>) {
         // With a long patience, only an overflowing link ends the view, and no slow machine does.
         config.settings.suspect_after_ms = Some(10_000.0);
     });
-    let view = cluster.nodes[0].view().unwrap();
+    let view = cluster.nodes[0].internal().view().unwrap();
     let member_of = |cell: &harbor_core::views::Cell| {
         let member = cell.members.iter().find(|&&member| member != cell.hub).unwrap();
         cluster.nodes[usize::from(member.0)].clone()
@@ -53,8 +53,8 @@ fn check(tx: &mut Tx, number: usize) -> Result<()> {
 #[test]
 fn large_objects_that_are_all_wanted_at_once_break_no_link() {
     let (_cluster, members) = cluster();
-    let view = members[0].view().unwrap();
-    let broken: Vec<_> = members.iter().map(|member| member.usage().links_broken).collect();
+    let view = members[0].internal().view().unwrap();
+    let broken: Vec<_> = members.iter().map(|member| member.inspect().usage().links_broken).collect();
     let all: Vec<usize> = (0..OBJECTS).collect();
     burst(&members[1], &all, write).into_iter().for_each(|(_, result)| result.unwrap());
     for member in &members {
@@ -62,6 +62,9 @@ fn large_objects_that_are_all_wanted_at_once_break_no_link() {
     }
     let whole = members[0].transaction().reads(all.iter().copied().map(key)).run(|_| Ok(()));
     assert!(matches!(whole, Err(Error::Failed(Failure::TooLarge))), "{whole:?}");
-    assert_eq!(members[0].view().unwrap().id, view.id);
-    assert_eq!(members.iter().map(|member| member.usage().links_broken).collect::<Vec<_>>(), broken);
+    assert_eq!(members[0].internal().view().unwrap().id, view.id);
+    assert_eq!(
+        members.iter().map(|member| member.inspect().usage().links_broken).collect::<Vec<_>>(),
+        broken
+    );
 }

@@ -14,7 +14,7 @@ fn stalled() -> Cluster {
     let cluster = Cluster::start(3, |config, _| config.settings.give_up_after_ms = Some(600_000.0));
     assert_eq!(read(&cluster.nodes[0], "berth"), None);
     cluster.nodes[1..].iter().for_each(Harbor::halt);
-    eventually(|| cluster.nodes[0].status().views.leader.is_none());
+    eventually(|| cluster.nodes[0].internal().status().views.leader.is_none());
     cluster
 }
 
@@ -54,7 +54,7 @@ fn a_caller_that_only_leaves_callbacks_is_held_back() {
                 submitted.fetch_add(1, SeqCst);
             }
         });
-        eventually(|| node.status().open_txns >= CAPACITY);
+        eventually(|| node.internal().status().open_txns >= CAPACITY);
         let held_at = submitted.load(SeqCst);
         cluster.start_others();
         assert!(held_at <= CAPACITY);
@@ -68,10 +68,10 @@ fn a_full_node_keeps_nothing_that_nobody_waits_for() {
     let node = cluster.nodes[0].clone();
     (0..CAPACITY + 1000).for_each(|_| drop(book(&node)));
     let awaited = book(&node);
-    eventually(|| node.status().open_txns == CAPACITY + 1);
+    eventually(|| node.internal().status().open_txns == CAPACITY + 1);
     cluster.start_others();
     awaited.wait().unwrap();
-    eventually(|| node.status().open_txns == 0);
+    eventually(|| node.internal().status().open_txns == 0);
     assert_eq!(read(&node, "berth"), Some(CAPACITY as i64 + 1));
 }
 

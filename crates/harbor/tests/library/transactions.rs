@@ -87,7 +87,7 @@ fn keys_whose_hashes_collide_keep_their_own_values() {
     let cluster =
         Cluster::start(1, |config, _| config.secret = toml::Value::from("0".repeat(32)).try_into().unwrap());
     let harbor = &cluster.nodes[0];
-    assert_eq!(harbor.object_id(&a), harbor.object_id(&b));
+    assert_eq!(harbor.internal().object_id(&a), harbor.internal().object_id(&b));
     let apply = |change: fn(&mut Tx, &Object<u8>, &Object<u8>) -> Result<()>| {
         let (a, b) = (a.clone(), b.clone());
         let transaction = harbor.transaction().reads([&a]).writes([&b]);
@@ -128,6 +128,7 @@ fn timers_fire_in_order_and_never_early() {
     for micros in [30_000, 10_000, 10_200, 20_000] {
         let (when, fired) = (start + Duration::from_micros(micros), fired.clone());
         cluster.nodes[0]
+            .internal()
             .at(when, Duration::ZERO, move || fired.send((micros, Instant::now() >= when)).unwrap());
     }
     let log: Vec<_> = log.iter().take(4).collect();
@@ -184,12 +185,12 @@ fn a_receipt_is_hidden_and_moves_with_a_backup() {
         old.nodes[0].transaction().token("invoice 7").run(|_| Err::<i64, _>(Error::abort("not yet")));
     assert!(refused.is_err());
     assert_eq!(pay(&old.nodes[0]), 30);
-    assert_eq!((all(old.nodes[0].snapshot()).len(), all(old.nodes[0].backup()).len()), (1, 2));
-    let restore = new.nodes[0].restore(1);
+    assert_eq!((all(old.nodes[0].snapshot()).len(), all(old.nodes[0].admin().backup()).len()), (1, 2));
+    let restore = new.nodes[0].admin().restore(1);
     restore.begin().unwrap();
-    restore.write(all(old.nodes[0].backup())).unwrap();
+    restore.write(all(old.nodes[0].admin().backup())).unwrap();
     restore.finish().unwrap();
-    assert!(restore.write(all(old.nodes[0].backup())).is_err(), "a late repeat was let in");
+    assert!(restore.write(all(old.nodes[0].admin().backup())).is_err(), "a late repeat was let in");
     assert_eq!((pay(&new.nodes[0]), read(&new.nodes[0], "paid")), (30, Some(30)));
 }
 
@@ -217,7 +218,7 @@ fn expired_receipts_leave_nothing_behind() {
     let pending: Vec<_> =
         (0..600).map(|token| harbor.transaction().token(token.to_string()).run_async(|_| Ok(1))).collect();
     pending.into_iter().for_each(|pending| assert_eq!(pending.wait().unwrap(), 1));
-    eventually(|| all(harbor.backup()).is_empty());
+    eventually(|| all(harbor.admin().backup()).is_empty());
     assert_eq!(harbor.transaction().token("0").run(|_| Ok(2)).unwrap(), 2);
 }
 

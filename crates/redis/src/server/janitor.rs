@@ -36,7 +36,7 @@ impl Janitor {
     pub fn tend(&mut self) -> Duration {
         if self.next_roll_call <= Instant::now() {
             self.next_roll_call = Instant::now() + ROLL_CALL;
-            let is_ours = self.harbor.view().is_some_and(|view| view.root == self.harbor.id());
+            let is_ours = self.harbor.internal().view().is_some_and(|view| view.root == self.harbor.id());
             self.at_work.take_if(|(_, thread)| !is_ours || thread.is_finished());
             if is_ours && self.at_work.is_none() {
                 let (harbor, (stop, stopped)) = (self.harbor.clone(), mpsc::channel());
@@ -52,7 +52,7 @@ impl Janitor {
 fn walk(harbor: &Harbor, stopped: &mpsc::Receiver<()>) {
     let (mut cursor, mut rest) = (0, Duration::ZERO);
     while stopped.recv_timeout(rest) == Err(RecvTimeoutError::Timeout) {
-        let Ok(page) = harbor.scan_stored(cursor, PAGE) else {
+        let Ok(page) = harbor.internal().scan_stored(cursor, PAGE) else {
             rest = REST_AFTER_PASS;
             continue;
         };

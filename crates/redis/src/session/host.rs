@@ -5,7 +5,7 @@
 use crate::keyspace::KeySet;
 use async_lock::Semaphore;
 use futures_channel::oneshot;
-use harbor::planted::Bug;
+use harbor::internal::planted::Bug;
 use harbor::{Config, Failure, Harbor, Mode, NodeId, Trace, Tx};
 use std::any::Any;
 use std::io::{self, Write};

@@ -17,7 +17,7 @@ use crate::keyspace::KeySet;
 use crate::limits;
 use event_listener::Event;
 use futures_lite::future::or;
-use harbor::planted::Bug;
+use harbor::internal::planted::Bug;
 use harbor::{FREE_CONFIRMATIONS, Tx};
 use parking_lot::Mutex;
 use std::sync::Arc;

@@ -25,7 +25,7 @@ pub fn scan(harbor: &Harbor, args: &[Arg]) -> Outcome {
             break;
         };
         let asked = unix_millis();
-        let page = harbor.scan_stored(from, left)?;
+        let page = harbor.internal().scan_stored(from, left)?;
         let seen = visible(harbor, page.entries, asked)?;
         (cursor, left) = (page.cursor, left.saturating_sub(seen.len()));
         let found = seen.into_iter().filter(|(key, kind)| {
@@ -64,7 +64,7 @@ fn fold_all_keys<T: Clone>(
 ) -> Outcome<T> {
     loop {
         let (mut sum, asked) = (start.clone(), unix_millis());
-        let walked = harbor.snapshot_stored().try_for_each(|page| {
+        let walked = harbor.internal().snapshot_stored().try_for_each(|page| {
             visible(harbor, page?, asked)?.into_iter().try_for_each(|(key, _)| add(&mut sum, key))
         });
         if !matches!(walked, Err(Error::Harbor(harbor::Error::SnapshotLost))) {
@@ -94,12 +94,12 @@ fn has_only_a_flush_mode(options: &[Arg]) -> bool {
 fn delete_all(harbor: &Harbor, doomed: impl Fn(&[u8]) -> bool) -> Outcome {
     // From the first deletion on, `TRYAGAIN` would be a lie.
     let partly = |error| format!("UNKNOWN some keys may have been deleted and some not: {error}");
-    let mut page = harbor.scan_stored(0, limits::BATCH_SIZE)?;
+    let mut page = harbor.internal().scan_stored(0, limits::BATCH_SIZE)?;
     loop {
         let keys = page.entries.into_iter().map(|entry| entry.key).filter(|key| doomed(key));
         for_each_key(harbor, &Vec::from_iter(keys), |keyspace, key| keyspace.delete(key)).map_err(partly)?;
         let Some(from) = page.cursor else { return Ok(Reply::OK) };
-        page = harbor.scan_stored(from, limits::BATCH_SIZE).map_err(partly)?;
+        page = harbor.internal().scan_stored(from, limits::BATCH_SIZE).map_err(partly)?;
     }
 }
 
@@ -168,7 +168,7 @@ mod tests {
     }
 
     fn page_of_all(harbor: &Harbor) -> Vec<harbor::Entry> {
-        harbor.snapshot_stored().flat_map(Result::unwrap).collect()
+        harbor.internal().snapshot_stored().flat_map(Result::unwrap).collect()
     }
 
     #[test]

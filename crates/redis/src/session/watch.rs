@@ -13,7 +13,7 @@ use crate::limits;
 use crate::resp::{Arg, Reply, weight};
 use futures_lite::future::or;
 use harbor::Mode;
-use harbor::planted::Bug;
+use harbor::internal::planted::Bug;
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;

@@ -53,7 +53,7 @@ impl Cluster {
 
     /// Every object, be it one that no client can see.
     pub fn objects(&self) -> usize {
-        self.nodes[0].snapshot_stored().map(|page| page.unwrap().len()).sum()
+        self.nodes[0].internal().snapshot_stored().map(|page| page.unwrap().len()).sum()
     }
 }
 

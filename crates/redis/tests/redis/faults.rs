@@ -2,7 +2,8 @@
 
 use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
-use harbor::{Fault, NodeId};
+use harbor::NodeId;
+use harbor::internal::Fault;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -12,7 +13,7 @@ fn cluster() -> Cluster {
 }
 
 fn isolate(cluster: &Cluster, node: usize) {
-    cluster.nodes[node].inject(Fault::Isolate { nodes: vec![NodeId(node as u16)] }).unwrap();
+    cluster.nodes[node].internal().inject(Fault::Isolate { nodes: vec![NodeId(node as u16)] }).unwrap();
 }
 
 fn is_refusal(reply: &str) -> bool {
@@ -79,7 +80,7 @@ fn an_exec_does_not_run_unguarded_when_its_watch_was_refused() {
     let mut client = cluster.client(4);
     isolate(&cluster, 4);
     assert!(is_refusal(&client.ask("WATCH berth")));
-    cluster.nodes[4].inject(Fault::Heal).unwrap();
+    cluster.nodes[4].internal().inject(Fault::Heal).unwrap();
     insist(&mut client, "GET berth");
     assert!(client.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
     assert_eq!(insist(&mut client, "GET berth"), "$-1");
@@ -96,7 +97,7 @@ fn nor_when_it_is_sent_again_after_a_refusal() {
         assert!(client.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
     }
     insist(&mut rival, "SET berth taken");
-    cluster.nodes[4].inject(Fault::Heal).unwrap();
+    cluster.nodes[4].internal().inject(Fault::Heal).unwrap();
     for client in [&mut watcher, &mut refused] {
         insist(client, "GET berth");
         assert_eq!(client.exec(&["SET berth mine"]), "*-1");
@@ -121,10 +122,10 @@ fn clients_that_resend_their_tokens_elsewhere_count_exactly() {
                         )
                     });
                     if (client_number, step) == (0, 10) {
-                        isolate(cluster, cluster.nodes[0].view().unwrap().root.0.into());
+                        isolate(cluster, cluster.nodes[0].internal().view().unwrap().root.0.into());
                     }
                     if (client_number, step) == (0, 15) {
-                        cluster.nodes.iter().for_each(|node| node.inject(Fault::Heal).unwrap());
+                        cluster.nodes.iter().for_each(|node| node.internal().inject(Fault::Heal).unwrap());
                     }
                 }
             });
@@ -137,7 +138,7 @@ fn clients_that_resend_their_tokens_elsewhere_count_exactly() {
 fn a_change_of_view_ends_no_command_over_all_keys_on_a_node_that_stays() {
     const KEYS: usize = 40_000;
     let cluster = Cluster::start(5);
-    let hub = usize::from(cluster.nodes[0].view().unwrap().cells[0].hub.0);
+    let hub = usize::from(cluster.nodes[0].internal().view().unwrap().cells[0].hub.0);
     let mut clients = [(); 4].map(|()| cluster.client(hub + 1));
     let pairs = Vec::from_iter((0..KEYS).map(|key| format!("k{key} x")));
     pairs

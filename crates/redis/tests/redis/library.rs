@@ -48,7 +48,7 @@ fn the_library_sees_no_placeholder() {
     assert_eq!(get(harbor, "berth"), None);
     assert_eq!(harbor.atomically(|tx| tx.get(&Object::<i64>::new("berth"))).unwrap(), None);
     assert!(harbor.scan(0, 100).unwrap().entries.is_empty());
-    assert!(entries(harbor.snapshot()).is_empty() && entries(harbor.backup()).is_empty());
+    assert!(entries(harbor.snapshot()).is_empty() && entries(harbor.admin().backup()).is_empty());
     assert!(!delete(harbor, "berth"));
     assert_eq!(client.exec(&["SET berth x"]), "*[+OK]", "deleting a missing key is no write");
 }
@@ -233,10 +233,10 @@ fn a_restore_brings_back_every_envelope() {
     let (old, new) = (Cluster::start(1), Cluster::start(1));
     old.client(0).pipeline(&["RPUSH list a", "HSET hash a b", "INCR number", "SET text x EXAT 9999999999"]);
     old.nodes[0].atomically(|tx| tx.set(&Object::new("typed"), &1.5)).unwrap();
-    let restore = new.nodes[0].restore(1);
+    let restore = new.nodes[0].admin().restore(1);
     restore.begin().unwrap();
-    restore.write(entries(old.nodes[0].backup())).unwrap();
+    restore.write(entries(old.nodes[0].admin().backup())).unwrap();
     restore.finish().unwrap();
-    assert_eq!(entries(new.nodes[0].backup()), entries(old.nodes[0].backup()));
+    assert_eq!(entries(new.nodes[0].admin().backup()), entries(old.nodes[0].admin().backup()));
     new.client(0).converse("LPOP list -> \"a\"\nHGET hash a -> \"b\"\nEXPIRETIME text -> :9999999999");
 }

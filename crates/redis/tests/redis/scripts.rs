@@ -203,7 +203,8 @@ fn a_node_serves_others_while_a_script_spins() {
 
 /// The reply to a script that declares no keys, and how many trips it made for them.
 fn undeclared(cluster: &Cluster, script: &str) -> (String, u64) {
-    let trips = || cluster.nodes[0].counters().rare.get("member: a body asks for more objects").copied();
+    let trips =
+        || cluster.nodes[0].internal().counters().rare.get("member: a body asks for more objects").copied();
     let mut client = cluster.client(0);
     let digest = client.call(&["SCRIPT", "LOAD", script]);
     let before = trips().unwrap_or(0);

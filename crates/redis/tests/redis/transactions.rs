@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 #[test]
 fn a_pipeline_keeps_its_order_without_a_commit_between_commands() {
     let cluster = Cluster::start(3);
-    let commits = || cluster.nodes[0].counters().committed;
+    let commits = || cluster.nodes[0].internal().counters().committed;
     let before = commits();
     let replies = cluster.client(0).pipeline(&["INCR moves"; 2000]);
     assert!(replies.iter().map(|reply| number(reply)).eq(1..=2000));

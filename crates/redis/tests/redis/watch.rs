@@ -108,12 +108,12 @@ fn a_watch_shares_its_commit_with_the_reads_that_come_with_it() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
     client.ask("MSET berth 1 crane 2");
-    let before = cluster.nodes[0].counters().committed;
+    let before = cluster.nodes[0].internal().counters().committed;
     for _ in 0..100 {
         let replies = client.pipeline(&["WATCH berth crane", "GET berth", "GET crane", "UNWATCH"]);
         assert_eq!(replies, ["+OK", "\"1\"", "\"2\"", "+OK"]);
     }
-    let commits = cluster.nodes[0].counters().committed - before;
+    let commits = cluster.nodes[0].internal().counters().committed - before;
     assert!((100..150).contains(&commits), "{commits}");
 }
 
@@ -235,9 +235,13 @@ fn a_client_that_has_hung_up_holds_nobody_up_and_keeps_its_claim() {
     std::thread::sleep(std::time::Duration::from_millis(1100));
     _ = block_on(gone.receive(b"WATCH berth\r\n", &mut Closed)).unwrap();
     assert_eq!(rival.ask("INCR berth"), ":2");
-    assert_eq!(cluster.nodes[0].status().open_txns, 0, "the turn still waits for its client");
+    assert_eq!(cluster.nodes[0].internal().status().open_txns, 0, "the turn still waits for its client");
 
     let mut back = Session::new(&service);
     say(&mut back, "WATCH berth\r\n");
-    assert_eq!(cluster.nodes[0].status().open_txns, 1, "the client has no turn on its new connection");
+    assert_eq!(
+        cluster.nodes[0].internal().status().open_txns,
+        1,
+        "the client has no turn on its new connection"
+    );
 }

@@ -156,7 +156,7 @@ impl Agent {
             (name, count - before)
         };
         Progress {
-            serving: self.harbor.status().serving,
+            serving: self.harbor.internal().status().serving,
             unfinished: client.unfinished(),
             counters: last.counters.into_iter().map(since).collect(),
             views: first.view..last.view,
@@ -166,8 +166,8 @@ impl Agent {
 
 impl Reading {
     fn of(harbor: &Harbor) -> Reading {
-        let mut counters = report::counters(&harbor.counters());
-        let usage = harbor.usage();
+        let mut counters = report::counters(&harbor.internal().counters());
+        let usage = harbor.inspect().usage();
         let driver = [
             ("bytes_sent", usage.bytes_sent),
             ("bytes_written", usage.bytes_written),
@@ -176,6 +176,6 @@ impl Reading {
             ("handovers", usage.handovers),
         ];
         counters.extend(driver.map(|(name, count)| (name.to_owned(), count)));
-        Reading { counters, view: harbor.status().views.view.0 }
+        Reading { counters, view: harbor.internal().status().views.view.0 }
     }
 }

@@ -31,8 +31,8 @@ impl Traffic {
         let Some(due) = self.arrivals.next_due() else { return };
         let (client, when) = (self.client.0.clone(), Instant::now() + self.clock.until(due));
         // A little more than a link's pace, so that the hub's packet usually comes first and one wake-up serves both.
-        let slack = self.slack.unwrap_or_else(|| client.harbor.link_pace().mul_f64(1.3));
-        client.harbor.at(when, slack, move || self.submit_what_is_due());
+        let slack = self.slack.unwrap_or_else(|| client.harbor.internal().link_pace().mul_f64(1.3));
+        client.harbor.internal().at(when, slack, move || self.submit_what_is_due());
     }
 
     fn submit_what_is_due(mut self: Box<Self>) {

@@ -1,0 +1,202 @@
+//! Starting a node, using it, and stopping it.
+
+use super::local_node::LocalNode;
+use super::transaction::Transaction;
+use crate::body::{Tx, nesting};
+use crate::config::{Config, NodeConfig};
+use crate::disk::{Directory, OWN_CONFIG};
+use crate::error::{Error, Result};
+use crate::runtime::{self, Runtime};
+use harbor_core::NodeId;
+use harbor_core::client::Failure;
+use harbor_core::views::Command;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// How long a graceful shutdown waits for others to take this node's roles.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(3);
+
+/// A node of a cluster, running in this process. Clones share it, and dropping the last one
+/// [halts](Harbor::halt) it.
+#[derive(Clone)]
+pub struct Harbor(Arc<Owner>);
+
+/// Counts the user's handles alone: the node's own callbacks hold the [`LocalNode`] too.
+struct Owner(Arc<LocalNode>);
+
+impl Harbor {
+    /// Opens or creates a durable cluster of one node, with no sockets, and returns once it serves.
+    pub fn open(dir: impl AsRef<Path>) -> Result<Harbor> {
+        let directory = Directory::lock(dir.as_ref())?;
+        let file = directory.path().join(OWN_CONFIG);
+        if !file.exists() {
+            directory.must_be_empty()?;
+            Config::new(vec![NodeConfig::new(NodeId(0), ".")]).save(&file)?;
+        }
+        let harbor = Harbor::launch(Config::load(&file)?, NodeId(0), directory)?;
+        // Recovery takes as long as the data is large, so we give up only on trouble with no progress.
+        loop {
+            let read = harbor.inspect().usage().bytes_read;
+            match harbor.wait_until_serving(Duration::from_secs(10)) {
+                Err(Error::Failed(Failure::Unavailable)) => {}
+                Err(Error::NotServing(_)) if harbor.inspect().usage().bytes_read > read => {}
+                result => {
+                    // Done now, so that the restore's marker does not count among the first transaction's objects.
+                    _ = result.as_ref().map(|()| harbor.check_for_restore(Duration::MAX));
+                    return result.map(|()| harbor);
+                }
+            }
+        }
+    }
+
+    /// Starts node `id` of a cluster, and returns without waiting for the others.
+    /// Of the node's addresses, it listens only on `peer`.
+    pub fn start(config: Config, id: NodeId) -> Result<Harbor> {
+        config.validate()?;
+        config.check_exposure(config.node(id)?)?;
+        let directory = Directory::lock(&config.node(id)?.data_dir)?;
+        Harbor::launch(config, id, directory)
+    }
+
+    fn launch(config: Config, id: NodeId, directory: Directory) -> Result<Harbor> {
+        let settings = config.settings_for(id)?;
+        let node = LocalNode::new(runtime::start(config, settings, directory)?);
+        Ok(Harbor(Arc::new(Owner(Arc::new(node)))))
+    }
+
+    /// Blocks until this node can run transactions. After `timeout` it fails with [`Error::NotServing`] if the
+    /// node knows what is wrong, and otherwise with [`Failure::Unavailable`].
+    pub fn wait_until_serving(&self, timeout: Duration) -> Result<()> {
+        nesting::may_block()?;
+        self.await_condition(timeout, || self.runtime().status().serving);
+        if let Err(why) = &self.runtime().driver.lock().resources {
+            return Err(Error::Stopped(why.clone().err().unwrap_or("it was told to".into())));
+        }
+        match self.runtime().status() {
+            status if status.serving => Ok(()),
+            status => Err(status
+                .views
+                .trouble
+                .or(status.ledger.trouble)
+                .map_or(Failure::Unavailable.into(), Error::NotServing)),
+        }
+    }
+
+    /// Which node of the cluster this is.
+    pub fn id(&self) -> NodeId {
+        self.runtime().id
+    }
+
+    /// The description of the cluster with which this node was started.
+    pub fn config(&self) -> &Config {
+        &self.runtime().config
+    }
+
+    /// Runs `body` as one transaction, and blocks until that is durable. The body discovers its objects as it
+    /// goes; [`Harbor::transaction`] can declare them, which is faster.
+    pub fn atomically<T: Send + 'static>(
+        &self,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        self.transaction().run(body)
+    }
+
+    /// Begins to describe a transaction: the keys that it declares, its deadline and its token.
+    pub fn transaction(&self) -> Transaction<'_> {
+        Transaction::new(self.node())
+    }
+
+    /// Stops gracefully: refuses new transactions, finishes the open ones, and gives this node's roles to
+    /// others. Each step has a time limit, so this returns even if the rest of the cluster is gone.
+    pub fn shutdown(&self) -> Result<()> {
+        nesting::may_block()?;
+        let runtime = self.runtime();
+        runtime.inbox.drain();
+        let limit = runtime.timing.body_limit + runtime.timing.give_up_after;
+        self.await_condition(limit, || {
+            runtime.with_driver(|driver, _| driver.has_answered_all()).unwrap_or(true)
+        });
+        // With fewer than three members, the rest are no majority.
+        if self.runtime().status().views.live
+            && self.runtime().view().is_some_and(|view| view.members.len() >= 3)
+        {
+            self.runtime().command(Command::StepDown);
+            self.await_condition(HANDOVER_LIMIT, || {
+                let views = self.runtime().status().views;
+                let holds_role =
+                    self.runtime().view().is_some_and(|view| view.holders.contains_key(&runtime.id));
+                views.live && views.leader != Some(runtime.id) && !holds_role
+            });
+        }
+        self.halt();
+        self.wait()
+    }
+
+    /// Stops at once, as in a crash: all that was acknowledged is safe, and open transactions fail.
+    /// Returns when the data directory is free.
+    pub fn halt(&self) {
+        self.0.halt();
+    }
+
+    /// Blocks until the node has stopped. An error says why it stopped itself.
+    pub fn wait(&self) -> Result<()> {
+        nesting::may_block()?;
+        let mut driver = self.runtime().driver.lock();
+        loop {
+            match &driver.resources {
+                Ok(_) => self.runtime().stopped.wait(&mut driver),
+                Err(why) => return why.clone().map_err(Error::Stopped),
+            }
+        }
+    }
+
+    pub(crate) fn node(&self) -> &Arc<LocalNode> {
+        &self.0.0
+    }
+
+    pub(crate) fn runtime(&self) -> &Runtime {
+        &self.node().runtime
+    }
+
+    /// Fails with [`Error::Restoring`] in a half-restored cluster. Blocks for a transaction if the node is not sure.
+    pub(crate) fn check_for_restore(&self, timeout: Duration) -> Result<()> {
+        if self.node().restore_check.has_passed() {
+            return Ok(());
+        }
+        let (answer, answered) = std::sync::mpsc::sync_channel(1);
+        self.transaction().submit(|_| Ok(()), move |verdict, _| _ = answer.send(verdict));
+        answered.recv_timeout(timeout).unwrap_or(Err(Failure::Unavailable.into()))
+    }
+
+    /// Polls, at growing intervals. These waits are rare, and not worth a hook in the loop.
+    fn await_condition(&self, limit: Duration, holds: impl Fn() -> bool) {
+        let start = Instant::now();
+        while !holds() && start.elapsed() < limit && self.runtime().driver.lock().resources.is_ok() {
+            std::thread::sleep(
+                (start.elapsed() / 8).clamp(Duration::from_micros(500), Duration::from_millis(50)),
+            );
+        }
+    }
+}
+
+impl Owner {
+    fn halt(&self) {
+        self.0.runtime.driver.lock().stop(Ok(()));
+        while self.0.runtime.directory.strong_count() > 0 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.halt();
+    }
+}
+
+impl std::fmt::Debug for Harbor {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_struct("Harbor").field("cluster", &self.config().cluster).field("id", &self.id()).finish()
+    }
+}

@@ -1,0 +1,117 @@
+//! Watching a node: whether it serves, how long its transactions take, and what it asks of its machine.
+//!
+//! All of it is this node's own knowledge, and none of it waits for other nodes.
+
+use super::handle::Harbor;
+use crate::runtime::{Resources, Runtime};
+use harbor_core::NodeId;
+use serde::{Deserialize, Serialize};
+
+pub use crate::runtime::stats::{Latencies, SlowTransaction};
+
+/// Questions about one node, from [`Harbor::inspect`].
+///
+/// ```
+/// # let dir = tempfile::tempdir().unwrap();
+/// let harbor = harbor::Harbor::open(dir.path())?;
+/// assert!(harbor.inspect().is_serving());
+/// assert_eq!(harbor.inspect().members(), [harbor.id()]);
+/// # Ok::<(), harbor::Error>(())
+/// ```
+#[derive(Clone, Copy)]
+pub struct Inspect<'a>(&'a Runtime);
+
+/// This node's transactions. All but `open` are totals since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionCounts {
+    /// Submitted, and not yet answered.
+    pub open: usize,
+    pub committed: u64,
+    pub failed: u64,
+    /// Runs of a body after its first.
+    pub retries: u64,
+}
+
+/// What the node has asked of its machine. All but `links` and `threads` are totals since it started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// Open connections to other nodes.
+    pub links: usize,
+    pub links_broken: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub syncs: u64,
+    pub bytes_written: u64,
+    pub bytes_read: u64,
+    /// Those that run the event loop and the bodies.
+    pub threads: usize,
+    /// Times that the event loop went to sleep.
+    pub wakeups: u64,
+    /// Times that a body or callback blocked or ran long, so that another thread took over the event loop.
+    pub handovers: u64,
+}
+
+impl Harbor {
+    /// For watching this node.
+    pub fn inspect(&self) -> Inspect<'_> {
+        Inspect(self.runtime())
+    }
+}
+
+impl Inspect<'_> {
+    /// Whether this node can run transactions now.
+    pub fn is_serving(self) -> bool {
+        self.0.status().serving
+    }
+
+    /// What is wrong and what to do about it, in plain words, if the node knows of anything.
+    pub fn trouble(self) -> Option<String> {
+        let status = self.0.status();
+        status.views.trouble.or(status.ledger.trouble)
+    }
+
+    /// The cluster's members, as far as this node has heard. Empty until it has joined.
+    pub fn members(self) -> Vec<NodeId> {
+        self.0.view().iter().flat_map(|view| &view.members).map(|member| member.id).collect()
+    }
+
+    /// How many transactions this node holds, and has answered.
+    pub fn transactions(self) -> TransactionCounts {
+        let driver = self.0.driver.lock();
+        let (open, counters) = (driver.node.status().open_txns, driver.node.counters());
+        TransactionCounts {
+            open,
+            committed: counters.committed,
+            failed: counters.failed,
+            retries: counters.retries,
+        }
+    }
+
+    /// How long this node's commits have taken.
+    pub fn latencies(self) -> Latencies {
+        self.0.driver.lock().stats.latencies.clone()
+    }
+
+    /// The latest transactions of this node that took longer than `slow_ms`, oldest first.
+    pub fn slow_transactions(self) -> Vec<SlowTransaction> {
+        self.0.driver.lock().stats.slow.iter().cloned().collect()
+    }
+
+    /// All zero once the node has stopped.
+    pub fn usage(self) -> Usage {
+        let driver = self.0.driver.lock();
+        let Ok(Resources { net, disk, .. }) = &driver.resources else { return Usage::default() };
+        Usage {
+            links: net.connection_count(),
+            links_broken: net.traffic.links_broken,
+            bytes_sent: net.traffic.bytes_sent,
+            bytes_received: net.traffic.bytes_received,
+            syncs: disk.syncs,
+            bytes_written: disk.bytes_written,
+            bytes_read: disk.bytes_read,
+            threads: driver.workers.threads(),
+            wakeups: driver.workers.wakeups,
+            handovers: driver.workers.handovers,
+        }
+    }
+}

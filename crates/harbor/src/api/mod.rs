@@ -1,0 +1,21 @@
+//! What a program calls: [`Harbor`], and all that it hands out.
+//!
+//! A transaction is described in [`transaction`], passes [`capacity`] and [`restore_check`], and is posted to the
+//! runtime's inbox. Its result comes back through a callback, or [`pending`].
+
+pub(crate) mod capacity;
+mod handle;
+pub mod inspect;
+mod local_node;
+mod pending;
+mod receipts;
+pub(crate) mod restore_check;
+pub(crate) mod scan;
+mod token;
+mod transaction;
+
+pub use handle::Harbor;
+pub use pending::Pending;
+pub use scan::{Entry, Page, Snapshot};
+pub use token::Idempotent;
+pub use transaction::Transaction;

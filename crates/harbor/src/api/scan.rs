@@ -1,0 +1,168 @@
+//! Walking over all keys: live scans, snapshots and backups.
+
+use super::handle::Harbor;
+use super::restore_check::MARKER;
+use crate::body::nesting;
+use crate::encoding::envelope::{Envelope, Kind, unix_millis};
+use crate::encoding::keys::{self, Key};
+use crate::error::{Error, Result};
+use harbor_core::client::Failure;
+use harbor_core::ledger::{self, Scan, ScanFailure};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const SNAPSHOT_PAGE: usize = 4096;
+
+/// A key with its value, as a scan or a snapshot lists it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub key: Vec<u8>,
+    pub value: Vec<u8>,
+    pub envelope: Envelope,
+    /// One of the library's own, such as a token's receipt. Only a [backup](crate::Admin::backup) lists these.
+    pub hidden: bool,
+}
+
+/// One step of a [scan](Harbor::scan).
+#[derive(Clone, Debug)]
+pub struct Page {
+    /// May be empty before the end.
+    pub entries: Vec<Entry>,
+    /// `None` at the end.
+    pub cursor: Option<u64>,
+}
+
+/// One consistent state of all keys, page by page. Each page blocks. It is the state at some moment while the first
+/// did, so it has all that any node had acknowledged by then.
+///
+/// It lives in other nodes' memory until it is read to its end or dropped. A change of view, or a minute of disuse,
+/// ends it with [`Error::SnapshotLost`]. A cell has 16 at once, and the first page of any other waits.
+pub struct Snapshot {
+    harbor: Harbor,
+    next: Option<Scan>,
+    listing: Listing,
+}
+
+/// Which entries a walk returns.
+#[derive(Clone, Copy)]
+pub(crate) enum Listing {
+    /// Those that a transaction would find at this Unix time. It must be taken before the state that it judges,
+    /// or a key that has been renewed since would count as expired.
+    Values { now: i64 },
+    /// Placeholders and expired keys too.
+    Stored,
+    /// Hidden keys too, but no placeholders. Expired keys go with their expiry, so that no clock has a say.
+    Backup,
+}
+
+impl Listing {
+    fn entries(self, page: &ledger::Page) -> Result<Vec<Entry>> {
+        let mut entries = Vec::with_capacity(page.objects.len());
+        for (_, bucket) in &page.objects {
+            for entry in keys::entries(bucket) {
+                let (key @ Key { name, hidden }, envelope, place) = entry?;
+                if key == MARKER {
+                    return Err(Error::Restoring);
+                }
+                if self.shows(key, envelope) {
+                    entries.push(Entry { key: name.into(), value: bucket[place].into(), envelope, hidden });
+                }
+            }
+        }
+        Ok(entries)
+    }
+
+    fn shows(self, key: Key, envelope: Envelope) -> bool {
+        let is_value = envelope.kind != Kind::Placeholder;
+        match self {
+            Listing::Values { now } => !key.hidden && is_value && !envelope.has_expired(now),
+            Listing::Stored => !key.hidden,
+            Listing::Backup => is_value,
+        }
+    }
+}
+
+impl Harbor {
+    /// Blocks for a page of about `count` entries. The first cursor is 0, and any node can go on from the next.
+    /// A whole walk returns every key that exists throughout it, but is not one consistent state.
+    ///
+    /// Like a transaction, a page has all that any node acknowledged before the call, waits out a change of view,
+    /// and fails on a node that is cut off.
+    pub fn scan(&self, cursor: u64, count: usize) -> Result<Page> {
+        self.live_page(cursor, count, Listing::Values { now: unix_millis() })
+    }
+
+    /// One consistent state of all keys.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir().unwrap();
+    /// # let harbor = harbor::Harbor::open(dir.path())?;
+    /// harbor.atomically(|tx| tx.set_raw("berth/1", "Aurora"))?;
+    /// let entries = harbor.snapshot().collect::<harbor::Result<Vec<_>>>()?.concat();
+    /// assert_eq!(entries[0].value, b"Aurora");
+    /// # Ok::<(), harbor::Error>(())
+    /// ```
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot::new(self, Listing::Values { now: unix_millis() })
+    }
+
+    pub(crate) fn live_page(&self, cursor: u64, count: usize, listing: Listing) -> Result<Page> {
+        let page = self.page(Scan::Live { cursor }, count.max(1))?;
+        Ok(Page { entries: listing.entries(&page)?, cursor: page.cursor })
+    }
+
+    fn page(&self, scan: Scan, count: usize) -> Result<ledger::Page> {
+        nesting::may_block()?;
+        self.check_for_restore(Duration::MAX)?;
+        loop {
+            let (answer, answered) = std::sync::mpsc::sync_channel(1);
+            self.runtime().with_driver(|driver, now| {
+                let id = driver.node_mut().scan(now, scan.clone(), count);
+                driver.scans.insert(id, answer);
+            });
+            match answered.recv().unwrap_or(Err(ScanFailure::Unavailable)) {
+                Ok(page) => return Ok(page),
+                Err(ScanFailure::Unavailable) => return Err(Failure::Unavailable.into()),
+                // Nobody has seen any of it.
+                Err(ScanFailure::SnapshotLost) if scan == Scan::Snapshot => {}
+                Err(ScanFailure::SnapshotLost) => return Err(Error::SnapshotLost),
+            }
+        }
+    }
+}
+
+impl Entry {
+    pub(crate) fn as_key(&self) -> Key<'_> {
+        Key { name: &self.key, hidden: self.hidden }
+    }
+}
+
+impl Iterator for Snapshot {
+    type Item = Result<Vec<Entry>>;
+
+    fn next(&mut self) -> Option<Result<Vec<Entry>>> {
+        let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE);
+        Some(page.and_then(|page| {
+            self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
+            self.listing.entries(&page).inspect_err(|_| self.end())
+        }))
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn new(harbor: &Harbor, listing: Listing) -> Snapshot {
+        Snapshot { harbor: harbor.clone(), next: Some(Scan::Snapshot), listing }
+    }
+
+    fn end(&mut self) {
+        if let Some(Scan::SnapshotFrom { cursor }) = self.next.take() {
+            self.harbor.runtime().with_driver(|driver, now| driver.node_mut().end_snapshot(now, cursor));
+        }
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        self.end();
+    }
+}

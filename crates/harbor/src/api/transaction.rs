@@ -1,0 +1,173 @@
+//! Describing a transaction, and the three ways of waiting for it.
+
+use super::local_node::LocalNode;
+use super::pending::Pending;
+use super::restore_check::{MARKER, read_marker};
+use crate::body::{Tx, nesting};
+use crate::encoding::keys::{Key, Names};
+use crate::error::{Error, Result};
+use crate::runtime::{Input, Outcome, Submission};
+use harbor_core::client::{Mode, Trace, TxnId, Want, Wants};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+/// A transaction in the making, from [`Harbor::transaction`](crate::Harbor::transaction).
+///
+/// Declaring keys is never required, and a body may use others too. But a body that keeps to declared keys
+/// gets them all in one trip, and is not run again however many others want them.
+///
+/// ```
+/// # let dir = tempfile::tempdir().unwrap();
+/// # let harbor = harbor::Harbor::open(dir.path())?;
+/// let (tariff, invoice) = (harbor::Object::<u32>::new("tariff"), harbor::Object::<u32>::new("invoice/7"));
+/// let due = harbor.transaction().reads([&tariff]).writes([&invoice]).run(move |tx| {
+///     let due = 12 * tx.get(&tariff)?.unwrap_or(100);
+///     tx.set(&invoice, &due)?;
+///     Ok(due)
+/// })?;
+/// assert_eq!(due, 1200);
+/// # Ok::<(), harbor::Error>(())
+/// ```
+#[must_use = "nothing happens until `run`, `run_async` or `submit`"]
+pub struct Transaction<'a> {
+    pub(super) node: &'a Arc<LocalNode>,
+    declared: Wants,
+    names: Names,
+    deadline: Option<Instant>,
+    /// Only a restore's own transactions may enter a half-restored cluster, or pass the memory limit.
+    is_restore: bool,
+}
+
+impl<'a> Transaction<'a> {
+    pub(crate) fn new(node: &'a Arc<LocalNode>) -> Transaction<'a> {
+        Transaction {
+            node,
+            declared: Wants::new(),
+            names: Names::default(),
+            deadline: None,
+            is_restore: false,
+        }
+    }
+
+    pub(crate) fn for_restore(self) -> Self {
+        Transaction { is_restore: true, ..self }
+    }
+
+    /// Declares keys that the body will only read. They can be served from copies.
+    pub fn reads<K: AsRef<[u8]>>(mut self, keys: impl IntoIterator<Item = K>) -> Self {
+        keys.into_iter().for_each(|key| self.declare(Key::plain(&key), Mode::Read));
+        self
+    }
+
+    /// Declares keys that the body may read and write.
+    pub fn writes<K: AsRef<[u8]>>(mut self, keys: impl IntoIterator<Item = K>) -> Self {
+        keys.into_iter().for_each(|key| self.declare(Key::plain(&key), Mode::Write));
+        self
+    }
+
+    /// Gives the transaction up if it still waits for objects by then. It fails with
+    /// [`Failure::DeadlineMissed`](crate::Failure::DeadlineMissed), about a tenth of a second later at most, and has
+    /// certainly changed nothing. The time that its body runs, or waits for the disks, is not cut short.
+    ///
+    /// Without a deadline it waits for as long as it must: overload refuses nobody.
+    pub fn deadline(self, deadline: Instant) -> Self {
+        Transaction { deadline: Some(deadline), ..self }
+    }
+
+    pub(crate) fn declare(&mut self, key: Key, mode: Mode) {
+        self.declared.push(Want { object: self.node.runtime.hasher.id(key), mode });
+        if !key.hidden {
+            self.names.push(key.name);
+        }
+    }
+
+    /// Blocks until the transaction is durable, or has failed. A body or a callback may not call this.
+    pub fn run<T: Send + 'static>(
+        self,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        nesting::may_block()?;
+        self.run_async(body).wait()
+    }
+
+    /// Submits the transaction at once, and returns a future of its result, for any executor.
+    pub fn run_async<T: Send + 'static>(
+        self,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+    ) -> Pending<T> {
+        self.run_async_then(body, drop)
+    }
+
+    /// Also tells `ended` whether it committed.
+    pub(crate) fn run_async_then<T: Send + 'static>(
+        self,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+        ended: impl FnOnce(bool) + Send + 'static,
+    ) -> Pending<T> {
+        let (mut pending, fulfil) = Pending::new();
+        let id = self.node.capacity.is_full().then(Arc::<OnceLock<TxnId>>::default);
+        if let Some(id) = id.clone() {
+            let inbox = self.node.runtime.inbox.clone();
+            pending.if_dropped(move || inbox.post(Input::Withdraw(id)));
+        }
+        self.send(id, body, move |result, trace| {
+            ended(result.is_ok());
+            fulfil(result, trace);
+        });
+        pending
+    }
+
+    /// Submits the transaction, and later calls `done` with its result and an account of its time.
+    ///
+    /// This is the cheapest form, for `done` runs on the node's own thread. Only if the node is stopping is it called
+    /// here and now, so it must not submit again for ever.
+    ///
+    /// While the node holds 65,536 transactions, this blocks. A callback is never blocked, so one that submits more
+    /// than it is answered must set its own limit, or deadlines.
+    pub fn submit<T: Send + 'static>(
+        self,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+        done: impl FnOnce(Result<T>, Trace) + Send + 'static,
+    ) {
+        if self.node.capacity.is_full() && nesting::may_block().is_ok() {
+            self.node.capacity.wait(self.deadline);
+        }
+        self.send(None, body, done);
+    }
+
+    fn send<T: Send + 'static>(
+        mut self,
+        id: Option<Arc<OnceLock<TxnId>>>,
+        body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
+        done: impl FnOnce(Result<T>, Trace) + Send + 'static,
+    ) {
+        if let Err(error) = nesting::may_submit() {
+            return done(Err(error), Trace::default());
+        }
+        let check = &self.node.restore_check;
+        let on_pass = (!self.is_restore && !check.has_passed()).then(|| check.begin());
+        let reads_marker = on_pass.is_some();
+        if reads_marker {
+            self.declare(MARKER, Mode::Read);
+        }
+        let permit = self.node.capacity.take();
+        self.node.runtime.inbox.submit(Submission {
+            declared: self.declared,
+            names: self.names,
+            deadline: self.deadline.map(|deadline| self.node.runtime.clock.time_of(deadline)),
+            id,
+            ignores_memory_limit: self.is_restore,
+            body: Arc::new(move |tx| {
+                if reads_marker && read_marker(tx)?.is_some() {
+                    return Err(Error::Restoring);
+                }
+                Ok(Box::new(body(tx)?))
+            }),
+            done: Box::new(move |outcome: Outcome, trace| {
+                drop(permit);
+                on_pass.filter(|_| outcome.is_ok()).into_iter().for_each(|pass| pass());
+                done(outcome.map(|value| *value.downcast().expect("it came from this body")), trace);
+            }),
+        });
+    }
+}

@@ -1,0 +1,48 @@
+//! How a run and its driver reach each other: the run pauses, and the driver abandons or wakes it.
+
+use crate::encoding::keys::Names;
+use harbor_core::client::{Objects, Step};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// Why a body is suspended.
+pub enum Pause {
+    /// It waits for the node's answer to this step, for which it has named these keys.
+    Step(Step, Names),
+    /// It waits in [`Tx::block_on`](crate::Tx::block_on). Its handle will say when to resume it, with no objects.
+    Waker,
+}
+
+/// Lets other threads abandon a run, or wake it.
+pub struct RunHandle<F: ?Sized = dyn Fn() + Send + Sync> {
+    abandoned: AtomicBool,
+    on_wake: F,
+}
+
+pub(super) type Yielder = corosensei::Yielder<Objects, Pause>;
+
+impl RunHandle {
+    /// `on_wake` is called, from any thread and perhaps needlessly, when a [`Pause::Waker`] may be over.
+    pub fn new(on_wake: impl Fn() + Send + Sync + 'static) -> Arc<RunHandle> {
+        Arc::new(RunHandle { abandoned: AtomicBool::new(false), on_wake })
+    }
+
+    /// Makes every further call on the run's [`Tx`](crate::Tx) fail.
+    pub fn abandon(&self) {
+        self.abandoned.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.abandoned.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn waker(self: &Arc<RunHandle>) -> std::task::Waker {
+        struct Waker(Arc<RunHandle>);
+        impl std::task::Wake for Waker {
+            fn wake(self: Arc<Waker>) {
+                (self.0.on_wake)();
+            }
+        }
+        Arc::new(Waker(self.clone())).into()
+    }
+}

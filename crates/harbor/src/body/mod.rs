@@ -1,0 +1,14 @@
+//! Running a transaction's body: the [`Tx`] that it sees, and the coroutine on which it runs.
+//!
+//! Nothing here knows who drives it. The runtime and the simulator use it alike.
+
+pub(crate) mod handle;
+pub(crate) mod nesting;
+mod object;
+pub(crate) mod run;
+pub(crate) mod stack;
+mod tx;
+mod values;
+
+pub use object::{Bytes, Object};
+pub use tx::Tx;

@@ -1,0 +1,258 @@
+//! What a body sees: one consistent state, with its own writes on top.
+
+use super::handle::{Pause, RunHandle, Yielder};
+use super::object::Bytes;
+use crate::encoding::envelope::{self, Envelope};
+use crate::encoding::keys::{self, Hasher, Key, Names};
+use crate::error::{Error, Result};
+use harbor_core::client::{Failure, MAX_OBJECT_BYTES, Mode, Objects, Step, Want, Wants};
+use harbor_core::{ObjectId, Value};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+/// One run of a body.
+///
+/// Using a key that was not declared *discovers* it: the body is suspended until the object is here, and its
+/// thread runs other bodies meanwhile. So **hold no lock, and no borrow of a thread-local, across a call on a
+/// `Tx`**, just as across an `.await`. Any call may fail with [`Error::Abandoned`], which the body should pass on
+/// with `?`.
+pub struct Tx {
+    yielder: *const Yielder,
+    hasher: Hasher,
+    handle: Arc<RunHandle>,
+    /// Sorted by id.
+    slots: Vec<Slot>,
+    pub(super) expiry: Expiry,
+    /// A simulator's wall clock and dice, in place of the machine's.
+    simulated: Option<Box<(WallClock, fastrand::Rng)>>,
+}
+
+/// What one run knows of expiry.
+#[derive(Default)]
+pub(super) struct Expiry {
+    /// The clock is read once in a run at most, so that no key expires between two reads of it.
+    pub now: Option<i64>,
+    /// The keys that it found expired.
+    pub met: Vec<Vec<u8>>,
+}
+
+type WallClock = Box<dyn Fn() -> i64>;
+
+struct Slot {
+    id: ObjectId,
+    given: Value,
+    read: bool,
+    /// Only ever set on a slot that was read: writing a key keeps the rest of its bucket.
+    written: Option<Value>,
+}
+
+impl Tx {
+    /// This node's wall clock, by which keys and tokens expire.
+    pub fn unix_millis(&self) -> i64 {
+        self.simulated.as_ref().map_or_else(envelope::unix_millis, |simulated| simulated.0())
+    }
+
+    /// Draws a number, such as for a [mark](Envelope::mark). It is not fit for secrets.
+    pub fn random(&mut self) -> u64 {
+        self.simulated.as_mut().map_or_else(|| fastrand::u64(..), |simulated| simulated.1.u64(..))
+    }
+
+    /// Replaces the sources of [`Tx::unix_millis`] and [`Tx::random`] for this run.
+    #[cfg(feature = "simulation")]
+    pub fn simulate(&mut self, unix_millis: impl Fn() -> i64 + 'static, dice: fastrand::Rng) {
+        self.simulated = Some(Box::new((Box::new(unix_millis), dice)));
+    }
+
+    /// Whether using this key would need no trip.
+    pub fn has_at_hand(&self, key: impl AsRef<[u8]>) -> bool {
+        let id = self.hasher.id(Key::plain(&key));
+        self.slots.binary_search_by_key(&id, |slot| slot.id).is_ok()
+    }
+
+    /// Discovers several keys in one trip. They count as read.
+    pub fn prefetch<K: AsRef<[u8]>>(&mut self, keys: impl IntoIterator<Item = K>, mode: Mode) -> Result<()> {
+        self.prefetch_each(keys.into_iter().map(|key| (key, mode)))
+    }
+
+    /// The same, with a mode for each key.
+    pub fn prefetch_each<K: AsRef<[u8]>>(&mut self, keys: impl IntoIterator<Item = (K, Mode)>) -> Result<()> {
+        let want = |(key, mode)| (Want { object: self.hasher.id(Key::plain(&key)), mode }, key);
+        let keys: Vec<(Want, K)> = keys.into_iter().map(want).collect();
+        let missing: Vec<_> = keys.iter().filter(|(want, _)| self.mark_read(want.object).is_none()).collect();
+        if !missing.is_empty() {
+            let wants = missing.iter().map(|(want, _)| *want).collect();
+            self.discover(wants, missing.iter().map(|(_, key)| key.as_ref()))?;
+            missing.iter().for_each(|(want, _)| _ = self.mark_read(want.object));
+        }
+        Ok(())
+    }
+
+    /// Waits until all that this run has read is durable, and was still current after this call began.
+    /// Only then may a body that talks to the outside show what it read. The run keeps its turn meanwhile.
+    /// After [`FREE_CONFIRMATIONS`](crate::FREE_CONFIRMATIONS) calls, the waits count as the body's own time.
+    pub fn confirm(&mut self) -> Result<()> {
+        self.pause(Step::Confirm { read: self.read_so_far(), writes: Vec::new() }, std::iter::empty())
+    }
+
+    /// Like [`Tx::confirm`], but also commits the writes so far, at most once.
+    ///
+    /// **They are no longer part of the transaction.** They may stand even if this call or the transaction fails,
+    /// or the body is run again. So this is only for writes that do no harm alone, such as a
+    /// [mark](crate::Envelope::mark).
+    pub fn commit_retaining(&mut self) -> Result<()> {
+        let mut writes = Vec::new();
+        for slot in &mut self.slots {
+            if let Some(value) = slot.written.take() {
+                slot.given = value.clone();
+                writes.push((slot.id, value));
+            }
+        }
+        self.pause(Step::Confirm { read: self.read_so_far(), writes }, std::iter::empty())
+    }
+
+    /// Forgets this run's writes so far.
+    pub fn rollback(&mut self) {
+        self.slots.iter_mut().for_each(|slot| slot.written = None);
+        self.delete_expired_again();
+    }
+
+    /// Whether this run's result will go unused, because it overran or its turn was taken away.
+    pub fn is_abandoned(&self) -> bool {
+        self.handle.is_abandoned()
+    }
+
+    /// Fails if the run [is abandoned](Tx::is_abandoned). A long body should call this now and then:
+    /// nothing else can give its thread back.
+    pub fn check(&self) -> Result<()> {
+        if self.is_abandoned() { Err(Error::Abandoned) } else { Ok(()) }
+    }
+
+    /// Waits for something outside Harbor, and holds no thread meanwhile. Fails if the run is abandoned first.
+    ///
+    /// The run keeps its turn, and the wait counts against its time limit. The future is polled on the node's
+    /// thread, outside any executor.
+    pub fn block_on<F: Future>(&mut self, future: F) -> Result<F::Output> {
+        let (mut future, waker) = (std::pin::pin!(future), self.handle.waker());
+        loop {
+            self.check()?;
+            match future.as_mut().poll(&mut Context::from_waker(&waker)) {
+                Poll::Ready(output) => return Ok(output),
+                Poll::Pending => drop(self.suspend(Pause::Waker)?),
+            }
+        }
+    }
+}
+
+impl Tx {
+    /// # Safety
+    /// It must not outlive the yielder.
+    pub(super) unsafe fn new(
+        yielder: &Yielder,
+        hasher: Hasher,
+        handle: Arc<RunHandle>,
+        objects: Objects,
+    ) -> Tx {
+        Tx {
+            yielder,
+            hasher,
+            handle,
+            slots: objects.into_iter().map(Slot::new).collect(),
+            expiry: Expiry::default(),
+            simulated: None,
+        }
+    }
+
+    fn suspend(&mut self, pause: Pause) -> Result<Objects> {
+        self.check()?;
+        // SAFETY: the promise made to `new`. A `Tx` is not `Send`, so this is the run's own thread.
+        let objects = unsafe { &*self.yielder }.suspend(pause);
+        self.check().map(|()| objects)
+    }
+
+    pub(crate) fn finish(self) -> Step {
+        let read = self.read_so_far();
+        let mut writes = Vec::with_capacity(read.len());
+        writes.extend(self.slots.into_iter().filter_map(|slot| Some((slot.id, slot.written?))));
+        Step::Finished { read, writes }
+    }
+
+    #[inline(always)]
+    pub(crate) fn read(&mut self, key: Key, mode: Mode) -> Result<Option<(Envelope, Bytes)>> {
+        let bucket = self.slot(key, mode)?.current();
+        Ok(keys::find(bucket, key)?
+            .map(|(envelope, place)| (envelope, Bytes { bucket: bucket.clone(), place })))
+    }
+
+    pub(crate) fn write(&mut self, key: Key, stored: Option<(Envelope, &[u8])>) -> Result<()> {
+        let slot = self.slot(key, Mode::Write)?;
+        let bucket = keys::replace(slot.current(), key, stored)?;
+        if bucket.len() > MAX_OBJECT_BYTES {
+            return Err(Failure::TooLarge.into());
+        }
+        slot.written = Some(bucket);
+        Ok(())
+    }
+
+    /// Reads one of the library's own records, which lie under hidden keys.
+    pub(crate) fn read_record<T: serde::de::DeserializeOwned>(
+        &mut self,
+        key: Key,
+        mode: Mode,
+    ) -> Result<Option<T>> {
+        let decode = |(_, bytes): (_, Bytes)| postcard::from_bytes(&bytes).map_err(|error| key.misfit(error));
+        self.read(key, mode)?.map(decode).transpose()
+    }
+
+    fn slot(&mut self, key: Key, mode: Mode) -> Result<&mut Slot> {
+        self.check()?;
+        let object = self.hasher.id(key);
+        loop {
+            match self.mark_read(object) {
+                Some(index) => return Ok(&mut self.slots[index]),
+                None => {
+                    self.discover([Want { object, mode }].into_iter().collect(), [key.name].into_iter())?
+                }
+            }
+        }
+    }
+
+    /// Returns the object's place, if it is here.
+    fn mark_read(&mut self, id: ObjectId) -> Option<usize> {
+        let index = self.slots.binary_search_by_key(&id, |slot| slot.id).ok()?;
+        self.slots[index].read = true;
+        Some(index)
+    }
+
+    fn discover<'a>(&mut self, wants: Wants, names: impl Iterator<Item = &'a [u8]>) -> Result<()> {
+        let step = Step::Need { read: self.read_so_far(), wants };
+        self.pause(step, names)
+    }
+
+    fn pause<'a>(&mut self, step: Step, names: impl Iterator<Item = &'a [u8]>) -> Result<()> {
+        let mut named = Names::default();
+        names.for_each(|name| named.push(name));
+        let objects = self.suspend(Pause::Step(step, named))?;
+        // Both are sorted.
+        let mut kept = std::mem::take(&mut self.slots).into_iter().filter(|slot| slot.read).peekable();
+        let merge = |(id, given)| kept.next_if(|old| old.id == id).unwrap_or_else(|| Slot::new((id, given)));
+        self.slots = objects.into_iter().map(merge).collect();
+        assert!(kept.next().is_none(), "a run keeps what it has read");
+        Ok(())
+    }
+
+    fn read_so_far(&self) -> Vec<ObjectId> {
+        let mut read = Vec::with_capacity(self.slots.len());
+        read.extend(self.slots.iter().filter(|slot| slot.read).map(|slot| slot.id));
+        read
+    }
+}
+
+impl Slot {
+    fn new((id, given): (ObjectId, Value)) -> Slot {
+        Slot { id, given, read: false, written: None }
+    }
+
+    fn current(&self) -> &Value {
+        self.written.as_ref().unwrap_or(&self.given)
+    }
+}

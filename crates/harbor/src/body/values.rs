@@ -1,0 +1,121 @@
+//! Reading and writing values: typed, as bytes, or with their envelopes.
+//!
+//! A placeholder, and a key past its time, read as missing. The run that meets an expired key deletes it, so that
+//! once that is committed, no node with a slower clock shows the key again.
+
+use super::object::{Bytes, Object};
+use super::tx::Tx;
+use crate::encoding::envelope::{Envelope, Kind};
+use crate::encoding::keys::Key;
+use crate::encoding::typed;
+use crate::error::Result;
+use harbor_core::client::Mode;
+use serde::{Serialize, de::DeserializeOwned};
+
+impl Tx {
+    /// `None` if the object does not exist.
+    pub fn get<T: Serialize + DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
+        self.typed(Key::plain(object), Mode::Read)
+    }
+
+    /// Like [`Tx::get`], for an object that the body will go on to write. Where it was not declared, this
+    /// fetches the writable version, and not a copy first.
+    pub fn get_for_update<T: Serialize + DeserializeOwned>(
+        &mut self,
+        object: &Object<T>,
+    ) -> Result<Option<T>> {
+        self.typed(Key::plain(object), Mode::Write)
+    }
+
+    /// Fails if the value could not be read back. Like every write, it ends any expiry that Redis gave the key.
+    pub fn set<T: Serialize + DeserializeOwned>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
+        let key = Key::plain(object);
+        let (kind, bytes) = typed::encode(value).map_err(|problem| key.misfit(problem))?;
+        self.write(key, Some((Envelope::of(kind), &bytes)))
+    }
+
+    /// Returns whether it existed.
+    pub fn delete<T>(&mut self, object: &Object<T>) -> Result<bool> {
+        self.delete_raw(object)
+    }
+
+    /// The bytes of a string, or the digits of an integer. A value of any other [`Kind`] is an error.
+    pub fn get_raw(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
+        self.string(Key::plain(&key), Mode::Read)
+    }
+
+    pub fn get_raw_for_update(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
+        self.string(Key::plain(&key), Mode::Write)
+    }
+
+    /// An empty value is a value. Key and value, with up to 6 bytes of ours, must fit in
+    /// [`MAX_OBJECT_BYTES`](crate::MAX_OBJECT_BYTES).
+    pub fn set_raw(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
+        self.write(Key::plain(&key), Some((Envelope::default(), value.as_ref())))
+    }
+
+    /// Returns whether it existed.
+    pub fn delete_raw(&mut self, key: impl AsRef<[u8]>) -> Result<bool> {
+        let key = Key::plain(&key);
+        let existed = self.value(key, Mode::Write)?.is_some();
+        if existed {
+            self.write(key, None)?;
+        }
+        Ok(existed)
+    }
+
+    /// Whatever is stored under a key, even if it is a placeholder or has expired.
+    pub fn get_stored(&mut self, key: impl AsRef<[u8]>) -> Result<Option<(Envelope, Bytes)>> {
+        self.read(Key::plain(&key), Mode::Read)
+    }
+
+    /// Stores exactly this, or with `None` removes whatever is stored.
+    pub fn set_stored(&mut self, key: impl AsRef<[u8]>, stored: Option<(Envelope, &[u8])>) -> Result<()> {
+        let key = Key::plain(&key);
+        // Removing nothing is no write, and costs the log nothing.
+        if stored.is_some() || self.read(key, Mode::Write)?.is_some() {
+            self.write(key, stored)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn typed<T: Serialize + DeserializeOwned>(&mut self, key: Key, mode: Mode) -> Result<Option<T>> {
+        let Some((kind, bytes)) = self.value(key, mode)? else { return Ok(None) };
+        typed::decode(kind, &bytes).map(Some).map_err(|problem| key.misfit(problem))
+    }
+
+    fn string(&mut self, key: Key, mode: Mode) -> Result<Option<Bytes>> {
+        match self.value(key, mode)? {
+            Some((kind, _)) if !kind.is_string() => {
+                Err(key.misfit(format!("it is of the kind {kind:?}, and not a string of bytes")))
+            }
+            value => Ok(value.map(|(_, bytes)| bytes)),
+        }
+    }
+
+    #[inline(always)]
+    fn value(&mut self, key: Key, mode: Mode) -> Result<Option<(Kind, Bytes)>> {
+        match self.read(key, mode)? {
+            Some((Envelope { kind: Kind::Placeholder, .. }, _)) | None => Ok(None),
+            Some((envelope, _)) if envelope.expires.is_some() && self.has_expired(envelope) => {
+                self.expiry.met.push(key.name.into());
+                self.write(key, None).map(|()| None)
+            }
+            Some((envelope, bytes)) => Ok(Some((envelope.kind, bytes))),
+        }
+    }
+
+    fn has_expired(&mut self, envelope: Envelope) -> bool {
+        let now = self.expiry.now.unwrap_or_else(|| self.unix_millis());
+        envelope.has_expired(*self.expiry.now.insert(now))
+    }
+
+    /// For after a rollback: a body that fails may still tell its caller that a key was gone.
+    pub(super) fn delete_expired_again(&mut self) {
+        for key in std::mem::take(&mut self.expiry.met) {
+            // It fails only if the run is abandoned.
+            let _ = self.value(Key::plain(&key), Mode::Write);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! From keys to objects.
+//!
+//! The protocol knows only 64-bit ids. A key's id is its keyed hash, and the object's value is a *bucket*:
+//! all the keys that have this id, with their values. Nearly every bucket holds one.
+
+use super::envelope::Envelope;
+use crate::config::Secret;
+use crate::error::{Error, Result};
+use harbor_core::{ObjectId, Value};
+use siphasher::sip::SipHasher13;
+use smallvec::SmallVec;
+use std::ops::Range;
+
+/// Hidden keys are the library's own. They never clash with a user's, and only backups list them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Key<'a> {
+    pub name: &'a [u8],
+    pub hidden: bool,
+}
+
+impl<'a> Key<'a> {
+    pub fn plain(name: &'a (impl AsRef<[u8]> + ?Sized)) -> Key<'a> {
+        Key { name: name.as_ref(), hidden: false }
+    }
+
+    pub fn misfit(self, problem: impl ToString) -> Error {
+        Error::Encoding { key: String::from_utf8_lossy(self.name).into(), problem: problem.to_string() }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Hasher {
+    plain: SipHasher13,
+    hidden: SipHasher13,
+}
+
+impl Hasher {
+    pub fn new(secret: &Secret) -> Hasher {
+        let keyed =
+            |purpose| SipHasher13::new_with_key(secret.derive(purpose).first_chunk().expect("16 of 32"));
+        Hasher { plain: keyed("object ids"), hidden: keyed("hidden object ids") }
+    }
+
+    #[cfg(feature = "simulation")]
+    pub fn seeded(seed: u64) -> Hasher {
+        Hasher { plain: SipHasher13::new_with_keys(seed, 0), hidden: SipHasher13::new_with_keys(seed, 1) }
+    }
+
+    #[cfg(feature = "simulation")]
+    pub fn id_of(&self, key: &[u8]) -> ObjectId {
+        self.id(Key::plain(key))
+    }
+
+    pub(crate) fn id(&self, key: Key) -> ObjectId {
+        ObjectId::from_hash(if key.hidden { self.hidden } else { self.plain }.hash(key.name))
+    }
+}
+
+/// The keys of a bucket, each with its envelope and the place of its value.
+///
+/// ```text
+/// entry = varint (twice the key's length, plus one if there is a header) | key | header | varint | value
+/// ```
+/// The header says whether the key is hidden, and holds the envelope. Plain bytes under a plain key have none.
+pub(crate) fn entries(bucket: &[u8]) -> impl Iterator<Item = Result<(Key<'_>, Envelope, Range<usize>)>> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let entry = (start < bucket.len()).then(|| entry_at(bucket, start))?;
+        start = entry.as_ref().map_or(bucket.len(), |(.., place)| place.end);
+        Some(entry.ok_or_else(malformed))
+    })
+}
+
+/// Whether the key is hidden, and the envelope.
+type Header = (bool, Envelope);
+
+#[inline(always)]
+fn entry_at(bucket: &[u8], start: usize) -> Option<(Key<'_>, Envelope, Range<usize>)> {
+    let (head, rest) = postcard::take_from_bytes::<usize>(&bucket[start..]).ok()?;
+    let (name, rest) = rest.split_at_checked(head / 2)?;
+    let ((hidden, envelope), rest) =
+        if head % 2 == 1 { postcard::take_from_bytes(rest).ok()? } else { (Header::default(), rest) };
+    let (value, rest) = postcard::take_from_bytes::<&[u8]>(rest).ok()?;
+    let end = bucket.len() - rest.len();
+    Some((Key { name, hidden }, envelope, end - value.len()..end))
+}
+
+fn malformed() -> Error {
+    Key::plain("?").misfit("its stored form is not one that this library wrote")
+}
+
+// Inlined all the way into `get_raw`: passing the envelope up through each call doubled the cost of a read.
+#[inline(always)]
+pub(crate) fn find(bucket: &[u8], wanted: Key) -> Result<Option<(Envelope, Range<usize>)>> {
+    let mut start = 0;
+    while start < bucket.len() {
+        let Some((key, envelope, place)) = entry_at(bucket, start) else { return Err(malformed()) };
+        if key == wanted {
+            return Ok(Some((envelope, place)));
+        }
+        start = place.end;
+    }
+    Ok(None)
+}
+
+/// The bucket with one key set or removed. An emptied bucket is an absent object, and leaves nothing behind.
+pub(crate) fn replace(bucket: &[u8], changed: Key, stored: Option<(Envelope, &[u8])>) -> Result<Value> {
+    let mut bytes = Buffer::new();
+    for entry in entries(bucket) {
+        let (key, envelope, place) = entry?;
+        if key != changed {
+            append(&mut bytes, key, envelope, &bucket[place]);
+        }
+    }
+    if let Some((envelope, value)) = stored {
+        append(&mut bytes, changed, envelope, value);
+    }
+    Ok(Value::from(&*bytes))
+}
+
+type Buffer = SmallVec<[u8; 256]>;
+
+fn append(bytes: &mut Buffer, key: Key, envelope: Envelope, value: &[u8]) {
+    let header = Some((key.hidden, envelope)).filter(|header| *header != Header::default());
+    append_field(bytes, &(key.name.len() * 2 + usize::from(header.is_some())));
+    bytes.extend_from_slice(key.name);
+    if let Some(header) = header {
+        append_field(bytes, &header);
+    }
+    append_field(bytes, &value.len());
+    bytes.extend_from_slice(value);
+}
+
+fn append_field(bytes: &mut Buffer, field: &impl serde::Serialize) {
+    bytes.extend_from_slice(postcard::to_slice(field, &mut [0; 32]).expect("a varint or a header fits"));
+}
+
+/// The keys that a transaction has named, kept so that an operator can be shown more than hashes.
+#[derive(Default)]
+pub struct Names(Vec<u8>);
+
+impl Names {
+    pub fn push(&mut self, name: &[u8]) {
+        if self.0.is_empty() {
+            self.0.reserve(128);
+        }
+        self.0.extend_from_slice(postcard::to_slice(&name.len(), &mut [0; 10]).expect("ten bytes suffice"));
+        self.0.extend_from_slice(name);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let name;
+            (name, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(name)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::envelope::Kind;
+
+    const FULLEST: Envelope = Envelope { kind: Kind::Hash, expires: Some(i64::MIN), mark: Some([255; 8]) };
+
+    fn plain(value: &[u8]) -> Option<(Envelope, &[u8])> {
+        Some((Envelope::default(), value))
+    }
+
+    fn stored<'a>(bucket: &'a [u8], key: Key) -> Option<(Envelope, &'a [u8])> {
+        find(bucket, key).unwrap().map(|(envelope, place)| (envelope, &bucket[place]))
+    }
+
+    #[test]
+    fn a_hidden_key_and_a_plain_one_of_the_same_name_stay_apart() {
+        let (open, hidden) = (Key::plain("k"), Key { name: b"k", hidden: true });
+        let bucket =
+            replace(&replace(&[], open, Some((FULLEST, b""))).unwrap(), hidden, plain(b"secret")).unwrap();
+        assert_eq!(stored(&bucket, open), Some((FULLEST, &b""[..])));
+        assert_eq!(stored(&bucket, hidden), plain(b"secret"));
+        let emptied = replace(&replace(&bucket, open, None).unwrap(), hidden, None).unwrap();
+        assert_eq!(emptied, Value::ABSENT);
+    }
+
+    #[test]
+    fn plain_bytes_pay_for_no_envelope() {
+        assert_eq!(&*replace(&[], Key::plain("k"), plain(b"value")).unwrap(), b"\x02k\x05value");
+    }
+
+    #[test]
+    fn a_cut_off_bucket_is_an_error() {
+        for envelope in [Envelope::default(), FULLEST] {
+            let bucket = replace(&[], Key::plain("berth"), Some((envelope, &[7; 300]))).unwrap();
+            for length in 1..bucket.len() {
+                assert!(find(&bucket[..length], Key::plain("berth")).is_err());
+            }
+        }
+    }
+}

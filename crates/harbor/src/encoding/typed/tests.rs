@@ -1,0 +1,222 @@
+use super::*;
+use serde::Deserialize;
+use serde_bytes::ByteBuf;
+use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::fmt::Debug;
+
+trait Stored: Serialize + DeserializeOwned + PartialEq + Debug {}
+impl<T: Serialize + DeserializeOwned + PartialEq + Debug> Stored for T {}
+
+macro_rules! stored {
+    ($($type:item)*) => {$(#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)] $type)*};
+}
+
+stored! {
+    struct Seat { row: u32, price: u32 }
+    enum Class { First, Second }
+    struct Field<T> { field: T }
+    #[serde(tag = "type")]
+    enum Tagged<T> { Empty, Full { field: T } }
+    #[serde(untagged)]
+    enum Untagged<A, B> { A(A), B(B) }
+    struct Flattened<T> { id: u8, #[serde(flatten)] rest: T }
+}
+
+fn change<T: Stored>(old: &impl Stored) -> Checked<T> {
+    let (kind, bytes) = encode(old).unwrap();
+    decode(kind, &bytes)
+}
+
+/// Reads `old` as a `T` in each setting where serde or we treat it differently. `None` stands for an error.
+#[track_caller]
+fn inside<Old: Stored + Clone, T: Stored + Clone>(old: Old, new: Option<T>) {
+    let wrap = |field| Field { field };
+    let field = Field { field: old.clone() };
+    assert_eq!(change(&field).ok(), new.clone().map(wrap), "in a struct");
+    let tagged = change(&Tagged::Full { field: old.clone() });
+    assert_eq!(tagged.ok(), new.clone().map(|field| Tagged::Full { field }), "in a tagged enum");
+    let flattened = change(&Flattened { id: 1, rest: field });
+    assert_eq!(flattened.ok(), new.clone().map(|new| Flattened { id: 1, rest: wrap(new) }), "flattened");
+    let listed = change(&vec![(true, old.clone()), (false, old)]);
+    assert_eq!(listed.ok(), new.map(|new| vec![(true, new.clone()), (false, new)]), "in a list");
+}
+
+#[track_caller]
+fn becomes<T: Stored + Clone>(old: impl Stored + Clone, new: T) {
+    assert_eq!(change(&old), Ok(new.clone()));
+    inside(old, Some(new));
+}
+
+#[track_caller]
+fn is_no<T: Stored + Clone>(old: impl Stored + Clone) {
+    assert_eq!(change::<T>(&old).ok(), None);
+    assert_eq!(change::<Untagged<T, ()>>(&old).ok(), None, "in an untagged enum");
+    inside(old, None::<T>);
+}
+
+#[track_caller]
+fn survives<T: Stored + Clone>(value: T) {
+    becomes(value.clone(), value);
+}
+
+#[track_caller]
+fn is_refused(value: impl Stored, why: &str) {
+    let problem = encode(&value).unwrap_err();
+    assert!(problem.contains(why), "{problem}");
+}
+
+#[test]
+fn fields_and_variants_go_by_name() {
+    stored! {
+        struct Reordered { price: u32, row: u32 }
+        struct Grown { #[serde(default)] sold: bool, row: u32, price: u32, note: Option<String> }
+        struct Renamed { #[serde(alias = "row")] line: u32 }
+        enum Classes { Third, #[serde(alias = "Second")] Economy, First }
+    }
+    let (seat, grown) = (Seat { row: 7, price: 199 }, Grown { sold: false, row: 7, price: 199, note: None });
+    becomes(seat.clone(), Reordered { price: 199, row: 7 });
+    becomes(seat.clone(), grown.clone());
+    becomes(grown, seat.clone());
+    becomes(seat.clone(), Renamed { line: 7 });
+    becomes(Class::First, Classes::First);
+    becomes(Class::Second, Classes::Economy);
+    is_no::<Class>(Classes::Third);
+    is_no::<Seat>(Renamed { line: 7 });
+    becomes(seat.clone(), Some(seat));
+}
+
+#[test]
+fn a_number_changes_its_type_only_if_it_fits() {
+    becomes(199u32, 199i32);
+    becomes(-5i8, -5i64);
+    becomes(0.1f32, f64::from(0.1f32));
+    becomes(1.5f64, 1.5f32);
+    is_no::<i32>(u32::MAX);
+    is_no::<u32>(-1);
+    is_no::<u32>(1.5);
+    is_no::<bool>(1);
+    is_no::<u32>(None::<u32>);
+    is_no::<f32>(0.1f64);
+    is_no::<f32>(1e300);
+    is_no::<f32>(16_777_217u32);
+    is_no::<f64>((1u64 << 53) + 1);
+    is_no::<Vec<f32>>(vec![16_777_216f64, 16_777_217.0]);
+    assert!(change::<BTreeMap<u8, f32>>(&BTreeMap::from([(1u8, 0.1f64)])).is_err());
+    assert!(change::<i128>(&u128::MAX).is_err() && change::<(i128,)>(&(u128::MAX,)).is_err());
+    stored! { struct Renamed { #[serde(alias = "field")] weight: f32 } }
+    becomes(Field { field: 1.5f64 }, Renamed { weight: 1.5 });
+    is_no::<Renamed>(Field { field: 0.1f64 });
+    is_no::<Tagged<Renamed>>(Tagged::Full { field: Field { field: 16_777_217u32 } });
+    let problem = change::<Field<f32>>(&Field { field: 0.1f64 }).unwrap_err();
+    assert_eq!(problem, "`field` would be changed to fit the type");
+}
+
+#[test]
+fn nothing_is_matched_by_position_or_dropped_from_a_list() {
+    is_no::<Seat>((7u32, 199u32));
+    is_no::<(u32, u32)>(Seat { row: 7, price: 199 });
+    is_no::<Class>(0u32);
+    is_no::<(u32, u32)>((1u32, 2u32, 3u32));
+    is_no::<((u32, u32), u32, u32)>(((1u32, 2u32, 3u32), 4u32));
+    is_no::<BTreeSet<u32>>(vec![1u32, 1, 2]);
+    is_no::<Vec<u8>>(5u8);
+    is_no::<Vec<u32>>("text".to_owned());
+    is_no::<String>(Vec::<u32>::new());
+    assert!(change::<Field<Seat>>(&Field { field: BTreeMap::from([(0u32, 7u32), (1, 199)]) }).is_err());
+    becomes(vec![3u32, 1, 2], BTreeSet::from([1u32, 2, 3]));
+}
+
+#[test]
+fn what_needs_a_self_describing_format_reads_back() {
+    survives(json!({"a": [1, -1, null, "x", 1.5, [], {}]}));
+    [json!(42), json!("42"), json!(null), json!([]), json!([1, 2]), json!("")].into_iter().for_each(survives);
+    survives(Tagged::<u8>::Empty);
+    survives(Untagged::<i64, String>::A(42));
+    survives(Untagged::<i64, String>::B("42".into()));
+    survives((0..100).map(|n| (n.to_string(), (0..n).collect())).collect::<HashMap<String, HashSet<u32>>>());
+    [None, Some(Some(1u8))].into_iter().for_each(survives);
+    survives((f64::INFINITY, -0.0f32, 'é'));
+    assert_eq!(change(&()), Ok(()));
+    let wide = (i128::MIN, u128::MAX, BTreeMap::from([((1u8, 2u8), 3u8)]));
+    assert_eq!(change(&wide), Ok(wide));
+    assert!(change::<f32>(&f32::NAN).unwrap().is_nan());
+}
+
+#[test]
+fn a_field_may_be_left_out_of_some_items() {
+    stored! {
+        struct Sparse { #[serde(default, skip_serializing_if = "Vec::is_empty")] field: Vec<u32> }
+    }
+    let sparse = vec![Sparse { field: vec![] }, Sparse { field: vec![1] }];
+    let full = vec![Field { field: vec![] }, Field { field: vec![1u32] }];
+    survives(sparse.clone());
+    becomes(full, sparse);
+}
+
+#[test]
+fn what_would_not_read_back_is_not_written() {
+    stored! {
+        struct NoDefault { #[serde(skip_serializing_if = "Vec::is_empty")] stops: Vec<u32> }
+        struct Lopsided { #[serde(skip_deserializing)] count: u32 }
+    }
+    is_refused(NoDefault { stops: vec![] }, "missing field `stops`");
+    is_refused(Lopsided { count: 1 }, "another value");
+    is_refused(Some(None::<u8>), "another value");
+    is_refused(vec![Field { field: Some(()) }], "another value");
+    is_refused(Untagged::<u64, u32>::B(5), "another value");
+    is_refused(Tagged::Full { field: () }, "could not be read back");
+    is_refused(Tagged::Full { field: u128::MAX }, "could not be read back");
+}
+
+#[test]
+fn deep_nesting_reads_back_or_is_refused_and_overflows_no_stack() {
+    stored! {
+        enum Chain { End, Link(Box<Chain>, u8) }
+        struct Endless(Option<Box<Endless>>);
+    }
+    let chain = |depth| (0..depth).fold(Chain::End, |rest, _| Chain::Link(Box::new(rest), 0));
+    for depth in 0..300 {
+        match encode(&chain(depth)) {
+            Ok((kind, bytes)) => assert_eq!(decode(kind, &bytes), Ok(chain(depth))),
+            Err(problem) => assert!(depth > 100 && problem.contains("too deeply"), "{depth}: {problem}"),
+        }
+    }
+    let mut deep = chain(1_000_000);
+    assert_eq!(encode(&deep), Err(fingerprint::TOO_DEEP.into()));
+    // Dropping it all at once would overflow the stack too.
+    while let Chain::Link(rest, _) = deep {
+        deep = *rest;
+    }
+    assert!(decode::<Endless>(Kind::String, b"x").is_err());
+}
+
+#[test]
+fn strings_and_integers_are_stored_as_redis_stores_them() {
+    #[track_caller]
+    fn is<T: Stored>(value: T, kind: Kind, bytes: &[u8]) {
+        assert_eq!(encode(&value), Ok((kind, bytes.to_vec())));
+        assert_eq!(decode(kind, bytes).as_ref(), Ok(&value));
+        assert_eq!(decode(Kind::String, bytes), Ok(value), "as `SET` writes it");
+    }
+    stored! { struct Id(u16); }
+    is(-70i64, Kind::Integer, b"-70");
+    is(Some(Id(7)), Kind::Integer, b"7");
+    is(u128::MAX, Kind::Integer, u128::MAX.to_string().as_bytes());
+    is(i128::MIN, Kind::Integer, i128::MIN.to_string().as_bytes());
+    is("Ærø".repeat(5000), Kind::String, "Ærø".repeat(5000).as_bytes());
+    is(String::new(), Kind::String, b"");
+    is(Class::First, Kind::String, b"First");
+    is(vec![0u8, 255], Kind::String, b"\0\xff");
+    is(Vec::<u8>::new(), Kind::String, b"");
+    is([1u8, 2, 3], Kind::String, b"\x01\x02\x03");
+    is(ByteBuf::from([255; 5000]), Kind::String, &[255; 5000]);
+    is(ByteBuf::new(), Kind::String, b"");
+    assert_eq!(encode(&vec![1u32, 2]).unwrap().0, Kind::Typed);
+    assert_eq!(decode(Kind::Integer, b"70"), Ok("70".to_owned()));
+    for not_a_number in ["", "+7", "07", "-0", " 7", "7.0", "256"] {
+        assert!(decode::<u8>(Kind::String, not_a_number.as_bytes()).is_err(), "{not_a_number:?}");
+    }
+    assert!(decode::<String>(Kind::String, b"\xff").is_err());
+    assert!(decode::<[u8; 2]>(Kind::String, b"abc").is_err());
+}

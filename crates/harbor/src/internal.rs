@@ -1,0 +1,186 @@
+//! What Harbor's own crates need, and no other program should use: the protocol's layout, and hooks for the
+//! benchmark, the simulator and the Redis layer. Any of it may change in any release.
+
+use crate::api::scan::Listing;
+use crate::api::{Harbor, Page, Snapshot};
+use crate::encoding::keys::Key;
+use crate::error::{Error, Result};
+use crate::runtime::Input;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+pub use crate::net::Fault;
+pub use harbor_core::ObjectId;
+pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
+pub use harbor_core::planted;
+pub use harbor_core::views::{Command, Member, View};
+
+/// Real bodies, for a driver other than ours.
+#[cfg(feature = "simulation")]
+pub mod simulation {
+    pub use crate::body::handle::{Pause, RunHandle};
+    pub use crate::body::run::{Progress, Run};
+    pub use crate::body::stack::Stack;
+    pub use crate::encoding::keys::{Hasher, Names};
+}
+
+/// Short enough for `harbor status`, which must answer in two seconds.
+const RESTORE_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// From `Harbor::internal`.
+#[derive(Clone, Copy)]
+pub struct Internal<'a>(&'a Harbor);
+
+impl Harbor {
+    #[doc(hidden)]
+    pub fn internal(&self) -> Internal<'_> {
+        Internal(self)
+    }
+}
+
+/// The protocol's state, for `harbor status`, `top` and `why`. None of it waits for other nodes.
+impl Internal<'_> {
+    pub fn status(self) -> Status {
+        self.0.runtime().status()
+    }
+
+    /// The newest view that this node has entered.
+    pub fn view(self) -> Option<Arc<View>> {
+        self.0.runtime().view()
+    }
+
+    pub fn counters(self) -> Counters {
+        self.0.runtime().driver.lock().node.counters().clone()
+    }
+
+    /// Why the last peer that this node could not greet refused it or was refused, such as another wire version.
+    pub fn refusal(self) -> Option<String> {
+        let driver = self.0.runtime().driver.lock();
+        driver.resources.as_ref().ok()?.net.refusal.as_ref().map(|(_, reason)| reason.clone())
+    }
+
+    pub fn object_id(self, key: impl AsRef<[u8]>) -> ObjectId {
+        self.0.runtime().hasher.id(Key::plain(&key))
+    }
+
+    /// An object's key, if a transaction on this node that is open, or was slow, has named it.
+    /// Keys travel only inside objects, so to name one that is being waited for, ask a node that waits.
+    pub fn key_of(self, object: ObjectId) -> Option<Vec<u8>> {
+        self.keys_of(&[object]).pop().flatten()
+    }
+
+    fn keys_of(self, objects: &[ObjectId]) -> Vec<Option<Vec<u8>>> {
+        let mut keys = vec![None; objects.len()];
+        let driver = self.0.runtime().driver.lock();
+        let slow = driver.stats.slow.iter().flat_map(|slow| &slow.keys).map(Vec::as_slice);
+        for name in driver.runs.names().chain(slow) {
+            if keys.iter().all(Option::is_some) {
+                break;
+            }
+            let id = self.object_id(name);
+            if let Some(index) = objects.iter().position(|&object| object == id) {
+                keys[index].get_or_insert_with(|| name.to_vec());
+            }
+        }
+        keys
+    }
+
+    /// What this node knows of where an object is, and of who waits for it.
+    pub fn sighting(self, key: impl AsRef<[u8]>) -> Sighting {
+        self.sighting_of(self.object_id(key))
+    }
+
+    pub fn sighting_of(self, object: ObjectId) -> Sighting {
+        self.0.runtime().driver.lock().node.sighting(object)
+    }
+
+    /// The objects with the most waiters at this node, hottest first, each with its [key](Self::key_of) if known.
+    pub fn hot_objects(self, most: usize) -> Vec<(HotObject, Option<Vec<u8>>)> {
+        let hot = self.0.runtime().driver.lock().node.hot_objects(most);
+        let keys = self.keys_of(&hot.iter().map(|hot| hot.object).collect::<Vec<_>>());
+        std::iter::zip(hot, keys).collect()
+    }
+}
+
+/// For the admin port.
+impl Internal<'_> {
+    /// Passes an operator's command to the cluster. Watch the status and the view for its effect.
+    pub fn command(self, command: Command) {
+        self.0.runtime().command(command);
+    }
+
+    /// Like [`Admin::unfinished_restore`](crate::Admin::unfinished_restore), but it usually knows already, and never
+    /// waits long. `None` if it cannot tell yet.
+    pub fn restore_is_unfinished(self) -> Option<bool> {
+        if !self.0.node().restore_check.has_passed() && !self.status().serving {
+            return None;
+        }
+        match self.0.check_for_restore(RESTORE_CHECK_TIMEOUT) {
+            Ok(()) => Some(false),
+            Err(Error::Restoring) => Some(true),
+            Err(_) => None,
+        }
+    }
+}
+
+/// For the Redis layer, which removes placeholders and expired keys itself.
+impl Internal<'_> {
+    /// Like [`Harbor::scan`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.
+    pub fn scan_stored(self, cursor: u64, count: usize) -> Result<Page> {
+        self.0.live_page(cursor, count, Listing::Stored)
+    }
+
+    /// Like [`Harbor::snapshot`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.
+    pub fn snapshot_stored(self) -> Snapshot {
+        Snapshot::new(self.0, Listing::Stored)
+    }
+}
+
+/// For a process that sets its own priority. Watchers are called on the node's own thread.
+impl Internal<'_> {
+    /// Calls `watcher` with the present view if there is one, and with each later one. It is also told whether this
+    /// node is the leader, and is called again when that changes.
+    pub fn watch_views(self, watcher: impl Fn(&View, bool) + Send + Sync + 'static) {
+        let watcher = Arc::new(watcher);
+        self.0.runtime().with_driver(|driver, _| {
+            driver.watchers.add_for_views(watcher.clone(), &driver.node, &mut driver.workers);
+        });
+    }
+
+    /// Calls `watcher` with `true` when a hot object is about to pass through this node, and with `false` once it has
+    /// gone. On a crowded machine, that is the time to raise the thread's priority. It replaces any earlier watcher.
+    pub fn watch_priority_boost(self, watcher: impl Fn(bool) + Send + Sync + 'static) {
+        let earlier =
+            self.0.runtime().with_driver(|driver, _| driver.watchers.of_boost.replace(Arc::new(watcher)));
+        // Its destructor is the user's, and so must run with the driver unlocked.
+        drop(earlier);
+    }
+}
+
+/// For the benchmark, and for tests.
+impl Internal<'_> {
+    /// Calls `callback` on the node's own thread, the first time that it is awake from `when` on, and wakes it
+    /// at `when + slack` if need be. If the node stops first, the callback is dropped.
+    pub fn at(self, when: Instant, slack: Duration, callback: impl FnOnce() + Send + 'static) {
+        let runtime = self.0.runtime();
+        let from = runtime.clock.time_of(when);
+        runtime.inbox.post(Input::Timer { from, until: from + slack, callback: Box::new(callback) });
+    }
+
+    /// How often a busy node wakes anyway, just now. A `slack` a little longer makes [`Self::at`] nearly free.
+    pub fn link_pace(self) -> Duration {
+        Duration::from_micros(self.0.runtime().link_pace_us.load(Ordering::Relaxed))
+    }
+
+    /// Only a cluster with `test_cluster = true` obeys.
+    pub fn inject(self, fault: Fault) -> Result<()> {
+        if !self.0.config().test_cluster {
+            return Err(Error::Config("faults can be injected only where `test_cluster = true`".into()));
+        }
+        self.0.runtime().with_driver(|driver, now| {
+            driver.resources.as_mut().map(|resources| resources.net.inject(now, fault)).is_ok()
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,15 @@
+//! What Harbor needs of Linux beyond the standard library. Nothing here knows the protocol.
+
+mod clock;
+mod cpu_load;
+mod epoll;
+mod pool;
+mod private_file;
+mod wakeup;
+
+pub(crate) use clock::{Clock, sharpen_timers, uptime};
+pub(crate) use cpu_load::CpuLoad;
+pub(crate) use epoll::{EACH_SIGNAL, Epoll, Events, READABLE, Readiness, WRITABLE};
+pub(crate) use pool::BlockingPool;
+pub(crate) use private_file::write_private;
+pub(crate) use wakeup::{EventFd, TimerFd};

@@ -1,0 +1,286 @@
+//! The driver: feeds events to the protocol's [`Node`], and carries out its effects.
+
+use super::inbox::{Inbox, Input};
+use super::pacer::Pacer;
+use super::runs::Runs;
+use super::state_log::StateLog;
+use super::stats::TransactionStats;
+use super::timers::Timers;
+use super::watchers::Watchers;
+use super::workers::WorkerPool;
+use crate::config::{Config, random_bytes};
+use crate::disk::{self, Directory, Disk};
+use crate::error::{Result, panic_message};
+use crate::net::{self, Net};
+use crate::os::{BlockingPool, Clock, Epoll, Events};
+use harbor_core::client::Failure;
+use harbor_core::ledger::{Page, ScanFailure, ScanId};
+use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
+use rustc_hash::FxHashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::SyncSender;
+
+pub(crate) struct Driver {
+    pub node: Node,
+    /// `Err` once the node has stopped: `Ok` inside if it was told to, or else its reason.
+    pub resources: Result<Resources, Result<(), String>>,
+    pub runs: Runs,
+    pub workers: WorkerPool,
+    pub stats: TransactionStats,
+    pub scans: FxHashMap<ScanId, SyncSender<Result<Page, ScanFailure>>>,
+    id: NodeId,
+    clock: Clock,
+    pub(super) inbox: Arc<Inbox>,
+    timers: Timers,
+    /// The last view, and whether this node was its leader.
+    view_noted: (ViewId, bool),
+    pub watchers: Watchers,
+    state_log: StateLog,
+    /// When the node wants its next `poll`. Every input makes that now.
+    poll_at: Time,
+    pacer: Pacer,
+    effects: Vec<Effect>,
+    inputs: Vec<Input>,
+}
+
+/// What a running node holds, and a stopped one has let go.
+pub(crate) struct Resources {
+    pub net: Net,
+    pub disk: Disk,
+    drop_thread: BlockingPool,
+}
+
+impl Driver {
+    pub fn new(
+        config: &Arc<Config>,
+        settings: Settings,
+        directory: Arc<Directory>,
+        epoll: &Arc<Epoll>,
+        inbox: &Arc<Inbox>,
+        clock: Clock,
+    ) -> Result<Driver> {
+        let (id, timing) = (settings.id, settings.timing.clone());
+        let files = directory.claim(config, id)?;
+        let [incarnation, seed] = [random_bytes(), random_bytes()].map(u64::from_le_bytes);
+        let incarnation = Incarnation(incarnation);
+        let (for_net, for_disk) = (inbox.clone(), inbox.clone());
+        let resources = Resources {
+            net: Net::new(
+                config.clone(),
+                config.node(id)?,
+                incarnation,
+                epoll.clone(),
+                clock,
+                move |answer| {
+                    for_net.post(Input::Resolved(answer));
+                },
+            )?,
+            disk: Disk::new(directory, epoll, move |batch| for_disk.post(Input::Disk(batch))),
+            drop_thread: BlockingPool::new("harbor-free", 1),
+        };
+        Ok(Driver {
+            node: Node::new(clock.now(), settings, Boot { incarnation, seed, files }),
+            resources: Ok(resources),
+            runs: Runs::default(),
+            workers: WorkerPool::default(),
+            stats: TransactionStats::new(config.settings.slow_after()),
+            scans: FxHashMap::default(),
+            id,
+            clock,
+            inbox: inbox.clone(),
+            timers: Timers::default(),
+            view_noted: (ViewId(0), false),
+            watchers: Watchers::default(),
+            state_log: StateLog::default(),
+            poll_at: Time(0),
+            pacer: Pacer::new(&timing, config.settings.fixes_paces()),
+            effects: Vec::new(),
+            inputs: Vec::new(),
+        })
+    }
+
+    /// Does nothing once the node has stopped, and stops it if one of its own assertions fails.
+    pub fn guarded<T>(&mut self, action: impl FnOnce(&mut Driver) -> T) -> Option<T> {
+        self.resources.as_ref().ok()?;
+        let result = catch_unwind(AssertUnwindSafe(|| action(self)));
+        result.map_err(|panic| self.stop(Err(format!("a bug in Harbor: {}", panic_message(&*panic))))).ok()
+    }
+
+    /// The node, for giving it an input.
+    pub fn node_mut(&mut self) -> &mut Node {
+        self.poll_at = Time(0);
+        &mut self.node
+    }
+
+    /// Whether every transaction submitted so far has had its callback.
+    pub fn has_answered_all(&mut self) -> bool {
+        // Gathering marks the leader as awake, so it had better be: no later `wake_up` would reach it.
+        self.inbox.wake_up();
+        self.gather();
+        self.runs.is_empty() && !self.workers.has_job()
+    }
+
+    pub(super) fn serve(&mut self, events: &Events) {
+        let now = self.clock.now();
+        for (token, readiness) in events.iter() {
+            let Ok(resources) = &mut self.resources else { return };
+            match token {
+                disk::COMPLETIONS => resources.disk.reap(),
+                net::LISTENER.. => resources.net.ready(now, token, readiness),
+                _ => {}
+            }
+            // Packets are fed while they are still in the cache.
+            self.feed(now);
+        }
+    }
+
+    /// Gathers all that has happened, without yet asking the node what follows from it.
+    pub(super) fn gather(&mut self) {
+        let now = self.clock.now();
+        let mut inputs = std::mem::take(&mut self.inputs);
+        self.inbox.take(&mut inputs);
+        let mut unwanted = Vec::new();
+        for input in inputs.drain(..) {
+            match (input, &mut self.resources) {
+                (Input::Submit(submission), _) => self.submit(now, submission),
+                (Input::Withdraw(id), _) => unwanted.extend(id.get()),
+                (Input::Timer { from, until, callback }, _) => self.timers.insert(from, until, callback),
+                (Input::Wake(run), _) => self.wake(now, run),
+                (Input::Disk(batch), Ok(resources)) => resources.disk.finish(batch),
+                (Input::Resolved(answer), Ok(resources)) => resources.net.resolved(now, answer),
+                (Input::Disk(_) | Input::Resolved(_), Err(_)) => {}
+            }
+        }
+        self.inputs = inputs;
+        if !unwanted.is_empty() {
+            self.node_mut().withdraw(now, &unwanted);
+        }
+        while let Some(callback) = self.timers.pop_due(now) {
+            self.workers.call(callback);
+        }
+        if let Ok(resources) = &mut self.resources {
+            resources.net.tick(now);
+        }
+        self.feed(now);
+    }
+
+    fn feed(&mut self, now: Time) {
+        let Ok(Resources { net, disk, .. }) = &mut self.resources else { return };
+        if !net.events.is_empty() || !disk.done.is_empty() {
+            self.poll_at = Time(0);
+        }
+        for event in net.events.drain(..) {
+            match event {
+                net::Event::Packet(from, packet) => self.node.receive(now, from, packet),
+                net::Event::Broken(peer, lane) => self.node.link_broken(now, peer, lane),
+            }
+        }
+        for (op, file, result) in disk.done.drain(..) {
+            self.node.disk_done(now, op, file, result);
+        }
+    }
+
+    /// Asks the node what follows from its inputs, and queues all of it.
+    pub(super) fn poll(&mut self) {
+        let now = self.clock.now();
+        if now < self.poll_at {
+            return;
+        }
+        let mut effects = std::mem::take(&mut self.effects);
+        self.poll_at = self.node.poll(now, &mut effects);
+        self.note_view();
+        self.watchers.check_boost(&self.node, &mut self.workers);
+        self.state_log.note(&self.node);
+        for effect in effects.drain(..) {
+            let Ok(resources) = &mut self.resources else { break };
+            match effect {
+                Effect::Send(to, packet) => self.send(now, to, &packet),
+                Effect::Disk(id, file, op) => resources.disk.push(id, file, op),
+                Effect::Client(call) => self.answer(now, call),
+                Effect::Page(id, page) => drop(self.scans.remove(&id).map(|asker| asker.try_send(page))),
+                Effect::Discard(garbage) => resources.drop_thread.run(|| drop(garbage)),
+                Effect::Stop(reason) => self.stop(Err(reason)),
+            }
+        }
+        self.effects = effects;
+    }
+
+    fn send(&mut self, now: Time, to: NodeId, packet: &Packet) {
+        if let Ok(resources) = &mut self.resources {
+            resources.net.send(now, to, packet, || self.node.member(to));
+        }
+    }
+
+    fn note_view(&mut self) {
+        let is_leader = self.node.is_leader();
+        let Some(view) = self.node.view().filter(|view| (view.id, is_leader) != self.view_noted) else {
+            return;
+        };
+        self.view_noted = (view.id, is_leader);
+        if let Ok(resources) = &mut self.resources {
+            resources.net.busy = view.holders.contains_key(&self.id);
+            resources.net.busy_peers = view.holders.keys().copied().collect();
+        }
+        self.watchers.view_changed(&self.node, &mut self.workers);
+    }
+
+    /// Hands what is queued to the kernel.
+    pub(super) fn flush(&mut self) {
+        let Ok(Resources { net, disk, .. }) = &mut self.resources else { return };
+        net.flush(self.clock.now());
+        // A stall of a role holder's loop shows in everyone's latency, so it never risks one to save a wake-up.
+        disk.start(|task| {
+            if net.busy {
+                return Some(task);
+            }
+            self.workers.call(task);
+            None
+        });
+    }
+
+    pub(super) fn review_paces(&mut self, link_pace_us: &AtomicU64, now: Time) {
+        if let Some(timing) = self.pacer.review(now, self.workers.wakeups, self.node.strain()) {
+            link_pace_us.store(timing.link_pace.as_micros() as u64, Ordering::Relaxed);
+            self.node.set_timing(timing);
+        }
+    }
+
+    /// When to look at the sockets again at the earliest, having last done so at `looked`.
+    pub(super) fn nap_after(&self, looked: Time) -> Time {
+        let holds_role = self.resources.as_ref().is_ok_and(|resources| resources.net.busy);
+        if holds_role && !self.workers.has_job() { looked + self.pacer.nap() } else { Time(0) }
+    }
+
+    /// When the leader must next be awake.
+    pub(super) fn deadline(&self) -> Time {
+        match &self.resources {
+            Ok(resources) if !self.workers.has_job() && resources.net.events.is_empty() => {
+                self.poll_at.min(resources.net.next_tick()).min(self.timers.deadline())
+            }
+            _ => Time(0),
+        }
+    }
+
+    /// Lets go of sockets and disk, and fails all that is open. The leader then runs the callbacks, and leaves.
+    pub fn stop(&mut self, why: Result<(), String>) {
+        if self.resources.is_err() {
+            return;
+        }
+        if let Err(reason) = &why {
+            tracing::error!("the node stops: {reason}");
+        }
+        self.resources = Err(why);
+        self.scans.clear();
+        self.fail_open_transactions();
+        for input in self.inbox.close() {
+            match input {
+                Input::Submit(submission) => self.refuse(submission, Failure::Unavailable),
+                Input::Timer { callback, .. } => self.workers.dispose(callback),
+                Input::Withdraw(_) | Input::Wake(_) | Input::Disk(_) | Input::Resolved(_) => {}
+            }
+        }
+        self.workers.dispose((std::mem::take(&mut self.timers), std::mem::take(&mut self.watchers)));
+    }
+}

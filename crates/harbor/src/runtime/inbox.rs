@@ -1,0 +1,110 @@
+//! How work reaches the loop from any thread, without the driver's lock.
+//!
+//! Posting makes a system call only if the loop is asleep, so it is free for code that the loop is running.
+
+use super::submission::Submission;
+use super::workers::Callback;
+use crate::os::{EACH_SIGNAL, Epoll, EventFd};
+use crate::{disk, net};
+use harbor_core::Time;
+use harbor_core::client::{Failure, RunId, TxnId};
+use parking_lot::{Mutex, MutexGuard};
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+const TOKEN: u64 = 0;
+
+pub(crate) struct Inbox {
+    state: Mutex<InboxState>,
+    wakeup: EventFd,
+}
+
+pub(crate) enum Input {
+    Submit(Submission),
+    /// Nobody waits for this transaction any more.
+    Withdraw(Arc<OnceLock<TxnId>>),
+    Timer {
+        from: Time,
+        until: Time,
+        callback: Callback,
+    },
+    /// A waker of this run has been called.
+    Wake(RunId),
+    Disk(disk::Finished),
+    Resolved(net::Resolved),
+}
+
+#[derive(Default)]
+struct InboxState {
+    inputs: Vec<Input>,
+    asleep: bool,
+    /// The node is shutting down, and takes no new transactions.
+    draining: bool,
+    closed: bool,
+}
+
+impl Inbox {
+    pub fn new(epoll: &Epoll) -> io::Result<Inbox> {
+        let wakeup = EventFd::new()?;
+        epoll.add(&wakeup, TOKEN, EACH_SIGNAL)?;
+        Ok(Inbox { state: Mutex::default(), wakeup })
+    }
+
+    /// Calls the submission's callback here and now if the node is stopping.
+    pub fn submit(&self, submission: Submission) {
+        let mut state = self.state.lock();
+        if !state.draining && !state.closed {
+            state.inputs.push(Input::Submit(submission));
+            return self.wake(state);
+        }
+        drop(state);
+        (submission.done)(Err(Failure::Unavailable.into()), Default::default());
+    }
+
+    /// Drops the input if the node has stopped.
+    pub fn post(&self, input: Input) {
+        let mut state = self.state.lock();
+        if !state.closed {
+            state.inputs.push(input);
+            self.wake(state);
+        }
+    }
+
+    /// Makes the loop look at the driver again before it sleeps on.
+    pub fn wake_up(&self) {
+        self.wake(self.state.lock());
+    }
+
+    fn wake(&self, mut state: MutexGuard<InboxState>) {
+        if std::mem::take(&mut state.asleep) {
+            drop(state);
+            self.wakeup.signal();
+        }
+    }
+
+    /// Returns false if there is work. Call it under the driver's lock, or a `wake_up` could slip past.
+    pub fn fall_asleep(&self) -> bool {
+        let mut state = self.state.lock();
+        state.asleep = state.inputs.is_empty();
+        state.asleep
+    }
+
+    /// Swaps the inputs for an empty list.
+    pub fn take(&self, inputs: &mut Vec<Input>) {
+        let mut state = self.state.lock();
+        state.asleep = false;
+        std::mem::swap(&mut state.inputs, inputs);
+    }
+
+    pub fn drain(&self) {
+        self.state.lock().draining = true;
+    }
+
+    pub fn close(&self) -> Vec<Input> {
+        let mut state = self.state.lock();
+        state.closed = true;
+        let inputs = std::mem::take(&mut state.inputs);
+        self.wake(state);
+        inputs
+    }
+}

@@ -1,0 +1,28 @@
+//! The runtime: joins one protocol [`Node`](harbor_core::Node) to real sockets, a real disk, the clock and the
+//! user's code.
+//!
+//! All state is in one [`Driver`](driver::Driver) behind one lock. One thread at a time is the *poller*: it runs the
+//! event loop, which waits for events, feeds them to the node and carries out the effects. [`workers`] says which
+//! thread that is, and [`threads`] has the loop. User code never runs under the lock, and neither do the destructors
+//! of user values: both become [jobs](workers::Job).
+
+mod driver;
+mod inbox;
+mod pacer;
+mod runs;
+mod shared;
+mod state_log;
+pub(crate) mod stats;
+mod submission;
+mod threads;
+mod timers;
+mod transactions;
+mod watchdog;
+mod watchers;
+mod workers;
+
+pub(crate) use driver::Resources;
+pub(crate) use inbox::Input;
+pub(crate) use shared::Runtime;
+pub(crate) use submission::{Outcome, Submission};
+pub(crate) use threads::start;

@@ -1,0 +1,78 @@
+//! Batching more as the machine fills up.
+//!
+//! Most of what a crowded machine does is waking processes, so longer paces make it able to do more, and shorter
+//! ones make it quicker while it can keep up. Nodes that share their cores read the same load, and so agree on the
+//! paces without a word. `journal/pacing.md` has the measurements.
+
+use crate::os::CpuLoad;
+use harbor_core::Time;
+use harbor_core::settings::Timing;
+use std::time::Duration;
+
+const PERIOD: Duration = Duration::from_millis(300);
+/// A node that has woken less often than this since it last looked has nothing to batch, and does not look.
+const WAKEUPS: u64 = 30;
+/// Paces stretch from not at all to the most between these shares of the machine's time.
+const COMFORTABLE: f64 = 0.82;
+const FULL: f64 = 0.97;
+/// Hot objects go one step at a time, and each step waits for a core. Under full strain so much more is left spare.
+const HEADROOM: f64 = 0.3;
+const MOST_STRETCH: f64 = 4.0;
+const NAPS_IN_A_PACE: u32 = 7;
+
+pub(super) struct Pacer {
+    /// `None` if there are no paces, or the operator has set them.
+    usual: Option<Timing>,
+    link_pace: Duration,
+    stretch: f64,
+    /// When it last looked, with the node's wake-ups until then.
+    looked: (Time, u64),
+    load: CpuLoad,
+}
+
+impl Pacer {
+    pub fn new(timing: &Timing, fixed: bool) -> Pacer {
+        let usual = (!fixed && !timing.link_pace.is_zero()).then(|| timing.clone());
+        Pacer {
+            usual,
+            link_pace: timing.link_pace,
+            stretch: 1.0,
+            looked: Default::default(),
+            load: CpuLoad::new(),
+        }
+    }
+
+    /// How long a role holder lets packets gather between two looks at its sockets.
+    ///
+    /// On a crowded machine each wake-up finds the caches cold, and costs more than the packet that caused it.
+    /// Unchecked, a hub would have thousands a second.
+    pub fn nap(&self) -> Duration {
+        self.link_pace / NAPS_IN_A_PACE
+    }
+
+    /// Returns new paces, now and then.
+    pub fn review(&mut self, now: Time, wakeups: u64, strain: f64) -> Option<Timing> {
+        let (then, woken) = self.looked;
+        let usual = self.usual.as_ref().filter(|_| now - then >= PERIOD && wakeups - woken >= WAKEUPS)?;
+        self.looked = (now, wakeups);
+        // Only half way, or the relief that it brings would swing it back.
+        self.stretch = f64::midpoint(self.stretch, stretch_for(self.load.read(now)? + strain * HEADROOM));
+        let timing = usual.stretched(self.stretch, strain);
+        self.link_pace = timing.link_pace;
+        Some(timing)
+    }
+}
+
+fn stretch_for(busy: f64) -> f64 {
+    MOST_STRETCH.powf(((busy - COMFORTABLE) / (FULL - COMFORTABLE)).clamp(0.0, 1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paces_stretch_only_on_a_nearly_full_machine() {
+        assert_eq!([0.1, 0.8, 1.0].map(stretch_for), [1.0, 1.0, MOST_STRETCH]);
+    }
+}

@@ -1,0 +1,79 @@
+//! Open transactions: their bodies and callbacks, and the runs that the node has asked for.
+
+use super::submission::{Body, Outcome, Submission};
+use super::workers::{WorkerId, WorkerPool};
+use crate::body::handle::RunHandle;
+use harbor_core::Time;
+use harbor_core::client::{Objects, RunId, TxnId};
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub(crate) struct Runs {
+    pub(super) open: FxHashMap<TxnId, Open>,
+}
+
+pub(super) struct Open {
+    pub submission: Submission,
+    pub since: Time,
+    /// The run that has begun and neither ended nor been abandoned.
+    pub running: Option<Running>,
+    /// Of the last run that ended.
+    pub outcome: Option<Outcome>,
+}
+
+pub(super) struct Running {
+    pub id: RunId,
+    pub handle: Arc<RunHandle>,
+    /// The worker that has its stack. `None` until it starts.
+    pub worker: Option<WorkerId>,
+    /// What it is to go on with.
+    pub objects: Objects,
+    pub waits_for_waker: bool,
+    /// Its waker has been called since it last waited for that.
+    pub woken: bool,
+}
+
+/// What a worker needs to start a run, or to resume it.
+pub(super) struct Task {
+    pub start: Option<(Body, Arc<RunHandle>)>,
+    pub objects: Objects,
+}
+
+impl Runs {
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &[u8]> {
+        self.open.values().flat_map(|open| open.submission.names.iter())
+    }
+
+    /// Whether the run has neither ended nor been abandoned.
+    pub(super) fn is_wanted(&mut self, run: RunId) -> bool {
+        self.running(run).is_some()
+    }
+
+    pub(super) fn running(&mut self, run: RunId) -> Option<&mut Running> {
+        self.open_with(run)?.running.as_mut()
+    }
+
+    pub(super) fn open_with(&mut self, run: RunId) -> Option<&mut Open> {
+        self.open.get_mut(&run.txn).filter(|open| open.running.as_ref().is_some_and(|it| it.id == run))
+    }
+}
+
+impl Running {
+    pub(super) fn resume(&self, workers: &mut WorkerPool) {
+        workers.resume(self.worker.expect("only a run that has begun is resumed"), self.id);
+    }
+
+    /// If it has begun, its worker must wind it up.
+    pub(super) fn abandon(&self, workers: &mut WorkerPool) {
+        self.handle.abandon();
+        match self.worker {
+            Some(worker) => workers.resume(worker, self.id),
+            None => workers.withdraw(self.id),
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! What all threads of a node have in common, and how other threads reach the driver.
+
+use super::driver::Driver;
+use super::inbox::Inbox;
+use super::watchdog::Watchdog;
+use crate::config::Config;
+use crate::disk::Directory;
+use crate::encoding::keys::Hasher;
+use crate::error::{Error, Result};
+use crate::os::{Clock, Epoll};
+use harbor_core::inspect::Status;
+use harbor_core::settings::Timing;
+use harbor_core::views::{Command, View};
+use harbor_core::{NodeId, Settings, Time};
+use parking_lot::{Condvar, Mutex};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+
+pub(crate) struct Runtime {
+    pub id: NodeId,
+    pub config: Arc<Config>,
+    /// As configured, before any stretching by the pacer.
+    pub timing: Timing,
+    /// As the pacer has it now.
+    pub link_pace_us: AtomicU64,
+    pub hasher: Hasher,
+    pub clock: Clock,
+    pub driver: Mutex<Driver>,
+    /// Signalled when the driver stops.
+    pub stopped: Condvar,
+    pub inbox: Arc<Inbox>,
+    /// Alive for as long as anything may still touch the disk.
+    pub directory: Weak<Directory>,
+    pub(super) epoll: Arc<Epoll>,
+    pub(super) watchdog: Watchdog,
+}
+
+impl Runtime {
+    /// It has no thread yet.
+    pub(super) fn new(config: Config, settings: Settings, directory: Directory) -> Result<Runtime> {
+        let (config, directory) = (Arc::new(config), Arc::new(directory));
+        let no_loop = || Error::io("cannot start the node's event loop");
+        let epoll = Arc::new(Epoll::new().map_err(no_loop())?);
+        let inbox = Arc::new(Inbox::new(&epoll).map_err(no_loop())?);
+        let clock = Clock::start();
+        Ok(Runtime {
+            id: settings.id,
+            timing: settings.timing.clone(),
+            link_pace_us: AtomicU64::new(settings.timing.link_pace.as_micros() as u64),
+            hasher: Hasher::new(&config.secret),
+            directory: Arc::downgrade(&directory),
+            driver: Mutex::new(Driver::new(&config, settings, directory, &epoll, &inbox, clock)?),
+            stopped: Condvar::new(),
+            watchdog: Watchdog::new().map_err(no_loop())?,
+            config,
+            clock,
+            inbox,
+            epoll,
+        })
+    }
+
+    /// Acts on a running node from any thread, and wakes the event loop to see to what follows.
+    pub fn with_driver<T>(&self, action: impl FnOnce(&mut Driver, Time) -> T) -> Option<T> {
+        let result = self.driver.lock().guarded(|driver| action(driver, self.clock.now()));
+        self.inbox.wake_up();
+        result
+    }
+
+    pub fn command(&self, command: Command) {
+        self.with_driver(|driver, now| driver.node_mut().command(now, command));
+    }
+
+    pub fn view(&self) -> Option<Arc<View>> {
+        self.driver.lock().node.view().cloned()
+    }
+
+    /// The protocol's status, with what only the runtime knows: that it has stopped, or that a peer refused it.
+    pub fn status(&self) -> Status {
+        let driver = self.driver.lock();
+        let mut status = driver.node.status();
+        status.serving &= driver.resources.is_ok();
+        let refusal = driver.resources.as_ref().ok().and_then(|resources| resources.net.refusal.as_ref());
+        if let Some((peer, reason)) = refusal.filter(|_| !status.serving) {
+            let rest = status.views.trouble.map(|trouble| format!("; {trouble}")).unwrap_or_default();
+            status.views.trouble = Some(format!("cannot talk to node {peer}: {reason}{rest}"));
+        }
+        status
+    }
+}

@@ -1,0 +1,25 @@
+//! A transaction as the runtime gets it, with the types of its body and result erased.
+
+use crate::body::Tx;
+use crate::encoding::keys::Names;
+use crate::error::Result;
+use harbor_core::Time;
+use harbor_core::client::{Trace, TxnId, Wants};
+use std::any::Any;
+use std::sync::{Arc, OnceLock};
+
+/// What a body returned, with its type erased.
+pub(crate) type Returned = Box<dyn Any + Send>;
+pub(crate) type Outcome = Result<Returned>;
+pub(crate) type Body = Arc<dyn Fn(&mut Tx) -> Outcome + Send + Sync>;
+
+pub(crate) struct Submission {
+    pub declared: Wants,
+    pub names: Names,
+    pub deadline: Option<Time>,
+    /// Where to put its id, if it may be withdrawn.
+    pub id: Option<Arc<OnceLock<TxnId>>>,
+    pub ignores_memory_limit: bool,
+    pub body: Body,
+    pub done: Box<dyn FnOnce(Outcome, Trace) + Send>,
+}

@@ -1,0 +1,298 @@
+//! What the node's threads do: the watchdog's loop, a worker's, and the leader's. [`WorkerPool`] says which is which.
+
+use super::driver::Driver;
+use super::runs::Task;
+use super::shared::Runtime;
+use super::submission::Returned;
+use super::workers::{Job, WorkerId, WorkerPool};
+use crate::body::nesting;
+use crate::body::run::{Progress, Run};
+use crate::body::stack::Stack;
+use crate::config::Config;
+use crate::disk::Directory;
+use crate::error::{Error, Result};
+use crate::os::{self, Events};
+use harbor_core::client::RunId;
+use harbor_core::{Settings, Time};
+use parking_lot::MutexGuard;
+use rustc_hash::FxHashMap;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The leader runs jobs for this long, and then looks at its sockets again.
+const SHIFT: Duration = Duration::from_millis(1);
+/// The watchdog takes over this long after the start of a shift.
+const PATIENCE: Duration = Duration::from_millis(2);
+/// A worker with no runs leaves after being idle for this long.
+const SPARE_LIFE: Duration = Duration::from_secs(2);
+/// How long no run starts, after the system has refused a thread or a stack.
+const RESPITE: Duration = Duration::from_millis(50);
+/// A worker keeps as many spare stacks as it has in use, and so many more.
+const SPARE_STACKS: usize = 16;
+/// For callbacks. Bodies have stacks of their own.
+const STACK_BYTES: usize = 4 << 20;
+const EVENTS_AT_ONCE: usize = 256;
+
+type Locked<'a> = MutexGuard<'a, Driver>;
+
+/// What one thread has, and no other may touch.
+struct Thread<'a> {
+    runtime: &'a Arc<Runtime>,
+    /// `None` for the watchdog.
+    id: Option<WorkerId>,
+    suspended: FxHashMap<RunId, Run<Returned>>,
+    stacks: Vec<Stack>,
+    events: Events,
+}
+
+/// Starts a node.
+pub(crate) fn start(config: Config, settings: Settings, directory: Directory) -> Result<Arc<Runtime>> {
+    let runtime = Arc::new(Runtime::new(config, settings, directory)?);
+    spawn(&runtime, None).map_err(Error::io("cannot start the node's first thread"))?;
+    Ok(runtime)
+}
+
+/// Starts a worker, or with `None` the watchdog, which is the first leader.
+pub(super) fn spawn(runtime: &Arc<Runtime>, id: Option<WorkerId>) -> io::Result<()> {
+    let runtime = runtime.clone();
+    let main = move || {
+        os::sharpen_timers();
+        nesting::claim_thread();
+        let (suspended, stacks) = Default::default();
+        let events = Events::with_capacity(EVENTS_AT_ONCE);
+        let mut thread = Thread { runtime: &runtime, id, suspended, stacks, events };
+        let mut driver = runtime.driver.lock();
+        match id {
+            Some(id) => thread.work(&mut driver, id),
+            None => thread.watch(&mut driver),
+        }
+        // A body that outlived the node may have left its result.
+        let leftovers = driver.workers.disbanded.then(|| driver.workers.take_calls());
+        drop(driver);
+        drop(leftovers);
+    };
+    std::thread::Builder::new().name("harbor".into()).stack_size(STACK_BYTES).spawn(main).map(drop)
+}
+
+impl Thread<'_> {
+    fn watch(&mut self, driver: &mut Locked) {
+        while !driver.workers.disbanded {
+            if self.leads(&driver.workers) {
+                self.lead(driver);
+                continue;
+            }
+            MutexGuard::unlocked(driver, || self.runtime.watchdog.epoll.wait(&mut self.events, None));
+            let workers = &mut driver.workers;
+            if !self.events.is_empty() {
+                workers.alarm_set = false;
+                if std::mem::take(&mut workers.leader_in_job) {
+                    (workers.leader, workers.handovers) = (None, workers.handovers + 1);
+                }
+            }
+        }
+    }
+
+    fn work(&mut self, driver: &mut Locked, id: WorkerId) {
+        loop {
+            if self.leads(&driver.workers) {
+                self.lead(driver);
+            } else if let Some(run) = driver.workers.next_ready(id) {
+                self.do_job(driver, Job::Run(run));
+            } else if driver.workers.disbanded || !self.rest(driver, id) {
+                return driver.workers.dismiss(id);
+            }
+        }
+    }
+
+    /// Returns false if the worker is no longer needed.
+    fn rest(&mut self, driver: &mut Locked, id: WorkerId) -> bool {
+        let bell = driver.workers.rest(id, self.suspended.len());
+        if driver.workers.has_unstarted() {
+            self.runtime.inbox.wake_up();
+        }
+        while driver.workers.is_idle(id) {
+            if bell.wait_for(driver, SPARE_LIFE).timed_out() && self.suspended.is_empty() {
+                break;
+            }
+        }
+        !driver.workers.is_idle(id)
+    }
+
+    fn leads(&self, workers: &WorkerPool) -> bool {
+        workers.leader == self.id
+    }
+
+    /// The loop. Returns when another thread has taken over, or the node has stopped.
+    fn lead(&mut self, driver: &mut Locked) {
+        let (runtime, mut looked) = (self.runtime, Time(0));
+        while self.run_shift(driver) {
+            if driver.resources.is_err() {
+                runtime.stopped.notify_all();
+                if driver.workers.has_job() {
+                    continue;
+                }
+                driver.workers.disband();
+                return runtime.watchdog.stop.signal();
+            }
+            let nap = driver.nap_after(looked) - runtime.clock.now();
+            if !nap.is_zero() {
+                driver.workers.wakeups += 1;
+                MutexGuard::unlocked(driver, || std::thread::sleep(nap));
+                // Nobody could wake_up it meanwhile.
+                if !self.staff(&mut driver.workers) {
+                    return;
+                }
+            }
+            let deadline = driver.deadline().min(driver.workers.held_back_until.unwrap_or(Time::NEVER));
+            let mut timeout = (deadline != Time::NEVER).then(|| deadline - runtime.clock.now());
+            if timeout != Some(Duration::ZERO) && runtime.inbox.fall_asleep() {
+                driver.workers.wakeups += 1;
+            } else {
+                timeout = Some(Duration::ZERO);
+            }
+            MutexGuard::unlocked(driver, || runtime.epoll.wait(&mut self.events, timeout));
+            looked = runtime.clock.now();
+            driver.review_paces(&runtime.link_pace_us, looked);
+            driver.guarded(|driver| driver.serve(&self.events));
+        }
+    }
+
+    /// Runs jobs and whatever follows from them, until none is left or the shift is over.
+    /// Returns whether this thread still leads.
+    fn run_shift(&mut self, driver: &mut Locked) -> bool {
+        let (runtime, mut end) = (self.runtime, None);
+        loop {
+            let over = end.is_some_and(|end| runtime.clock.now() >= end);
+            driver.guarded(Driver::gather);
+            // Timers go before the node's turn, so that what they submit leaves in the same packets as the rest.
+            if over || !driver.workers.has_job() {
+                driver.guarded(Driver::poll);
+            }
+            if !self.staff(&mut driver.workers) {
+                return false;
+            }
+            if over || !driver.workers.has_job() {
+                // Setting and cancelling the alarm are cheap; letting it ring is not, and sending can take a while.
+                if std::mem::take(&mut driver.workers.alarm_set) {
+                    runtime.watchdog.alarm.set(None);
+                }
+                driver.guarded(Driver::flush);
+                if over || !driver.workers.has_job() {
+                    return true;
+                }
+            }
+            let end = *end.get_or_insert_with(|| runtime.clock.now() + SHIFT);
+            if !(self.staff(&mut driver.workers) && self.run_jobs(driver, end)) {
+                return false;
+            }
+        }
+    }
+
+    /// Finds workers for the jobs that this thread may not do. Returns whether it still leads.
+    fn staff(&self, workers: &mut WorkerPool) -> bool {
+        workers.held_back_until.take_if(|until| *until <= self.runtime.clock.now());
+        let mut refusal = None;
+        let mut hire = |id| spawn(self.runtime, Some(id)).map_err(|error| refusal = Some(error)).is_ok();
+        workers.place_solitary_runs(&mut hire);
+        workers.appoint_leader(&mut hire);
+        if let Some(error) = refusal {
+            tracing::warn!("cannot start a thread, so bodies must wait: {error}");
+            workers.held_back_until = Some(self.runtime.clock.now() + RESPITE);
+        }
+        self.leads(workers)
+    }
+
+    fn run_jobs(&mut self, driver: &mut Locked, end: Time) -> bool {
+        let mut prefer_run = true;
+        while let Some(job) = driver.workers.next_job(prefer_run) {
+            // The watchdog gets here only when no worker can be had, and then callbacks must still be run.
+            if self.id.is_some() {
+                driver.workers.leader_in_job = true;
+                if !std::mem::replace(&mut driver.workers.alarm_set, true) {
+                    self.runtime.watchdog.alarm.set(Some(PATIENCE));
+                }
+            }
+            prefer_run = matches!(job, Job::Call(_));
+            self.do_job(driver, job);
+            if !self.leads(&driver.workers) {
+                return false;
+            }
+            driver.workers.leader_in_job = false;
+            if self.runtime.clock.now() >= end {
+                break;
+            }
+        }
+        true
+    }
+
+    fn do_job(&mut self, driver: &mut Locked, job: Job) {
+        let progress = match job {
+            Job::Run(run) => self.advance(driver, run).map(|progress| (run, progress)),
+            Job::Call(callback) => unlocked(driver, callback).and(None),
+        };
+        let planned = driver.deadline();
+        if let Some((run, progress)) = progress {
+            driver.note_progress(self.runtime.clock.now(), run, progress);
+        }
+        if !self.leads(&driver.workers) {
+            // Carrying out what follows here may save waking the leader.
+            driver.guarded(|driver| {
+                driver.poll();
+                driver.flush();
+            });
+            if driver.deadline() < planned || driver.workers.has_unstarted() {
+                self.runtime.inbox.wake_up();
+            }
+        }
+    }
+
+    /// Lets a run go on until it next pauses.
+    fn advance(&mut self, driver: &mut Locked, id: RunId) -> Option<Progress<Returned>> {
+        let (worker, now) = (self.id.expect("the watchdog runs no body"), self.runtime.clock.now());
+        let suspended = self.suspended.remove(&id);
+        if suspended.is_none() && self.stacks.is_empty() && driver.runs.is_wanted(id) {
+            match Stack::new() {
+                Ok(stack) => self.stacks.push(stack),
+                Err(error) => {
+                    tracing::warn!("cannot make a stack, so bodies must wait: {error}");
+                    driver.workers.hold_back(worker, id, now + RESPITE);
+                    return None;
+                }
+            }
+        }
+        let task = driver.take_up(now, id, worker);
+        let progress = unlocked(driver, || {
+            let Some(Task { start, objects }) = task else {
+                self.retire(suspended?);
+                return None;
+            };
+            let mut run = suspended.unwrap_or_else(|| {
+                let (body, handle) = start.expect("a run is resumed by the worker that began it");
+                let stack = self.stacks.pop().expect("one was made above");
+                Run::new(stack, self.runtime.hasher, handle, move |tx| body(tx))
+            });
+            let progress = run.resume(objects);
+            match progress {
+                Progress::Paused(_) => drop(self.suspended.insert(id, run)),
+                Progress::Finished(..) => self.retire(run),
+            }
+            Some(progress)
+        });
+        if !self.stacks.is_empty() && self.leads(&driver.workers) {
+            driver.workers.held_back_until = None;
+        }
+        progress.flatten()
+    }
+
+    fn retire<T>(&mut self, run: Run<T>) {
+        self.stacks.push(run.into_stack());
+        self.stacks.truncate(self.suspended.len() + SPARE_STACKS);
+    }
+}
+
+/// A panic in the user's code has been reported by the panic hook, and harms nothing of ours.
+fn unlocked<T>(driver: &mut Locked, job: impl FnOnce() -> T) -> Option<T> {
+    MutexGuard::unlocked(driver, || catch_unwind(AssertUnwindSafe(job)).ok())
+}

@@ -1,0 +1,128 @@
+//! The driver's part in a transaction's life: submitted, run by a worker at the node's word, and answered.
+
+use super::driver::Driver;
+use super::inbox::Input;
+use super::runs::{Open, Running, Task};
+use super::submission::{Returned, Submission};
+use super::workers::WorkerId;
+use crate::body::handle::{Pause, RunHandle};
+use crate::body::run::Progress;
+use crate::error::{Error, Result};
+use harbor_core::Time;
+use harbor_core::client::{Call, Failure, RunId, Trace};
+
+impl Driver {
+    pub(super) fn submit(&mut self, now: Time, mut submission: Submission) {
+        let declared = std::mem::take(&mut submission.declared);
+        let within = submission.deadline.map(|deadline| deadline - now);
+        let accepted = self.guarded(|driver| driver.node_mut().submit(now, declared, within));
+        match accepted.unwrap_or(Err(Failure::Unavailable)) {
+            Ok(txn) => {
+                submission.id.take().inspect(|id| _ = id.set(txn));
+                self.runs.open.insert(txn, Open { submission, since: now, running: None, outcome: None });
+            }
+            Err(failure) => self.refuse(submission, failure),
+        }
+    }
+
+    pub(super) fn refuse(&mut self, submission: Submission, failure: Failure) {
+        let open = Open { submission, since: Time(0), running: None, outcome: None };
+        self.conclude(open, Err(failure), Trace::default());
+    }
+
+    pub(super) fn answer(&mut self, now: Time, call: Call) {
+        match call {
+            Call::Run(id, objects, thread) => {
+                let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
+                let inbox = self.inbox.clone();
+                let handle = RunHandle::new(move || inbox.post(Input::Wake(id)));
+                let run = Running { id, handle, worker: None, objects, waits_for_waker: false, woken: false };
+                assert!(open.running.replace(run).is_none(), "a run starts before the last is abandoned");
+                self.workers.start(id, thread);
+            }
+            Call::Resume(run, objects) => {
+                if let Some(running) = self.runs.running(run) {
+                    running.objects = objects;
+                    running.resume(&mut self.workers);
+                }
+            }
+            Call::Abandon(run) => {
+                if let Some(running) = self.runs.open_with(run).and_then(|open| open.running.take()) {
+                    running.abandon(&mut self.workers);
+                }
+            }
+            Call::Done(txn, result, trace) => {
+                let open = self.runs.open.remove(&txn).expect("a transaction ends once");
+                self.stats.record(now - open.since, trace, result.err(), &open.submission.names);
+                self.conclude(open, result, trace);
+            }
+        }
+    }
+
+    /// A worker has come to a run. `None` if that is not to go on.
+    pub(super) fn take_up(&mut self, now: Time, run: RunId, worker: WorkerId) -> Option<Task> {
+        self.runs.running(run)?;
+        self.guarded(|driver| driver.node_mut().body_begins(now, run)).filter(|&goes_on| goes_on)?;
+        let Open { submission, running: Some(running), .. } = self.runs.open_with(run)? else { return None };
+        let starts = running.worker.replace(worker).is_none();
+        let start = starts.then(|| (submission.body.clone(), running.handle.clone()));
+        Some(Task { start, objects: std::mem::take(&mut running.objects) })
+    }
+
+    pub(super) fn note_progress(&mut self, now: Time, run: RunId, progress: Progress<Returned>) {
+        let Some(open) = self.runs.open_with(run) else { return self.workers.dispose(progress) };
+        let step = match progress {
+            Progress::Paused(Pause::Waker) => {
+                let running = open.running.as_mut().expect("it has this run");
+                running.waits_for_waker = true;
+                if running.woken {
+                    self.wake(now, run);
+                }
+                return;
+            }
+            Progress::Paused(Pause::Step(step, names)) => {
+                names.iter().for_each(|name| open.submission.names.push(name));
+                step
+            }
+            Progress::Finished(step, outcome) => {
+                open.running = None;
+                if let Some(earlier) = open.outcome.replace(outcome) {
+                    self.workers.dispose(earlier);
+                }
+                step
+            }
+        };
+        if self.runs.open[&run.txn].submission.ignores_memory_limit {
+            self.node_mut().ignore_memory_limit(run.txn);
+        }
+        self.guarded(|driver| driver.node_mut().body_stepped(now, run, step));
+    }
+
+    /// The run's waker has been called.
+    pub(super) fn wake(&mut self, now: Time, run: RunId) {
+        let Some(running) = self.runs.running(run) else { return };
+        running.woken = !std::mem::take(&mut running.waits_for_waker);
+        if !running.woken {
+            running.resume(&mut self.workers);
+            self.guarded(|driver| driver.node_mut().body_woke(now, run));
+        }
+    }
+
+    pub(super) fn fail_open_transactions(&mut self) {
+        for (_, open) in std::mem::take(&mut self.runs.open) {
+            // Nothing can commit before a run has ended.
+            let failure = if open.outcome.is_some() { Failure::Unknown } else { Failure::Unavailable };
+            self.conclude(open, Err(failure), Trace::default());
+        }
+    }
+
+    fn conclude(&mut self, open: Open, result: Result<(), Failure>, trace: Trace) {
+        let Open { submission: Submission { body, done, .. }, running, outcome, .. } = open;
+        running.inspect(|running| running.abandon(&mut self.workers));
+        assert!(result.is_err() || outcome.is_some(), "a transaction committed without a run");
+        self.workers.call(Box::new(move || {
+            drop(body);
+            done(result.map_err(Error::from).and_then(|()| outcome.expect("checked above")), trace);
+        }));
+    }
+}

@@ -1,0 +1,44 @@
+//! Callbacks that follow the node's state: its view, and whether it wants a priority boost.
+
+use super::workers::WorkerPool;
+use harbor_core::Node;
+use harbor_core::views::View;
+use std::sync::Arc;
+
+/// Also told whether this node is the leader.
+type ViewWatcher = Arc<dyn Fn(&View, bool) + Send + Sync>;
+
+#[derive(Default)]
+pub(crate) struct Watchers {
+    of_views: Vec<ViewWatcher>,
+    pub of_boost: Option<Arc<dyn Fn(bool) + Send + Sync>>,
+    boosted: bool,
+}
+
+impl Watchers {
+    pub fn add_for_views(&mut self, watcher: ViewWatcher, node: &Node, workers: &mut WorkerPool) {
+        tell_of_view(&watcher, node, workers);
+        self.of_views.push(watcher);
+    }
+
+    pub(super) fn view_changed(&self, node: &Node, workers: &mut WorkerPool) {
+        self.of_views.iter().for_each(|watcher| tell_of_view(watcher, node, workers));
+    }
+
+    /// Called after every poll of the node.
+    pub(super) fn check_boost(&mut self, node: &Node, workers: &mut WorkerPool) {
+        let boosted = node.is_in_haste();
+        if std::mem::replace(&mut self.boosted, boosted) != boosted
+            && let Some(watcher) = self.of_boost.clone()
+        {
+            workers.call(Box::new(move || watcher(boosted)));
+        }
+    }
+}
+
+fn tell_of_view(watcher: &ViewWatcher, node: &Node, workers: &mut WorkerPool) {
+    if let Some(view) = node.view().cloned() {
+        let (watcher, is_leader) = (watcher.clone(), node.is_leader());
+        workers.call(Box::new(move || watcher(&view, is_leader)));
+    }
+}

@@ -1,0 +1,222 @@
+//! The node's threads, and the jobs that wait for them: who leads, and who is idle.
+//!
+//! Handing a body to another thread and back would cost two wake-ups, many times what most bodies cost. So one
+//! *worker* leads the loop and runs each job itself, with the driver unlocked and an alarm set. If the job is still
+//! running when the alarm rings, the *watchdog* takes over, and passes the lead to another worker as soon as there
+//! is a job. [`threads`](super::threads) is what each of them does. See `journal/running-bodies.md`.
+//!
+//! Invariants: the watchdog runs no body, so no body can freeze the node. A run stays on the worker that began it.
+
+use harbor_core::Time;
+use harbor_core::client::{MAX_BUSY_BODIES, RunId, Thread};
+use parking_lot::Condvar;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// A worker with suspended runs had better not lead again, for the next long job would hold them up too.
+/// But rather that, than more idle workers than this.
+const MOST_IDLE: usize = 4;
+
+pub(crate) type Callback = Box<dyn FnOnce() + Send>;
+pub(super) type WorkerId = usize;
+
+/// Something that may take long, and so is done with the driver unlocked.
+pub(super) enum Job {
+    /// Start this run, resume it, or wind it up.
+    Run(RunId),
+    Call(Callback),
+}
+
+#[derive(Default)]
+pub(crate) struct WorkerPool {
+    /// Runs that any worker may start, oldest transaction first.
+    unstarted: BTreeSet<RunId>,
+    /// Runs that are to have a worker to themselves.
+    solitary: BTreeSet<RunId>,
+    calls: VecDeque<Callback>,
+    slots: Vec<Worker>,
+    /// `None` while the watchdog leads.
+    pub(super) leader: Option<WorkerId>,
+    pub(super) leader_in_job: bool,
+    pub(super) alarm_set: bool,
+    /// The node has stopped, and its leader has run the last callbacks.
+    pub(super) disbanded: bool,
+    /// The system has refused a thread or a stack, and no run starts before then.
+    pub(super) held_back_until: Option<Time>,
+    /// How often the watchdog has taken over.
+    pub handovers: u64,
+    pub wakeups: u64,
+}
+
+#[derive(Default)]
+struct Worker {
+    state: WorkerState,
+    /// Its own runs that can go on.
+    ready: VecDeque<RunId>,
+    /// How many runs it had when it last became idle.
+    suspended: usize,
+    is_solitary: bool,
+    bell: Arc<Condvar>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum WorkerState {
+    /// This place has no thread.
+    #[default]
+    Vacant,
+    Idle,
+    Busy,
+}
+
+/// Starts a thread for a worker, and says whether it could.
+pub(super) type Hire<'a> = &'a mut dyn FnMut(WorkerId) -> bool;
+
+/// Queueing jobs.
+impl WorkerPool {
+    pub fn call(&mut self, callback: Callback) {
+        self.calls.push_back(callback);
+    }
+
+    /// For anything whose destructor may be the user's.
+    pub fn dispose(&mut self, value: impl Send + 'static) {
+        self.call(Box::new(|| drop(value)));
+    }
+
+    pub(super) fn start(&mut self, run: RunId, thread: Thread) {
+        match thread {
+            Thread::Shared => self.unstarted.insert(run),
+            Thread::Own => self.solitary.insert(run),
+        };
+    }
+
+    pub(super) fn withdraw(&mut self, run: RunId) {
+        self.unstarted.remove(&run);
+        self.solitary.remove(&run);
+    }
+
+    pub(super) fn resume(&mut self, worker: WorkerId, run: RunId) {
+        self.slots[worker].ready.push_back(run);
+        self.slots[worker].wake_up();
+    }
+
+    /// Whether the leader has anything to do.
+    pub fn has_job(&self) -> bool {
+        let has_run = |leader: WorkerId| !self.slots[leader].ready.is_empty() || self.may_start();
+        !self.calls.is_empty() || self.leader.is_some_and(has_run)
+    }
+
+    pub(super) fn has_unstarted(&self) -> bool {
+        !(self.unstarted.is_empty() && self.solitary.is_empty())
+    }
+
+    /// The leader's next job. Runs and callbacks take turns: others may wait for a run's objects, and neither
+    /// kind may starve.
+    pub(super) fn next_job(&mut self, prefer_run: bool) -> Option<Job> {
+        let leader = self.leader.filter(|_| prefer_run || self.calls.is_empty());
+        let run = leader.and_then(|leader| {
+            self.next_ready(leader).or_else(|| self.may_start().then(|| self.unstarted.pop_first())?)
+        });
+        run.map(Job::Run).or_else(|| self.calls.pop_front().map(Job::Call))
+    }
+
+    pub(super) fn next_ready(&mut self, worker: WorkerId) -> Option<RunId> {
+        self.slots[worker].ready.pop_front()
+    }
+
+    pub(super) fn take_calls(&mut self) -> VecDeque<Callback> {
+        std::mem::take(&mut self.calls)
+    }
+
+    fn may_start(&self) -> bool {
+        !self.unstarted.is_empty() && self.held_back_until.is_none()
+    }
+}
+
+/// Finding slots.
+impl WorkerPool {
+    /// The watchdog included.
+    pub fn threads(&self) -> usize {
+        1 + self.slots.iter().filter(|worker| worker.state != WorkerState::Vacant).count()
+    }
+
+    /// Has a worker take the lead from the watchdog, if there is a job and a worker for it.
+    pub(super) fn appoint_leader(&mut self, hire: Hire) {
+        if self.leader.is_some() || (self.calls.is_empty() && !self.may_start()) {
+            return;
+        }
+        let idle = || self.idle().filter(|&(_, id)| id < MAX_BUSY_BODIES);
+        let (idle, best) = (idle().count(), idle().min());
+        self.leader = match best {
+            Some((suspended, id)) if suspended == 0 || idle >= MOST_IDLE => Some(id),
+            _ => self.hire(MAX_BUSY_BODIES, hire).or(best.map(|(_, id)| id)),
+        };
+        if let Some(id) = self.leader {
+            self.slots[id].wake_up();
+        }
+    }
+
+    /// Gives each run that needs it a worker that has no other. One more may be hired for that.
+    pub(super) fn place_solitary_runs(&mut self, hire: Hire) {
+        while !self.solitary.is_empty() && self.held_back_until.is_none() {
+            let free = self.idle().find(|&(suspended, _)| suspended == 0).map(|(_, id)| id);
+            let Some(id) = free.or_else(|| self.hire(MAX_BUSY_BODIES + 1, hire)) else { return };
+            let run = self.solitary.pop_first().expect("it is not empty");
+            self.slots[id].is_solitary = true;
+            self.resume(id, run);
+        }
+    }
+
+    /// Puts back a run that its worker could not start.
+    pub(super) fn hold_back(&mut self, worker: WorkerId, run: RunId, until: Time) {
+        self.start(run, if self.slots[worker].is_solitary { Thread::Own } else { Thread::Shared });
+        self.held_back_until = Some(until);
+    }
+
+    /// Returns what the worker is to wait on.
+    pub(super) fn rest(&mut self, id: WorkerId, suspended: usize) -> Arc<Condvar> {
+        let worker = &mut self.slots[id];
+        (worker.state, worker.suspended) = (WorkerState::Idle, suspended);
+        worker.is_solitary &= suspended > 0;
+        worker.bell.clone()
+    }
+
+    pub(super) fn is_idle(&self, id: WorkerId) -> bool {
+        self.slots[id].state == WorkerState::Idle
+    }
+
+    pub(super) fn dismiss(&mut self, id: WorkerId) {
+        self.slots[id].state = WorkerState::Vacant;
+    }
+
+    pub(super) fn disband(&mut self) {
+        (self.disbanded, self.leader) = (true, None);
+        self.slots.iter_mut().for_each(Worker::wake_up);
+    }
+
+    /// With the number of runs that each has.
+    fn idle(&self) -> impl Iterator<Item = (usize, WorkerId)> {
+        let slots = self.slots.iter().enumerate();
+        let free = slots.filter(|(_, worker)| worker.state == WorkerState::Idle && !worker.is_solitary);
+        free.map(|(id, worker)| (worker.suspended, id))
+    }
+
+    fn hire(&mut self, most: usize, hire: Hire) -> Option<WorkerId> {
+        if self.slots.is_empty() {
+            self.slots.resize_with(MAX_BUSY_BODIES + 1, Worker::default);
+        }
+        let id = self.slots[..most].iter().position(|worker| worker.state == WorkerState::Vacant)?;
+        (self.held_back_until.is_none() && hire(id)).then(|| {
+            self.slots[id].state = WorkerState::Busy;
+            id
+        })
+    }
+}
+
+impl Worker {
+    fn wake_up(&mut self) {
+        if self.state == WorkerState::Idle {
+            self.state = WorkerState::Busy;
+            self.bell.notify_one();
+        }
+    }
+}
