@@ -16,6 +16,9 @@ pub struct WorkloadFlags {
     /// Multiply every rate, but no burst, and no stream that comes from a single node
     #[arg(long, value_name = "X", requires = "file")]
     rate_scale: Option<f64>,
+    /// Fewer objects load sooner. Ranges in the file are cut short, so the hot ones stay as they are
+    #[arg(long, value_name = "N", requires = "file")]
+    objects: Option<u32>,
     /// Streams and faults that would begin later are dropped
     #[arg(long, value_name = "SECONDS", requires = "file")]
     duration: Option<f64>,
@@ -61,6 +64,7 @@ impl WorkloadFlags {
         // Rates first: resizing may leave a stream with a single node.
         workload.scale_rates(self.rate_scale.unwrap_or(1.0));
         workload.resize(self.nodes.map_or(workload.nodes, usize::from));
+        self.objects.into_iter().for_each(|objects| workload.set_objects(objects));
         self.duration.into_iter().for_each(|seconds| workload.set_duration(seconds));
         workload.warmup_s = self.warmup.unwrap_or(workload.warmup_s);
         workload.validate().context("with the changes on the command line")?;
@@ -75,6 +79,7 @@ pub fn overrides(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<String
     }
     let overrides = [
         ("rate_scale", text(size.rate_scale)),
+        ("objects", text(size.objects)),
         ("warmup_s", text(size.warmup)),
         ("scheduler", text(tuning.scheduler)),
         ("cell_size", text(tuning.cell_size)),

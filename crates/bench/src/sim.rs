@@ -2,9 +2,9 @@
 
 use crate::flags::{SettingFlags, WorkloadFlags, overrides};
 use anyhow::{Context, bail, ensure};
-use harbor_sim::Setup;
 use harbor_sim::experiment::{self, Progress};
 use harbor_sim::random::{Campaign, Failed, Passed, Skew};
+use harbor_sim::{MachineModel, Setup};
 use harbor_workload::{Report, Workload};
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use rayon::prelude::*;
@@ -19,6 +19,9 @@ pub struct SimArgs {
     /// Half-open [default: 1..2 with a file, 0..1000 without]
     #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
     seeds: Option<Range<u64>>,
+    /// Put each rack on a modelled machine of 4 cores, which charges for processor time, wake-ups, packets and syncs
+    #[arg(long, value_enum, default_value_t, requires = "file")]
+    machines: MachineKind,
     /// Skew the random faults to long, overlapping partial partitions
     #[arg(long, conflicts_with = "file")]
     long_partitions: bool,
@@ -43,6 +46,30 @@ pub struct SimArgs {
     tuning: SettingFlags,
 }
 
+#[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
+enum MachineKind {
+    /// Nothing is charged
+    #[default]
+    Ideal,
+    /// Like the quickest hosts of the reference cluster
+    Quiet,
+    /// All work takes longer
+    Slow,
+    /// The host often takes a core away
+    Noisy,
+}
+
+impl MachineKind {
+    fn model(self) -> Option<MachineModel> {
+        match self {
+            MachineKind::Ideal => None,
+            MachineKind::Quiet => Some(MachineModel::QUIET),
+            MachineKind::Slow => Some(MachineModel::SLOW),
+            MachineKind::Noisy => Some(MachineModel::NOISY),
+        }
+    }
+}
+
 pub fn run(args: SimArgs) -> anyhow::Result<()> {
     // A file at full size takes several gigabytes for each seed.
     let threads = args.threads.unwrap_or(usize::from(args.file.is_some() || args.trace));
@@ -57,6 +84,9 @@ fn run_file(args: &SimArgs, workload: &Workload) -> anyhow::Result<()> {
     let bars = MultiProgress::new();
     let simulate = |seed: u64| {
         let mut setup = experiment::setup_for(workload, seed);
+        if let Some(model) = args.machines.model() {
+            setup = setup.on(model);
+        }
         args.adjust(&mut setup);
         let bar = bars.add(progress_bar(0));
         let mut report = experiment::simulate(workload, setup, &mut |Progress { stage, done, total }| {
@@ -66,6 +96,7 @@ fn run_file(args: &SimArgs, workload: &Workload) -> anyhow::Result<()> {
         });
         report.settings = overrides(&args.size, &args.tuning);
         report.settings.insert("simulated".into(), "true".into());
+        report.settings.insert("machines".into(), format!("{:?}", args.machines).to_lowercase());
         bar.finish_and_clear();
         bars.suspend(|| println!("{report}"));
         report
@@ -114,6 +145,7 @@ impl SimArgs {
         settings.slices = tuning.slices.map_or(settings.slices, usize::from);
         settings.relay &= !tuning.no_relay;
         settings.keep &= !tuning.no_keep;
+        setup.fixed_paces |= tuning.link_pace_us.or(tuning.round_pace_us).is_some();
         let timing = &mut settings.timing;
         timing.link_pace = tuning.link_pace_us.map_or(timing.link_pace, Duration::from_micros);
         timing.round_pace = tuning.round_pace_us.map_or(timing.round_pace, Duration::from_micros);

@@ -17,6 +17,8 @@ pub struct Counters {
     pub packets_sent: u64,
     /// Messages inside those packets.
     pub messages_sent: u64,
+    /// From other nodes, and from its own parts.
+    pub messages_handled: u64,
     /// Links crossed by objects on their way to a transaction, counted by the sender.
     pub object_hops: u64,
     pub relays: u64,

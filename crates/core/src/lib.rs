@@ -13,6 +13,7 @@ pub mod inspect;
 mod io;
 pub mod ledger;
 mod node;
+pub mod pacer;
 pub mod planted;
 mod post;
 mod probes;

@@ -409,6 +409,7 @@ impl Node {
             self.member.patience.hear_hub();
         }
         let io = &mut self.io;
+        io.counters.messages_handled += 1;
         match (message, &mut self.roles) {
             (Message::Probe(message), _) => self.probes.receive(io, from, message),
             (Message::Part(part), _) => {

@@ -1,12 +1,12 @@
 //! Runs a workload file in a world, and reports as the benchmark does.
 //!
-//! Nodes here have endless processor time and bandwidth. So latencies are what the protocol, the network and
-//! the disk must cost, and the report's figures for processor time and memory are zero.
+//! On ideal machines, latencies are what the protocol, the network and the disk must cost, and the report's processor
+//! time is zero. [`Setup::on`] gives machines that charge, though not for the load or the census. Memory is always zero.
 
 use crate::clients::{Clients, Job, Quirks};
 use crate::stopping::Stopping;
 use crate::world::Agenda;
-use crate::{CutId, Files, NetworkModel, Setup, World, ms};
+use crate::{CutId, Files, MachineUsage, NetworkModel, Setup, World, ms};
 use harbor_core::{NodeId, Time};
 use harbor_workload::report::{self, Death, Injected, Measured, NodeUsage, Size};
 use harbor_workload::{Action, Arrivals, Micros, Observer, Report, SECOND, Step, Workload, timeline};
@@ -54,7 +54,9 @@ pub fn simulate(workload: &Workload, setup: Setup, progress: &mut dyn FnMut(Prog
         stopping: Stopping::default(),
         deaths: Vec::new(),
     };
+    experiment.world.set_charging(false);
     experiment.load();
+    experiment.world.set_charging(true);
     let mut measured = experiment.run_traffic();
     experiment.take_census();
     experiment.note_deaths(0..workload.nodes);
@@ -233,6 +235,16 @@ impl Experiment<'_> {
         counters.iter_mut().for_each(|(name, count)| *count -= before.counters.get(name).unwrap_or(&0));
         let inputs = after.inputs.iter().zip(&before.inputs).map(|(after, before)| after - before);
         counters.insert("inputs_of_busiest_node".into(), inputs.max().unwrap_or(0));
+        let (machines, earlier) = (after.machines, before.machines);
+        let since = |after: &[f64], before: &[f64]| after.iter().zip(before).map(|(a, b)| a - b).collect();
+        let cpu_us: Vec<f64> = since(&machines.cpu_us, &earlier.cpu_us);
+        let busy_us: Vec<f64> = since(&machines.busy_us, &earlier.busy_us);
+        if let Some(busiest) = busy_us.iter().copied().reduce(f64::max) {
+            counters.insert("busy_us_of_all_machines".into(), busy_us.iter().sum::<f64>() as u64);
+            counters.insert("busy_us_of_busiest_machine".into(), busiest as u64);
+            counters
+                .insert("packets_between_machines".into(), machines.remote_packets - earlier.remote_packets);
+        }
         let size = |node| Size {
             at: self.workload.end(),
             rss_bytes: 0,
@@ -240,10 +252,11 @@ impl Experiment<'_> {
         };
         let usage = |node: usize| NodeUsage {
             roles: self.roles(node),
-            cpu_s: 0.0,
+            cpu_s: cpu_us.get(node).map_or(0.0, |micros| micros / 1e6),
             sizes: self.world.is_up(id(node)).then(|| size(node)).into_iter().collect(),
         };
         Measured {
+            cores: machines.cores,
             faults: self.injected.clone(),
             nodes: (0..self.workload.nodes).map(usage).collect(),
             view_changes: after.view.saturating_sub(before.view),
@@ -263,6 +276,7 @@ impl Experiment<'_> {
         }
         let sound: Vec<_> = (0..self.workload.nodes).filter(|&node| self.is_up(node)).map(id).collect();
         self.wait_until(|world| sound.iter().all(|&node| world.open_txns(node).is_empty()));
+        self.world.set_charging(false);
         if 2 * sound.len() <= self.world.view().map_or(self.workload.nodes, |view| view.members.len()) {
             let lasting = self.injected.iter().filter(|injected| injected.undone.is_none());
             lasting
@@ -320,6 +334,7 @@ struct Totals {
     view: u64,
     counters: BTreeMap<String, u64>,
     inputs: Vec<u64>,
+    machines: MachineUsage,
 }
 
 impl Totals {
@@ -328,6 +343,7 @@ impl Totals {
             view: world.view().map_or(0, |view| view.id.0),
             counters: report::counters(&world.counters()),
             inputs: world.nodes().into_iter().map(|node| world.inputs(node)).collect(),
+            machines: world.machine_usage(),
         }
     }
 }

@@ -14,8 +14,8 @@ mod world;
 
 pub use story::{Story, Txn, named, txn};
 pub use world::{
-    Body, CutId, DiskModel, DiskTrouble, Ended, Files, Missing, NetworkModel, Outcome, Setup, Ticket, Tx,
-    World,
+    Body, CutId, DiskModel, DiskTrouble, Ended, Files, MachineModel, MachineUsage, Missing, NetworkModel,
+    Outcome, Setup, Ticket, Tx, World,
 };
 
 use harbor_core::ObjectId;

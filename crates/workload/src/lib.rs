@@ -44,3 +44,9 @@ fn mix(a: u64, b: u64) -> u64 {
 
 /// Named, so that a seed gives the same traffic on every platform.
 type Random = rand_pcg::Pcg64Mcg;
+
+/// How late a client may submit a transaction, to share a wake-up with other work. It counts toward the latency.
+/// It is a little more than a link's pace, so that the hub's packet usually comes first.
+pub fn submit_slack(link_pace: std::time::Duration) -> std::time::Duration {
+    link_pace.mul_f64(1.3)
+}

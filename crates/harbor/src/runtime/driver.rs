@@ -1,7 +1,6 @@
 //! The driver: feeds events to the protocol's [`Node`], and carries out its effects.
 
 use super::inbox::{Inbox, Input};
-use super::pacer::Pacer;
 use super::runs::Runs;
 use super::state_log::StateLog;
 use super::stats::TransactionStats;
@@ -12,9 +11,10 @@ use crate::config::{Config, random_bytes};
 use crate::disk::{self, Directory, Disk};
 use crate::error::{Result, panic_message};
 use crate::net::{self, Net};
-use crate::os::{BlockingPool, Clock, Epoll, Events};
+use crate::os::{BlockingPool, Clock, CpuLoad, Epoll, Events};
 use harbor_core::client::Failure;
 use harbor_core::ledger::{Page, ScanFailure, ScanId};
+use harbor_core::pacer::Pacer;
 use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
 use rustc_hash::FxHashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -41,6 +41,7 @@ pub(crate) struct Driver {
     /// When the node wants its next `poll`. Every input makes that now.
     poll_at: Time,
     pacer: Pacer,
+    cpu_load: CpuLoad,
     effects: Vec<Effect>,
     inputs: Vec<Input>,
 }
@@ -96,6 +97,7 @@ impl Driver {
             state_log: StateLog::default(),
             poll_at: Time(0),
             pacer: Pacer::new(&timing, config.settings.fixes_paces()),
+            cpu_load: CpuLoad::new(),
             effects: Vec::new(),
             inputs: Vec::new(),
         })
@@ -241,7 +243,8 @@ impl Driver {
     }
 
     pub(super) fn review_paces(&mut self, link_pace_us: &AtomicU64, now: Time) {
-        if let Some(timing) = self.pacer.review(now, self.workers.wakeups, self.node.strain()) {
+        let busy = || self.cpu_load.read(now);
+        if let Some(timing) = self.pacer.review(now, self.workers.wakeups, self.node.strain(), busy) {
             link_pace_us.store(timing.link_pace.as_micros() as u64, Ordering::Relaxed);
             self.node.set_timing(timing);
         }

@@ -8,7 +8,6 @@
 
 mod driver;
 mod inbox;
-mod pacer;
 mod runs;
 mod shared;
 mod state_log;

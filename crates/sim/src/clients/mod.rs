@@ -82,6 +82,7 @@ impl Clients {
             for (asked, answered, seen) in std::mem::take(&mut work.revealed) {
                 self.note_revealed(self.micros(asked), self.micros(answered), &seen);
             }
+            work.record.submitted = self.micros(ended.submitted_at);
             let answered = self.micros(ended.ended_at);
             match ended.outcome {
                 Outcome::Committed => work.record.answer(answered, Ok(()), &ended.trace),

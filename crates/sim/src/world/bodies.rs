@@ -93,6 +93,8 @@ pub(crate) struct Open<B> {
     ticket: Ticket,
     pub body: B,
     submitted_at: Time,
+    /// When its node came to it. That is later only on a modelled machine.
+    pub taken_at: Time,
     runs: u32,
     run: Option<Run>,
 }
@@ -121,7 +123,7 @@ pub(crate) struct Played {
 
 impl<B: Body> Open<B> {
     pub fn new(ticket: Ticket, body: B, submitted_at: Time) -> Open<B> {
-        Open { ticket, body, submitted_at, runs: 0, run: None }
+        Open { ticket, body, submitted_at, taken_at: submitted_at, runs: 0, run: None }
     }
 
     pub fn start(&mut self, now: Time, id: RunId, objects: &Objects) -> Played {
@@ -158,7 +160,7 @@ impl<B: Body> Open<B> {
     }
 
     pub fn end(self, node: NodeId, now: Time, outcome: Outcome, trace: Trace) -> Ended<B> {
-        let Open { ticket, body, submitted_at, runs, run } = self;
+        let Open { ticket, body, taken_at: submitted_at, runs, run, .. } = self;
         let finished = matches!(run, Some(Run { state: RunState::Finished, .. }));
         assert!(
             finished || outcome != Outcome::Committed,

@@ -2,9 +2,10 @@
 
 use super::network::Ends;
 use super::threads::Threads;
-use super::{Body, CutId, DiskTrouble, Files, Input, Outcome, Process, World, look};
+use super::{Body, CutId, DiskTrouble, EventLoop, Files, Input, Outcome, Process, World, look};
 use harbor_core::client::Trace;
 use harbor_core::disk::File;
+use harbor_core::pacer::Pacer;
 use harbor_core::planted::Bug;
 use harbor_core::settings::Timing;
 use harbor_core::views::Member;
@@ -34,6 +35,7 @@ impl<B: Body> World<B> {
         let (now, clock, mut settings) = (self.now, self.clock(id), self.setup.settings.clone());
         let (incarnation, seed) = (Incarnation(self.rng.u64(..)), self.rng.u64(..));
         let threads = Threads::new(self.setup.threads, self.setup.settings.has_planted(Bug::WaitOnThreads));
+        let event_loop = EventLoop::new(Pacer::new(&settings.timing, self.setup.fixed_paces));
         let machine = self.machine_mut(id);
         settings.id = id;
         if let Some(members) = &machine.joins {
@@ -45,6 +47,7 @@ impl<B: Body> World<B> {
             node: Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount() }),
             started_at: now,
             threads,
+            event_loop,
             txns: FxHashMap::default(),
             pages: FxHashMap::default(),
             backlog: None,
@@ -106,10 +109,13 @@ impl<B: Body> World<B> {
 
     pub(super) fn bury(&mut self, id: NodeId, process: Process<B>) {
         look::add_counters(&mut self.past_counters, process.node.counters());
-        let unseen = process.backlog.into_iter().flatten().filter_map(|input| match input {
-            Input::Submit(open) => Some(open),
-            _ => None,
-        });
+        let unseen =
+            process.backlog.into_iter().flatten().chain(process.event_loop.inbox).filter_map(|input| {
+                match input {
+                    Input::Submit(open) => Some(open),
+                    _ => None,
+                }
+            });
         for open in process.txns.into_values().chain(unseen) {
             self.end(id, open, Outcome::Lost, Trace::default());
         }

@@ -32,6 +32,11 @@ impl<B: Body> World<B> {
         self.machine(id).process.is_some()
     }
 
+    /// Whether that very process still runs.
+    pub(super) fn is_living(&self, id: NodeId, life: super::Life) -> bool {
+        self.machine(id).life == life && self.is_up(id)
+    }
+
     pub fn is_paused(&self, id: NodeId) -> bool {
         self.machine(id).process.as_ref().is_some_and(|process| process.backlog.is_some())
     }
@@ -101,7 +106,8 @@ impl<B: Body> World<B> {
 
     /// Transactions that a running node has accepted and not answered.
     pub fn open_txns(&self, id: NodeId) -> Vec<Ticket> {
-        self.machine(id).process.iter().flat_map(|process| process.txns.values().map(Open::ticket)).collect()
+        let Some(process) = &self.machine(id).process else { return Vec::new() };
+        process.txns.values().chain(process.event_loop.submissions()).map(Open::ticket).collect()
     }
 
     /// The sum over every process that has run.
@@ -172,6 +178,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.local_commits += more.local_commits;
     total.packets_sent += more.packets_sent;
     total.messages_sent += more.messages_sent;
+    total.messages_handled += more.messages_handled;
     total.object_hops += more.object_hops;
     total.detoured += more.detoured;
     total.convoyed += more.convoyed;

@@ -9,6 +9,7 @@ mod bytes;
 mod disk;
 mod faults;
 mod look;
+mod machines;
 mod network;
 mod setup;
 mod threads;
@@ -17,6 +18,7 @@ mod writable;
 
 pub use bodies::{Body, Ended, Missing, Outcome, Ticket, Tx};
 pub use disk::{DiskModel, DiskTrouble, Files};
+pub use machines::{MachineModel, MachineUsage};
 pub use network::{CutId, NetworkModel};
 pub use setup::Setup;
 
@@ -32,6 +34,7 @@ use harbor_core::inspect::Counters;
 use harbor_core::ledger::{Page, Scan, ScanFailure, ScanId};
 use harbor_core::views::{Command, Member};
 use harbor_core::{Effect, Lane, Node, NodeId, Packet, Time, ViewId};
+use machines::{EventLoop, Hosts};
 use network::{Arrival, Ends, Life, Network};
 use rustc_hash::{FxHashMap, FxHasher};
 use std::collections::hash_map::Entry;
@@ -50,6 +53,7 @@ pub struct World<B> {
     rng: Rng,
     machines: Vec<Machine<B>>,
     network: Network<Packet>,
+    hosts: Hosts,
     agenda: Agenda<(NodeId, Life, Event)>,
     /// Kept between polls only to reuse its memory.
     effects: Vec<Effect>,
@@ -86,6 +90,7 @@ struct Process<B> {
     started_at: Time,
     txns: FxHashMap<TxnId, Open<B>>,
     threads: Threads,
+    event_loop: EventLoop<B>,
     pages: FxHashMap<ScanId, Result<Page, ScanFailure>>,
     /// While it is paused, what it will find when it resumes.
     backlog: Option<Vec<Input<B>>>,
@@ -121,6 +126,7 @@ impl<B: Body> World<B> {
             now: Time(0),
             machines: Vec::new(),
             network: Network::new(setup.network.clone(), rng.fork()),
+            hosts: Hosts::new(setup.machines.clone(), setup.seed),
             agenda: Agenda::default(),
             effects: Vec::new(),
             submitted: 0,
@@ -143,6 +149,7 @@ impl<B: Body> World<B> {
     fn add_machine(&mut self, member: Member, joins: Option<Vec<Member>>) {
         assert_eq!(usize::from(member.id.0), self.machines.len(), "nodes are numbered from 0");
         self.network.add_host(member.site, member.rack);
+        self.hosts.add(&member);
         let (disk, clock_offset) = (Disk::default(), self.rng.u64(1 << 40..1 << 41));
         self.machines.push(Machine {
             member,
@@ -217,20 +224,21 @@ impl<B: Body> World<B> {
     /// Takes one step, unless none is due by `end`: then it moves the time there, and returns false.
     pub fn step_before(&mut self, end: Time) -> bool {
         let (network_at, agenda_at) = (self.network.next_at(), self.agenda.next_at());
-        let next = network_at.min(agenda_at);
+        let next = network_at.min(agenda_at).min(self.hosts.next_at());
         self.now = self.now.max(next.min(end));
         if next > end {
             return false;
         }
-        if network_at <= agenda_at {
+        if network_at == next {
             match self.network.step() {
-                Some(Arrival::Packet(ends, packet)) => self.give(ends.to, Input::Packet(ends.from, packet)),
-                Some(Arrival::Broken(ends)) => self.give(ends.to, Input::Broken(ends.from, ends.lane)),
+                Some(Arrival::Packet(ends, packet)) => self.arrive(ends, Some(packet)),
+                Some(Arrival::Broken(ends)) => self.arrive(ends, None),
                 None => {}
             }
+        } else if agenda_at > next {
+            self.step_hosts();
         } else if let Some((_, (node, life, event))) = self.agenda.pop()
-            && self.machine(node).life == life
-            && self.is_up(node)
+            && self.is_living(node, life)
         {
             match event {
                 Event::Wake => self.wake(node),
@@ -242,6 +250,9 @@ impl<B: Body> World<B> {
     }
 
     fn give(&mut self, id: NodeId, input: Input<B>) {
+        if self.is_off_core(id) {
+            return self.queue_input(id, input);
+        }
         self.feed(id, input);
         self.poll_soon(id);
     }
@@ -284,6 +295,9 @@ impl<B: Body> World<B> {
     }
 
     fn poll_soon(&mut self, id: NodeId) {
+        if self.hosts.are_modelled() {
+            return self.rouse(id);
+        }
         let now = self.now;
         let Some(process) = self.process_mut(id).filter(|process| process.backlog.is_none()) else { return };
         if process.busy_until <= now {
@@ -351,6 +365,9 @@ impl<B: Body> World<B> {
 
     fn carry_out(&mut self, id: NodeId, effect: Effect) {
         self.note(id, format_args!("{effect:?}"));
+        if self.hosts.are_modelled() {
+            self.charge_for(&effect);
+        }
         match effect {
             Effect::Send(to, packet) => self.send(id, to, packet),
             Effect::Disk(op_id, file, op) => {
@@ -377,6 +394,9 @@ impl<B: Body> World<B> {
             let bytes = postcard::to_stdvec(&packet).expect("a packet can be written");
             bytes.hash(&mut self.fingerprint);
             packet = postcard::from_bytes(&bytes).expect("a packet can be read back");
+        }
+        if self.hosts.are_modelled() {
+            return self.queue_packet(to, packet);
         }
         self.network.send(self.now, Ends { from, to, lane: packet.lane() }, packet);
     }
@@ -417,6 +437,8 @@ impl<B: Body> World<B> {
         if played.after.is_zero() {
             // The node has just polled, so this only sets its alarm.
             self.give(id, Input::Played(played));
+        } else if self.hosts.are_modelled() {
+            self.queue_body(id, played);
         } else {
             self.schedule(id, self.now + played.after, Event::BodyDone(Box::new(played)));
         }
@@ -431,7 +453,8 @@ impl<B: Body> World<B> {
         let disk = &self.machines[usize::from(id.0)].disk;
         if let Some(op) = disk.under_way(file) {
             let time = self.setup.disk.time_for(op, disk.trouble, &mut self.rng);
-            self.schedule(id, self.now + time, Event::DiskDone(file));
+            let begins = self.disk_turn(id);
+            self.schedule(id, begins + time, Event::DiskDone(file));
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a world is made of.
 
-use super::{DiskModel, NetworkModel};
+use super::machines::TUNNELS_RTT;
+use super::{DiskModel, MachineModel, NetworkModel};
 use harbor_core::client::MAX_BUSY_BODIES;
 use harbor_core::settings::Timing;
 use harbor_core::views::Member;
@@ -14,6 +15,10 @@ pub struct Setup {
     pub settings: Settings,
     pub network: NetworkModel,
     pub disk: DiskModel,
+    /// What each rack runs on. With `None`, every node has an ideal machine, which charges nothing.
+    pub machines: Option<MachineModel>,
+    /// Keeps the paces from stretching on a busy machine, as setting one by hand does.
+    pub fixed_paces: bool,
     /// A node polls at most once in this span, so a busy one takes its inputs in batches.
     pub loop_time: Duration,
     /// How many bodies may work at once on a node.
@@ -36,6 +41,8 @@ impl Setup {
             settings,
             network: NetworkModel::default(),
             disk: DiskModel::default(),
+            machines: None,
+            fixed_paces: false,
             loop_time: Duration::from_micros(10),
             threads: MAX_BUSY_BODIES,
             thorough: true,
@@ -55,6 +62,22 @@ impl Setup {
             (member.site, member.rack) = ((rack / racks_per_site) as u16, (rack % racks_per_site) as u16);
         }
         self
+    }
+
+    /// Puts each rack on one such machine, with the paces that its nodes would choose there.
+    pub fn on(mut self, model: MachineModel) -> Setup {
+        let (members, network) = (&self.settings.members, &mut self.network);
+        let racks = members.chunk_by(|a, b| (a.site, a.rack) == (b.site, b.rack));
+        let neighbours = racks.map(<[Member]>::len).max().unwrap_or(1);
+        let widest_rtt = self.settings.timing.widest_rtt;
+        self.settings.timing =
+            Timing { widest_rtt, ..Timing::paced_for(members.len(), neighbours, model.cores) };
+        // The machines now take the time that these figures stood for.
+        (network.rack_rtt, network.per_packet, self.loop_time) = Default::default();
+        network.site_rtt = network.site_rtt.saturating_sub(TUNNELS_RTT);
+        network.wide_rtt = network.wide_rtt.saturating_sub(TUNNELS_RTT);
+        self.disk = DiskModel { sync: Duration::from_micros(600), jitter: 1.0, ..self.disk };
+        Setup { machines: Some(model), ..self }
     }
 
     pub fn with(mut self, change: impl FnOnce(&mut Settings)) -> Setup {

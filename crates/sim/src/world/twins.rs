@@ -53,6 +53,7 @@ impl<B: Body> World<B> {
         process.alarm = Time::NEVER;
         self.network.process_thawed(now, id, machine.life, connections);
         events.into_iter().for_each(|(at, event)| self.schedule(id, at.max(now), event));
+        self.thaw(id);
         self.resume(id);
         self.poll_soon(id);
     }

@@ -168,6 +168,14 @@ impl Workload {
         }
     }
 
+    /// Cuts every range short at that many objects. Call [`Workload::validate`] afterwards.
+    pub fn set_objects(&mut self, objects: u32) {
+        self.objects = objects;
+        for pick in self.streams.iter_mut().flat_map(|stream| &mut stream.picks) {
+            pick.range = pick.range.map(|edge| edge.min(objects));
+        }
+    }
+
     /// Makes the run longer or shorter, dropping the streams and faults that would begin too late.
     pub fn set_duration(&mut self, duration_s: f64) {
         self.duration_s = duration_s;

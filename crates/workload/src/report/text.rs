@@ -77,7 +77,7 @@ impl Report {
         }
     }
 
-    /// A simulated run has no processor time or memory to report.
+    /// A run on ideal machines has no processor time or memory to report.
     fn has_machine(&self) -> bool {
         self.cores > 0
     }

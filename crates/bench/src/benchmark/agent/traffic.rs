@@ -2,7 +2,7 @@
 
 use super::client::{Client, Unfinished};
 use crate::benchmark::clock::Clock;
-use harbor_workload::{Arrivals, Micros};
+use harbor_workload::{Arrivals, Micros, submit_slack};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -30,8 +30,7 @@ impl Traffic {
     fn wait(self: Box<Self>) {
         let Some(due) = self.arrivals.next_due() else { return };
         let (client, when) = (self.client.0.clone(), Instant::now() + self.clock.until(due));
-        // A little more than a link's pace, so that the hub's packet usually comes first and one wake-up serves both.
-        let slack = self.slack.unwrap_or_else(|| client.harbor.internal().link_pace().mul_f64(1.3));
+        let slack = self.slack.unwrap_or_else(|| submit_slack(client.harbor.internal().link_pace()));
         client.harbor.internal().at(when, slack, move || self.submit_what_is_due());
     }
 

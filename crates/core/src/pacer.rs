@@ -4,9 +4,8 @@
 //! ones make it quicker while it can keep up. Nodes that share their cores read the same load, and so agree on the
 //! paces without a word. `journal/pacing.md` has the measurements.
 
-use crate::os::CpuLoad;
-use harbor_core::Time;
-use harbor_core::settings::Timing;
+use crate::Time;
+use crate::settings::Timing;
 use std::time::Duration;
 
 const PERIOD: Duration = Duration::from_millis(300);
@@ -20,26 +19,20 @@ const HEADROOM: f64 = 0.3;
 const MOST_STRETCH: f64 = 4.0;
 const NAPS_IN_A_PACE: u32 = 7;
 
-pub(super) struct Pacer {
+/// A driver keeps one beside its node.
+pub struct Pacer {
     /// `None` if there are no paces, or the operator has set them.
     usual: Option<Timing>,
     link_pace: Duration,
     stretch: f64,
     /// When it last looked, with the node's wake-ups until then.
     looked: (Time, u64),
-    load: CpuLoad,
 }
 
 impl Pacer {
     pub fn new(timing: &Timing, fixed: bool) -> Pacer {
         let usual = (!fixed && !timing.link_pace.is_zero()).then(|| timing.clone());
-        Pacer {
-            usual,
-            link_pace: timing.link_pace,
-            stretch: 1.0,
-            looked: Default::default(),
-            load: CpuLoad::new(),
-        }
+        Pacer { usual, link_pace: timing.link_pace, stretch: 1.0, looked: Default::default() }
     }
 
     /// How long a role holder lets packets gather between two looks at its sockets.
@@ -50,13 +43,23 @@ impl Pacer {
         self.link_pace / NAPS_IN_A_PACE
     }
 
-    /// Returns new paces, now and then.
-    pub fn review(&mut self, now: Time, wakeups: u64, strain: f64) -> Option<Timing> {
+    pub fn link_pace(&self) -> Duration {
+        self.link_pace
+    }
+
+    /// Returns new paces, now and then. `busy` reads the share of the machine's time in use since its last call.
+    pub fn review(
+        &mut self,
+        now: Time,
+        wakeups: u64,
+        strain: f64,
+        busy: impl FnOnce() -> Option<f64>,
+    ) -> Option<Timing> {
         let (then, woken) = self.looked;
         let usual = self.usual.as_ref().filter(|_| now - then >= PERIOD && wakeups - woken >= WAKEUPS)?;
         self.looked = (now, wakeups);
         // Only half way, or the relief that it brings would swing it back.
-        self.stretch = f64::midpoint(self.stretch, stretch_for(self.load.read(now)? + strain * HEADROOM));
+        self.stretch = f64::midpoint(self.stretch, stretch_for(busy()? + strain * HEADROOM));
         let timing = usual.stretched(self.stretch, strain);
         self.link_pace = timing.link_pace;
         Some(timing)

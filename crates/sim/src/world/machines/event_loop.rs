@@ -1,0 +1,276 @@
+//! A node's loop on a modelled machine. It follows `harbor::driver`: it sleeps until an input or a timer, waits for
+//! a core, takes all that has come, runs the bodies, and only then sends.
+
+use super::cores::Priority;
+use super::model::{price, price_of};
+use super::tunnel::Frame;
+use super::{HostEvent, Runnable, after};
+use crate::world::bodies::{Open, Played};
+use crate::world::network::Ends;
+use crate::world::{Body, Event, Input, World};
+use harbor_core::client::Call;
+use harbor_core::pacer::Pacer;
+use harbor_core::{Effect, Node, NodeId, Packet, Time, wire};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A thread keeps its core for about this long, if it has more to do.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+
+/// One process's share of the model.
+pub(in crate::world) struct EventLoop<B> {
+    pub inbox: Vec<Input<B>>,
+    /// Bodies that have work left, and wait for a core.
+    bodies: VecDeque<Played>,
+    /// It has been woken, or runs.
+    is_awake: bool,
+    /// Something has happened since it last polled.
+    is_wanted: bool,
+    nap_until: Time,
+    pacer: Pacer,
+    wakeups: u64,
+    /// When it last read how busy its machine is, and the time for which that had held cores.
+    gauge: Option<(Time, f64)>,
+    /// The price of what its node had counted when it last ran.
+    paid: f64,
+}
+
+/// The pass through its loop that one node is making now. Passes never overlap, since each is worked out at once.
+#[derive(Default)]
+pub(super) struct Pass {
+    node: Option<NodeId>,
+    price: f64,
+    outbox: Vec<(NodeId, Packet)>,
+}
+
+impl<B> EventLoop<B> {
+    pub fn new(pacer: Pacer) -> EventLoop<B> {
+        EventLoop {
+            inbox: Vec::new(),
+            bodies: VecDeque::new(),
+            is_awake: false,
+            is_wanted: false,
+            nap_until: Time(0),
+            pacer,
+            wakeups: 0,
+            gauge: None,
+            paid: 0.0,
+        }
+    }
+
+    /// Transactions that its node has not come to yet.
+    pub fn submissions(&self) -> impl Iterator<Item = &Open<B>> {
+        self.inbox.iter().filter_map(|input| if let Input::Submit(open) = input { Some(open) } else { None })
+    }
+}
+
+/// What the world calls, in place of acting at once.
+impl<B: Body> World<B> {
+    /// Whether its inputs must wait until it has a core.
+    pub(in crate::world) fn is_off_core(&self, id: NodeId) -> bool {
+        self.hosts.are_modelled() && self.hosts.pass.node != Some(id)
+    }
+
+    pub(in crate::world) fn queue_input(&mut self, id: NodeId, input: Input<B>) {
+        let now = self.now;
+        let Some(process) = self.process_mut(id) else { return };
+        let (event_loop, is_submit) = (&mut process.event_loop, matches!(input, Input::Submit(_)));
+        event_loop.inbox.push(input);
+        if !is_submit {
+            return self.rouse(id);
+        }
+        // A transaction may wait a little for a wake-up that comes anyway.
+        let slack = harbor_workload::submit_slack(event_loop.pacer.link_pace());
+        if now + slack < process.poll_at {
+            process.poll_at = now + slack;
+            self.set_alarm(id);
+        }
+    }
+
+    /// Has the node poll as soon as it can.
+    pub(in crate::world) fn rouse(&mut self, id: NodeId) {
+        let (now, host, life) = (self.now, self.host_of(id), self.machine(id).life);
+        let Some(event_loop) = self.event_loop(id) else { return };
+        event_loop.is_wanted = true;
+        if !std::mem::replace(&mut event_loop.is_awake, true) {
+            event_loop.wakeups += 1;
+            let at = now.max(event_loop.nap_until);
+            self.hosts.wake(host, Runnable::Loop(id, life), at);
+        }
+    }
+
+    /// A frozen process has lost its places in the run queue.
+    pub(in crate::world) fn thaw(&mut self, id: NodeId) {
+        let (now, life) = (self.now, self.machine(id).life);
+        let Some(event_loop) = self.event_loop(id) else { return };
+        event_loop.is_awake = false;
+        for _ in 0..event_loop.bodies.len() {
+            self.hosts.wake(self.host_of(id), Runnable::Body(id, life), now);
+        }
+    }
+
+    pub(in crate::world) fn queue_body(&mut self, id: NodeId, played: Played) {
+        self.event_loop(id).expect("the node is up").bodies.push_back(played);
+        self.hosts.wake(self.host_of(id), Runnable::Body(id, self.machine(id).life), self.now);
+    }
+
+    pub(in crate::world) fn queue_packet(&mut self, to: NodeId, packet: Packet) {
+        self.hosts.pass.outbox.push((to, packet));
+    }
+
+    pub(in crate::world) fn charge_for(&mut self, effect: &Effect) {
+        self.hosts.pass.price += match effect {
+            Effect::Client(Call::Run(_, objects, _) | Call::Resume(_, objects)) => {
+                price::RUN + objects.len() as f64 * price::OBJECT_IN_RUN
+            }
+            Effect::Client(_) | Effect::Page(..) => price::ANSWER,
+            Effect::Disk(..) => price::DISK_OP / 2.0,
+            // A packet is paid for as it leaves.
+            Effect::Send(..) | Effect::Discard(_) | Effect::Stop(_) => 0.0,
+        };
+    }
+
+    /// How far into its pass the running node is, by and large.
+    pub(in crate::world) fn time_in_pass(&self, id: NodeId) -> Time {
+        let price = if self.is_off_core(id) { 0.0 } else { self.hosts.pass.price };
+        after(self.now, self.hosts.all[self.host_of(id)].cores.cpu_time(price))
+    }
+}
+
+/// What a core does. Each returns the microseconds that it takes.
+impl<B: Body> World<B> {
+    pub(super) fn run_loop(&mut self, id: NodeId, is_cold: bool) -> f64 {
+        if self.is_paused(id) {
+            self.event_loop(id).expect("the node is up").is_wanted = false;
+            return 0.0;
+        }
+        self.review_paces(id);
+        let now = self.now;
+        let process = self.process_mut(id).expect("the node is up");
+        let event_loop = &mut process.event_loop;
+        event_loop.nap_until = if holds_role(&process.node, id) { now + event_loop.pacer.nap() } else { now };
+        let mut inbox = std::mem::take(&mut event_loop.inbox);
+        (self.hosts.pass.node, self.hosts.pass.price) = (Some(id), if is_cold { price::WAKEUP } else { 0.0 });
+        for mut input in inbox.drain(..) {
+            self.hosts.pass.price += match &mut input {
+                Input::Packet(_, packet) => price::PACKET_READ + wire::size(packet) as f64 * price::BYTE,
+                Input::Disk(..) => price::DISK_OP / 2.0,
+                Input::Submit(open) => {
+                    open.taken_at = now;
+                    price::SUBMIT
+                }
+                Input::Broken(..) | Input::Played(_) | Input::Command(_) => 0.0,
+            };
+            self.feed(id, input);
+        }
+        self.event_loop(id).expect("only a poll stops a node").inbox = inbox;
+        let slice_end = self.hosts.pass.price + TIME_SLICE.as_micros() as f64;
+        loop {
+            self.event_loop(id).expect("the node is up").is_wanted = false;
+            self.hosts.pass.price += price::POLL;
+            self.poll(id);
+            if !self.loop_is_wanted(id) || self.hosts.pass.price > slice_end {
+                break;
+            }
+        }
+        self.hosts.pass.node = None;
+        self.pay_and_send(id)
+    }
+
+    fn pay_and_send(&mut self, id: NodeId) -> f64 {
+        let (host, life) = (self.host_of(id), self.machine(id).life);
+        let mut outbox = std::mem::take(&mut self.hosts.pass.outbox);
+        let Some(process) = self.process_mut(id) else { return 0.0 };
+        let counted = price_of(process.node.counters());
+        let mut total = counted - std::mem::replace(&mut process.event_loop.paid, counted);
+        if !holds_role(&process.node, id) {
+            // A hot object leaves first.
+            let first = outbox.iter().find(|(_, packet)| packet.is_awaited()).map(|(to, _)| *to);
+            outbox.sort_by_key(|(to, _)| Some(*to) != first);
+        }
+        total += self.hosts.pass.price;
+        let mut elapsed = self.hosts.all[host].cores.work(total);
+        for (to, packet) in outbox.drain(..) {
+            let (ends, bytes) = (Ends { from: id, to, lane: packet.lane() }, wire::size(&packet));
+            let is_remote = self.is_remote(id, to);
+            let price = if is_remote { price::REMOTE_PACKET_SENT } else { price::PACKET_SENT }
+                + bytes as f64 * price::BYTE;
+            (total, elapsed) = (total + price, elapsed + self.hosts.all[host].cores.work(price));
+            let at = after(self.now, elapsed);
+            if is_remote {
+                self.hosts.remote_packets += 1;
+                let frame = Box::new(Frame { ends, life, packet: Some(packet), bytes });
+                self.hosts.agenda.add(at, (host, HostEvent::Send(frame)));
+            } else {
+                self.network.send(at, ends, packet);
+            }
+        }
+        self.hosts.pass.outbox = outbox;
+        self.hosts.cpu_us[usize::from(id.0)] += self.hosts.all[host].cores.cpu_time(total);
+        elapsed
+    }
+
+    /// One slice of a body's work, which is processor time already. Also returns whether more is left.
+    pub(super) fn run_body(&mut self, id: NodeId) -> (f64, bool) {
+        let (host, bodies) = (self.host_of(id), &mut self.event_loop(id).expect("the node is up").bodies);
+        let mut played = bodies.pop_front().expect("each place in the run queue has a body");
+        let slice = played.after.min(TIME_SLICE);
+        played.after -= slice;
+        let (micros, has_more) = (slice.as_micros() as f64, !played.after.is_zero());
+        match has_more {
+            true => bodies.push_back(played),
+            false => self.schedule(id, self.now + slice, Event::BodyDone(Box::new(played))),
+        }
+        self.hosts.all[host].cores.held += micros;
+        self.hosts.cpu_us[usize::from(id.0)] += micros;
+        (micros, has_more)
+    }
+
+    /// Its pass is over. Returns whether it makes another at once; if not, it sleeps or naps.
+    pub(super) fn loop_has_more(&mut self, id: NodeId) -> bool {
+        let (now, is_wanted) = (self.now, self.loop_is_wanted(id));
+        let event_loop = self.event_loop(id).expect("the node is up");
+        if is_wanted && event_loop.nap_until <= now {
+            return true;
+        }
+        event_loop.is_awake = false;
+        if is_wanted {
+            self.rouse(id);
+        }
+        false
+    }
+
+    pub(super) fn priority(&self, id: NodeId) -> Priority {
+        match self.node(id) {
+            Some(node) if holds_role(node, id) || node.is_leader() => Priority::RoleHolder,
+            Some(node) if node.is_in_haste() => Priority::Boosted,
+            _ => Priority::Plain,
+        }
+    }
+
+    fn review_paces(&mut self, id: NodeId) {
+        let (now, held) = (self.now, self.hosts.all[self.host_of(id)].cores.held);
+        let cores = self.setup.machines.as_ref().map_or(1, |model| model.cores) as f64;
+        let process = self.process_mut(id).expect("the node is up");
+        let EventLoop { pacer, gauge, wakeups, .. } = &mut process.event_loop;
+        let busy = || {
+            let (then, before) = gauge.replace((now, held))?;
+            Some(((held - before) / (now - then).as_micros() as f64 / cores).min(1.0))
+        };
+        if let Some(timing) = pacer.review(now, *wakeups, process.node.strain(), busy) {
+            process.node.set_timing(timing);
+        }
+    }
+
+    fn loop_is_wanted(&mut self, id: NodeId) -> bool {
+        self.event_loop(id).is_some_and(|event_loop| event_loop.is_wanted)
+    }
+
+    fn event_loop(&mut self, id: NodeId) -> Option<&mut EventLoop<B>> {
+        self.process_mut(id).map(|process| &mut process.event_loop)
+    }
+}
+
+fn holds_role(node: &Node, id: NodeId) -> bool {
+    node.view().is_some_and(|view| view.holders.contains_key(&id))
+}
