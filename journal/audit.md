@@ -234,7 +234,7 @@ Not covered this time: more than one host, and so detours and hails; one-way cut
 ### After the fourth audit
 Both findings had [one cause](discovery.md#hot-keys). The second is only eased: after a storm, on real processes, some requests still wait 6 to 11 s. The author of the fixes ran the first finding's command again, unchanged, up to three side by side.
 
-| Seed | Before | With new guards and rehearsals | Also with [curfews](slow-nodes.md#many-clients-on-slow-members) |
+| Seed | Before | With new guards and dry runs | Also with [curfews](slow-nodes.md#many-clients-on-slow-members) |
 |---|---|---|---|
 | 506765 | **13.3 s** | 8.5 s | 8.9 s |
 | 490393 | | 8.6 s | |
@@ -245,7 +245,7 @@ So a fresh seed found a third fault, an old one: four slow members jammed everyb
 
 The pin token's two stories now run with guards turned off, since a guard beats their crowd and they would never reach the token. Their workloads and assertions are unchanged. So that random runs still reach it, every fifth seed has no guards.
 
-## A reading of guards, rehearsals, curfews and leaps
+## A reading of guards, dry runs, curfews and leaps
 One who wrote none of it read every change to a test or a promise from d367c10 to c8b7684, and broke rules on purpose to see what noticed. The audit itself did not change.
 
 | Changed test | As strict? |
@@ -261,17 +261,17 @@ One who wrote none of it read every change to a test or a promise from d367c10 t
 
 | Changed promise | Was it kept? |
 |---|---|
-| No client can see anything of a rehearsal | **No, twice. Fixed.** A `math.randomseed` reached the real run, through C's generator. And wrong guesses could put a script over a limit. Errors, endless loops and memory leave no trace. A script may still wait for a key that it does not need, and the promise now says so |
+| No client can see anything of a dry run | **No, twice. Fixed.** A `math.randomseed` reached the real run, through C's generator. And wrong guesses could put a script over a limit. Errors, endless loops and memory leave no trace. A script may still wait for a key that it does not need, and the promise now says so |
 | A member whose round trip is over 100 ms may be refused | This widens what counts as overload: it is refused idle objects too. And **one whose link had recovered was still refused, for 10 s. [Fixed](slow-nodes.md#many-clients-on-slow-members).** A member that is starved of processor time looks slow, and is refused while it is so and lines are long |
 | A cut-off node's oldest transaction may wait 11.5 s | Weaker than 8 s, in return for not refusing early. The audit still allows 12 |
 
 Random runs accept `Overloaded` from any node at any time, so only stories can find a needless refusal.
 
 ## The fifth audit
-One who wrote none of the code ran the audit again after leaps, the new guards, rehearsals, curfews, packed messages and the quicker view change. It ran on a 32-core Xeon virtual machine, with up to five clusters side by side and
+One who wrote none of the code ran the audit again after leaps, the new guards, dry runs, curfews, packed messages and the quicker view change. It ran on a 32-core Xeon virtual machine, with up to five clusters side by side and
 often a build. **No run had a wrong answer.** No node that was spared said `UNKNOWN`. One kind of fault failed the audit's 12 s, and has since been fixed.
 
-**Chases.** A rehearsal finds the keys of the audit's scripts, so those now seldom lose a run. `--chasers N` adds clients whose script reads three lists of 16, and the last id in each decides which is next. The checker works the path out again
+**Chases.** A dry run finds the keys of the audit's scripts, so those now seldom lose a run. `--chasers N` adds clients whose script reads three lists of 16, and the last id in each decides which is next. The checker works the path out again
 from the answer. There are none by default, so that every old seed keeps its load.
 
 | `harbor-audit local` | Code | Seeds | Longest wait |

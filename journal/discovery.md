@@ -2,7 +2,7 @@
 
 **Decision.** A body that wants one more object hands its turn back and asks for the larger set. If what it has read changed
 meanwhile, it starts over inside the new turn. After two such losses it is a **ward**: the root **guards** what it has read against
-writers. At its sixth retry it takes the one **pin token**, under which it cannot lose. A Redis script is first *rehearsed*, so that
+writers. At its sixth retry it takes the one **pin token**, under which it cannot lose. A Redis script first gets a *dry run*, so that
 most fetch all their keys in one trip. For bodies that walk the same list, a member *reads ahead*.
 
 ## The problem
@@ -92,18 +92,18 @@ on the stormed object sends its whole crowd back to the scheduler, where it lose
 Wards that have queued as long as the crowd outrank it, so we tried ranking a ward by when it became one. In two pairs of real runs that took the declared p99 from 5,690 to 2,872 ms, and from 3,158 to 877. But wards then lose more, and
 go back to the token: the simulator's overloaded cases were two to six times worse for the declared (1,925 ms against 630, at six times). We did not keep it. It is a trade-off that deserves more runs.
 
-## Rehearsing a script
+## A dry run of a script
 
 Most scripts that declare no keys do not chase values: their keys come from `ARGV`. Fetching those one by one costs a lap and a retry for each hot one. So at its first key that is not at hand, a script runs on as if such keys
 were missing. All that comes of that is the list of keys, which are fetched in one trip. A Rust body cannot be treated so, since it could act on the made-up state, and we promise that it sees none. A script has no way to.
 
-A script is rehearsed twice at most, for 10 ms and 16 keys, and only if it has run for under 10 ms. The audit's 800 clients on 9 nodes with one hub, for 12 s with no fault; one run each, beside another cluster. Times are p50 / p99 / longest, in ms.
+A script gets two dry runs at most, for 10 ms and 16 keys, and only if it has run for under 10 ms. The audit's 800 clients on 9 nodes with one hub, for 12 s with no fault; one run each, beside another cluster. Times are p50 / p99 / longest, in ms.
 
 | | Commits a second | Scripts that declare nothing | Scripts that declare all |
 |---|--:|--:|--:|
 | Before, twice | 7,600; 7,000 | 285 / 2,432 / 4,106; 318 / 2,042 / 4,992 | 70 / 527 / 1,250; 72 / 492 / 979 |
 | Guards that hold, without precedence | 9,800 | 66 / 1,069 / 1,928 | 35 / 1,205 / 1,936 |
-| With precedence and rehearsals | 9,600 | 63 / 618 / 1,264 | 70 / 635 / 1,282 |
+| With precedence and dry runs | 9,600 | 63 / 618 / 1,264 | 70 / 635 / 1,282 |
 
 The two kinds now wait alike. The longest waits come when the audit's slow scripts hold a contended key for 150 to 260 ms, several in a row. One price is that the audit's scripts now seldom reach guards: only its slow scripts and `WATCH` loops do.
 

@@ -5,7 +5,7 @@ Plain bytes have the default envelope, which takes no room. [Typed values](typed
 
 ## The problem
 The Redis layer kept a 20-byte header *inside* the value, and knew it by three magic bytes. An ordinary struct began with the same
-three, and the janitor deleted it as expired. The library, for its part, was handed headers and `WATCH` placeholders as if they were data.
+three, and the expirer deleted it as expired. The library, for its part, was handed headers and `WATCH` placeholders as if they were data.
 No test gave one side's keys to the other, but for one string.
 
 | Option | Verdict |

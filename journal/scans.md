@@ -21,7 +21,7 @@ said `Unavailable`, on healthy nodes. A change of view ended `KEYS` with it, and
 
 With a round for each page, a walk over few keys would have cost one for each shard. So a page that has room goes on from home to home.
 
-The janitor needs no freshness, and could have kept the old kind of scan. We preferred one kind, and made its pages ten times larger and rarer.
+The expirer needs no freshness, and could have kept the old kind of scan. We preferred one kind, and made its pages ten times larger and rarer.
 An idle cluster of 9 used to write nothing. Now each node syncs 4 KiB every 2 s (45 syncs in 10 s; 32-core Xeon, loaded by other work).
 
 ## Waiting
@@ -33,7 +33,7 @@ A cluster whose views change more often than a walk takes still finishes none.
 ## Expiry
 `KEYS` judged each page by the clock of the moment, and so left out leases that had been renewed since its snapshot: 35 of 50, among 2 million keys.
 Reading the clock first is not enough. A renewal may have run before that and committed after the snapshot. So a key is left out only once a
-transaction has found it gone. The price: a key that had expired, and is written anew during the walk, may be listed. The janitor and `FLUSHALL` had
+transaction has found it gone. The price: a key that had expired, and is written anew during the walk, may be listed. The expirer and `FLUSHALL` had
 no such fault, for they decide inside their transactions. But their batches, like a restore's, could outgrow a transaction, and are now halved.
 
 ## How we know

@@ -13,7 +13,7 @@
 //! | `server` | Accepts connections, serves them on a few threads, bounds their buffers; reclaims expired keys |
 //! | `resp` | Bytes to requests, replies to bytes |
 //! | `session` | One connection's state: login, `MULTI`, `WATCH` and its turns. Turns requests into transactions |
-//! | `commands`, `script` | What runs inside a transaction |
+//! | `commands` | What each command does, Lua scripts included |
 //! | `keyspace` | Expiry, write marks, lists and hashes, on top of the library's envelopes |
 //!
 //! Invariant: a reply that depends on any key is sent only once what it reveals is durable. That holds for
@@ -25,7 +25,6 @@ mod error;
 mod keyspace;
 mod limits;
 mod resp;
-mod script;
 mod server;
 mod session;
 

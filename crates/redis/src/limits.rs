@@ -48,10 +48,10 @@ pub const OWN_SCRIPT_MEMORY: usize = 256 << 10;
 pub const SHARED_SCRIPT_MEMORY: usize = 1024 * MIB;
 /// Not counting time spent waiting for objects.
 pub const SCRIPT_TIME: Duration = Duration::from_secs(1);
-/// How often a script is rehearsed to find its undeclared keys, for how long, and how many it may guess each time.
-pub const REHEARSALS: usize = 2;
-pub const REHEARSAL_TIME: Duration = Duration::from_millis(10);
-pub const REHEARSAL_KEYS: usize = 16;
+/// How often a script gets a dry run to find its undeclared keys, for how long, and how many it may guess each time.
+pub const DRY_RUNS: usize = 2;
+pub const DRY_RUN_TIME: Duration = Duration::from_millis(10);
+pub const DRY_RUN_KEYS: usize = 16;
 /// Of a script's result, of JSON, and of a pattern's backtracking.
 pub const NESTING: usize = 128;
 /// How long `EVALSHA` knows a script that was only given to `EVAL`. `SCRIPT LOAD` is for good.

@@ -9,7 +9,7 @@ use crate::resp::{Arg, Reply};
 const MAX_CELLS: usize = 16 << 20;
 
 /// Bytes that are adjacent in both strings: where they begin in each, and how many they are.
-struct Run {
+struct CommonRun {
     starts: [usize; 2],
     length: usize,
 }
@@ -49,7 +49,7 @@ pub fn lcs(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 }
 
 /// The last run first. Ties are broken as Redis breaks them.
-fn common_runs(a: &[u8], b: &[u8]) -> Outcome<Vec<Run>> {
+fn common_runs(a: &[u8], b: &[u8]) -> Outcome<Vec<CommonRun>> {
     let width = b.len() + 1;
     if (a.len() + 1) * width > MAX_CELLS {
         return Err(
@@ -72,7 +72,7 @@ fn common_runs(a: &[u8], b: &[u8]) -> Outcome<Vec<Run>> {
         let length = a[..i].iter().rev().zip(b[..j].iter().rev()).take_while(|(x, y)| x == y).count();
         if length > 0 {
             (i, j) = (i - length, j - length);
-            runs.push(Run { starts: [i, j], length });
+            runs.push(CommonRun { starts: [i, j], length });
         } else if lengths[(i - 1) * width + j] > lengths[i * width + j - 1] {
             i -= 1;
         } else {
@@ -82,7 +82,7 @@ fn common_runs(a: &[u8], b: &[u8]) -> Outcome<Vec<Run>> {
     Ok(runs)
 }
 
-impl Run {
+impl CommonRun {
     fn reply(&self, with_length: bool) -> Reply {
         let span = |start| Reply::Array(vec![Reply::count(start), Reply::count(start + self.length - 1)]);
         let length = with_length.then(|| Reply::count(self.length));

@@ -12,16 +12,16 @@ mod keys;
 mod lcs;
 mod lists;
 mod local;
+mod script;
 mod strings;
 mod table;
+pub mod walks;
 
 pub use table::COMMANDS;
 
 use crate::error::{Error, Outcome, quoted};
 use crate::keyspace::{KeySet, Keyspace, check_key};
 use crate::resp::{Arg, parse_integer};
-use crate::script;
-use crate::session::{Control, Session};
 use harbor::{Harbor, Mode, config::Role};
 use std::collections::HashMap;
 use std::sync::LazyLock;
@@ -64,11 +64,36 @@ pub enum Handler {
     /// Needs nothing, and may run anywhere.
     Local(fn(&[Arg]) -> Outcome),
     /// Concerns the connection, and so cannot be part of a transaction.
-    Session(fn(&mut Session, &[Arg]) -> Outcome),
+    Session(SessionCommand),
     /// Concerns all keys, and so cannot either. It blocks.
     Walk(fn(&Harbor, &[Arg]) -> Outcome),
     /// Shapes transactions.
     Control(Control),
+}
+
+/// The commands that `MULTI` does not simply queue.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Control {
+    Multi,
+    Exec,
+    Discard,
+    Watch,
+    Unwatch,
+    Once,
+    Reset,
+    Quit,
+}
+
+/// The commands that read or change the connection's own state. The session runs them.
+#[derive(Clone, Copy)]
+pub enum SessionCommand {
+    Auth,
+    ClientGetname,
+    ClientId,
+    ClientInfo,
+    ClientSetname,
+    Hello,
+    Info,
 }
 
 impl Command {

@@ -1,11 +1,13 @@
 //! Every command: its name, how many words it takes, what it may do, where its keys are, and its code.
 
+use super::SessionCommand::{Auth, ClientGetname, ClientId, ClientInfo, ClientSetname, Hello, Info};
 use super::expiry::Unit::{Ex, ExAt, Px, PxAt};
 use super::lists::End::{Left, Right};
-use super::{Command, Handler, Keys, expiry, hashes, keys, lcs, lists, local, strings};
-use crate::resp::Reply;
-use crate::script;
-use crate::session::{Control, greeting, walks};
+use super::{
+    Command, Control, Handler, Keys, Request, expiry, hashes, keys, lcs, lists, local, script, strings, walks,
+};
+use crate::error::{Outcome, quoted};
+use crate::resp::{Arg, Reply};
 use Handler::{Data, Local, Script, Session, Walk};
 use harbor::config::Role::{self, Admin, ReadOnly, ReadWrite};
 
@@ -120,17 +122,17 @@ pub static COMMANDS: &[Command] = &[
     command("script|kill",   2, ReadOnly,  NONE, Local(|_| Err("NOTBUSY No scripts in execution right now.".into()))),
     command("script|load",   3, ReadWrite, NONE, Script(script::load)),
     // The connection
-    command("auth",         -2, ReadOnly,  NONE, Session(greeting::auth)),
-    command("client|getname", 2, ReadOnly, NONE, Session(greeting::client_getname)),
-    command("client|id",     2, ReadOnly,  NONE, Session(greeting::client_id)),
-    command("client|info",   2, ReadOnly,  NONE, Session(greeting::client_info)),
+    command("auth",         -2, ReadOnly,  NONE, Session(Auth)),
+    command("client|getname", 2, ReadOnly, NONE, Session(ClientGetname)),
+    command("client|id",     2, ReadOnly,  NONE, Session(ClientId)),
+    command("client|info",   2, ReadOnly,  NONE, Session(ClientInfo)),
     command("client|setinfo", 4, ReadOnly, NONE, Local(|_| Ok(Reply::OK))),
-    command("client|setname", 3, ReadOnly, NONE, Session(greeting::client_setname)),
-    command("command",      -1, ReadOnly,  NONE, Local(local::command)),
+    command("client|setname", 3, ReadOnly, NONE, Session(ClientSetname)),
+    command("command",      -1, ReadOnly,  NONE, Local(introspect)),
     command("config|get",   -3, ReadOnly,  NONE, Local(local::config_get)),
     command("echo",          2, ReadOnly,  NONE, Local(local::ping)),
-    command("hello",        -1, ReadOnly,  NONE, Session(greeting::hello)),
-    command("info",         -1, ReadOnly,  NONE, Session(greeting::info)),
+    command("hello",        -1, ReadOnly,  NONE, Session(Hello)),
+    command("info",         -1, ReadOnly,  NONE, Session(Info)),
     command("ping",         -1, ReadOnly,  NONE, Local(local::ping)),
     command("quit",         -1, ReadOnly,  NONE, Handler::Control(Control::Quit)),
     command("reset",         1, ReadOnly,  NONE, Handler::Control(Control::Reset)),
@@ -145,4 +147,39 @@ fn the_manual_lists_every_command() {
     for word in COMMANDS.iter().flat_map(|command| command.name.split('|')) {
         assert!(table.contains(&format!("`{}`", word.to_uppercase())), "{word} is not in docs/redis.md");
     }
+}
+
+/// `COMMAND`, which describes this table.
+fn introspect(args: &[Arg]) -> Outcome {
+    let all = || COMMANDS.iter().filter(|command| !command.name.contains('|'));
+    let subcommand = args.get(1).map(|word| word.to_ascii_lowercase());
+    match (subcommand.as_deref(), args.get(2..).unwrap_or_default()) {
+        (None | Some(b"info"), []) => Ok(Reply::Array(all().map(describe).collect())),
+        (Some(b"info"), names) => {
+            let named = names.iter().take(COMMANDS.len()).map(|name| Command::named(&[name]));
+            Ok(Reply::Array(named.map(|command| command.map_or(Reply::Nil, describe)).collect()))
+        }
+        (Some(b"count"), []) => Ok(Reply::count(all().count())),
+        (Some(b"list"), []) => Ok(Reply::bulks(COMMANDS.iter().map(|command| command.name))),
+        (Some(b"help"), _) => Ok(Reply::bulks(["COUNT", "DOCS", "GETKEYS", "INFO", "LIST"])),
+        (Some(b"docs"), _) => Ok(Reply::Map(Vec::new())),
+        (Some(b"getkeys"), request @ [_, ..]) => Ok(Reply::bulks(Request::parse(request.to_vec())?.keys())),
+        _ => Err(format!("ERR unknown subcommand '{}'. Try COMMAND HELP.", quoted(&args[1])).into()),
+    }
+}
+
+fn describe(command: &Command) -> Reply {
+    let access = if command.role == Role::ReadOnly { "readonly" } else { "write" };
+    let (flags, places): (&[&'static str], _) = match command.keys {
+        Keys::None => (&[], [0, 0, 0]),
+        Keys::First(count) => (&[access], [1, count as i64, 1]),
+        Keys::Every(step) => (&[access], [1, -1, step as i64]),
+        Keys::CountedAt(_) => (&["movablekeys"], [0, 0, 0]),
+    };
+    let flags = Reply::Set(flags.iter().map(|&flag| Reply::Status(flag.into())).collect());
+    let mut fields = vec![Reply::bulk(command.name), Reply::Integer(command.arity.into()), flags];
+    fields.extend(places.map(Reply::Integer));
+    // Categories, tips, key specifications and subcommands.
+    fields.resize(10, Reply::Set(Vec::new()));
+    Reply::Array(fields)
 }

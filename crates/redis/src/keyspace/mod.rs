@@ -31,7 +31,7 @@ pub struct Keyspace<'a> {
     /// Whether the user is read-only, and so may not even leave placeholders or scripts behind.
     pub read_only: bool,
     /// Whether scripts may guess at their undeclared keys.
-    pub rehearses: bool,
+    pub allows_dry_runs: bool,
     /// Writes that the library has not been given yet: one layer, and one more for each open `attempt`.
     layers: Vec<Layer>,
 }
@@ -50,7 +50,7 @@ impl<'a> Keyspace<'a> {
             now: tx.unix_millis(),
             tx,
             read_only: false,
-            rehearses: false,
+            allows_dry_runs: false,
             layers: vec![Layer::default()],
         }
     }

@@ -3,7 +3,7 @@
 //! So a socket is not read while its commands wait, and a busy node holds its clients back through TCP.
 
 use super::Shared;
-use super::places::Place;
+use super::slots::Slot;
 use super::socket::{CHUNK, Socket};
 use crate::limits;
 use crate::session::Session;
@@ -19,7 +19,7 @@ const GULP: usize = 1 << 20;
 pub struct Connection {
     pub shared: Arc<Shared>,
     pub stream: Arc<TcpStream>,
-    pub place: Place,
+    pub slot: Slot,
 }
 
 struct Conversation<'a> {
@@ -43,7 +43,7 @@ impl Connection {
         let session = Session::new(&shared.service);
         let mut conversation = Conversation { shared, socket, session, input: Vec::new() };
         let mut flow = timeout(limits::LOGIN_TIME, conversation.log_in()).await??;
-        if flow.is_continue() && !self.place.keep() {
+        if flow.is_continue() && !self.slot.keep() {
             return Ok(());
         }
         while flow.is_continue() && conversation.serve().await?.is_continue() {

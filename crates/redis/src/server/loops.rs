@@ -24,7 +24,7 @@ pub fn runtime() -> io::Result<Runtime> {
 
 impl Loops {
     /// Gives a connection to the next loop in turn. Call it on the listener's.
-    pub fn deal(&mut self, connection: Connection, open: usize) {
+    pub fn assign(&mut self, connection: Connection, open: usize) {
         let wanted = open.div_ceil(CONNECTIONS_PER_LOOP).clamp(1, LOOPS);
         if self.others.len() + 1 < wanted {
             self.start_another();

@@ -3,21 +3,21 @@
 //! A node with few clients or none has one thread here, which listens and serves them all.
 
 mod connection;
-mod janitor;
+mod expirer;
 mod loops;
-mod places;
+mod slots;
 mod socket;
 
 use crate::allowance::Pool;
 use crate::limits;
 use crate::session::Service;
 use connection::Connection;
+use expirer::Expirer;
 use futures_lite::FutureExt;
 use harbor::tls::rustls::ServerConfig;
 use harbor::{Error, Harbor};
-use janitor::Janitor;
 use loops::Loops;
-use places::Places;
+use slots::Slots;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -28,7 +28,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 /// How long a stopping server lets connections send the replies that they owe.
-const FAREWELL: Duration = Duration::from_secs(1);
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 
 /// Dropping it stops listening, and closes every connection.
 pub struct Server {
@@ -48,7 +48,7 @@ struct Shared {
 
 struct Listener {
     shared: Arc<Shared>,
-    places: Arc<Places>,
+    slots: Arc<Slots>,
     most_connections: usize,
     loops: Loops,
 }
@@ -79,11 +79,11 @@ pub fn serve_on(harbor: &Harbor, listener: TcpListener) -> harbor::Result<Server
         strangers_buffers: Pool::new(limits::OWN_STRANGER_BYTES, limits::SHARED_STRANGER_BYTES),
     });
     let most_connections = config.connection_limits().resp;
-    let server = Listener { shared, places: Arc::default(), most_connections, loops: Loops::default() };
+    let server = Listener { shared, slots: Arc::default(), most_connections, loops: Loops::default() };
     // The standard library's backlog of 128 would drop some of a pool's connections, for a second each.
     rustix::net::listen(&listener, 1024).map_err(|errno| cannot(errno.into()))?;
     listener.set_nonblocking(true).map_err(cannot)?;
-    let listening = server.start(listener, Janitor::new(harbor)).map_err(cannot)?;
+    let listening = server.start(listener, Expirer::new(harbor)).map_err(cannot)?;
     Ok(Server { address, listening: Some(listening) })
 }
 
@@ -106,7 +106,7 @@ impl Listener {
     fn start(
         self,
         socket: TcpListener,
-        janitor: Janitor,
+        expirer: Expirer,
     ) -> io::Result<(oneshot::Sender<()>, JoinHandle<()>)> {
         let ((stop, stopped), (started, start)) = (oneshot::channel(), sync_channel(1));
         // The runtime lives on its thread alone: the caller may be inside one of its own.
@@ -115,7 +115,7 @@ impl Listener {
                 runtime.block_on(async {
                     let socket = tokio::net::TcpListener::from_std(socket)?;
                     let _ = started.send(Ok(()));
-                    self.run(socket, janitor, stopped).await;
+                    self.run(socket, expirer, stopped).await;
                     Ok(())
                 })
             });
@@ -127,17 +127,17 @@ impl Listener {
     async fn run(
         mut self,
         socket: tokio::net::TcpListener,
-        mut janitor: Janitor,
+        mut expirer: Expirer,
         stopped: oneshot::Receiver<()>,
     ) {
         let tending = async {
             loop {
-                sleep(janitor.tend()).await;
+                sleep(expirer.poll()).await;
             }
         };
         async { _ = stopped.await }.or(tending).or(self.listen(socket)).await;
-        self.places.stop_reading();
-        let _ = timeout(FAREWELL, self.places.fewer_than(1)).await;
+        self.slots.stop_reading();
+        let _ = timeout(SHUTDOWN_GRACE, self.slots.fewer_than(1)).await;
     }
 
     async fn listen(&mut self, socket: tokio::net::TcpListener) {
@@ -155,15 +155,15 @@ impl Listener {
     }
 
     async fn admit(&mut self, mut stream: TcpStream) {
-        if self.places.taken() >= self.most_connections {
-            if !self.places.evict_a_stranger() {
+        if self.slots.taken() >= self.most_connections {
+            if !self.slots.evict_oldest_anonymous() {
                 let _ = stream.write_all(b"-ERR max number of clients reached\r\n");
                 return;
             }
-            self.places.fewer_than(self.most_connections).await;
+            self.slots.fewer_than(self.most_connections).await;
         }
         let stream = Arc::new(stream);
-        let place = self.places.take(stream.clone());
-        self.loops.deal(Connection { shared: self.shared.clone(), stream, place }, self.places.taken());
+        let slot = self.slots.take(stream.clone());
+        self.loops.assign(Connection { shared: self.shared.clone(), stream, slot }, self.slots.taken());
     }
 }

@@ -39,7 +39,7 @@ impl<'a> Socket<'a> {
         allowance: Allowance,
     ) -> io::Result<Socket<'a>> {
         stream.set_nodelay(true)?;
-        // A client whose machine died must not keep its place for ever.
+        // A client whose machine died must not keep its slot for ever.
         rustix::net::sockopt::set_socket_keepalive(stream, true)?;
         let tls = tls.map(ServerConnection::new).transpose().map_err(io::Error::other)?.map(Box::new);
         // SAFETY: a borrowed descriptor stays open for as long as the borrow.

@@ -4,7 +4,7 @@
 //! cannot tell, except that nobody gets in between: each job still succeeds or fails by itself.
 
 use super::host::{Clock, Host};
-use super::reply_room::ReplyRoom;
+use super::reply_budget::ReplyBudget;
 use crate::commands::Request;
 use crate::error::{Outcome, REPLY_TOO_LARGE, settle};
 use crate::keyspace::{Entry, KeySet, Keyspace, Kind, Mark, reserved_key};
@@ -22,9 +22,9 @@ pub struct Batch {
     /// Which of the jobs are to run.
     pub range: Range<usize>,
     pub read_only: bool,
-    pub rehearses: bool,
+    pub allows_dry_runs: bool,
     pub clock: Arc<dyn Clock>,
-    pub room: Arc<ReplyRoom>,
+    pub room: Arc<ReplyBudget>,
 }
 
 /// What the client expects to be atomic.
@@ -90,7 +90,7 @@ impl Batch {
     pub fn run(&self, tx: &mut Tx) -> harbor::Result<(Vec<Answer>, bool)> {
         let mut keyspace = Keyspace::new(tx);
         keyspace.read_only = self.read_only;
-        keyspace.rehearses = self.rehearses;
+        keyspace.allows_dry_runs = self.allows_dry_runs;
         let (began, mut answers, mut answered_bytes) = (self.clock.now(), Vec::new(), 0);
         for job in self.jobs() {
             let answer = job.run(&mut keyspace).or_else(|error| settle(Err(error)).map(Answer::Reply))?;

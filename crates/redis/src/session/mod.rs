@@ -1,20 +1,20 @@
 //! One connection's conversation, apart from its socket: who the client is, and what it has begun.
 
 mod batch;
-pub mod greeting;
+mod batch_width;
+mod handshake;
 pub mod host;
 mod pipeline;
-mod reply_room;
-mod stride;
+mod reply_budget;
 mod turn;
-pub mod walks;
 mod watch;
 
-use crate::commands::{Handler, NOT_IN_A_TRANSACTION, Request};
+use crate::commands::{Control, Handler, NOT_IN_A_TRANSACTION, Request};
 use crate::error::{Error, Outcome};
 use crate::limits;
 use crate::resp::{Arg, Parser, Protocol, Reply, weight};
 use batch::{Job, Token};
+use batch_width::BatchWidth;
 use harbor::{Harbor, config::Role};
 use host::{Clock, Host, Output};
 use pipeline::Pipeline;
@@ -22,7 +22,6 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use stride::Stride;
 use tokio::sync::Semaphore;
 use watch::{Contention, Watch};
 
@@ -36,7 +35,7 @@ pub struct Session {
     user: Option<(String, Role)>,
     name: Vec<u8>,
     pipeline: Pipeline,
-    stride: Stride,
+    batch_width: BatchWidth,
     /// Between `MULTI` and `EXEC`.
     block: Option<Block>,
     watch: Watch,
@@ -47,7 +46,7 @@ pub struct Service {
     host: Box<dyn Host>,
     clock: Arc<dyn Clock>,
     contention: Contention,
-    reply_room: Arc<Semaphore>,
+    reply_budget: Arc<Semaphore>,
     sessions_begun: AtomicUsize,
     sessions_open: AtomicUsize,
 }
@@ -58,20 +57,7 @@ struct Block {
     weight: usize,
     token: Option<Token>,
     /// A command could not be queued, so none will run.
-    spoilt: bool,
-}
-
-/// The commands that `MULTI` does not simply queue.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Control {
-    Multi,
-    Exec,
-    Discard,
-    Watch,
-    Unwatch,
-    Once,
-    Reset,
-    Quit,
+    aborted: bool,
 }
 
 /// What a request comes to.
@@ -91,7 +77,7 @@ impl Service {
             clock: host.clock(),
             host: Box::new(host),
             contention: Contention::default(),
-            reply_room: Semaphore::new(limits::PENDING_REPLY_BYTES).into(),
+            reply_budget: Semaphore::new(limits::PENDING_REPLY_BYTES).into(),
             sessions_begun: 0.into(),
             sessions_open: 0.into(),
         })
@@ -113,7 +99,7 @@ impl Session {
             user: service.anonymous(),
             name: Vec::new(),
             pipeline: Pipeline::default(),
-            stride: Stride::default(),
+            batch_width: BatchWidth::default(),
             block: None,
             watch: Watch::new(service.clone()),
             service: service.clone(),
@@ -186,7 +172,7 @@ impl Session {
                     .push_reply(reply.unwrap_or(Reply::Error("ERR this node cannot list keys".into())));
             }
             Err(error) => {
-                self.block.iter_mut().for_each(|block| block.spoilt = true);
+                self.block.iter_mut().for_each(|block| block.aborted = true);
                 self.pipeline.push_reply(error.reply());
             }
         }
@@ -210,7 +196,7 @@ impl Session {
         }
     }
 
-    /// An `Err` spoils an open block; an error that is an `Ok` reply does not.
+    /// An `Err` aborts an open block; an error that is an `Ok` reply does not.
     fn step(&mut self, request: Request) -> Outcome<Step> {
         let refuse = |text: &str| Ok(Step::Reply(Reply::Error(text.into())));
         let Handler::Control(control) = request.command.handler else { return self.queue_or_run(request) };
@@ -237,7 +223,9 @@ impl Session {
         match (&mut self.block, request.command.handler) {
             (Some(_), Handler::Session(_) | Handler::Walk(_)) => Err(NOT_IN_A_TRANSACTION.into()),
             (Some(block), _) => block.queue(request).map(Step::Reply),
-            (None, Handler::Session(run)) => run(self, &request.args).map(Step::Reply),
+            (None, Handler::Session(command)) => {
+                handshake::run(self, command, &request.args).map(Step::Reply)
+            }
             (None, Handler::Walk(walk)) => Ok(Step::Walk(walk, request.args)),
             (None, Handler::Local(run)) => run(&request.args).map(Step::Reply),
             (None, _) => Ok(Step::Job(Job::Command(request, None))),
@@ -246,7 +234,7 @@ impl Session {
 
     fn exec(&mut self) -> Step {
         let block = self.block.take().expect("EXEC follows MULTI");
-        if block.spoilt {
+        if block.aborted {
             self.watch.clear();
             return Step::Reply(Reply::Error(
                 "EXECABORT Transaction discarded because of previous errors.".into(),

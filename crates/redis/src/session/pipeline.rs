@@ -3,7 +3,7 @@
 use super::Session;
 use super::batch::{Answer, Batch, Job};
 use super::host::Output;
-use super::reply_room::{NoRoom, ReplyRoom};
+use super::reply_budget::{OverBudget, ReplyBudget};
 use crate::error::{Error, is_interruption};
 use crate::limits;
 use crate::resp::Reply;
@@ -53,9 +53,9 @@ impl Session {
             range: 0..jobs.len(),
             jobs: jobs.into(),
             read_only: self.is_read_only(),
-            rehearses: true,
+            allows_dry_runs: true,
             clock: self.service.clock.clone(),
-            room: ReplyRoom::new(&self.service.reply_room).into(),
+            room: ReplyBudget::new(&self.service.reply_budget).into(),
         };
         let mut answers = Vec::new().into_iter();
         for reply in replies {
@@ -74,22 +74,22 @@ impl Session {
 
     /// Answers the first jobs of `rest`, at most `width` of them. If they fail together and certainly changed
     /// nothing, it tries fewer: a job that is over a limit must not take its neighbours with it. Nor may
-    /// keys that a rehearsal has guessed wrongly put a job over one.
+    /// keys that a dry run has guessed wrongly put a job over one.
     async fn run_some(&mut self, rest: &Batch, width: &mut usize, out: &mut impl Output) -> Vec<Answer> {
         let mut rest = rest.clone();
         loop {
-            let (batch, keys) = rest.front(*width, self.stride.keys());
+            let (batch, keys) = rest.front(*width, self.batch_width.keys());
             let count = batch.range.len();
             let alone = async {
                 let (answers, trace) = batch.clone().commit(&*self.service.host, &keys).await;
-                self.stride.note(keys.len(), &trace);
+                self.batch_width.note(keys.len(), &trace);
                 answers
             };
             match self.watch.run(&batch, &keys, alone, out.has_hung_up()).await {
                 Ok(answers) => return answers,
-                Err(harbor::Error::Aborted(reason)) if reason.is::<NoRoom>() => rest.room.wait().await,
-                Err(harbor::Error::Failed(Failure::TooLarge)) if count == 1 && rest.rehearses => {
-                    rest.rehearses = false
+                Err(harbor::Error::Aborted(reason)) if reason.is::<OverBudget>() => rest.room.wait().await,
+                Err(harbor::Error::Failed(Failure::TooLarge)) if count == 1 && rest.allows_dry_runs => {
+                    rest.allows_dry_runs = false
                 }
                 Err(error) if is_interruption(&error) => {
                     let reply = Error::from(error).reply();

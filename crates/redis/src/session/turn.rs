@@ -26,12 +26,12 @@ use std::time::Duration;
 /// Dropping it lets the keys go.
 pub struct Turn {
     pub keys: KeySet,
-    desk: Arc<Desk>,
+    mailbox: Arc<Mailbox>,
 }
 
 /// Where the connection and the body meet. A revoked run may still be here when the next one arrives,
-/// so batches are numbered, and stay on the desk until they are answered.
-struct Desk {
+/// so batches are numbered, and stay in the mailbox until they are answered.
+struct Mailbox {
     clock: Arc<dyn Clock>,
     planted: Option<Bug>,
     state: Mutex<State>,
@@ -59,14 +59,14 @@ type Last = Option<(u64, Vec<Answer>)>;
 impl Turn {
     pub fn take(service: &Service, keys: KeySet) -> Turn {
         let (clock, planted) = (service.clock.clone(), service.host.planted());
-        let desk = Arc::new(Desk { clock, planted, state: Mutex::default(), changed: Event::new() });
-        let (for_body, for_end) = (desk.clone(), desk.clone());
+        let mailbox = Arc::new(Mailbox { clock, planted, state: Mutex::default(), changed: Event::new() });
+        let (for_body, for_end) = (mailbox.clone(), mailbox.clone());
         service.host.begin(
             &keys,
             move |tx| for_body.serve(tx),
             move |result, _| for_end.update(|state| state.ended = Some(result)),
         );
-        Turn { keys, desk }
+        Turn { keys, mailbox }
     }
 
     /// Runs a batch inside the turn. `None` if the turn ended without it.
@@ -74,9 +74,9 @@ impl Turn {
         if self.has_ended() {
             return None;
         }
-        self.desk.update(|state| (state.number, state.asked) = (state.number + 1, Some(batch.clone())));
-        self.desk.until(|state| state.answered.is_some() || state.ended.is_some()).await;
-        let mut state = self.desk.state.lock();
+        self.mailbox.update(|state| (state.number, state.asked) = (state.number + 1, Some(batch.clone())));
+        self.mailbox.until(|state| state.answered.is_some() || state.ended.is_some()).await;
+        let mut state = self.mailbox.state.lock();
         if let Some(answers) = state.answered.take() {
             return Some(Ok(answers));
         }
@@ -90,24 +90,24 @@ impl Turn {
 
     /// Holds the keys while the connection does something that needs none of them.
     pub async fn aside<T>(&self, work: impl Future<Output = T>) -> T {
-        self.desk.update(|state| state.aside = true);
+        self.mailbox.update(|state| state.aside = true);
         let result = work.await;
-        self.desk.update(|state| state.aside = false);
+        self.mailbox.update(|state| state.aside = false);
         result
     }
 
     /// From now on the turn waits for nothing: it runs the batch that it has been given, if any, and ends.
     pub fn cut_short(&self) {
-        self.desk.update(|state| state.cut_short = true);
+        self.mailbox.update(|state| state.cut_short = true);
     }
 
     pub fn has_ended(&self) -> bool {
-        self.desk.state.lock().ended.is_some()
+        self.mailbox.state.lock().ended.is_some()
     }
 
     /// Whether the client used up all the time that it had.
     pub fn was_overrun(&self) -> bool {
-        self.desk.state.lock().is_overrun()
+        self.mailbox.state.lock().is_overrun()
     }
 }
 
@@ -135,7 +135,7 @@ impl State {
     }
 }
 
-impl Desk {
+impl Mailbox {
     /// One run of the body.
     fn serve(&self, tx: &mut Tx) -> harbor::Result<Last> {
         let mut confirmations = 0;

@@ -217,7 +217,7 @@ fn undeclared_keys_that_do_not_depend_on_each_other_come_in_one_trip() {
     let cluster = Cluster::start(1);
     let script = "local sum = 0 for i = 1, 10 do redis.call('get', 'n' .. i) sum = sum + redis.call('incr', 'n' .. i) end \
                   return sum";
-    // A thread that is preempted may run out of time to rehearse.
+    // A thread that is preempted may run out of time for a dry run.
     let fewest = (1..=5).map(|round| {
         let (reply, trips) = undeclared(&cluster, script);
         assert_eq!(reply, format!(":{}", 10 * round));
@@ -227,7 +227,7 @@ fn undeclared_keys_that_do_not_depend_on_each_other_come_in_one_trip() {
 }
 
 #[test]
-fn nothing_comes_of_a_rehearsal_that_guesses_wrongly() {
+fn nothing_comes_of_a_dry_run_that_guesses_wrongly() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
     client.ask("MSET a b b c c d d e e found");
@@ -256,7 +256,7 @@ fn wrong_guesses_do_not_put_a_script_over_the_limit() {
     let keys: Vec<_> = (0..9995).map(|number| format!("key{number}")).collect();
     let mut request = vec!["EVAL", script, "9995"];
     request.extend(keys.iter().map(String::as_str));
-    // A thread that is preempted may run out of time to rehearse.
+    // A thread that is preempted may run out of time for a dry run.
     (0..5).for_each(|_| assert_eq!(client.call(&request), r#""found""#));
 }
 

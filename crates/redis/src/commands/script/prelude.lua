@@ -91,7 +91,7 @@ function table.sort(list, before)
   sort(list, before and function(a, b) return before(a, b) end or ascending)
 end
 
--- C's generator is the whole process's, so a seed would reach other scripts, and outlast a rehearsal.
+-- C's generator is the whole process's, so a seed would reach other scripts, and outlast a dry run.
 math.randomseed = seed
 function math.random(low, high)
   if low == nil then return draw() end

@@ -1,10 +1,10 @@
 //! Finding a script's undeclared keys in one trip, and not in one trip each.
 //!
-//! At its first key that is not at hand, a run turns into a *rehearsal*: it goes on as if such keys were missing, only
+//! At its first key that is not at hand, a run turns into a *dry run*: it goes on as if such keys were missing, only
 //! to show which others it will name. Those are fetched together, and the script starts again. A key that is made
 //! from `ARGV`, or from what is at hand, is so guessed rightly. A wrong guess costs a needless fetch.
 //!
-//! Invariant: nothing else comes of a rehearsal. Its writes, its result and its errors are all thrown away, and a
+//! Invariant: nothing else comes of a dry run. Its writes, its result and its errors are all thrown away, and a
 //! script has no other way to show what it saw.
 
 use super::guard::Guard;
@@ -15,47 +15,47 @@ use crate::limits;
 use std::time::Instant;
 
 /// Nobody sees this.
-const OVER: &str = "ERR the rehearsal is over";
+const OVER: &str = "ERR the dry run is over";
 
-pub struct Rehearsal {
+pub struct DryRun {
     /// Until when the run may turn into one. Later, starting again would cost more than the trips.
     open_until: Option<Instant>,
     /// Empty unless it has.
     lacking: KeySet,
 }
 
-impl Rehearsal {
+impl DryRun {
     /// Runs `script` until a run is a real one. Like `Keyspace::attempt`, it takes the writes back if that fails.
     pub fn around(
         keyspace: &mut Keyspace,
-        script: impl Fn(&mut Keyspace, &mut Rehearsal) -> Outcome,
+        script: impl Fn(&mut Keyspace, &mut DryRun) -> Outcome,
     ) -> Outcome {
-        let mut left = if keyspace.rehearses { limits::REHEARSALS } else { 0 };
+        let mut left = if keyspace.allows_dry_runs { limits::DRY_RUNS } else { 0 };
         loop {
-            let open_until = (left > 0).then(|| Instant::now() + limits::REHEARSAL_TIME);
-            let mut rehearsal = Rehearsal { open_until, lacking: KeySet::default() };
+            let open_until = (left > 0).then(|| Instant::now() + limits::DRY_RUN_TIME);
+            let mut dry_run = DryRun { open_until, lacking: KeySet::default() };
             let outcome = keyspace.attempt(|keyspace| {
-                let outcome = script(keyspace, &mut rehearsal);
-                if rehearsal.has_begun() { Err(OVER.into()) } else { outcome }
+                let outcome = script(keyspace, &mut dry_run);
+                if dry_run.has_begun() { Err(OVER.into()) } else { outcome }
             });
-            if !rehearsal.has_begun() {
+            if !dry_run.has_begun() {
                 return outcome;
             }
-            keyspace.prefetch(rehearsal.lacking.iter())?;
+            keyspace.prefetch(dry_run.lacking.iter())?;
             left -= 1;
         }
     }
 
-    /// Returns whether the request is to run on pretence. If not, its keys must be fetched.
-    pub fn stands_in(&mut self, keyspace: &mut Keyspace, guard: &Guard, request: &Request) -> Outcome<bool> {
+    /// Returns whether the request is to run as if its missing keys did not exist. If not, its keys must be fetched.
+    pub fn intercept(&mut self, keyspace: &mut Keyspace, guard: &Guard, request: &Request) -> Outcome<bool> {
         let lacking: Vec<_> = request.keys().filter(|key| !keyspace.has_at_hand(key)).collect();
         let fresh = lacking.iter().filter(|key| !self.lacking.contains(key)).count();
         if !self.has_begun() {
             if fresh == 0 || self.open_until.is_none_or(|until| until < Instant::now()) {
                 return Ok(false);
             }
-            guard.cut_short(limits::REHEARSAL_TIME);
-        } else if self.lacking.len() + fresh > limits::REHEARSAL_KEYS {
+            guard.cut_short(limits::DRY_RUN_TIME);
+        } else if self.lacking.len() + fresh > limits::DRY_RUN_KEYS {
             guard.stop(OVER.into());
             return Err(OVER.into());
         }

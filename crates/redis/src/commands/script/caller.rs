@@ -1,8 +1,8 @@
 //! `redis.call` and `redis.pcall`: a script's way to its transaction.
 
 use super::convert;
+use super::dry_run::DryRun;
 use super::guard::Guard;
-use super::rehearsal::Rehearsal;
 use crate::commands::{Command, Handler, Request};
 use crate::error::{Outcome, settle};
 use crate::keyspace::Keyspace;
@@ -13,7 +13,7 @@ use std::cell::RefCell;
 
 pub struct Caller<'a, 'tx> {
     pub keyspace: RefCell<&'a mut Keyspace<'tx>>,
-    pub rehearsal: RefCell<&'a mut Rehearsal>,
+    pub dry_run: RefCell<&'a mut DryRun>,
     pub read_only: bool,
 }
 
@@ -35,7 +35,7 @@ impl Caller<'_, '_> {
         guard.check()?;
         let outcome = convert::to_args(args).and_then(|args| self.admit(args)).and_then(|request| {
             let mut keyspace = self.keyspace.borrow_mut();
-            if !self.rehearsal.borrow_mut().stands_in(&mut keyspace, guard, &request)? {
+            if !self.dry_run.borrow_mut().intercept(&mut keyspace, guard, &request)? {
                 guard.excuse(|| keyspace.prefetch(request.keys().map(|key| (key, request.mode()))))?;
             }
             request.run(&mut keyspace)

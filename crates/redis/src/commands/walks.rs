@@ -3,12 +3,13 @@
 //! A page is a past state, and its keys may have been renewed since. So it is judged by a clock that was read before
 //! it was asked for, and a key is left out as expired only once a transaction has found it gone.
 
-use crate::commands::args::is;
-use crate::commands::filter::{Filter, Glob, page, parse_cursor};
+use super::args::is;
+use super::filter::{Filter, Glob, page, parse_cursor};
+use super::script;
 use crate::error::{Error, Outcome, REPLY_TOO_LARGE, SYNTAX};
 use crate::keyspace::{Keyspace, Kind, is_reserved, type_name, unix_millis};
+use crate::limits;
 use crate::resp::{Arg, Reply};
-use crate::{limits, script};
 use harbor::{Failure, Harbor};
 
 /// One `SCAN` looks at this many keys at most, whatever its `COUNT`...

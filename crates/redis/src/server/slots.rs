@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tokio::sync::Notify;
 
 #[derive(Default)]
-pub struct Places {
+pub struct Slots {
     table: Mutex<Table>,
     /// Only the listener waits for this.
     freed: Notify,
@@ -19,34 +19,34 @@ struct Table {
     last_number: u64,
     open: BTreeMap<u64, Arc<TcpStream>>,
     /// Those that have never logged in.
-    strangers: BTreeSet<u64>,
+    anonymous: BTreeSet<u64>,
 }
 
 /// One connection's. It is given up however the connection ends.
-pub struct Place {
-    places: Arc<Places>,
+pub struct Slot {
+    slots: Arc<Slots>,
     number: u64,
 }
 
-impl Places {
+impl Slots {
     pub fn taken(&self) -> usize {
         self.table.lock().open.len()
     }
 
-    /// The newcomer counts as a stranger.
-    pub fn take(self: &Arc<Self>, stream: Arc<TcpStream>) -> Place {
+    /// The new connection counts as anonymous until [`Slot::keep`].
+    pub fn take(self: &Arc<Self>, stream: Arc<TcpStream>) -> Slot {
         let mut table = self.table.lock();
         table.last_number += 1;
         let number = table.last_number;
         table.open.insert(number, stream);
-        table.strangers.insert(number);
-        Place { places: self.clone(), number }
+        table.anonymous.insert(number);
+        Slot { slots: self.clone(), number }
     }
 
-    /// Hangs up on the oldest stranger, if there is one. Its place comes free a moment later.
-    pub fn evict_a_stranger(&self) -> bool {
+    /// Hangs up on the oldest anonymous connection, if there is one. Its slot comes free a moment later.
+    pub fn evict_oldest_anonymous(&self) -> bool {
         let mut table = self.table.lock();
-        let oldest = table.strangers.pop_first();
+        let oldest = table.anonymous.pop_first();
         oldest.inspect(|number| drop(table.open[number].shutdown(Shutdown::Both))).is_some()
     }
 
@@ -62,18 +62,18 @@ impl Places {
     }
 }
 
-impl Place {
+impl Slot {
     /// The client has logged in. False if it was evicted first.
     pub fn keep(&self) -> bool {
-        self.places.table.lock().strangers.remove(&self.number)
+        self.slots.table.lock().anonymous.remove(&self.number)
     }
 }
 
-impl Drop for Place {
+impl Drop for Slot {
     fn drop(&mut self) {
-        let mut table = self.places.table.lock();
+        let mut table = self.slots.table.lock();
         table.open.remove(&self.number);
-        table.strangers.remove(&self.number);
-        self.places.freed.notify_one();
+        table.anonymous.remove(&self.number);
+        self.slots.freed.notify_one();
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A connection commits one transaction at a time, so a wide one does more for each wait for the disks. But two
 //! transactions that share one key take turns with all their keys. A few dozen wide pipelines thereby form a single
-//! line, and the cluster runs one body at a time. So a connection that waits for others takes fewer keys.
+//! queue, and the cluster runs one body at a time. So a connection that waits for others takes fewer keys.
 //!
 //! It counts distinct keys: commands that repeat a hot key cost nobody anything by going together.
 
@@ -12,17 +12,17 @@ use harbor::Trace;
 /// Fewer would lose more by commits than they could gain by overlapping.
 const LEAST_KEYS: usize = 32;
 
-pub struct Stride {
+pub struct BatchWidth {
     keys: usize,
 }
 
-impl Default for Stride {
-    fn default() -> Stride {
-        Stride { keys: limits::BATCH_SIZE }
+impl Default for BatchWidth {
+    fn default() -> BatchWidth {
+        BatchWidth { keys: limits::BATCH_SIZE }
     }
 }
 
-impl Stride {
+impl BatchWidth {
     /// A transaction takes no further job once it has this many.
     pub fn keys(&self) -> usize {
         self.keys
@@ -51,12 +51,12 @@ mod tests {
         let alone =
             Trace { travel: Duration::from_millis(9), ledger: Duration::from_millis(2), ..Trace::default() };
         let in_line = Trace { contended: true, ..alone };
-        let mut stride = Stride::default();
-        (0..20).for_each(|_| stride.note(stride.keys(), &in_line));
-        assert_eq!(stride.keys(), LEAST_KEYS);
-        (0..50).for_each(|_| stride.note(1, &alone));
-        assert_eq!(stride.keys(), LEAST_KEYS, "single commands say nothing of wide ones");
-        (0..50).for_each(|_| stride.note(stride.keys(), &alone));
-        assert_eq!(stride.keys(), limits::BATCH_SIZE);
+        let mut batch_width = BatchWidth::default();
+        (0..20).for_each(|_| batch_width.note(batch_width.keys(), &in_line));
+        assert_eq!(batch_width.keys(), LEAST_KEYS);
+        (0..50).for_each(|_| batch_width.note(1, &alone));
+        assert_eq!(batch_width.keys(), LEAST_KEYS, "single commands say nothing of wide ones");
+        (0..50).for_each(|_| batch_width.note(batch_width.keys(), &alone));
+        assert_eq!(batch_width.keys(), limits::BATCH_SIZE);
     }
 }

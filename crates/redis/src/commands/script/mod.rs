@@ -6,9 +6,9 @@
 mod caller;
 mod cjson;
 mod convert;
+mod dry_run;
 mod guard;
 mod pattern;
-mod rehearsal;
 mod sandbox;
 
 use crate::commands::{Request, args::integer};
@@ -17,8 +17,8 @@ use crate::keyspace::{Entry, KeySet, Keyspace, Kind, reserved_key};
 use crate::limits;
 use crate::resp::{Arg, Reply};
 use caller::Caller;
+use dry_run::DryRun;
 use harbor::Mode;
-use rehearsal::Rehearsal;
 use sandbox::Sandbox;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
@@ -44,8 +44,8 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     }
     let never_writes = memchr::memmem::find(sandbox::header(&source), b"no-writes").is_some();
     let read_only = keyspace.read_only || never_writes || command.ends_with(b"_ro");
-    let outcome = Rehearsal::around(keyspace, |keyspace, rehearsal| {
-        let caller = Caller { keyspace: keyspace.into(), rehearsal: rehearsal.into(), read_only };
+    let outcome = DryRun::around(keyspace, |keyspace, dry_run| {
+        let caller = Caller { keyspace: keyspace.into(), dry_run: dry_run.into(), read_only };
         Sandbox::with(|sandbox| sandbox.run(&source, keys, arguments, &caller))
     });
     // A script that fails is remembered all the same.

@@ -1,15 +1,28 @@
 //! What clients say on connecting: who they are, and what they want to know about the server.
 
 use super::Session;
+use crate::commands::SessionCommand;
 use crate::commands::args::{Options, is};
 use crate::error::{Outcome, SYNTAX, quoted};
 use crate::resp::{Arg, Protocol, Reply, parse_integer};
 use std::sync::atomic::Ordering::Relaxed;
 
+pub fn run(session: &mut Session, command: SessionCommand, args: &[Arg]) -> Outcome {
+    match command {
+        SessionCommand::Auth => auth(session, args),
+        SessionCommand::ClientGetname => client_getname(session, args),
+        SessionCommand::ClientId => client_id(session, args),
+        SessionCommand::ClientInfo => client_info(session, args),
+        SessionCommand::ClientSetname => client_setname(session, args),
+        SessionCommand::Hello => hello(session, args),
+        SessionCommand::Info => info(session, args),
+    }
+}
+
 /// The Redis whose answers we give. Clients choose their commands by it.
 const REDIS_VERSION: &str = "7.0.15";
 
-pub fn auth(session: &mut Session, args: &[Arg]) -> Outcome {
+fn auth(session: &mut Session, args: &[Arg]) -> Outcome {
     match args {
         [_, _] if session.service.anonymous().is_some() => {
             Err("ERR AUTH <password> called without any password configured for the default user. \
@@ -32,7 +45,7 @@ fn log_in(session: &mut Session, name: &[u8], password: &[u8]) -> Outcome {
     Ok(Reply::OK)
 }
 
-pub fn hello(session: &mut Session, args: &[Arg]) -> Outcome {
+fn hello(session: &mut Session, args: &[Arg]) -> Outcome {
     let protocol = match args.get(1).map(|version| parse_integer(version)) {
         None => session.protocol,
         Some(Some(2)) => Protocol::Resp2,
@@ -82,26 +95,26 @@ fn checked_name(name: &[u8]) -> Outcome<Vec<u8>> {
     }
 }
 
-pub fn client_setname(session: &mut Session, args: &[Arg]) -> Outcome {
+fn client_setname(session: &mut Session, args: &[Arg]) -> Outcome {
     session.name = checked_name(&args[2])?;
     Ok(Reply::OK)
 }
 
-pub fn client_getname(session: &mut Session, _: &[Arg]) -> Outcome {
+fn client_getname(session: &mut Session, _: &[Arg]) -> Outcome {
     Ok(Reply::bulk_or_nil(Some(&session.name).filter(|name| !name.is_empty())))
 }
 
-pub fn client_id(session: &mut Session, _: &[Arg]) -> Outcome {
+fn client_id(session: &mut Session, _: &[Arg]) -> Outcome {
     Ok(Reply::count(session.id))
 }
 
-pub fn client_info(session: &mut Session, _: &[Arg]) -> Outcome {
+fn client_info(session: &mut Session, _: &[Arg]) -> Outcome {
     let (id, name, resp) = (session.id, session.name.escape_ascii(), version(session.protocol));
     let user = session.user.as_ref().map_or("", |(user, _)| user);
     Ok(Reply::Text(format!("id={id} name={name} db=0 user={user} resp={resp}\n")))
 }
 
-pub fn info(session: &mut Session, args: &[Arg]) -> Outcome {
+fn info(session: &mut Session, args: &[Arg]) -> Outcome {
     let service = &session.service;
     let server = format!(
         "redis_version:{REDIS_VERSION} redis_mode:standalone harbor_version:{} harbor_node:{} process_id:{} \

@@ -12,27 +12,27 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const LARGEST: usize = limits::BATCH_BYTES + limits::REPLY_BYTES;
 
 /// One pipeline's part of the room, in bytes.
-pub struct ReplyRoom {
+pub struct ReplyBudget {
     shared: Arc<Semaphore>,
     taken: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error("there is no room for the reply")]
-pub struct NoRoom;
+pub struct OverBudget;
 
-impl ReplyRoom {
-    pub fn new(shared: &Arc<Semaphore>) -> ReplyRoom {
-        ReplyRoom { shared: shared.clone(), taken: Mutex::default() }
+impl ReplyBudget {
+    pub fn new(shared: &Arc<Semaphore>) -> ReplyBudget {
+        ReplyBudget { shared: shared.clone(), taken: Mutex::default() }
     }
 
     /// Takes room for `bytes`, in place of what it had.
-    pub fn resize(&self, bytes: usize) -> Result<(), NoRoom> {
+    pub fn resize(&self, bytes: usize) -> Result<(), OverBudget> {
         let (needed, mut taken) =
             (bytes.saturating_sub(limits::OWN_BUFFER_BYTES).min(LARGEST), self.taken.lock());
         *taken = match taken.take().and_then(|mut had| had.split(needed)) {
             None if needed > 0 => {
-                Some(self.shared.clone().try_acquire_many_owned(needed as u32).or(Err(NoRoom))?)
+                Some(self.shared.clone().try_acquire_many_owned(needed as u32).or(Err(OverBudget))?)
             }
             enough => enough,
         };
@@ -55,7 +55,7 @@ mod tests {
     #[test]
     fn a_large_reply_waits_for_room_and_a_small_one_does_not() {
         let shared = Arc::new(Semaphore::new(LARGEST));
-        let (first, second) = (ReplyRoom::new(&shared), ReplyRoom::new(&shared));
+        let (first, second) = (ReplyBudget::new(&shared), ReplyBudget::new(&shared));
         first.resize(limits::REPLY_BYTES).unwrap();
         second.resize(limits::OWN_BUFFER_BYTES).unwrap();
         second.resize(limits::REPLY_BYTES).unwrap_err();
