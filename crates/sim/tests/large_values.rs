@@ -28,12 +28,16 @@ fn commit_all(story: &mut Story, txns: impl IntoIterator<Item = (NodeId, Txn)>) 
 }
 
 #[test]
-fn writes_beyond_a_members_budget_wait_and_lose_no_run() {
+fn writes_beyond_a_members_budget_wait_and_only_a_few_stay_in_memory() {
     let mut story = Story::with(narrow());
     let (_, member) = story.hub_and_member();
-    let writes = (0..100).map(|ship| (member, add_to_all(&format!("ship{ship}"), 3).padded_to(WINDOW / 4)));
-    assert_eq!(commit_all(&mut story, writes), 0);
-    assert!(story.reached("member: a record waits for the budget") > 90);
+    let writes = |ships: std::ops::Range<usize>| {
+        ships.map(move |ship| (member, add_to_all(&format!("ship{ship}"), 4).padded_to(WINDOW / 4)))
+    };
+    assert_eq!(commit_all(&mut story, writes(0..5)), 0);
+    assert_eq!(story.reached("member: a record waits for the budget"), 4);
+    assert_eq!(commit_all(&mut story, writes(5..105)), 1);
+    assert_eq!(story.reached("member: a run is dropped to save memory"), 95);
 }
 
 #[test]

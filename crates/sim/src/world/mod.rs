@@ -264,6 +264,7 @@ impl<B: Body> World<B> {
         self.note(id, format_args!("<- {input:?}"));
         (self.now, id).hash(&mut self.fingerprint);
         match &input {
+            _ if !self.setup.thorough => {}
             Input::Packet(from, packet) => self.bytes.note_read(*from, id, packet),
             Input::Broken(peer, lane) => self.bytes.note_broken(id, *peer, *lane),
             Input::Played(played) => self.bytes.note_step(&played.step),
@@ -347,8 +348,8 @@ impl<B: Body> World<B> {
         process.busy_until = now + loop_time.max(Duration::from_micros(1));
         process.poll_at =
             if wake == Time::NEVER { wake } else { process.busy_until.max(now + (wake - clock)) };
-        self.bytes.observe(id, &process.node);
         if self.setup.thorough {
+            self.bytes.observe(id, &process.node);
             self.writable.observe(id, &process.node);
         }
         self.set_alarm(id);
@@ -389,8 +390,8 @@ impl<B: Body> World<B> {
 
     fn send(&mut self, from: NodeId, to: NodeId, mut packet: Packet) {
         assert_ne!(from, to, "a node sends a packet to itself");
-        self.bytes.note_sent(from, to, &packet);
         if self.setup.thorough {
+            self.bytes.note_sent(from, to, &packet);
             let bytes = postcard::to_stdvec(&packet).expect("a packet can be written");
             bytes.hash(&mut self.fingerprint);
             packet = postcard::from_bytes(&bytes).expect("a packet can be read back");

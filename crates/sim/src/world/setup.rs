@@ -24,7 +24,7 @@ pub struct Setup {
     /// How many bodies may work at once on a node.
     pub threads: usize,
     /// Sends every packet through its wire format, and checks after every step that no object is writable
-    /// twice. Too slow for millions of objects.
+    /// twice and no bound on bytes is broken. Too slow for millions of objects.
     pub thorough: bool,
     /// Prints every step to standard error. `HARBOR_TRACE=1` turns it on too.
     pub trace: bool,

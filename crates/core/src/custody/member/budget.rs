@@ -1,8 +1,9 @@
 //! A bound on the bytes that a member has written and that are not yet durable.
 //!
 //! Nobody knows what a body will write until it has run. If the budget is spent by then, the transaction gives its
-//! objects back and waits here, keeping its finished run. In its turn it is given a share, and asks for them again.
-//! If they have changed meanwhile, that costs a retry; but only one, because it keeps its share until it ends.
+//! objects back and waits here, and asks for them again once it has a share. Those near the front keep their finished
+//! runs, which stand if nothing has changed. The rest drop theirs, so that memory is bounded too. Either way the wait
+//! costs one retry at most, because a transaction keeps its share until it ends.
 //!
 //! Invariant: whoever waits here holds nothing that others can wait for. So every share comes back.
 
@@ -11,33 +12,51 @@ use crate::settings::Limits;
 use crate::table::Map;
 use std::collections::VecDeque;
 
+/// How many windows of writes may wait in memory.
+const WAITING_WINDOWS: usize = 4;
+
 #[derive(Default)]
 pub(super) struct Budget {
     shares: Map<TxnId, usize>,
     spent: usize,
-    /// Oldest first, each with the share that it needs.
-    waiting: VecDeque<(TxnId, usize)>,
+    /// Oldest first.
+    waiting: VecDeque<Waiter>,
+    /// The writes of those that have kept their runs.
+    held: usize,
+}
+
+struct Waiter {
+    txn: TxnId,
+    bytes: usize,
+    keeps_run: bool,
+}
+
+pub(super) enum Verdict {
+    Go,
+    Wait { keeps_run: bool },
 }
 
 impl Budget {
-    /// Whether a record of this size may be sent now. If not, the transaction has joined the queue.
-    pub fn take_or_queue(&mut self, limits: &Limits, txn: TxnId, bytes: usize) -> bool {
+    /// Takes a share for a record of this size, or else joins the queue.
+    pub fn ask(&mut self, limits: &Limits, txn: TxnId, bytes: usize) -> Verdict {
         if bytes <= limits.light_bytes() {
-            return true;
+            return Verdict::Go;
         }
-        let may_go = self.shares.contains_key(&txn) || self.waiting.is_empty() && self.has_room(limits);
-        if may_go {
+        if self.shares.contains_key(&txn) || self.waiting.is_empty() && self.has_room(limits) {
             self.take(txn, bytes);
-        } else {
-            self.waiting.push_back((txn, bytes));
+            return Verdict::Go;
         }
-        may_go
+        let keeps_run = self.held < WAITING_WINDOWS * limits.window_bytes;
+        self.held += if keeps_run { bytes } else { 0 };
+        self.waiting.push_back(Waiter { txn, bytes, keeps_run });
+        Verdict::Wait { keeps_run }
     }
 
     /// The next transaction whose wait is over.
     pub fn next(&mut self, limits: &Limits) -> Option<TxnId> {
         let has_room = self.has_room(limits);
-        let (txn, bytes) = self.waiting.pop_front_if(|_| has_room)?;
+        let Waiter { txn, bytes, keeps_run } = self.waiting.pop_front_if(|_| has_room)?;
+        self.held -= if keeps_run { bytes } else { 0 };
         self.take(txn, bytes);
         Some(txn)
     }

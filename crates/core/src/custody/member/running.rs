@@ -9,6 +9,7 @@
 //! `journal/discovery.md` has the whole argument.
 
 use super::Member;
+use super::budget::Verdict;
 use super::session::Stage;
 use super::txn::{Hold, PINNED_FROM, Run, State, Turn, Txn, UNHURRIED_FROM, value_in};
 use crate::client::{
@@ -174,11 +175,10 @@ impl Member {
             return self.fail(io, id, Failure::OutOfMemory);
         }
         // Those who have a share may be waiting for the pin token, so its holder must not wait for them.
-        if !txn.pins && !self.budget.take_or_queue(&io.settings.limits, id, bytes) {
-            io.reached("member: a record waits for the budget");
-            self.let_go(io, id);
-            self.txn(id).hold = Hold::Asleep;
-            return;
+        if !txn.pins
+            && let Verdict::Wait { keeps_run } = self.budget.ask(&io.settings.limits, id, bytes)
+        {
+            return self.wait_for_budget(io, id, keeps_run);
         }
         if matches!(state, Some(State::NeedsConfirmation(_))) {
             return self.confirm(io, id);
@@ -199,6 +199,19 @@ impl Member {
         }
         if pins {
             self.session.send(io, false, ToHub::Unpin(id));
+        }
+    }
+
+    fn wait_for_budget(&mut self, io: &mut Io, id: TxnId, keeps_run: bool) {
+        io.reached("member: a record waits for the budget");
+        self.let_go(io, id);
+        let txn = self.txn(id);
+        txn.hold = Hold::Asleep;
+        if !keeps_run {
+            io.reached("member: a run is dropped to save memory");
+            txn.abandon_run(io);
+            txn.count_retry(io);
+            txn.pins = txn.strayed && !txn.optimistic && txn.trace.retries >= PINNED_FROM;
         }
     }
 
