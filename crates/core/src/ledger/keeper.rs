@@ -17,6 +17,7 @@ use crate::io::Io;
 use crate::views::View;
 use crate::{NodeId, Round, Time};
 use smallvec::{SmallVec, smallvec};
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) struct Keeper {
@@ -126,7 +127,7 @@ impl Keeper {
                 progress.into_iter().for_each(|progress| self.store.progress_mut().merge(*progress));
                 if self.store.holds(link.tag, round) {
                     io.send_now(from, ToHub::Stored(smallvec![round]));
-                } else if !self.store.push(link.tag, round, bundle.into_vec()) {
+                } else if !self.store.push(link.tag, round, Arc::unwrap_or_clone(bundle).into_vec()) {
                     io.reached("ledger: a member's queue overflowed");
                     self.link_broken(io, from);
                 }

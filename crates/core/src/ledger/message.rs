@@ -6,6 +6,7 @@ use crate::{Incarnation, NodeId, ObjectId, Round, Value};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use smallvec::SmallVec;
+use std::sync::Arc;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -90,7 +91,8 @@ pub(crate) enum ToMember {
     },
     Store {
         round: Round,
-        bundle: ByteBuf,
+        /// Shared, because with k = 1 it is the whole round, and the same for every member.
+        bundle: Arc<ByteBuf>,
         progress: Option<Box<Progress>>,
     },
     /// The hub has heard nothing for a while. If not `attached`, it waits for a new `Hello`.

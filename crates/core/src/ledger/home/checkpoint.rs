@@ -148,6 +148,8 @@ impl Pace {
         // However empty a round, it takes a page on every disk.
         let cost = written.max(disk::ALIGN * view.k / view.shards.len());
         let steady = (cost as f64 * (0.125 + 2.0 * self.excess.clamp(0.0, 1.0))) as usize;
+        // A large round is doubled at most. That is still twice the pace that holds the log at its budget.
+        let steady = steady.min(cost.max(io.settings.limits.window_bytes / 2 / view.shards.len()));
         // A pass for the sake of a few members must not show in transactions' latency.
         let fill = hurried_bytes(io, view, table_bytes) / if self.urgent { 1 } else { 4 };
         let hurried = fill.saturating_sub(written).max(written / 4);

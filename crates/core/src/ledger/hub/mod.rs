@@ -15,6 +15,7 @@ use crate::{NodeId, Round, Time};
 use feed::Feed;
 use serde_bytes::ByteBuf;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 use tally::Tally;
 
@@ -43,6 +44,8 @@ struct Slot {
     /// By shard.
     pieces: Vec<Option<Piece>>,
     missing: usize,
+    /// With k = 1, every member's bundle.
+    common: Option<Arc<ByteBuf>>,
     /// By member.
     stored: Vec<bool>,
     count: u16,
@@ -179,6 +182,7 @@ impl Hub {
             self.slots.push_back(Slot {
                 pieces: vec![None; shards],
                 missing: shards,
+                common: None,
                 stored,
                 count: 0,
                 told: 0,
@@ -200,13 +204,10 @@ impl Hub {
         let feed = &mut self.feeds[member];
         while feed.has_room(io) {
             let round = feed.next.max(first);
-            let slot = self.slots.get((round.0 - first.0) as usize);
+            let slot = self.slots.get_mut((round.0 - first.0) as usize);
             let Some(bundle) = slot.and_then(|slot| slot.bundle(member, view.k)) else { return };
             feed.note_sent(io.now, round, bundle.len());
-            io.send_now(
-                feed.member,
-                ToMember::Store { round, bundle: bundle.into(), progress: progress.map(Box::new) },
-            );
+            io.send_now(feed.member, ToMember::Store { round, bundle, progress: progress.map(Box::new) });
         }
     }
 
@@ -306,9 +307,9 @@ impl Hub {
 }
 
 impl Slot {
-    fn bundle(&self, member: usize, k: usize) -> Option<Vec<u8>> {
-        if self.missing > 0 {
-            return None;
+    fn bundle(&mut self, member: usize, k: usize) -> Option<Arc<ByteBuf>> {
+        if self.missing > 0 || self.common.is_some() {
+            return self.common.clone();
         }
         let fragments = self.pieces.iter().flatten().map(|piece| {
             let (block_len, len) =
@@ -318,6 +319,8 @@ impl Slot {
         });
         let mut bundle = Vec::with_capacity(fragments.clone().map(|(_, fragment)| 5 + fragment.len()).sum());
         fragments.for_each(|(block_len, fragment)| block::pack(&mut bundle, block_len, fragment));
+        let bundle = Arc::new(ByteBuf::from(bundle));
+        self.common = (k == 1).then(|| bundle.clone());
         Some(bundle)
     }
 }
