@@ -17,7 +17,6 @@ use crate::io::Io;
 use crate::views::View;
 use crate::{NodeId, Round, Time};
 use smallvec::{SmallVec, smallvec};
-use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) struct Keeper {
@@ -32,6 +31,8 @@ pub(super) struct Keeper {
     cut_is_news: bool,
     /// When the audit may read its next segment. `None` until there is reason for one.
     audit_at: Option<Time>,
+    /// A large bundle is written at the next poll. Making it has kept a hub from its heartbeats for long enough.
+    write_at: Time,
     link: Option<Link>,
     supplier: Supplier,
 }
@@ -60,6 +61,7 @@ impl Keeper {
             cut: None,
             cut_is_news: false,
             audit_at: None,
+            write_at: Time(0),
             link: None,
             supplier,
         }
@@ -125,9 +127,12 @@ impl Keeper {
             }
             ToMember::Store { round, bundle, progress } if link.welcomed => {
                 progress.into_iter().for_each(|progress| self.store.progress_mut().merge(*progress));
+                if bundle.len() > io.settings.limits.packet_bytes() && self.write_at < io.now {
+                    self.write_at = io.now + Duration::from_micros(1);
+                }
                 if self.store.holds(link.tag, round) {
                     io.send_now(from, ToHub::Stored(smallvec![round]));
-                } else if !self.store.push(link.tag, round, Arc::unwrap_or_clone(bundle).into_vec()) {
+                } else if !self.store.push(link.tag, round, bundle) {
                     io.reached("ledger: a member's queue overflowed");
                     self.link_broken(io, from);
                 }
@@ -182,6 +187,9 @@ impl Keeper {
         }
         if std::mem::take(&mut self.cut_is_news) {
             self.adopt_cut(io);
+        }
+        if io.now < self.write_at {
+            return self.write_at;
         }
         self.store.flush(io);
         if let Some((link, cut)) = self.link.as_ref().zip(self.cut.as_ref()) {

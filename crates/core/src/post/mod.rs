@@ -289,7 +289,7 @@ impl Post {
 
     /// Sends what is due, and returns when the rest will be.
     ///
-    /// Backlogs get about a window of work at a call, in turn, so that the node soon gets back to its heartbeats.
+    /// Backlogs get only so much work at a call, in turn, so that the node soon gets back to its heartbeats.
     pub fn flush(
         &mut self,
         now: Time,
@@ -298,14 +298,15 @@ impl Post {
         effects: &mut Vec<Effect>,
     ) -> Time {
         let (mut wake, mut work) = (Time::NEVER, 0);
+        let (most_work, soon) = (settings.limits.window_bytes / 4, now + Duration::from_micros(1));
         let mut served = Vec::new();
         self.waiting.retain(|&to| {
             let link = self.outgoing.get_mut(&to).expect("a waiting peer has a link");
-            let had_backlog = link.messages.has_backlog();
-            let due = match had_backlog {
+            let has_backlog = link.messages.has_backlog();
+            let due = match has_backlog {
                 false => link.due(),
-                true if work < settings.limits.window_bytes => now,
-                true => now + Duration::from_micros(1),
+                true if work < most_work => now,
+                true => soon,
             };
             if now < due {
                 wake = wake.min(due);
@@ -314,7 +315,7 @@ impl Post {
             while self.flow.has_room(to) {
                 let (messages, encoded) = link.messages.take(self.packet_bytes);
                 let bytes = messages.bytes() + HEADER_BYTES;
-                work += encoded;
+                work += if has_backlog { encoded } else { 0 };
                 counters.packets_sent += 1;
                 counters.messages_sent += std::mem::take(&mut link.count);
                 let body = Body::Data { view: self.view, number: link.sent, messages: messages.into() };
@@ -325,6 +326,11 @@ impl Post {
                 (link.sent, link.last_sent) = (link.sent + 1, now);
                 self.flow.count(now, to, bytes, link.messages.has_backlog(), effects);
                 if link.messages.is_empty() {
+                    return false;
+                }
+                if work >= most_work {
+                    wake = wake.min(soon);
+                    served.push(to);
                     return false;
                 }
             }

@@ -17,7 +17,9 @@ use intake::Intake;
 use record::{Entry, Key, Label, Listing, OtherVersion};
 use scrub::Scrub;
 use segments::Segments;
+use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// A hub sends no more while half of this is unacknowledged, so only repeats can fill the queue.
 pub(super) const QUEUE_BYTES: usize = 8 << 20;
@@ -32,7 +34,7 @@ pub(super) struct Store {
     label: Label,
     /// The newest label on disk, and its segment.
     synced: Option<(Label, u32)>,
-    queue: Vec<(Key, Vec<u8>)>,
+    queue: Vec<(Key, Arc<ByteBuf>)>,
     writing: Option<Writing>,
     /// What has been written to the current segment.
     listing: Option<Listing>,
@@ -173,7 +175,7 @@ impl Store {
     }
 
     /// Queues a bundle, unless it is on its way already. Returns false if there is no room.
-    pub fn push(&mut self, tag: Tag, round: Round, bundle: Vec<u8>) -> bool {
+    pub fn push(&mut self, tag: Tag, round: Round, bundle: Arc<ByteBuf>) -> bool {
         let key = (tag, round);
         let writing = self.writing.as_ref().is_some_and(|writing| writing.entry.keys.contains(&key));
         if writing || self.queue.iter().any(|(queued, _)| *queued == key) {

@@ -16,6 +16,8 @@ use crate::Round;
 use crate::disk::ALIGN;
 use crate::ledger::history::{Horizon, Progress, Tag};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::sync::Arc;
 
 const MAGIC: u32 = u32::from_le_bytes(*b"HbLg");
 pub(super) const VERSION: u32 = 1;
@@ -81,7 +83,7 @@ pub(super) fn write(
     salt: u32,
     label: Label,
     previous: Option<Listing>,
-    bundles: &[(Key, Vec<u8>)],
+    bundles: &[(Key, Arc<ByteBuf>)],
 ) -> Vec<u8> {
     let head =
         Head { label, previous, bundles: bundles.iter().map(|(key, bundle)| (*key, bundle.len())).collect() };
@@ -151,7 +153,12 @@ mod tests {
     const SALT: u32 = 5;
 
     fn record(round: u64, len: usize) -> Vec<u8> {
-        write(SALT, Label::default(), None, &[((Tag::default(), Round(round)), vec![7; len])])
+        write(
+            SALT,
+            Label::default(),
+            None,
+            &[((Tag::default(), Round(round)), Arc::new(vec![7; len].into()))],
+        )
     }
 
     fn rounds(pages: &[u8]) -> Vec<u64> {
