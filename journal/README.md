@@ -10,6 +10,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Custody](custody.md) | What a record names, what a member keeps, and how a relay can fail |
 | [The scheduler](scheduler.md) | Three designs of the sweep, and its four rivals |
 | [Discovery](discovery.md) | Bodies that name nothing ahead, and the bound on retries |
+| [Large values](large-values.md) | Bounding the bytes of every frame, link and round, by waiting |
 | [Stamps](stamps.md) | Rounds in place of clocks |
 | [The ledger](ledger.md) | Erasure coding over every node, with checkpoints as ordinary writes |
 | [Recovery](recovery.md) | The cut, and why it loses nothing |

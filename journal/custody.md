@@ -66,8 +66,8 @@ bursts of 600 such writes left 40 of 1,800 committed after a minute and 18 views
 |---|---|
 | Larger queues | 8,192 open transactions can ask for far more than any queue holds |
 | Refuse at `submit` | Nobody knows yet how large the objects are |
-| **Wait at the hub, refuse at the member** | A value that waits is shared and costs nothing. But a write that waits would hold its turn |
+| Wait at the hub, refuse at the member | A value that waits is shared and costs nothing. But a write that waits would hold its turn |
 
 So a hub keeps at most about 16 MiB of objects on their way to each hub and each member, and ends turns only while its round has
-room. A member refuses further writes while 64 MiB are not yet durable. One grant must fit in one packet, hence the limit of
-64 MiB on what a transaction reads.
+room. We first had a member refuse further writes while 64 MiB were not yet durable. That was not enough, and broke the fifth promise:
+[now they wait too](large-values.md).

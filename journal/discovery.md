@@ -138,15 +138,16 @@ A thousand that only read, setting out together down a fresh list of 100, took 1
 
 ## At most 8 retries
 
-A retry is a run beyond the first, or a turn taken away. Once failures stop there are four causes, all on one counter:
+A retry is a run beyond the first, or a turn taken away. Once failures stop there are five causes, all on one counter:
 
 1. **A relay fell** with the turn before it. Only a first try takes relays, so this happens once at most.
 2. **The turn was revoked.** Each revocation earns a longer deadline. The third deadline, and every one from the fifth retry on,
    outlasts the body's time limit and its longest wait for a thread, so the body ends, fails or stands aside first. Later retries never have this cause.
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
 4. **A long body held up its thread**, while it was suspended there. [It starts over](running-bodies.md#a-run-cannot-change-threads), and at its sixth retry takes the token, and a thread to itself.
+5. **It waited for its member's [budget](large-values.md)**, and lost its run meanwhile. It then keeps its share, so this happens once at most.
 
-So a body that never strays, and is never held up, has 3 retries at most. One that strays and comes to its sixth gives up everything, and queues for
+So a body that never strays, and is never held up, has 4 retries at most. One that strays and comes to its sixth gives up everything, and queues for
 the token. The holder's requests are admitted at the root, and pin their objects on the way down. No vertex admits a writer
 of a pinned object, so nothing that the holder has read can change. Those who wait for it claim nothing, so it never waits for them. That run commits. The published bound of 8 leaves two to spare, and the simulator's random runs assert it.
 

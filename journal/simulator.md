@@ -81,6 +81,7 @@ All were caught the first time that we tried, by these seeds:
 | Run again without settling | 0 | a value that no transaction committed |
 | Write despite copies | 101 | a stale read |
 
+Two more put back the faults behind [large values](large-values.md#the-simulator).
 A later one lets a heralded turn fall with no word to other hubs. Ordinary seeds caught it only 3 times in 18,000, so `tests/leaps_that_fall.rs` hunts it in storms.
 
 ## Bugs found

@@ -359,7 +359,20 @@ impl Node {
             patience.hear_leader();
         }
         let hub = if patience.take_probe() { self.own_hub() } else { None };
-        hub.inspect(|&hub| self.io.send(hub, probes::Message::Probe)).is_some()
+        let Some(hub) = hub else { return false };
+        self.io.send(hub, probes::Message::Probe);
+        // The echo may be far behind.
+        if self.io.now - self.io.post.flow.busy_at(hub) < self.io.settings.timing.suspect_after {
+            self.note_transfer();
+        }
+        true
+    }
+
+    /// Large values are on their way, here or at the hub. Over slow links that may outlast any patience.
+    fn note_transfer(&mut self) {
+        if self.views.status().leader.is_some() {
+            self.member.patience.note_transfer(self.io.post.view(), self.io.settings.timing.give_up_after);
+        }
     }
 
     fn own_hub(&self) -> Option<NodeId> {
@@ -405,8 +418,13 @@ impl Node {
     }
 
     fn deliver(&mut self, from: NodeId, message: Message) {
-        if matches!(message, Message::Probe(probes::Message::Echo)) && self.own_hub() == Some(from) {
+        if let Message::Probe(probes::Message::Echo { is_busy }) = message
+            && self.own_hub() == Some(from)
+        {
             self.member.patience.hear_hub();
+            if is_busy {
+                self.note_transfer();
+            }
         }
         let io = &mut self.io;
         io.counters.messages_handled += 1;

@@ -25,14 +25,20 @@ pub(crate) struct Probes {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     Probe,
-    Echo,
+    /// `is_busy`: some link of the sender's is carrying large values.
+    Echo {
+        is_busy: bool,
+    },
 }
 
 impl Probes {
     pub fn receive(&mut self, io: &mut Io, from: NodeId, message: Message) {
         match message {
-            Message::Probe => io.send(from, Message::Echo),
-            Message::Echo => _ = self.unanswered.remove(&from),
+            Message::Probe => {
+                let is_busy = io.now - io.post.flow.any_busy_at() < io.settings.timing.suspect_after;
+                io.send(from, Message::Echo { is_busy });
+            }
+            Message::Echo { .. } => _ = self.unanswered.remove(&from),
         }
     }
 

@@ -89,6 +89,22 @@ fn a_kept_object_goes_to_another_member_only_after_the_record_that_waits() {
     story.expect_commit(write);
 }
 
+#[test]
+fn nobody_gives_up_behind_a_round_that_takes_longer_than_their_patience() {
+    let mut story = Story::with(narrow());
+    let (_, member) = story.hub_and_member();
+    story.nodes().into_iter().for_each(|node| story.slow(node, ms(40)));
+    let large = story.submit(member, add_to_all("chart", 128).padded_to(WINDOW));
+    let mut longest = ms(0);
+    while story.outcome(large).is_none() {
+        let (began, nodes) = (story.now(), story.nodes());
+        commit_all(&mut story, nodes.into_iter().filter(|&node| node != member).map(|node| (node, txn())));
+        longest = longest.max(story.now() - began);
+    }
+    story.expect_commit(large);
+    assert!(longest > ms(10_000), "the round took only {longest:?}");
+}
+
 /// A window crosses in 60 ms, so these take many times as long as a turn, a ping or a probe may.
 #[test]
 fn a_long_transfer_costs_no_retry_no_session_and_no_view() {

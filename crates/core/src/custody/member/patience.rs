@@ -46,6 +46,14 @@ impl Patience {
         }
     }
 
+    /// Commits wait for large values that are still moving. Early in a stall that says little: a node that has just
+    /// been cut off, with its hub, still has a leader's name, and their links have yet to drain.
+    pub fn note_transfer(&mut self, view: ViewId, limit: Duration) {
+        if self.stalled > limit / 2 {
+            self.note_recovery(view);
+        }
+    }
+
     pub fn hear_hub(&mut self) {
         self.hub_heard = self.stalled;
     }
