@@ -8,7 +8,7 @@
 
 use super::{Body, Packet};
 use crate::settings::Limits;
-use crate::table::Map;
+use crate::table::{Map, Set};
 use crate::{Effect, Incarnation, NodeId, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -24,6 +24,8 @@ pub(crate) struct Flow {
     window_bytes: u64,
     packet_bytes: u64,
     links: Map<NodeId, Link>,
+    /// Those that have no room. There are seldom any, which spares each packet a look-up.
+    full: Set<NodeId>,
     /// When any link was last busy.
     busy_at: Time,
 }
@@ -43,17 +45,27 @@ struct Link {
 impl Flow {
     pub fn new(incarnation: Incarnation, limits: &Limits) -> Flow {
         let (window_bytes, packet_bytes) = (limits.window_bytes as u64, limits.packet_bytes() as u64);
-        Flow { incarnation, window_bytes, packet_bytes, links: Map::default(), busy_at: Time(0) }
+        Flow {
+            incarnation,
+            window_bytes,
+            packet_bytes,
+            links: Map::default(),
+            full: Set::default(),
+            busy_at: Time(0),
+        }
     }
 
     pub fn has_room(&self, to: NodeId) -> bool {
-        self.links.get(&to).is_none_or(|link| link.sent - link.received < self.window_bytes)
+        self.full.is_empty() || !self.full.contains(&to)
     }
 
     /// Counts a packet that has just been sent. `has_more`: others wait behind it.
     pub fn count(&mut self, now: Time, to: NodeId, bytes: usize, has_more: bool, effects: &mut Vec<Effect>) {
         let link = self.links.entry(to).or_default();
         link.sent += bytes as u64;
+        if link.sent - link.received >= self.window_bytes {
+            self.full.insert(to);
+        }
         if link.sent - link.marked >= self.packet_bytes {
             self.mark(now, to, has_more, effects);
         }
@@ -89,6 +101,9 @@ impl Flow {
                 if to == self.incarnation && link.received < sent && sent <= link.sent =>
             {
                 link.received = sent;
+                if link.sent - sent < self.window_bytes {
+                    self.full.remove(&from);
+                }
                 link.sent - sent >= self.packet_bytes
             }
             Signal::Receipt { .. } => false,
@@ -102,6 +117,7 @@ impl Flow {
     pub fn link_broken(&mut self, peer: NodeId) {
         if let Some(link) = self.links.get_mut(&peer) {
             (link.marked, link.received) = (link.sent, link.sent);
+            self.full.remove(&peer);
         }
     }
 

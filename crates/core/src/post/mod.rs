@@ -297,6 +297,9 @@ impl Post {
         counters: &mut Counters,
         effects: &mut Vec<Effect>,
     ) -> Time {
+        if self.waiting.is_empty() {
+            return Time::NEVER;
+        }
         let (mut wake, mut work) = (Time::NEVER, 0);
         let (most_work, soon) = (settings.limits.window_bytes / 4, now + Duration::from_micros(1));
         let mut served = Vec::new();
@@ -313,9 +316,11 @@ impl Post {
                 return true;
             }
             while self.flow.has_room(to) {
-                let (messages, encoded) = link.messages.take(self.packet_bytes);
+                if has_backlog {
+                    work += link.messages.refill(self.packet_bytes);
+                }
+                let messages = link.messages.take();
                 let bytes = messages.bytes() + HEADER_BYTES;
-                work += if has_backlog { encoded } else { 0 };
                 counters.packets_sent += 1;
                 counters.messages_sent += std::mem::take(&mut link.count);
                 let body = Body::Data { view: self.view, number: link.sent, messages: messages.into() };

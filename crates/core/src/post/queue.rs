@@ -35,6 +35,7 @@ impl Queue {
         self.long.is_some() || !self.behind.is_empty()
     }
 
+    #[inline]
     pub fn push(&mut self, message: Message, packet_bytes: usize) {
         if self.has_backlog() || self.next.bytes() >= packet_bytes {
             return self.behind.push_back(message);
@@ -44,8 +45,14 @@ impl Queue {
         }
     }
 
-    /// Returns the next packet's messages, and how many bytes were encoded for them.
-    pub fn take(&mut self, packet_bytes: usize) -> (Batch, usize) {
+    /// The next packet's messages.
+    #[inline]
+    pub fn take(&mut self) -> Batch {
+        self.next.take()
+    }
+
+    /// Fills the next packet from the backlog. Returns how many bytes that took to encode.
+    pub fn refill(&mut self, packet_bytes: usize) -> usize {
         let mut encoded = 0;
         while self.next.bytes() < packet_bytes {
             if let Some((long, sent)) = &mut self.long {
@@ -65,8 +72,7 @@ impl Queue {
                 break;
             }
         }
-        encoded += self.next.bytes();
-        (self.next.take(), encoded)
+        encoded + self.next.bytes()
     }
 }
 

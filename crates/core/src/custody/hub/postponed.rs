@@ -39,8 +39,11 @@ impl Postponed {
     }
 
     /// Returns whether anything has become due.
+    #[inline]
     pub fn wake(&mut self, open: Round, watermark: Round) -> bool {
-        if std::mem::replace(&mut self.tried_at, (open, watermark)) != (open, watermark) {
+        if std::mem::replace(&mut self.tried_at, (open, watermark)) != (open, watermark)
+            && !self.waiting.is_empty()
+        {
             self.due.append(&mut self.waiting);
             self.seats.clear();
         }
