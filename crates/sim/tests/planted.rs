@@ -13,6 +13,7 @@ const APPLIED_TWICE: &[&str] = &["a value that no transaction committed"];
 const MISSING_WRITE: &[&str] = &["lost write", "stale read"];
 const WRONG_ANSWER: &[&str] = &[APPLIED_TWICE[0], "lost write", "stale read", "read from the future"];
 const LOST_LOG: &[&str] = &["cannot be rebuilt", "have lost their disks", TOO_FEW_COPIES[0]];
+const NO_ORDER: &[&str] = &["no order explains what the Redis clients saw"];
 const TOO_FEW_COPIES: &[&str] = &["a minority could lose"];
 
 fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
@@ -20,7 +21,8 @@ fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
         let failed = random::run(seed, skew, |setup| setup.settings.planted = Some(bug)).err();
         failed.filter(|failed| signs.iter().any(|sign| failed.message.contains(sign)))
     };
-    let failed = (0..MOST_SEEDS).par_bridge().find_map_any(hunt);
+    let can_show_it = |&seed: &u64| signs != NO_ORDER || random::has_redis_clients(seed);
+    let failed = (0..).filter(can_show_it).take(MOST_SEEDS as usize).par_bridge().find_map_any(hunt);
     let failed = failed.unwrap_or_else(|| panic!("{MOST_SEEDS} seeds did not catch {bug:?}"));
     println!("{bug:?}: {failed}");
     assert!(random::run(failed.seed, skew, |_| {}).is_ok(), "seed {} fails without {bug:?} too", failed.seed);
@@ -35,7 +37,7 @@ macro_rules! caught {
 
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those named here,
         /// so skewed ones, `leaps_that_fall.rs` and `slices.rs` hunt those.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipRecanting | Bug::MergeEarly | Bug::WatchWithoutConfirming | Bug::KeepMarksUncommitted | Bug::ForgetRefusedWatch => {} };
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipRecanting | Bug::MergeEarly => {} };
     };
 }
 
@@ -55,6 +57,9 @@ caught! {
     overfilling_a_round: OverfillRound => &["a round is over the limit"],
     never_splitting_a_packet: NeverSplit => &["a frame is over the limit"],
     writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
+    answering_a_watch_before_its_marks_are_durable: WatchWithoutConfirming => NO_ORDER,
+    keeping_the_marks_of_a_turn_uncommitted: KeepMarksUncommitted => NO_ORDER,
+    forgetting_a_watch_when_its_exec_is_refused: ForgetRefusedWatch => NO_ORDER,
 }
 
 #[test]

@@ -15,10 +15,11 @@ use super::host::Clock;
 use crate::error::is_interruption;
 use crate::keyspace::KeySet;
 use crate::limits;
+use crate::resp::Arg;
 use event_listener::Event;
 use futures_lite::future::or;
 use harbor::internal::planted::Bug;
-use harbor::{FREE_CONFIRMATIONS, Tx};
+use harbor::{FREE_CONFIRMATIONS, Kind, Tx};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,8 +49,8 @@ struct State {
     /// How long runs have waited for the client, in all, and for such transactions.
     waited: Duration,
     waited_aside: Duration,
-    /// The client will send nothing more.
-    cut_short: bool,
+    /// No connection has it.
+    vacant: bool,
     ended: Option<harbor::Result<Last>>,
 }
 
@@ -96,9 +97,13 @@ impl Turn {
         result
     }
 
-    /// From now on the turn waits for nothing: it runs the batch that it has been given, if any, and ends.
-    pub fn cut_short(&self) {
-        self.mailbox.update(|state| state.cut_short = true);
+    /// A vacant turn keeps its place in line, but ends as soon as it has its keys. Its batch, if any, is taken back.
+    pub fn set_vacant(&self, vacant: bool) {
+        self.mailbox.update(|state| (state.vacant, state.asked, state.answered) = (vacant, None, None));
+    }
+
+    pub fn can_serve(&self, watched: &[Arg]) -> bool {
+        watched.iter().all(|key| self.keys.contains(key)) && !self.has_ended()
     }
 
     pub fn has_ended(&self) -> bool {
@@ -113,17 +118,13 @@ impl Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.cut_short();
+        self.set_vacant(true);
     }
 }
 
 impl State {
     fn is_overrun(&self) -> bool {
         self.waited >= limits::TURN_PATIENCE || self.waited_aside >= limits::TURN_PATIENCE_ASIDE
-    }
-
-    fn is_over(&self) -> bool {
-        self.cut_short || self.is_overrun()
     }
 
     /// How much longer the body may wait for what it waits for now.
@@ -141,7 +142,7 @@ impl Mailbox {
         let mut confirmations = 0;
         while let Some((number, batch)) = self.next_batch(tx)? {
             let (answers, wrote) = batch.run(tx)?;
-            if wrote || self.state.lock().is_over() {
+            if wrote || self.state.lock().is_overrun() {
                 return Ok(Some((number, answers)));
             }
             let began = self.clock.now();
@@ -159,9 +160,12 @@ impl Mailbox {
         Ok(None)
     }
 
+    /// The branches are planted bugs.
     fn make_durable(&self, tx: &mut Tx, answers: &[Answer]) -> harbor::Result<()> {
-        let only_marks = answers.iter().all(|answer| matches!(answer, Answer::Marks(_)));
-        if Bug::WatchWithoutConfirming.is(self.planted) && only_marks {
+        let mut exists =
+            |key| matches!(tx.get_stored(key), Ok(Some((envelope, _))) if envelope.kind != Kind::Placeholder);
+        let found_marks = |answer: &Answer| matches!(answer, Answer::Marks(marks) if marks.keys().cloned().all(&mut exists));
+        if Bug::WatchWithoutConfirming.is(self.planted) && answers.iter().all(found_marks) {
             Ok(())
         } else if Bug::KeepMarksUncommitted.is(self.planted) {
             tx.confirm()
@@ -177,7 +181,7 @@ impl Mailbox {
             if let Some(batch) = &state.asked {
                 return Ok(Some((state.number, batch.clone())));
             }
-            if state.is_over() {
+            if state.vacant || state.is_overrun() {
                 return Ok(None);
             }
             let (began, aside, patience) = (self.clock.now(), state.aside, state.patience());

@@ -77,17 +77,17 @@ impl Watch {
             return Ok(());
         }
 
-        let claim =
-            self.claim.take().or_else(|| self.service.contention.claim_for(self.service.clock.now(), keys));
-        if self
-            .turn
-            .as_ref()
-            .is_some_and(|turn| !turn.has_ended() && keys.iter().all(|key| turn.keys.contains(key)))
-        {
+        let (claim, contention, now) =
+            (self.claim.take(), &self.service.contention, self.service.clock.now());
+        self.turn.take_if(|turn| !turn.can_serve(keys));
+        if self.turn.is_some() || now < self.barred_until {
             return Ok(());
         }
-        self.turn = None;
-        if let Some(claim) = claim.filter(|_| self.barred_until <= self.service.clock.now()) {
+        if claim.is_none() {
+            self.turn = contention.adopt(keys);
+        }
+        if let Some(claim) = claim.or_else(|| contention.claim_for(now, keys)).filter(|_| self.turn.is_none())
+        {
             let mut whole = self.used.clone();
             whole.add_all(&claim);
             // Writing a key that it holds only for reading would cost the loop its turn.
@@ -99,35 +99,33 @@ impl Watch {
 
     /// Has a batch run `alone`, unless that would have to wait for this connection's turn.
     pub async fn run(
-        &self,
+        &mut self,
         batch: &Batch,
         keys: &KeySet,
         alone: impl Future<Output = harbor::Result<Vec<Answer>>>,
         hung_up: impl Future<Output = ()>,
     ) -> harbor::Result<Vec<Answer>> {
-        match &self.turn {
-            Some(turn) if turn.keys.overlaps(keys) => {
-                match or(turn.run(batch), self.give_up(turn, hung_up)).await {
-                    Some(answers) => answers,
-                    None => alone.await,
-                }
-            }
-            Some(turn) => turn.aside(alone).await,
-            None => alone.await,
+        let Some(turn) = &self.turn else { return alone.await };
+        if !turn.keys.overlaps(keys) {
+            return turn.aside(alone).await;
         }
-    }
-
-    /// A client that has timed out must not make the line longer for those who still wait. It will be back on
-    /// another connection, and is owed a turn there. This never returns: the batch is still answered.
-    async fn give_up<T>(&self, turn: &Turn, hung_up: impl Future<Output = ()>) -> T {
-        hung_up.await;
-        turn.cut_short();
-        self.note_contention(&Arc::new(turn.keys.clone()));
-        std::future::pending().await
-    }
-
-    fn note_contention(&self, claim: &Arc<KeySet>) {
-        self.service.contention.note(self.service.clock.now(), self.marks.keys().chain(&self.missed), claim);
+        // Only a `WATCH` and its reads can be taken back: they change nothing that a client could notice.
+        let gives_up = async {
+            match batch.jobs() {
+                [Job::Watch(..), ..] => hung_up.await,
+                _ => std::future::pending().await,
+            }
+            None
+        };
+        match or(async { Some(turn.run(batch).await) }, gives_up).await {
+            Some(Some(answers)) => answers,
+            Some(None) => alone.await,
+            None => {
+                self.turn.take().into_iter().for_each(|turn| self.service.contention.leave(turn));
+                // Its keys stay missed, so an `EXEC` that has come with it does not run.
+                Ok(vec![Answer::Marks(Marks::new())])
+            }
+        }
     }
 
     /// Whether it only reads keys that this attempt has already, and so can share the `WATCH`'s transaction.
@@ -195,7 +193,7 @@ impl Watch {
         block.declare(&mut claim, Mode::Write);
         self.claim = (claim.weight() <= 4 * limits::WATCH_BYTES).then(|| Arc::new(claim));
         if let Some(claim) = &self.claim {
-            self.note_contention(claim);
+            self.service.contention.note(self.service.clock.now(), self.marks.keys(), claim);
         }
         self.end_attempt();
     }
@@ -233,10 +231,15 @@ impl Watch {
     }
 }
 
-/// The keys on which an `EXEC` failed lately, on any connection to this node. A client with a pool may
-/// retry on another connection than the one that failed, and is owed its turn there.
+/// What loops on this node are owed, if they go on with another connection.
 #[derive(Default)]
-pub struct Contention(Mutex<HashMap<Arg, (Duration, Arc<KeySet>)>>);
+pub struct Contention {
+    /// The keys on which an `EXEC` failed lately. A client with a pool retries on any connection.
+    recent: Mutex<HashMap<Arg, (Duration, Arc<KeySet>)>>,
+    /// Turns that were still in line when their clients timed out, oldest first. If each new connection joined the
+    /// line at its end, the line would fill with turns that nobody wants, and nobody would get to its head in time.
+    left: Mutex<Vec<Turn>>,
+}
 
 impl Contention {
     const MEMORY: Duration = Duration::from_secs(1);
@@ -244,15 +247,31 @@ impl Contention {
     const LARGEST_CLAIM: usize = 8 << 10;
 
     fn note<'a>(&self, now: Duration, watched: impl Iterator<Item = &'a Arg>, claim: &Arc<KeySet>) {
-        let mut recent = self.0.lock();
+        let mut recent = self.recent.lock();
         recent.retain(|_, (failed_at, _)| now.saturating_sub(*failed_at) < Self::MEMORY);
         if claim.weight() <= Self::LARGEST_CLAIM && recent.len() < Self::MOST_KEYS {
             recent.extend(watched.map(|key| (key.clone(), (now, claim.clone()))));
         }
     }
 
+    fn leave(&self, turn: Turn) {
+        turn.set_vacant(true);
+        let mut left = self.left.lock();
+        left.retain(|turn| !turn.has_ended());
+        if left.len() < Self::MOST_KEYS && turn.keys.weight() <= Self::LARGEST_CLAIM {
+            left.push(turn);
+        }
+    }
+
+    fn adopt(&self, keys: &[Arg]) -> Option<Turn> {
+        let mut left = self.left.lock();
+        left.retain(|turn| !turn.has_ended());
+        let place = left.iter().position(|turn| turn.can_serve(keys))?;
+        Some(left.remove(place)).inspect(|turn| turn.set_vacant(false))
+    }
+
     fn claim_for(&self, now: Duration, keys: &[Arg]) -> Option<Arc<KeySet>> {
-        let recent = self.0.lock();
+        let recent = self.recent.lock();
         let mut known = keys.iter().filter_map(|key| recent.get(key));
         known
             .find(|(failed_at, _)| now.saturating_sub(*failed_at) < Self::MEMORY)

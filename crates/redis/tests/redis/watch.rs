@@ -1,8 +1,9 @@
 //! `WATCH` means what it does in Redis, and its loops end.
 
 use crate::client::{Client, number};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, eventually};
 use futures_lite::future::block_on;
+use harbor::{NodeId, internal::Fault};
 use harbor_redis::{Service, Session, host::Output};
 use std::io::{self, Write};
 
@@ -205,9 +206,8 @@ fn so_does_one_that_the_library_changes_and_changes_back() {
     assert_eq!(watcher.exec(&["PING"]), "*-1");
 }
 
-/// The server has seen the connection close, but the session has yet to end.
 #[test]
-fn a_client_that_has_hung_up_holds_nobody_up_and_keeps_its_claim() {
+fn a_client_that_keeps_timing_out_keeps_one_place_in_line() {
     struct Closed;
     impl Write for Closed {
         fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -220,7 +220,7 @@ fn a_client_that_has_hung_up_holds_nobody_up_and_keeps_its_claim() {
     impl Output for Closed {
         async fn has_hung_up(&mut self) {}
     }
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::start(3);
     let (service, mut rival) = (Service::new(&cluster.nodes[0]), cluster.client(0));
     let say = |session: &mut Session, lines: &str| {
         let mut replies = Vec::new();
@@ -231,17 +231,16 @@ fn a_client_that_has_hung_up_holds_nobody_up_and_keeps_its_claim() {
     assert!(
         say(&mut gone, "WATCH berth\r\nSET berth 1\r\nMULTI\r\nSET berth 2\r\nEXEC\r\n").ends_with("*-1\r\n")
     );
-    // The node forgets the failure; the connection does not.
-    std::thread::sleep(std::time::Duration::from_millis(1100));
-    _ = block_on(gone.receive(b"WATCH berth\r\n", &mut Closed)).unwrap();
+    let open = || cluster.nodes[0].internal().status().open_txns;
+    // No line moves while the node is cut off.
+    cluster.nodes[0].internal().inject(Fault::Isolate { nodes: vec![NodeId(0)] }).unwrap();
+    for _ in 0..20 {
+        _ = block_on(gone.receive(b"WATCH berth\r\n", &mut Closed)).unwrap();
+        gone = Session::new(&service);
+    }
+    eventually("the turn is in line", || open() > 0);
+    assert!(open() <= 2, "{} turns are in line for one client", open());
+    cluster.nodes[0].internal().inject(Fault::Heal).unwrap();
+    eventually("the turn that nobody wants has ended", || open() == 0);
     assert_eq!(rival.ask("INCR berth"), ":2");
-    assert_eq!(cluster.nodes[0].internal().status().open_txns, 0, "the turn still waits for its client");
-
-    let mut back = Session::new(&service);
-    say(&mut back, "WATCH berth\r\n");
-    assert_eq!(
-        cluster.nodes[0].internal().status().open_txns,
-        1,
-        "the client has no turn on its new connection"
-    );
 }

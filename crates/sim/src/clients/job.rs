@@ -21,6 +21,8 @@ pub(crate) enum Job {
         bytes: usize,
         found: usize,
     },
+    /// What a real body declares.
+    Real(Wants),
 }
 
 pub(crate) struct Work {
@@ -64,6 +66,7 @@ impl Body for Job {
                     .collect();
             }
             Job::Ballast { .. } => return Wants::from_elem(Want { object: ballast(), mode: Mode::Write }, 1),
+            Job::Real(wants) => return wants.clone(),
             Job::Work(work) => work,
         };
         let mut wants = Wants::new();
@@ -98,6 +101,7 @@ impl Body for Job {
                 tx.set(ballast(), vec![0; *bytes][..].into());
                 Ok(())
             }
+            Job::Real(_) => unreachable!("the real body runs in its place"),
         }
     }
 }

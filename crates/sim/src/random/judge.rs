@@ -17,12 +17,18 @@ pub(super) struct Judge<'a> {
 
 impl Judge<'_> {
     pub fn examine(&self, ended: &Ended<Job>) {
-        let Job::Work(work) = &ended.body else { return };
+        let (overruns, writes) = match &ended.body {
+            Job::Work(work) => {
+                (work.transaction.work > self.settings.timing.body_limit, work.record.writes > 0)
+            }
+            // A `WATCH` turn may wait too long for its client. Any other overrun is an error that a client gets.
+            Job::Real(_) => (true, true),
+            _ => return,
+        };
         let Ended { ticket, node, outcome, runs, .. } = *ended;
         let is_calm = ended.submitted_at >= self.calm_since;
         let is_spared =
             (is_calm && self.chaos.is_member(node)) || self.chaos.stayed_with_majority(node, ended.ended_at);
-        let overruns = work.transaction.work > self.settings.timing.body_limit;
         let allowed = match outcome {
             Outcome::Committed => true,
             Outcome::Failed(Failure::DeadlineMissed) => {
@@ -33,7 +39,7 @@ impl Judge<'_> {
             Outcome::Failed(Failure::TimeLimit) => overruns || !(is_calm || self.chaos.has_spared(node)),
             Outcome::Failed(Failure::Unknown | Failure::Unavailable) | Outcome::Lost => !is_spared,
             Outcome::Failed(Failure::OutOfMemory) => {
-                work.record.writes > 0 && self.memory.is_some_and(|memory| memory.may_have_stopped(ended))
+                writes && self.memory.is_some_and(|memory| memory.may_have_stopped(ended))
             }
             Outcome::Failed(Failure::TooLarge) => false,
         };

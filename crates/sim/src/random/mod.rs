@@ -11,6 +11,7 @@
 //! | Once faults stop, all commits within `MAX_RETRIES` | a last wave of traffic, in `trial.rs` |
 //! | No frame, queue or round is over its limit | every step, in `world/bytes.rs` |
 //! | `OutOfMemory` at the memory limit, and only there | `memory.rs` |
+//! | Redis clients: all of the above as they see it, `WATCH`, and tokens | their own history, in `redis/` |
 //! | With too many disks lost, no wrong answer | [`Severity::Beyond`] |
 
 mod chaos;
@@ -19,6 +20,7 @@ mod judge;
 mod membership;
 mod memory;
 mod plan;
+mod redis;
 mod redundancy;
 mod snapshots;
 mod stranded;
@@ -28,6 +30,7 @@ mod twins;
 
 pub use chaos::Kind;
 pub use plan::{Severity, Skew};
+pub use redis::has_redis_clients;
 
 use crate::Setup;
 use rayon::prelude::*;

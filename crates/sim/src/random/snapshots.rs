@@ -81,7 +81,7 @@ impl Snapshots {
 
     fn take(&mut self, mut walk: Walk, page: Page, world: &mut World<Job>, clients: &mut Clients) {
         let now = clients.micros(world.now());
-        for (object, value) in page.objects {
+        for (object, value) in page.objects.into_iter().filter(|(id, _)| !world.was_written_by_real(*id)) {
             assert!(walk.found.insert(object, value).is_none(), "a walk lists {object:?} twice");
         }
         if let Scan::Live { cursor: from } = walk.scan {

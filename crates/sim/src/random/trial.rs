@@ -6,6 +6,7 @@ use super::dice::Dice;
 use super::judge::Judge;
 use super::memory::Memory;
 use super::plan::{self, Severity, Skew};
+use super::redis::Redis;
 use super::redundancy;
 use super::snapshots::Snapshots;
 use super::traffic::Traffic;
@@ -29,6 +30,7 @@ pub(super) struct Trial {
     chaos: Chaos,
     snapshots: Snapshots,
     memory: Option<Memory>,
+    redis: Option<Redis>,
     is_loaded: bool,
     lookout: Lookout,
     /// What is submitted from this moment on must commit, within the bound on retries.
@@ -58,6 +60,8 @@ impl Trial {
             severity,
             clients: Clients::new(&traffic.workload, seed),
             snapshots: Snapshots::new(rng.fork(), traffic.workload.objects, traffic.shadowed),
+            // What the Redis clients write would blur the point at which the memory is full.
+            redis: Redis::draw(&setup).filter(|_| memory.is_none()),
             world: World::new(setup),
             traffic,
             chaos,
@@ -90,6 +94,7 @@ impl Trial {
             }
             self.count_everything();
         }
+        let rare_for_clients = self.redis.as_ref().map(Redis::check);
         let (views, transactions) = (self.world.view().map_or(0, |view| view.id.0), self.check_history());
         if self.severity == Severity::Beyond {
             self.force_a_start();
@@ -101,7 +106,13 @@ impl Trial {
             views,
             fingerprint: self.world.fingerprint(),
             faults: self.chaos.struck.clone(),
-            rare: self.world.counters().rare,
+            rare: self
+                .world
+                .counters()
+                .rare
+                .into_iter()
+                .chain(rare_for_clients.into_iter().flatten())
+                .collect(),
         }
     }
 
@@ -137,14 +148,36 @@ impl Trial {
         }
         let lead = span.mul_f64(self.rng.f64()) + self.rng.span(ms(0)..=4 * timing.widest_rtt);
         self.run_for(lead);
+        let victim = self.stir_redis();
         self.begin_scans();
-        self.chaos.strike(&mut self.world, None);
+        self.chaos.strike(&mut self.world, victim);
         while self.rng.u32(..5) < 2 {
             self.ambush();
         }
         let rest = self.rng.span(ms(4)..=8 * timing.suspect_after);
         self.run_for(rest);
         self.begin_scans();
+    }
+
+    /// Returns in a burst of Redis errands, just as a block is under way, with a victim: its node, or that node's hub.
+    /// Such a write may be lost after others have seen it.
+    fn stir_redis(&mut self) -> Option<NodeId> {
+        let blocks_sent = |trial: &Trial| trial.redis.as_ref().map(Redis::blocks_sent);
+        let enough = blocks_sent(self)?.0 + self.rng.u64(2..16);
+        self.add_errands(40);
+        let step = self.settings.timing.widest_rtt / 2 + Duration::from_micros(100);
+        self.run_until(self.world.now() + 400 * step, step, |trial| {
+            blocks_sent(trial).is_some_and(|sent| sent.0 >= enough)
+        });
+        let delay = self.rng.span(Duration::ZERO..=step);
+        self.run_for(delay);
+        let (node, view) = (blocks_sent(self)?.1?, self.world.view()?);
+        Some(if self.rng.one_in(3) { node } else { view.cells[view.cell_of(node)?].hub })
+    }
+
+    fn add_errands(&mut self, most: u32) {
+        let is_calm = self.calm_since != Time::NEVER;
+        self.redis.iter_mut().for_each(|redis| redis.add_errands(most, is_calm));
     }
 
     /// Strikes just after some node has entered a view or taken a rare path. Those windows are too short to
@@ -188,6 +221,7 @@ impl Trial {
             |id: NodeId| world.serves_newest(id) && world.is_whole(id) && world.open_txns(id).is_empty();
         self.traffic.next_due() == Time::NEVER
             && self.chaos.is_over()
+            && self.redis.as_ref().is_none_or(Redis::is_idle)
             && self.chaos.living().into_iter().all(is_ready)
     }
 
@@ -235,10 +269,15 @@ impl Trial {
     fn work_in_peace(&mut self) {
         let span = self.rng.span(ms(1)..=ms(100));
         self.add_wave(span, 300);
+        self.add_errands(30);
         self.settle("a wave of traffic with no faults");
     }
 
     fn count_everything(&mut self) {
+        if let Some(redis) = &mut self.redis {
+            redis.begin_census();
+            self.settle("a census of the Redis keys");
+        }
         assert!(self.take_census(), "stuck: the census got no answer\n{}", self.world.describe());
         self.finish_scans();
         let (before, node) = (self.snapshots.completed, self.rng.pick(&self.chaos.living()));
@@ -321,6 +360,9 @@ impl Trial {
                 return false;
             }
             let pause_at = end.min(self.world.now() + interval).min(self.chaos.next_undo());
+            if let Some(redis) = &mut self.redis {
+                redis.set_nodes(&self.world, &self.chaos.living());
+            }
             self.send_traffic_until(pause_at);
             if self.chaos.next_undo() == self.world.now() && self.rng.bool() {
                 // A node that comes back is most likely to be wrong in its first moments.
@@ -339,10 +381,17 @@ impl Trial {
         true
     }
 
+    fn step_before(&mut self, end: Time) -> bool {
+        match &mut self.redis {
+            Some(redis) => redis.step_before(&mut self.world, end),
+            None => self.world.step_before(end),
+        }
+    }
+
     /// Stops early if the lookout sees something.
     fn send_traffic_until(&mut self, end: Time) {
         while self.world.now() < end {
-            while self.world.step_before(end.min(self.traffic.next_due())) {
+            while self.step_before(end.min(self.traffic.next_due())) {
                 if self.lookout == Lookout::Watching
                     && let Some(node) = self.world.take_novelty()
                 {

@@ -3,6 +3,7 @@
 //! A real body that lacks an object is suspended. Here it returns [`Missing`], and is played again from
 //! its start when the object comes. That is the same, since the node promises not to change what it has read.
 
+use super::real::Real;
 use harbor_core::client::{Failure, Mode, Objects, RunId, Step, Trace, Want, Wants};
 use harbor_core::{NodeId, ObjectId, Time, Value};
 use std::time::Duration;
@@ -92,6 +93,8 @@ pub struct Ended<B> {
 pub(crate) struct Open<B> {
     ticket: Ticket,
     pub body: B,
+    /// If there is one, it runs in place of `body`.
+    pub real: Option<Box<Real>>,
     submitted_at: Time,
     /// When its node came to it. That is later only on a modelled machine.
     pub taken_at: Time,
@@ -121,16 +124,28 @@ pub(crate) struct Played {
     next: RunState,
 }
 
+impl Played {
+    /// The step of a real body, which keeps its own state.
+    pub fn at_once(run: RunId, step: Step) -> Played {
+        let next = if matches!(step, Step::Finished { .. }) { RunState::Finished } else { RunState::Working };
+        Played { run, step, after: Duration::ZERO, next }
+    }
+}
+
 impl<B: Body> Open<B> {
-    pub fn new(ticket: Ticket, body: B, submitted_at: Time) -> Open<B> {
-        Open { ticket, body, submitted_at, taken_at: submitted_at, runs: 0, run: None }
+    pub fn new(ticket: Ticket, body: B, real: Option<Box<Real>>, submitted_at: Time) -> Open<B> {
+        Open { ticket, body, real, submitted_at, taken_at: submitted_at, runs: 0, run: None }
     }
 
     pub fn start(&mut self, now: Time, id: RunId, objects: &Objects) -> Played {
+        self.begin_run(id);
+        self.play(now, objects)
+    }
+
+    pub fn begin_run(&mut self, id: RunId) {
         assert!(self.run.is_none(), "{id:?} starts, but the run before was not abandoned");
         self.runs += 1;
         self.run = Some(Run { id, state: RunState::Working, worked: Duration::ZERO, confirmed: 0 });
-        self.play(now, objects)
     }
 
     pub fn resume(&mut self, now: Time, id: RunId, objects: &Objects) -> Played {
@@ -149,6 +164,7 @@ impl<B: Body> Open<B> {
 
     pub fn abandon(&mut self, id: RunId) {
         self.run.take_if(|run| run.id == id);
+        self.real.iter_mut().for_each(|real| real.abandon(id));
     }
 
     /// The body's time is up. The node hears even of an abandoned run, as it may from a real thread.
@@ -160,12 +176,13 @@ impl<B: Body> Open<B> {
     }
 
     pub fn end(self, node: NodeId, now: Time, outcome: Outcome, trace: Trace) -> Ended<B> {
-        let Open { ticket, body, taken_at: submitted_at, runs, run, .. } = self;
+        let Open { ticket, body, real, taken_at: submitted_at, runs, run, .. } = self;
         let finished = matches!(run, Some(Run { state: RunState::Finished, .. }));
         assert!(
             finished || outcome != Outcome::Committed,
             "{ticket:?} committed, but its last run did not finish"
         );
+        real.into_iter().for_each(|real| real.end(outcome, trace));
         Ended { ticket, node, body, outcome, submitted_at, ended_at: now, runs, trace }
     }
 

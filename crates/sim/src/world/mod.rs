@@ -11,6 +11,7 @@ mod faults;
 mod look;
 mod machines;
 mod network;
+mod real;
 mod setup;
 mod threads;
 mod twins;
@@ -23,6 +24,7 @@ pub use network::{CutId, NetworkModel};
 pub use setup::Setup;
 
 pub(crate) use agenda::Agenda;
+pub(crate) use real::Real;
 
 use bodies::{Open, Played};
 use bytes::Bytes;
@@ -61,6 +63,7 @@ pub struct World<B> {
     ended: Vec<Ended<B>>,
     writable: Writable,
     bytes: Bytes,
+    reals: real::Reals,
     /// The counters of processes that are gone.
     past_counters: Counters,
     fingerprint: FxHasher,
@@ -114,6 +117,8 @@ enum Input<B> {
     Broken(NodeId, Lane),
     Disk(OpId, File, OpResult),
     Played(Played),
+    /// A real body's waker was called.
+    Woken(RunId),
     Submit(Open<B>),
     Command(Command),
 }
@@ -133,6 +138,7 @@ impl<B: Body> World<B> {
             ended: Vec::new(),
             writable: Writable::default(),
             bytes: Bytes::new(&setup.settings.limits),
+            reals: real::Reals::default(),
             past_counters: Counters::default(),
             fingerprint: FxHasher::default(),
             novelty: None,
@@ -167,9 +173,13 @@ impl<B: Body> World<B> {
 
     /// Its end will show in [`World::take_ended`].
     pub fn submit(&mut self, node: NodeId, body: B) -> Ticket {
+        self.submit_with(node, body, None)
+    }
+
+    fn submit_with(&mut self, node: NodeId, body: B, real: Option<Box<Real>>) -> Ticket {
         let ticket = Ticket(self.submitted);
         self.submitted += 1;
-        let open = Open::new(ticket, body, self.now);
+        let open = Open::new(ticket, body, real, self.now);
         match self.is_up(node) {
             true => self.give(node, Input::Submit(open)),
             false => self.end(node, open, Outcome::Lost, Trace::default()),
@@ -287,6 +297,16 @@ impl<B: Body> World<B> {
                     threads.forget(run);
                 }
                 node.body_stepped(clock, run, step);
+            }
+            Input::Woken(run) => {
+                if txns
+                    .get_mut(&run.txn)
+                    .and_then(|open| open.real.as_mut())
+                    .is_some_and(|real| real.wake(run))
+                {
+                    node.body_woke(clock, run);
+                    threads.resume(run, Vec::new());
+                }
             }
             Input::Submit(open) => match node.submit(clock, open.body.declared(), open.within(now)) {
                 Ok(txn) => assert!(txns.insert(txn, open).is_none(), "node {id} gave out {txn:?} twice"),
@@ -434,6 +454,9 @@ impl<B: Body> World<B> {
             return self.poll_soon(id);
         }
         let open = txns.get_mut(&run.txn).expect("a run that begins is of an open transaction");
+        if open.real.is_some() {
+            return self.take_up_real(id, Task { run, objects, starts });
+        }
         let played = if starts { open.start(now, run, &objects) } else { open.resume(now, run, &objects) };
         if played.after.is_zero() {
             // The node has just polled, so this only sets its alarm.
@@ -509,6 +532,7 @@ impl<B: Body> fmt::Debug for Input<B> {
                 write!(f, "{op:?} on {file:?}: {:?}", result.as_ref().map(Vec::len))
             }
             Input::Played(played) => write!(f, "{:?} {:?}", played.run, played.step),
+            Input::Woken(run) => write!(f, "{run:?} is woken"),
             Input::Submit(open) => write!(f, "submit {:?} {:?}", open.ticket(), open.body.declared()),
             Input::Command(command) => write!(f, "{command:?}"),
         }

@@ -1,0 +1,103 @@
+//! A client's connection to a session. It has no delay of its own: clients think instead.
+
+use super::runtime::{Handle, Server};
+use futures_channel::oneshot;
+use futures_lite::future::or;
+use harbor_redis::Session;
+use harbor_redis::host::Output;
+use std::io::{self, Write};
+use std::rc::Rc;
+use std::time::Duration;
+
+pub(super) struct Connection {
+    pub server: Rc<Server>,
+    session: Session,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Reply {
+    /// A status, an integer or a string.
+    Text(String),
+    Nil,
+    Array(Vec<Reply>),
+    TryAgain,
+    /// Also stands for the replies that a broken connection never gave.
+    Unknown,
+}
+
+/// The session's end.
+struct Socket {
+    replies: Vec<u8>,
+    client: oneshot::Sender<(Connection, Vec<u8>)>,
+}
+
+impl Connection {
+    pub fn new(server: Rc<Server>) -> Connection {
+        Connection { session: Session::new(&server.service), server }
+    }
+
+    /// Sends these lines in one piece. `None` if the node dies or the time is up first: the session then goes on
+    /// alone with what it has been sent.
+    pub async fn ask(
+        mut self,
+        runtime: &Handle,
+        lines: &[String],
+        timeout: Option<Duration>,
+    ) -> Option<(Connection, Vec<Reply>)> {
+        let (bytes, (client, answered)) = (lines.join("\r\n") + "\r\n", oneshot::channel());
+        runtime.spawn(async move {
+            let mut socket = Socket { replies: Vec::new(), client };
+            let flow = self.session.receive(bytes.as_bytes(), &mut socket).await;
+            assert!(flow.is_ok_and(|flow| flow.is_continue()), "the session hung up on {bytes:?}");
+            _ = socket.client.send((self, socket.replies));
+        });
+        let timed_out = async {
+            match timeout {
+                Some(timeout) => runtime.sleep(timeout).await,
+                None => std::future::pending().await,
+            }
+            None
+        };
+        let (connection, bytes) = or(async { answered.await.ok() }, timed_out).await?;
+        let mut text = str::from_utf8(&bytes).expect("all that is stored is text").split("\r\n");
+        let replies = lines.iter().map(|_| Reply::parse(&mut text)).collect();
+        (!connection.server.is_closed.get()).then_some((connection, replies))
+    }
+}
+
+impl Reply {
+    fn parse<'a>(lines: &mut impl Iterator<Item = &'a str>) -> Reply {
+        let line = lines.next().expect("each request has its reply");
+        match line.split_at(1) {
+            ("$" | "*", "-1") => Reply::Nil,
+            ("$", _) => Reply::Text(lines.next().expect("a string follows its length").into()),
+            ("+" | ":", text) => Reply::Text(text.into()),
+            ("*", count) => Reply::Array(
+                (0..count.parse().expect("it is a count")).map(|_| Reply::parse(lines)).collect(),
+            ),
+            ("-", error) if error.starts_with("TRYAGAIN ") => Reply::TryAgain,
+            ("-", error) if error.starts_with("UNKNOWN ") => Reply::Unknown,
+            _ => panic!("a Redis client got {line}"),
+        }
+    }
+
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Reply::TryAgain | Reply::Unknown)
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.replies.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Output for Socket {
+    async fn has_hung_up(&mut self) {
+        self.client.cancellation().await;
+    }
+}

@@ -1,0 +1,120 @@
+//! Redis connections among the traffic: the real sessions, commands and keyspace, on simulated nodes.
+//!
+//! | Part | Does |
+//! |---|---|
+//! | `runtime` | Runs futures in the world's time, and is the sessions' host and clock |
+//! | `connection` | Carries requests and replies, breaks with its node, and times out |
+//! | `client` | Pipelines, blocks, `WATCH` loops and tokens, as an application would send them |
+//! | `model` | What one Redis server would answer |
+//! | `history` | What the clients saw, and the search for an order that explains it |
+//!
+//! Scripts and the commands over all keys are left out: they use the machine's clock and threads.
+
+mod client;
+mod connection;
+mod history;
+mod model;
+mod runtime;
+
+use super::dice::Dice;
+use crate::clients::Job;
+use crate::{Setup, World, ms};
+use client::{Client, Habits, Orders};
+use fastrand::Rng;
+use harbor_core::settings::Scheduler;
+use harbor_core::{NodeId, Time};
+use history::History;
+use runtime::Runtime;
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub(super) struct Redis {
+    rng: Rng,
+    runtime: Runtime,
+    habits: Habits,
+    orders: Rc<RefCell<Orders>>,
+    history: Rc<RefCell<History>>,
+    /// Those that have nothing to do. The others are in their tasks.
+    idle: Rc<RefCell<Vec<Client>>>,
+    clients: usize,
+    /// The rival schedulers promise no bound on retries.
+    bounds_retries: bool,
+}
+
+/// Two seeds in seven do, unless they draw a memory limit.
+pub fn has_redis_clients(seed: u64) -> bool {
+    seed % 7 >= 5
+}
+
+impl Redis {
+    pub fn draw(setup: &Setup) -> Option<Redis> {
+        if !has_redis_clients(setup.seed) {
+            return None;
+        }
+        let mut rng = Rng::with_seed(crate::object_id(!setup.seed).0);
+        let skew = if rng.bool() { rng.span(ms(1)..=ms(100)) } else { Duration::ZERO };
+        let runtime = Runtime::new(setup, skew, rng.fork());
+        let habits = Habits::draw(&setup.settings.timing, &mut rng);
+        let (orders, history) = (Rc::default(), Rc::new(RefCell::new(History::new(skew, setup.trace))));
+        let clients = rng.pick(&[2, 2, 3, 6]);
+        let client =
+            |_| Client::new(rng.fork(), habits, runtime.handle(), Rc::clone(&orders), history.clone());
+        let idle = Rc::new(RefCell::new((0..clients).map(client).collect()));
+        let bounds_retries = matches!(setup.settings.scheduler, Scheduler::Sweep | Scheduler::Fifo);
+        Some(Redis { rng, runtime, habits, orders, history, idle, clients, bounds_retries })
+    }
+
+    /// Gives the clients up to `most` errands more.
+    pub fn add_errands(&mut self, most: u32, is_calm: bool) {
+        let mut orders = self.orders.borrow_mut();
+        orders.errands = orders.errands.max(self.rng.u32(most / 2..=most));
+        self.runtime.set_mishaps(!is_calm && self.rng.one_in(4));
+        orders.loops_are_bounded = is_calm && self.bounds_retries;
+        for mut client in self.idle.take() {
+            let idle = self.idle.clone();
+            self.runtime.handle().spawn(async move {
+                client.work().await;
+                idle.borrow_mut().push(client);
+            });
+        }
+    }
+
+    /// How many blocks have been sent, and to which node the last.
+    pub fn blocks_sent(&self) -> (u64, Option<NodeId>) {
+        self.orders.borrow().blocks_sent
+    }
+
+    /// Has every key read. Call it while all are idle.
+    pub fn begin_census(&mut self) {
+        let (mut client, idle) = (self.idle.borrow_mut().pop().expect("all are idle"), self.idle.clone());
+        self.runtime.handle().spawn(async move {
+            client.read_everything().await;
+            idle.borrow_mut().push(client);
+        });
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.idle.borrow().len() == self.clients
+    }
+
+    /// The nodes to which clients may connect.
+    pub fn set_nodes(&mut self, world: &World<Job>, nodes: &[NodeId]) {
+        self.runtime.set_nodes(world, nodes, self.habits.spread);
+    }
+
+    /// Like [`World::step_before`], with the clients' own steps among the world's.
+    pub fn step_before(&mut self, world: &mut World<Job>, end: Time) -> bool {
+        self.runtime.run(world);
+        let due = self.runtime.next_due();
+        world.step_before(end.min(due)) || due <= end
+    }
+
+    /// Panics unless what the clients saw is strictly serializable. Returns how often they met each rare case.
+    pub fn check(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        assert!(self.is_idle(), "a Redis client is still at work");
+        let history = self.history.borrow();
+        history.check();
+        history.rare.clone().into_iter()
+    }
+}

@@ -1,0 +1,294 @@
+//! Runs futures in the world's time, in the order in which they are woken, and hosts the sessions.
+
+use crate::clients::Job;
+use crate::random::dice::Dice;
+use crate::world::{Agenda, Real};
+use crate::{Setup, World};
+use async_executor::LocalExecutor;
+use fastrand::Rng;
+use futures_channel::oneshot;
+use futures_lite::FutureExt;
+use harbor::internal::simulation::Hasher;
+use harbor::{Config, Failure, Harbor, Mode, Trace};
+use harbor_core::client::{Want, Wants};
+use harbor_core::planted::Bug;
+use harbor_core::{NodeId, Time};
+use harbor_redis::Service;
+use harbor_redis::host::{Body, Clock, Done, Host, Sleep};
+use parking_lot::Mutex;
+use std::any::Any;
+use std::cell::{Cell, RefCell};
+use std::panic::{AssertUnwindSafe, resume_unwind};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(super) struct Runtime {
+    handle: Handle,
+    executor: LocalExecutor<'static>,
+    /// The executor would swallow a task's panic, and with it a failed check.
+    panic: Rc<Cell<Option<Box<dyn Any + Send>>>>,
+    hasher: Hasher,
+    config: Arc<Config>,
+    planted: Option<Bug>,
+}
+
+/// What a task has of its runtime.
+#[derive(Clone)]
+pub(super) struct Handle {
+    shared: Arc<Shared>,
+    spawned: Rc<RefCell<Vec<Task>>>,
+    servers: Rc<RefCell<Vec<Rc<Server>>>>,
+    lookouts: Rc<RefCell<Vec<Lookout>>>,
+}
+
+/// Waits for a node's hub to revoke a turn. Dropping it ends the wait.
+struct Lookout {
+    node: NodeId,
+    /// The hub, and how many turns it had revoked.
+    before: Option<(NodeId, u64)>,
+    waiter: oneshot::Sender<()>,
+}
+
+type Task = std::pin::Pin<Box<dyn Future<Output = ()>>>;
+
+/// The Redis server of one process.
+pub(super) struct Server {
+    pub node: NodeId,
+    started_at: Time,
+    pub service: Arc<Service>,
+    /// Its process is gone, or its node has left the cluster.
+    pub is_closed: Cell<bool>,
+}
+
+/// Sessions are made for threads, and so need a lock even here.
+struct Shared(Mutex<State>);
+
+struct State {
+    now: Time,
+    timers: Agenda<oneshot::Sender<()>>,
+    submitted: Vec<(NodeId, Time, Wants, Body, Done)>,
+    dice: Rng,
+    /// How far a node's wall clock may be from the world's, either way. Within that it jumps at will.
+    skew: Duration,
+    has_mishaps: bool,
+}
+
+struct SimulatedHost {
+    node: NodeId,
+    started_at: Time,
+    shared: Arc<Shared>,
+    hasher: Hasher,
+    config: Arc<Config>,
+    planted: Option<Bug>,
+}
+
+impl Runtime {
+    pub fn new(setup: &Setup, skew: Duration, dice: Rng) -> Runtime {
+        let state = State {
+            now: Time(0),
+            timers: Agenda::default(),
+            submitted: Vec::new(),
+            dice,
+            skew,
+            has_mishaps: false,
+        };
+        let shared = Arc::new(Shared(Mutex::new(state)));
+        let mut config = Config::new(Vec::new());
+        // A client here may have to wait for longer than tokens usually last.
+        config.settings.token_retention_s = Some(1e6);
+        Runtime {
+            handle: Handle {
+                shared,
+                spawned: Rc::default(),
+                servers: Rc::default(),
+                lookouts: Rc::default(),
+            },
+            executor: LocalExecutor::new(),
+            panic: Rc::default(),
+            hasher: Hasher::seeded(setup.seed),
+            config: Arc::new(config),
+            planted: [Bug::WatchWithoutConfirming, Bug::KeepMarksUncommitted, Bug::ForgetRefusedWatch]
+                .into_iter()
+                .find(|&bug| setup.settings.has_planted(bug)),
+        }
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// Gives each of the last `most` running nodes a server, and a new one to each that has restarted.
+    pub fn set_nodes(&self, world: &World<Job>, nodes: &[NodeId], most: usize) {
+        let mut servers = self.handle.servers.borrow_mut();
+        servers.retain(|server| {
+            server
+                .is_closed
+                .set(world.started_at(server.node) != server.started_at || !nodes.contains(&server.node));
+            !server.is_closed.get()
+        });
+        for &node in nodes.iter().rev().filter(|&&node| world.is_up(node)).take(most) {
+            if servers.iter().all(|server| server.node != node) {
+                let started_at = world.started_at(node);
+                let service = Service::on(SimulatedHost {
+                    node,
+                    started_at,
+                    shared: self.handle.shared.clone(),
+                    hasher: self.hasher,
+                    config: self.config.clone(),
+                    planted: self.planted,
+                });
+                servers.push(Rc::new(Server { node, started_at, service, is_closed: false.into() }));
+            }
+        }
+    }
+
+    /// Has some transactions refused, and some answers lost. Real faults do that too seldom for what follows it.
+    pub fn set_mishaps(&self, has_mishaps: bool) {
+        self.handle.shared.0.lock().has_mishaps = has_mishaps;
+    }
+
+    pub fn next_due(&self) -> Time {
+        self.handle.shared.0.lock().timers.next_at()
+    }
+
+    /// Runs tasks and bodies until all of them wait.
+    pub fn run(&self, world: &mut World<Job>) {
+        let shared = &self.handle.shared;
+        shared.advance_to(world.now());
+        self.handle.lookouts.borrow_mut().retain_mut(|lookout| lookout.goes_on(world));
+        loop {
+            for task in self.handle.spawned.take() {
+                let (task, panic) = (AssertUnwindSafe(task).catch_unwind(), self.panic.clone());
+                self.executor
+                    .spawn(async move { task.await.unwrap_or_else(|cause| panic.set(Some(cause))) })
+                    .detach();
+            }
+            let submitted = std::mem::take(&mut shared.0.lock().submitted);
+            let had_work = !submitted.is_empty();
+            for (node, started_at, wants, body, done) in submitted {
+                let mishap = shared.0.lock().draw_mishap();
+                let done = match mishap {
+                    Some(failure) => Box::new(move |_, trace| done(Err(failure.into()), trace)),
+                    None => done,
+                };
+                match world.started_at(node) == started_at && mishap != Some(Failure::Unavailable) {
+                    true => world.submit_real(node, Job::Real(wants), Real::new(self.hasher, body, done)),
+                    false => done(Err(Failure::Unknown.into()), Trace::default()),
+                }
+            }
+            let had_work = had_work | world.deliver_wakes() | self.executor.try_tick();
+            self.panic.take().into_iter().for_each(|cause| resume_unwind(cause));
+            if !had_work {
+                return;
+            }
+        }
+    }
+}
+
+impl Handle {
+    pub fn now(&self) -> Time {
+        self.shared.0.lock().now
+    }
+
+    pub fn sleep(&self, span: Duration) -> Sleep {
+        self.shared.sleep(span)
+    }
+
+    /// Ends in the very step in which this node's hub revokes some turn.
+    pub async fn next_revocation(&self, node: NodeId) {
+        let (waiter, revoked) = oneshot::channel();
+        self.lookouts.borrow_mut().push(Lookout { node, before: None, waiter });
+        _ = revoked.await;
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.spawned.borrow_mut().push(Box::pin(task));
+    }
+
+    /// `None` if all are down.
+    pub fn any_server(&self, rng: &mut Rng) -> Option<Rc<Server>> {
+        rng.choice(self.servers.borrow().iter()).cloned()
+    }
+}
+
+impl Lookout {
+    fn goes_on(&mut self, world: &World<Job>) -> bool {
+        let revocations = |hub| Some((hub, world.node(hub)?.counters().revocations));
+        let view = world.node(self.node).and_then(|node| node.view());
+        let now = match self.before {
+            Some((hub, _)) => revocations(hub),
+            None => view.and_then(|view| revocations(view.cells[view.cell_of(self.node)?].hub)),
+        };
+        !self.waiter.is_canceled() && now.is_some_and(|now| *self.before.get_or_insert(now) == now)
+    }
+}
+
+impl State {
+    fn draw_mishap(&mut self) -> Option<Failure> {
+        let strikes = self.has_mishaps && self.dice.one_in(30);
+        strikes.then(|| self.dice.pick(&[Failure::Unavailable, Failure::Unknown]))
+    }
+}
+
+impl Shared {
+    fn advance_to(&self, now: Time) {
+        let mut state = self.0.lock();
+        state.now = now;
+        while state.timers.next_at() <= now {
+            _ = state.timers.pop().map(|(_, timer)| timer.send(()));
+        }
+    }
+
+    fn wall_clock(&self) -> i64 {
+        let mut state = self.0.lock();
+        let skew = state.skew.as_millis() as i64;
+        1_800_000_000_000 + (state.now.0 / 1000) as i64 + state.dice.i64(-skew..=skew)
+    }
+}
+
+impl Clock for Shared {
+    fn now(&self) -> Duration {
+        self.0.lock().now - Time(0)
+    }
+
+    fn sleep(&self, span: Duration) -> Sleep {
+        let (mut state, (timer, rung)) = (self.0.lock(), oneshot::channel());
+        let at = state.now + span;
+        state.timers.add(at, timer);
+        Box::pin(async move { _ = rung.await })
+    }
+}
+
+impl Host for SimulatedHost {
+    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, body: Body, done: Done) {
+        let wants = keys.map(|(key, mode)| Want { object: self.hasher.id_of(key), mode }).collect();
+        let shared = self.shared.clone();
+        let body: Body = Box::new(move |tx| {
+            let (dice, shared) = (shared.0.lock().dice.fork(), shared.clone());
+            tx.simulate(move || shared.wall_clock(), dice);
+            body(tx)
+        });
+        self.shared.0.lock().submitted.push((self.node, self.started_at, wants, body, done));
+    }
+
+    fn id(&self) -> NodeId {
+        self.node
+    }
+
+    fn config(&self) -> &Config {
+        &self.config
+    }
+
+    fn clock(&self) -> Arc<dyn Clock> {
+        self.shared.clone()
+    }
+
+    fn library(&self) -> Option<&Harbor> {
+        None
+    }
+
+    fn planted(&self) -> Option<Bug> {
+        self.planted
+    }
+}

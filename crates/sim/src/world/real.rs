@@ -1,0 +1,127 @@
+//! Real bodies: closures on the library's own [`Tx`](harbor::Tx), each run on a stack of its own.
+//!
+//! They take no time, but may wait for things outside the world. The Redis connections' bodies are of this kind.
+
+use super::bodies::Open;
+use super::threads::Task;
+use super::{Body, Input, Outcome, World};
+use harbor::internal::simulation::{Pause, Progress, Run, RunHandle, Stack};
+use harbor_core::client::{Failure, Objects, RunId, Step, Trace};
+use harbor_core::{NodeId, ObjectId};
+use harbor_redis::host::{self, Returned};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use std::any::Any;
+use std::rc::Rc;
+use std::sync::Arc;
+
+pub(crate) struct Real {
+    hasher: harbor::internal::simulation::Hasher,
+    body: Rc<dyn Fn(&mut harbor::Tx) -> Returned>,
+    done: host::Done,
+    run: Option<(RunId, Run<Box<dyn Any + Send>>)>,
+    /// Whether that run waits for a waker.
+    sleeps: bool,
+    /// By the last run that finished.
+    returned: Option<Returned>,
+}
+
+/// What the real bodies of one world share.
+#[derive(Default)]
+pub(super) struct Reals {
+    woken: Arc<Mutex<Vec<(NodeId, RunId)>>>,
+    spare_stacks: Vec<Stack>,
+    written: FxHashSet<ObjectId>,
+}
+
+impl Real {
+    pub fn new(
+        hasher: harbor::internal::simulation::Hasher,
+        body: host::Body,
+        done: host::Done,
+    ) -> Box<Real> {
+        Box::new(Real { hasher, body: Rc::new(body), done, run: None, sleeps: false, returned: None })
+    }
+
+    /// Whether this run was waiting for its waker. It no longer is.
+    pub(super) fn wake(&mut self, id: RunId) -> bool {
+        self.run.as_ref().is_some_and(|(running, _)| *running == id) && std::mem::take(&mut self.sleeps)
+    }
+
+    pub(super) fn abandon(&mut self, id: RunId) {
+        self.run.take_if(|(running, _)| *running == id);
+    }
+
+    pub(super) fn end(self, outcome: Outcome, trace: Trace) {
+        let returned = match outcome {
+            Outcome::Committed => self.returned.expect("a transaction committed without a run"),
+            Outcome::Failed(failure) => Err(failure.into()),
+            Outcome::Lost => Err(Failure::Unknown.into()),
+        };
+        (self.done)(returned, trace);
+    }
+}
+
+impl<B: Body> World<B> {
+    /// `body` only declares the objects, and is not played.
+    pub(crate) fn submit_real(&mut self, node: NodeId, body: B, real: Box<Real>) {
+        self.submit_with(node, body, Some(real));
+    }
+
+    /// Tells the nodes of the wakers that have been called. Returns whether there were any.
+    pub(crate) fn deliver_wakes(&mut self) -> bool {
+        let woken = std::mem::take(&mut *self.reals.woken.lock());
+        woken.iter().for_each(|&(id, run)| self.give(id, Input::Woken(run)));
+        !woken.is_empty()
+    }
+
+    pub(crate) fn was_written_by_real(&self, object: ObjectId) -> bool {
+        self.reals.written.contains(&object)
+    }
+
+    /// A thread has come to the run.
+    pub(super) fn take_up_real(&mut self, id: NodeId, Task { run, objects, starts }: Task) {
+        if starts {
+            self.start_real(id, run);
+        }
+        self.play_real(id, run, objects);
+    }
+
+    fn start_real(&mut self, id: NodeId, run: RunId) {
+        let woken = self.reals.woken.clone();
+        let handle = RunHandle::new(move || woken.lock().push((id, run)));
+        let stack = self.reals.spare_stacks.pop().unwrap_or_else(|| Stack::new().expect("a stack is free"));
+        let open = self.open_mut(id, run);
+        open.begin_run(run);
+        let real = open.real.as_mut().expect("its body is real");
+        let body = real.body.clone();
+        real.run = Some((run, Run::new(stack, real.hasher, handle, move |tx| body(tx))));
+    }
+
+    fn play_real(&mut self, id: NodeId, run: RunId, objects: Objects) {
+        let real = self.open_mut(id, run).real.as_mut().expect("its body is real");
+        let progress = real.run.as_mut().expect("it has that run").1.resume(objects);
+        real.sleeps = matches!(progress, Progress::Paused(Pause::Waker));
+        let step = match progress {
+            Progress::Paused(Pause::Waker) => {
+                return self.process_mut(id).expect("the node is up").threads.release(run);
+            }
+            Progress::Paused(Pause::Step(step, _)) => step,
+            Progress::Finished(step, returned) => {
+                real.returned = Some(returned);
+                let stack = real.run.take().map(|(_, run)| run.into_stack());
+                self.reals.spare_stacks.extend(stack);
+                step
+            }
+        };
+        if let Step::Finished { writes, .. } | Step::Confirm { writes, .. } = &step {
+            self.reals.written.extend(writes.iter().map(|(object, _)| *object));
+        }
+        self.give(id, Input::Played(super::Played::at_once(run, step)));
+    }
+
+    fn open_mut(&mut self, id: NodeId, run: RunId) -> &mut Open<B> {
+        let txns = &mut self.process_mut(id).expect("the node is up").txns;
+        txns.get_mut(&run.txn).expect("a run is of an open transaction")
+    }
+}
