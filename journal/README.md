@@ -38,6 +38,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Hails](hails.md) | A stalled link must not end a view |
 | [Running bodies](running-bodies.md) | A stack for each run, and few threads |
 | [Syncing](syncing.md), [the process profile](process-profile.md) | What a sync and an allocation cost |
+| [Crates](crates.md) | What a production build leaves out, and the test against cycles of modules |
 | [TLS](tls.md), [injected delay](injected-delay.md) | The links between nodes |
 
 | Using it | |

@@ -111,11 +111,22 @@ fn light_traffic(mut workload: Workload) -> Workload {
 
 fn introduce(workload: &Workload) {
     let (rate, storm) = (workload.streams[0].rate.unwrap_or(0.0), workload.streams[1].burst.unwrap_or(0));
-    println!("A port is planned by {} nodes: real processes, in three sites 4 ms apart.", workload.nodes);
-    println!("  From second 0   the shift changes: {rate} transactions a second, each on 2 to 8 objects.");
-    println!("  At second {STORM_AT_S:<2}    {storm} more all want one berth (the key `0`), at once.");
-    println!("  At second {KILL_AT_S:<2}    the node that last had that berth is killed.");
-    println!("Every commit is synced to disk first. At the end, every answer is checked.\n");
+    println!(
+        "{} nodes plan the berths and cranes of a seaport. They are real processes, in three sites 4 ms apart.",
+        workload.nodes
+    );
+    println!(
+        "  From second 0   a change of shift: {rate} transactions a second, each writing 2 to 8 objects."
+    );
+    println!(
+        "  At second {STORM_AT_S:<2}    a storm: {storm} more transactions all want one berth (the key `0`), at once."
+    );
+    println!(
+        "  At second {KILL_AT_S:<2}    the node that last had that berth is killed, and restarted 3 s later."
+    );
+    println!(
+        "Every commit is synced to disk before it is acknowledged. At the end, every answer is checked.\n"
+    );
 }
 
 fn invite(cluster: &LocalCluster) {

@@ -53,7 +53,7 @@ function setting(run) {
 function verdict(run) {
   if (!run.verified) return h("span.bad", `✗ Not verified: ${run.violation}`);
   const checked = number(run.checked.transactions);
-  const text = alone ? `Verified: ${checked} transactions are strictly serializable, and every object is there.` : "verified";
+  const text = alone ? `Verified: ${checked} transactions are strictly serializable, and no object was lost.` : "verified";
   return h("span.good", `✓ ${text}`);
 }
 
@@ -95,9 +95,9 @@ function streamFigures(own, inBursts) {
     percentile("p99", "p99"),
     percentile("p99.9", "p999"),
     percentile("slowest", "max"),
-    ["retries a commit", (run) => number(run.stream.retries.per_commit)],
+    ["retries per commit", (run) => number(run.stream.retries.per_commit)],
     ["refused or unanswered", (run) => alarming(number(failed(run.stream)), failed(run.stream) > 0)],
-    ...(apart ? [["on faulted nodes", (run) => number(run.stream.on_faulted_nodes)]] : []),
+    ...(apart ? [["left out: on nodes under a fault", (run) => number(run.stream.on_faulted_nodes)]] : []),
   ]);
 }
 
@@ -162,7 +162,7 @@ function faultSection(main) {
   const columns = [
     ["fault", ({ fault }) => `${fault.do} ${fault.target}`],
     ["at", ({ fault }) => seconds(fault.at_s)],
-    ["for", ({ fault }) => seconds(fault.for_s, "good")],
+    ["for", ({ fault }) => seconds(fault.for_s, "the rest of the run")],
     ["nodes", nodes],
     ["roles", ({ fault }) => fault.roles.join(", ") || "none"],
     ["objects held", ({ fault }) => number(fault.objects_held)],
@@ -174,13 +174,13 @@ function faultSection(main) {
 function costSection(main) {
   const figure = (heading, key) => [heading, (run) => number(run[key])];
   const cards = h("div.cards", figures(runs, [
-    figure("moves a commit", "moves_per_commit"),
-    figure("hops a move", "hops_per_move"),
-    figure("messages a commit", "messages_per_commit"),
-    figure("packets a commit", "packets_per_commit"),
-    ["processor a commit", (run) => (run.cpu_us_per_commit ? `${number(run.cpu_us_per_commit)} µs` : "–")],
-    figure("view changes", "view_changes"),
-    figure("fencings", "fencings"),
+    figure("objects moved per commit", "moves_per_commit"),
+    figure("links crossed per move", "hops_per_move"),
+    figure("messages per commit", "messages_per_commit"),
+    figure("packets per commit", "packets_per_commit"),
+    ["processor time per commit", (run) => (run.cpu_us_per_commit ? `${number(run.cpu_us_per_commit)} µs` : "–")],
+    figure("view changes (roles reassigned)", "view_changes"),
+    figure("fencings (nodes shut out)", "fencings"),
   ]));
   // The simulator measures no processor time and no memory.
   const real = runs.filter((run) => run.cpu_us_per_commit > 0);

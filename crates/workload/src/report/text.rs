@@ -7,6 +7,15 @@ use std::fmt::{Display, Formatter, Result};
 const LISTED: usize = 8;
 /// A fault's stall is looked for from just before it until this many seconds after its end.
 const AFTERMATH_S: f64 = 3.0;
+/// In the order of [`StreamReport::stages`].
+const STAGE_MEANINGS: [&str; crate::Stages::NAMES.len() + 1] = [
+    "from when it was due until its node submitted it",
+    "asking for its objects, and being given a place in their queues",
+    "waiting behind other transactions",
+    "waiting for the objects to arrive",
+    "running",
+    "making its writes durable",
+];
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> Result {
@@ -16,7 +25,7 @@ impl Display for Report {
         self.settings.iter().try_for_each(|(name, value)| write!(f, ", {name} {value}"))?;
         writeln!(f)?;
         for (name, stream) in &self.streams {
-            write!(f, "\n{name}: {stream}")?;
+            write!(f, "\nStream `{name}`: {stream}")?;
         }
         writeln!(f)?;
         self.faults.iter().try_for_each(|fault| self.write_fault(f, fault))?;
@@ -28,7 +37,7 @@ impl Display for Report {
         if self.problems.is_empty() {
             writeln!(
                 f,
-                "No node died by itself, no transaction failed but on a fault's targets, and no backlog grew."
+                "No node died unexpectedly, no transaction failed except on nodes under a fault, and no backlog grew."
             )?;
         }
         match &self.violation {
@@ -39,11 +48,11 @@ impl Display for Report {
                 if checked.in_doubt > 0 {
                     write!(
                         f,
-                        " ({} of {} in doubt had committed)",
+                        " ({} of the {} whose outcome their client never learned had committed)",
                         checked.in_doubt_applied, checked.in_doubt
                     )?;
                 }
-                write!(f, ", and every object is there.")
+                write!(f, ", and no object was lost.")
             }
         }
     }
@@ -58,7 +67,7 @@ impl Report {
         let roles = if fault.roles.is_empty() { "no role".into() } else { fault.roles.join(", ") };
         write!(
             f,
-            "{} at {} s: {nodes} ({roles}), {} objects held",
+            "Fault: {} at {} s of {nodes} ({roles}), holding {} objects.",
             fault.action.name(),
             fault.at_s,
             fault.objects_held
@@ -70,10 +79,14 @@ impl Report {
             .flat_map(|stream| stream.seconds.iter().take(to.ceil() as usize).skip(from as usize));
         let slowest =
             seconds.map(|second| second.max_ms).try_fold(0.0, |slowest, max| Some(max?.max(slowest)));
-        write!(f, "; slowest elsewhere {}", ms(slowest))?;
+        let slowest =
+            slowest.map_or("some were not committed".into(), |ms| format!("the slowest took {ms:.1} ms"));
+        writeln!(f, "\n  Of the other nodes' transactions around that time, {slowest}.")?;
         match fault.back_after_s {
-            Some(seconds) => writeln!(f, "; committing again {seconds:.2} s after its end"),
-            None => writeln!(f),
+            Some(seconds) => {
+                writeln!(f, "  The affected nodes committed again {seconds:.2} s after the fault ended.")
+            }
+            None => Ok(()),
         }
     }
 
@@ -83,17 +96,23 @@ impl Report {
     }
 
     fn write_machine_costs(&self, f: &mut Formatter) -> Result {
-        writeln!(f, ", {:.0} µs of processor", self.cpu_us_per_commit)?;
+        writeln!(f, "; {:.0} µs of processor time", self.cpu_us_per_commit)?;
         let (rss, disk) = (&self.rss_mb, &self.disk_mb);
         writeln!(
             f,
-            "a node:   memory {} MB (largest {}), disk {} MB (largest {})",
+            "Per node: memory {} MB (largest {}), disk {} MB (largest {})",
             rss.median, rss.max, disk.median, disk.max
+        )?;
+        writeln!(f, "By role (docs/glossary.md explains them):")?;
+        writeln!(
+            f,
+            "  {:<34} {:>5} {:>12} {:>13} {:>10}",
+            "roles", "nodes", "cores in all", "busiest node", "largest MB"
         )?;
         for (role, usage) in &self.cpu_by_role {
             writeln!(
                 f,
-                "  {:>4} as {role:<28} {:>6.2} cores, busiest {:.2}, largest {} MB",
+                "  {role:<34} {:>5} {:>12.2} {:>13.2} {:>10}",
                 usage.nodes, usage.cores, usage.busiest_cores, usage.largest_rss_mb
             )?;
         }
@@ -103,7 +122,7 @@ impl Report {
     fn write_costs(&self, f: &mut Formatter) -> Result {
         write!(
             f,
-            "a commit: {:.2} objects moved, {:.2} hops each, {:.1} messages in {:.2} packets",
+            "Per commit: {:.2} objects moved, across {:.2} links each; {:.1} messages in {:.2} packets",
             self.moves_per_commit, self.hops_per_move, self.messages_per_commit, self.packets_per_commit
         )?;
         if self.has_machine() {
@@ -112,7 +131,10 @@ impl Report {
             writeln!(f)?
         }
         let (views, members) = (self.view_changes, self.fencings);
-        writeln!(f, "view changes (roles dealt anew): {views}; fencings (a hub dropped a member): {members}")
+        writeln!(
+            f,
+            "View changes (all roles were reassigned): {views}. Fencings (an unresponsive node was shut out): {members}."
+        )
     }
 }
 
@@ -125,7 +147,10 @@ impl Display for StreamReport {
         let others = [
             (self.refused, "refused"),
             (self.unanswered, "unanswered"),
-            (self.on_faulted_nodes, "more were due on a fault's targets, and are counted apart"),
+            (
+                self.on_faulted_nodes,
+                "more were due on nodes under a fault, and are left out of these figures",
+            ),
         ];
         others
             .iter()
@@ -140,20 +165,19 @@ impl Display for StreamReport {
             ms(latency.p999),
             ms(latency.max)
         )?;
-        let stages = self
-            .stages
-            .iter()
-            .map(|stage| format!("{} {:.1}/{:.1}", stage.name, stage.mean_ms, stage.p99_ms));
-        writeln!(f, "  stages   {} (mean/p99, ms)", stages.collect::<Vec<_>>().join(", "))?;
-        writeln!(f, "  retries  {:.3} a commit, {} at most", self.retries.per_commit, self.retries.max)?;
+        writeln!(f, "  retries  {:.3} per commit, {} at most", self.retries.per_commit, self.retries.max)?;
         if !self.bursts.is_empty() {
             let done: Vec<_> = self.bursts.iter().take(LISTED).map(|burst| ms(burst.done_ms)).collect();
             writeln!(
                 f,
-                "  bursts   done in {}{}",
+                "  bursts   each finished in {}{}",
                 done.join(", "),
                 if self.bursts.len() > LISTED { ", ..." } else { "" }
             )?;
+        }
+        writeln!(f, "  where the time went, in ms:\n    {:<10} {:>7} {:>7}", "stage", "mean", "p99")?;
+        for (stage, meaning) in self.stages.iter().zip(STAGE_MEANINGS) {
+            writeln!(f, "    {:<10} {:>7.1} {:>7.1}  {meaning}", stage.name, stage.mean_ms, stage.p99_ms)?;
         }
         Ok(())
     }
