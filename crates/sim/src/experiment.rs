@@ -84,7 +84,7 @@ struct Experiment<'a> {
     deaths: Vec<Death>,
 }
 
-enum Event {
+enum ScheduledEvent {
     Arrival(usize),
     SecondZero,
     Fault(Step),
@@ -111,30 +111,30 @@ impl Experiment<'_> {
         while let Some((at, event)) = agenda.pop().filter(|(at, _)| *at <= end) {
             self.world.run_to(at);
             match event {
-                Event::Arrival(node) => {
+                ScheduledEvent::Arrival(node) => {
                     let arrival = arrivals[node].next().expect("it was due");
                     if self.world.is_up(id(node)) && !self.stopping.has(id(node)) {
                         self.clients.submit(&mut self.world, id(node), arrival, Quirks::default());
                     }
                     if let Some(due) = arrivals[node].next_due() {
-                        agenda.add(self.clients.time(due), Event::Arrival(node));
+                        agenda.add(self.clients.time(due), ScheduledEvent::Arrival(node));
                     }
                 }
-                Event::SecondZero => {
+                ScheduledEvent::SecondZero => {
                     before = Totals::of(&self.world);
                     if workload.faults.iter().any(|fault| fault.action == Action::Rewind) {
                         self.first_disks =
                             (0..workload.nodes).map(|node| self.world.save_disk(id(node))).collect();
                     }
                 }
-                Event::Fault(step) => self.take(step),
-                Event::Tick => {
+                ScheduledEvent::Fault(step) => self.take(step),
+                ScheduledEvent::Tick => {
                     self.stopping.tend(&mut self.world);
                     self.clients.collect(&mut self.world, |_| {});
                     let [done, total] = [self.clients.micros(at), workload.end()]
                         .map(|time| ((time - workload.begin()) * 1000 / SECOND) as u64);
                     (self.progress)(Progress { stage: "running (simulated ms)", done, total });
-                    agenda.add(at + ms(2), Event::Tick);
+                    agenda.add(at + ms(2), ScheduledEvent::Tick);
                 }
             }
         }
@@ -142,14 +142,16 @@ impl Experiment<'_> {
         self.measure(before)
     }
 
-    fn plan(&self, arrivals: &[Arrivals]) -> Agenda<Event> {
+    fn plan(&self, arrivals: &[Arrivals]) -> Agenda<ScheduledEvent> {
         let mut agenda = Agenda::default();
         let mut add = |at: Micros, event| agenda.add(self.clients.time(at), event);
-        add(0, Event::SecondZero);
-        add(self.workload.begin(), Event::Tick);
-        timeline(&self.workload.faults).into_iter().for_each(|step| add(step.at, Event::Fault(step)));
+        add(0, ScheduledEvent::SecondZero);
+        add(self.workload.begin(), ScheduledEvent::Tick);
+        timeline(&self.workload.faults)
+            .into_iter()
+            .for_each(|step| add(step.at, ScheduledEvent::Fault(step)));
         for (node, arrivals) in arrivals.iter().enumerate() {
-            arrivals.next_due().into_iter().for_each(|due| add(due, Event::Arrival(node)));
+            arrivals.next_due().into_iter().for_each(|due| add(due, ScheduledEvent::Arrival(node)));
         }
         agenda
     }

@@ -2,8 +2,8 @@
 //! leader, or not its hub, for about `give_up_after` on end may give up, until it is back. No other may.
 //!
 //! A node also lacks them while nobody leads, or while one of them is down or cut off itself. But that alone is no excuse,
-//! since the cluster must soon mend it. So partial partitions must account for at least half of the spell.
-//! A spell may begin before the first of them, if it is unbroken until then and the node commits nothing. It ends with the last,
+//! since the cluster must soon mend it. So partial partitions must account for at least half of the outage.
+//! A outage may begin before the first of them, if it is unbroken until then and the node commits nothing. It ends with the last,
 //! unless another follows before the node could have had an answer from its hub.
 
 use crate::world::{Body, World};
@@ -20,27 +20,27 @@ pub(super) struct Stranded {
     patience: Duration,
     /// How long a node that is no longer cut off may take to find that out.
     time_to_return: Duration,
-    /// To have both for less than this ends no spell: the node looks for its hub only so often. A slowed link adds to it.
+    /// To have both for less than this ends no outage: the node looks for its hub only so often. A slowed link adds to it.
     glimpse: Duration,
-    cuts: Vec<Cut>,
+    cuts: Vec<PartialPartition>,
     /// When the last of all cuts so far ends.
     mended: Option<Time>,
     looked: Time,
-    spells: BTreeMap<NodeId, Spell>,
+    outages: BTreeMap<NodeId, Outage>,
     /// How many each node had committed at the last look.
     commits: BTreeMap<NodeId, u64>,
     excused: BTreeMap<NodeId, RangeInclusive<Time>>,
 }
 
 /// A time in which a node has lacked its hub or a leader.
-struct Spell {
+struct Outage {
     since: Time,
     until: Time,
     /// For how much of it a partial partition parted it from one of them.
     parted: Duration,
 }
 
-struct Cut {
+struct PartialPartition {
     near: Vec<NodeId>,
     far: Vec<NodeId>,
     until: Time,
@@ -55,14 +55,14 @@ impl Stranded {
             cuts: Vec::new(),
             mended: None,
             looked: Time(0),
-            spells: BTreeMap::new(),
+            outages: BTreeMap::new(),
             commits: BTreeMap::new(),
             excused: BTreeMap::new(),
         }
     }
 
     pub fn note_cut(&mut self, now: Time, near: &[NodeId], far: &[NodeId], lasts: Duration) {
-        self.cuts.push(Cut { near: near.to_vec(), far: far.to_vec(), until: now + lasts });
+        self.cuts.push(PartialPartition { near: near.to_vec(), far: far.to_vec(), until: now + lasts });
         self.mended = self.mended.max(Some(now + lasts));
     }
 
@@ -86,28 +86,28 @@ impl Stranded {
             let needed = leader.into_iter().chain(hub);
             let has_both = leader.is_some()
                 && needed.clone().all(|needed| world.is_up(needed) && world.are_linked(id, needed));
-            let is_over = |spell: &Spell| match among_cuts {
+            let is_over = |outage: &Outage| match among_cuts {
                 _ if has_committed && (has_both || self.cuts.is_empty()) => true,
-                true => has_both && now - spell.until >= glimpse,
-                false => has_both || Some(spell.since) <= self.mended,
+                true => has_both && now - outage.until >= glimpse,
+                false => has_both || Some(outage.since) <= self.mended,
             };
-            if self.spells.get(&id).is_some_and(is_over) {
-                self.spells.remove(&id);
+            if self.outages.get(&id).is_some_and(is_over) {
+                self.outages.remove(&id);
             }
             if has_both {
                 continue;
             }
-            let spell =
-                self.spells.entry(id).or_insert(Spell { since: now, until: now, parted: Duration::ZERO });
+            let outage =
+                self.outages.entry(id).or_insert(Outage { since: now, until: now, parted: Duration::ZERO });
             let parts_from =
                 |needed| self.cuts.iter().any(|cut| cut.far.contains(&id) && cut.near.contains(&needed));
             // To be parted from the dead is no excuse, or a failover that never comes would have one.
             if needed.filter(|&needed| world.is_up(needed)).any(parts_from) {
-                spell.parted += elapsed.min(now - spell.since);
+                outage.parted += elapsed.min(now - outage.since);
             }
-            spell.until = now;
-            let from = spell.since + self.patience;
-            if !self.cuts.is_empty() && now >= from && 2 * spell.parted >= now - spell.since {
+            outage.until = now;
+            let from = outage.since + self.patience;
+            if !self.cuts.is_empty() && now >= from && 2 * outage.parted >= now - outage.since {
                 self.excused.insert(id, from..=now + self.time_to_return);
             }
         }
