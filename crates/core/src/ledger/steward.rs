@@ -4,7 +4,7 @@ use super::batch_bytes;
 use super::history::{Cut, before};
 use super::home::{self, Home};
 use super::hub::Hub;
-use super::message::{Message, ToHub, ToLoader, ToMember, ToRoot};
+use super::message::{Message, ToHub, ToLoader, ToRoot};
 use super::recovery::{Headway, Loader};
 use super::replica::Replicas;
 use super::store::Store;
@@ -95,9 +95,7 @@ impl Steward {
                 self.home.closed(round, writes);
             }
             (Message::Hub(ToHub::Report(_)), Phase::Loading(_) | Phase::Carrying(_) | Phase::Ready) => {
-                if self.headway.is_recent(io) {
-                    io.send_now(from, ToMember::Recovering);
-                }
+                self.headway.reassure(io, from);
             }
             (Message::Loader(ToLoader::Headway), _) => self.headway.hear(io.now),
             (Message::Hub(message), _) => {

@@ -3,10 +3,10 @@
 //! One of much data may take any time, and neither clients nor the root should give up on it. One that is stuck must not
 //! keep them waiting. No hub sees all the work, so each tells the others when it has seen some.
 
-use crate::Time;
 use crate::io::Io;
-use crate::ledger::message::{ToLoader, ToRoot};
+use crate::ledger::message::{ToLoader, ToMember, ToRoot};
 use crate::views::View;
+use crate::{NodeId, Time};
 
 /// One hub's, from the plan until the view is live.
 #[derive(Default)]
@@ -32,8 +32,11 @@ impl Headway {
         self.heard_at = now;
     }
 
-    pub fn is_recent(&self, io: &Io) -> bool {
-        io.now - self.heard_at < io.settings.timing.suspect_after * 2
+    /// Answers a member that has reported again, unless the recovery has stood still lately.
+    pub fn reassure(&self, io: &mut Io, member: NodeId) {
+        if io.now - self.heard_at < io.settings.timing.suspect_after * 2 {
+            io.send_now(member, ToMember::Recovering);
+        }
     }
 
     /// A busy link counts too: a large round may take long to cross it.
