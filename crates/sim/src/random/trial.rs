@@ -32,13 +32,13 @@ pub(super) struct Trial {
     memory: Option<Memory>,
     redis: Option<Redis>,
     is_loaded: bool,
-    lookout: Lookout,
+    watcher: Watcher,
     /// What is submitted from this moment on must commit, within the bound on retries.
     calm_since: Time,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Lookout {
+enum Watcher {
     Off,
     Watching,
     Saw(NodeId),
@@ -68,7 +68,7 @@ impl Trial {
             memory,
             rng,
             is_loaded: false,
-            lookout: Lookout::Off,
+            watcher: Watcher::Off,
             calm_since: Time::NEVER,
         }
     }
@@ -186,9 +186,9 @@ impl Trial {
         let (mut victim, end) = (None, self.world.now() + 6 * self.settings.timing.suspect_after);
         for _ in 0..self.rng.scale(1..=2 * self.chaos.living().len().min(20) as u64) {
             self.world.take_novelty();
-            self.lookout = Lookout::Watching;
-            self.run_until(end, ms(10), |trial| trial.lookout != Lookout::Watching);
-            if let Lookout::Saw(node) = std::mem::replace(&mut self.lookout, Lookout::Off) {
+            self.watcher = Watcher::Watching;
+            self.run_until(end, ms(10), |trial| trial.watcher != Watcher::Watching);
+            if let Watcher::Saw(node) = std::mem::replace(&mut self.watcher, Watcher::Off) {
                 victim = Some(node);
             }
         }
@@ -388,14 +388,14 @@ impl Trial {
         }
     }
 
-    /// Stops early if the lookout sees something.
+    /// Stops early if the watcher sees something.
     fn send_traffic_until(&mut self, end: Time) {
         while self.world.now() < end {
             while self.step_before(end.min(self.traffic.next_due())) {
-                if self.lookout == Lookout::Watching
+                if self.watcher == Watcher::Watching
                     && let Some(node) = self.world.take_novelty()
                 {
-                    self.lookout = Lookout::Saw(node);
+                    self.watcher = Watcher::Saw(node);
                     return;
                 }
             }

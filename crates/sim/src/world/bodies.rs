@@ -3,8 +3,8 @@
 //! A real body that lacks an object is suspended. Here it returns [`Missing`], and is played again from
 //! its start when the object comes. That is the same, since the node promises not to change what it has read.
 
-use super::real::Real;
-use harbor_core::client::{Failure, Mode, Objects, RunId, Step, Trace, Want, Wants};
+use super::{Outcome, Real};
+use harbor_core::client::{Mode, Objects, RunId, Step, Trace, Want, Wants};
 use harbor_core::{NodeId, ObjectId, Time, Value};
 use std::time::Duration;
 
@@ -66,15 +66,6 @@ impl Tx<'_> {
 /// Transactions are numbered from 0, in the order in which they were submitted to a world.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    Committed,
-    /// Only [`Failure::Unknown`] may have been applied.
-    Failed(Failure),
-    /// Its node died first, or was down already. It may have been applied.
-    Lost,
-}
 
 /// A transaction that has had its answer, or will never have one.
 pub struct Ended<B> {

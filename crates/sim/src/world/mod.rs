@@ -11,20 +11,23 @@ mod faults;
 mod look;
 mod machines;
 mod network;
+mod outcome;
 mod real;
+mod real_body;
 mod setup;
 mod threads;
 mod twins;
 mod writable;
 
-pub use bodies::{Body, Ended, Missing, Outcome, Ticket, Tx};
+pub use bodies::{Body, Ended, Missing, Ticket, Tx};
 pub use disk::{DiskModel, DiskTrouble, Files};
 pub use machines::{MachineModel, MachineUsage};
 pub use network::{CutId, NetworkModel};
 pub use setup::Setup;
 
 pub(crate) use agenda::Agenda;
-pub(crate) use real::Real;
+pub use outcome::Outcome;
+pub(crate) use real_body::Real;
 
 use bodies::{Open, Played};
 use bytes::Bytes;

@@ -4,27 +4,13 @@
 
 use super::bodies::Open;
 use super::threads::Task;
-use super::{Body, Input, Outcome, World};
+use super::{Body, Input, Real, World};
 use harbor::internal::simulation::{Pause, Progress, Run, RunHandle, Stack};
-use harbor_core::client::{Failure, Objects, RunId, Step, Trace};
+use harbor_core::client::{Objects, RunId, Step};
 use harbor_core::{NodeId, ObjectId};
-use harbor_redis::host::{self, Returned};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use std::any::Any;
-use std::rc::Rc;
 use std::sync::Arc;
-
-pub(crate) struct Real {
-    hasher: harbor::internal::simulation::Hasher,
-    body: Rc<dyn Fn(&mut harbor::Tx) -> Returned>,
-    done: host::Done,
-    run: Option<(RunId, Run<Box<dyn Any + Send>>)>,
-    /// Whether that run waits for a waker.
-    sleeps: bool,
-    /// By the last run that finished.
-    returned: Option<Returned>,
-}
 
 /// What the real bodies of one world share.
 #[derive(Default)]
@@ -32,34 +18,6 @@ pub(super) struct Reals {
     woken: Arc<Mutex<Vec<(NodeId, RunId)>>>,
     spare_stacks: Vec<Stack>,
     written: FxHashSet<ObjectId>,
-}
-
-impl Real {
-    pub fn new(
-        hasher: harbor::internal::simulation::Hasher,
-        body: host::Body,
-        done: host::Done,
-    ) -> Box<Real> {
-        Box::new(Real { hasher, body: Rc::new(body), done, run: None, sleeps: false, returned: None })
-    }
-
-    /// Whether this run was waiting for its waker. It no longer is.
-    pub(super) fn wake(&mut self, id: RunId) -> bool {
-        self.run.as_ref().is_some_and(|(running, _)| *running == id) && std::mem::take(&mut self.sleeps)
-    }
-
-    pub(super) fn abandon(&mut self, id: RunId) {
-        self.run.take_if(|(running, _)| *running == id);
-    }
-
-    pub(super) fn end(self, outcome: Outcome, trace: Trace) {
-        let returned = match outcome {
-            Outcome::Committed => self.returned.expect("a transaction committed without a run"),
-            Outcome::Failed(failure) => Err(failure.into()),
-            Outcome::Lost => Err(Failure::Unknown.into()),
-        };
-        (self.done)(returned, trace);
-    }
 }
 
 impl<B: Body> World<B> {

@@ -1,6 +1,6 @@
 //! An application's use of Redis: pipelines and `WATCH` loops on a few keys, through any node.
 
-use super::connection::{Connection, Reply};
+use super::connection::{RedisConnection, Reply};
 use super::history::{History, Moment, Operation};
 use super::model::{Command, Key, Number};
 use super::runtime::Handle;
@@ -24,7 +24,7 @@ pub(super) struct Client {
     runtime: Handle,
     orders: Rc<RefCell<Orders>>,
     history: Rc<RefCell<History>>,
-    connection: Option<Connection>,
+    connection: Option<RedisConnection>,
     timeout: Option<Duration>,
 }
 
@@ -53,7 +53,7 @@ pub(super) struct Orders {
 
 /// One command, or a block.
 #[derive(Clone)]
-struct Job {
+struct RedisJob {
     commands: Vec<Command>,
     /// A block echoes its number, so that a reply that is repeated for a token says which block it is of.
     block: Option<Number>,
@@ -110,7 +110,7 @@ impl Client {
     }
 
     /// A job with a token is sent again until it is answered, and sometimes once more.
-    async fn run_pipeline(&mut self, jobs: Vec<Job>) {
+    async fn run_pipeline(&mut self, jobs: Vec<RedisJob>) {
         let replies = self.send(&jobs).await;
         self.enter_all(&jobs, &replies);
         for (job, mut reply) in jobs.iter().zip(replies).filter(|(job, _)| job.token.is_some()) {
@@ -138,7 +138,7 @@ impl Client {
         watched.truncate(self.rng.usize(1..=2));
         watched.dedup();
         let token = self.rng.bool().then(|| self.fresh_number());
-        let (mut in_doubt, mut failures) = (Vec::<Job>::new(), 0);
+        let (mut in_doubt, mut failures) = (Vec::<RedisJob>::new(), 0);
         loop {
             let attempt = self.fresh_number();
             if !self.watch_and_read(attempt, &watched, !is_bounded && failures < 4).await {
@@ -153,7 +153,7 @@ impl Client {
             commands.retain(|_| !self.rng.one_in(4));
             commands.extend((0..self.rng.u8(..=1)).map(|_| self.any_command(token.is_some())));
             let watched = watched.clone();
-            let exec = Job { commands, block: Some(attempt), token, watched, sent: self.moment() };
+            let exec = RedisJob { commands, block: Some(attempt), token, watched, sent: self.moment() };
             match self.exec(&exec, &mut in_doubt).await {
                 Reply::Nil => failures += 1,
                 Reply::Unknown if token.is_none() => return self.connection = None,
@@ -195,17 +195,17 @@ impl Client {
         goes_on
     }
 
-    async fn send_within_attempt(&mut self, jobs: &[Job]) -> bool {
+    async fn send_within_attempt(&mut self, jobs: &[RedisJob]) -> bool {
         let replies = self.send(jobs).await;
         self.enter_all(jobs, &replies);
         self.connection.is_some() && (!replies.iter().any(Reply::is_refusal) || self.rng.bool())
     }
 
     /// After a refusal it may send just the block again, as long as it has the connection that watches.
-    async fn exec(&mut self, exec: &Job, in_doubt: &mut Vec<Job>) -> Reply {
+    async fn exec(&mut self, exec: &RedisJob, in_doubt: &mut Vec<RedisJob>) -> Reply {
         loop {
             let reply = self.send_one(exec).await;
-            let echoes = |job: &&Job| job.is_echoed_by(&reply);
+            let echoes = |job: &&RedisJob| job.is_echoed_by(&reply);
             if let Some(earlier) = in_doubt.iter().find(echoes) {
                 self.reached("redis: a token tells that an EXEC in doubt was applied");
                 self.enter(earlier, &reply, None);
@@ -230,20 +230,20 @@ impl Client {
 
 /// Sending, and keeping the history.
 impl Client {
-    async fn send_one(&mut self, job: &Job) -> Reply {
+    async fn send_one(&mut self, job: &RedisJob) -> Reply {
         self.send(std::slice::from_ref(job)).await.remove(0)
     }
 
     /// Returns the last reply of each job.
-    async fn send(&mut self, jobs: &[Job]) -> Vec<Reply> {
-        let lines: Vec<Vec<String>> = jobs.iter().map(Job::lines).collect();
+    async fn send(&mut self, jobs: &[RedisJob]) -> Vec<Reply> {
+        let lines: Vec<Vec<String>> = jobs.iter().map(RedisJob::lines).collect();
         let mut replies = self.ask(lines.concat()).await.into_iter();
         lines.iter().map(|lines| replies.nth(lines.len() - 1).unwrap_or(Reply::Unknown)).collect()
     }
 
     /// No replies, if the connection breaks.
     async fn ask(&mut self, lines: Vec<String>) -> Vec<Reply> {
-        let connect = || self.runtime.any_server(&mut self.rng).map(Connection::new);
+        let connect = || self.runtime.any_server(&mut self.rng).map(RedisConnection::new);
         let Some(connection) = self.connection.take().or_else(connect) else {
             self.runtime.sleep(ms(20)).await;
             return Vec::new();
@@ -260,13 +260,13 @@ impl Client {
         replies.unwrap_or_default()
     }
 
-    fn enter_all(&mut self, jobs: &[Job], replies: &[Reply]) {
+    fn enter_all(&mut self, jobs: &[RedisJob], replies: &[Reply]) {
         let entered = jobs.iter().zip(replies);
         entered.fold(None, |after, (job, reply)| self.enter(job, reply, after).or(after));
     }
 
     /// Returns its index in the history, if it was answered.
-    fn enter(&mut self, job: &Job, reply: &Reply, after: Option<usize>) -> Option<usize> {
+    fn enter(&mut self, job: &RedisJob, reply: &Reply, after: Option<usize>) -> Option<usize> {
         let replies = match reply {
             Reply::Unknown if job.token.is_none() => None,
             Reply::Unknown | Reply::TryAgain => return None,
@@ -297,7 +297,7 @@ impl Client {
 
 /// Drawing what to send.
 impl Client {
-    fn draw_pipeline(&mut self) -> Vec<Job> {
+    fn draw_pipeline(&mut self) -> Vec<RedisJob> {
         if self.rng.one_in(4) {
             let key = self.hot_key();
             let lock = Command::SetIfMissing(key, self.fresh_number());
@@ -315,9 +315,9 @@ impl Client {
         jobs.collect()
     }
 
-    fn job(&self, commands: Vec<Command>, is_block: bool, has_token: bool) -> Job {
+    fn job(&self, commands: Vec<Command>, is_block: bool, has_token: bool) -> RedisJob {
         let [block, token] = [is_block, has_token].map(|wanted| wanted.then(|| self.fresh_number()));
-        Job { commands, block, token, watched: Vec::new(), sent: self.moment() }
+        RedisJob { commands, block, token, watched: Vec::new(), sent: self.moment() }
     }
 
     fn any_command(&mut self, has_token: bool) -> Command {
@@ -347,7 +347,7 @@ impl Client {
     }
 }
 
-impl Job {
+impl RedisJob {
     fn lines(&self) -> Vec<String> {
         let once = self.token.map(|token| format!("ONCE {token} "));
         match (self.block, &self.commands[..]) {

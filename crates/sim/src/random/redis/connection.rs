@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use std::rc::Rc;
 use std::time::Duration;
 
-pub(super) struct Connection {
+pub(super) struct RedisConnection {
     pub server: Rc<Server>,
     session: Session,
 }
@@ -28,12 +28,12 @@ pub(super) enum Reply {
 /// The session's end.
 struct Socket {
     replies: Vec<u8>,
-    client: oneshot::Sender<(Connection, Vec<u8>)>,
+    client: oneshot::Sender<(RedisConnection, Vec<u8>)>,
 }
 
-impl Connection {
-    pub fn new(server: Rc<Server>) -> Connection {
-        Connection { session: Session::new(&server.service), server }
+impl RedisConnection {
+    pub fn new(server: Rc<Server>) -> RedisConnection {
+        RedisConnection { session: Session::new(&server.service), server }
     }
 
     /// Sends these lines in one piece. `None` if the node dies or the time is up first: the session then goes on
@@ -43,7 +43,7 @@ impl Connection {
         runtime: &Handle,
         lines: &[String],
         timeout: Option<Duration>,
-    ) -> Option<(Connection, Vec<Reply>)> {
+    ) -> Option<(RedisConnection, Vec<Reply>)> {
         let (bytes, (client, answered)) = (lines.join("\r\n") + "\r\n", oneshot::channel());
         runtime.spawn(async move {
             let mut socket = Socket { replies: Vec::new(), client };

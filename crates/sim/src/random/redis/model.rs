@@ -28,13 +28,13 @@ pub(super) enum Command {
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(super) struct Store {
-    entries: BTreeMap<Key, Entry>,
+    entries: BTreeMap<Key, Stored>,
     /// Keys that have not been written since this attempt watched them.
     untouched: BTreeSet<(Key, Number)>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct Entry {
+struct Stored {
     value: Rc<str>,
     /// Clocks differ, and a client does not know just when its command ran.
     expires: Option<RangeInclusive<Time>>,
@@ -92,8 +92,9 @@ impl Store {
     pub fn apply(&mut self, command: Command, clock: &RangeInclusive<Time>) -> Reply {
         let key = command.key();
         let old = self.entries.get(&key).cloned();
-        let entry =
-            |before: &str, value, expires| Some(Entry { value: format!("{before}{value},").into(), expires });
+        let entry = |before: &str, value, expires| {
+            Some(Stored { value: format!("{before}{value},").into(), expires })
+        };
         match (command, &old) {
             (Command::Get(_), _) | (Command::SetIfMissing(..), Some(_)) | (Command::Delete(_), None) => {}
             (Command::Watch(_, attempt), _) => drop(self.untouched.insert((key, attempt))),
@@ -127,7 +128,7 @@ impl Store {
         self.untouched.remove(&(key, attempt))
     }
 
-    fn write(&mut self, key: Key, entry: Option<Entry>) {
+    fn write(&mut self, key: Key, entry: Option<Stored>) {
         self.untouched.retain(|&(watched, _)| watched != key);
         match entry {
             Some(entry) => self.entries.insert(key, entry),

@@ -37,20 +37,20 @@ pub(super) struct Runtime {
 #[derive(Clone)]
 pub(super) struct Handle {
     shared: Arc<Shared>,
-    spawned: Rc<RefCell<Vec<Task>>>,
+    spawned: Rc<RefCell<Vec<ClientTask>>>,
     servers: Rc<RefCell<Vec<Rc<Server>>>>,
-    lookouts: Rc<RefCell<Vec<Lookout>>>,
+    watchers: Rc<RefCell<Vec<NodeWatcher>>>,
 }
 
 /// Waits for a node's hub to revoke a turn. Dropping it ends the wait.
-struct Lookout {
+struct NodeWatcher {
     node: NodeId,
     /// The hub, and how many turns it had revoked.
     before: Option<(NodeId, u64)>,
     waiter: oneshot::Sender<()>,
 }
 
-type Task = std::pin::Pin<Box<dyn Future<Output = ()>>>;
+type ClientTask = std::pin::Pin<Box<dyn Future<Output = ()>>>;
 
 /// The Redis server of one process.
 pub(super) struct Server {
@@ -102,7 +102,7 @@ impl Runtime {
                 shared,
                 spawned: Rc::default(),
                 servers: Rc::default(),
-                lookouts: Rc::default(),
+                watchers: Rc::default(),
             },
             executor: LocalExecutor::new(),
             panic: Rc::default(),
@@ -156,7 +156,7 @@ impl Runtime {
     pub fn run(&self, world: &mut World<Job>) {
         let shared = &self.handle.shared;
         shared.advance_to(world.now());
-        self.handle.lookouts.borrow_mut().retain_mut(|lookout| lookout.goes_on(world));
+        self.handle.watchers.borrow_mut().retain_mut(|watcher| watcher.goes_on(world));
         loop {
             for task in self.handle.spawned.take() {
                 let (task, panic) = (AssertUnwindSafe(task).catch_unwind(), self.panic.clone());
@@ -198,7 +198,7 @@ impl Handle {
     /// Ends in the very step in which this node's hub revokes some turn.
     pub async fn next_revocation(&self, node: NodeId) {
         let (waiter, revoked) = oneshot::channel();
-        self.lookouts.borrow_mut().push(Lookout { node, before: None, waiter });
+        self.watchers.borrow_mut().push(NodeWatcher { node, before: None, waiter });
         _ = revoked.await;
     }
 
@@ -212,7 +212,7 @@ impl Handle {
     }
 }
 
-impl Lookout {
+impl NodeWatcher {
     fn goes_on(&mut self, world: &World<Job>) -> bool {
         let revocations = |hub| Some((hub, world.node(hub)?.counters().revocations));
         let view = world.node(self.node).and_then(|node| node.view());

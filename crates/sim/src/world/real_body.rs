@@ -1,0 +1,47 @@
+//! The state of one real body. [`super::real`] runs them.
+
+use super::Outcome;
+use harbor::internal::simulation::Run;
+use harbor_core::client::{Failure, RunId, Trace};
+use harbor_redis::host::{self, Returned};
+use std::any::Any;
+use std::rc::Rc;
+
+pub(crate) struct Real {
+    pub(super) hasher: harbor::internal::simulation::Hasher,
+    pub(super) body: Rc<dyn Fn(&mut harbor::Tx) -> Returned>,
+    pub(super) done: host::Done,
+    pub(super) run: Option<(RunId, Run<Box<dyn Any + Send>>)>,
+    /// Whether that run waits for a waker.
+    pub(super) sleeps: bool,
+    /// By the last run that finished.
+    pub(super) returned: Option<Returned>,
+}
+
+impl Real {
+    pub fn new(
+        hasher: harbor::internal::simulation::Hasher,
+        body: host::Body,
+        done: host::Done,
+    ) -> Box<Real> {
+        Box::new(Real { hasher, body: Rc::new(body), done, run: None, sleeps: false, returned: None })
+    }
+
+    /// Whether this run was waiting for its waker. It no longer is.
+    pub(super) fn wake(&mut self, id: RunId) -> bool {
+        self.run.as_ref().is_some_and(|(running, _)| *running == id) && std::mem::take(&mut self.sleeps)
+    }
+
+    pub(super) fn abandon(&mut self, id: RunId) {
+        self.run.take_if(|(running, _)| *running == id);
+    }
+
+    pub(super) fn end(self, outcome: Outcome, trace: Trace) {
+        let returned = match outcome {
+            Outcome::Committed => self.returned.expect("a transaction committed without a run"),
+            Outcome::Failed(failure) => Err(failure.into()),
+            Outcome::Lost => Err(Failure::Unknown.into()),
+        };
+        (self.done)(returned, trace);
+    }
+}
