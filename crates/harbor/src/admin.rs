@@ -2,11 +2,12 @@
 
 use crate::api::scan::Listing;
 use crate::api::{Harbor, Snapshot};
-use crate::backup::Restore;
+use crate::backup::{Contents, Restore, restore, save};
 use crate::config::NodeConfig;
 use crate::error::Result;
 use harbor_core::NodeId;
 use harbor_core::views::Command;
+use std::path::Path;
 
 /// An operator's actions, from [`Harbor::admin`]. Any node may take them for the whole cluster.
 ///
@@ -39,6 +40,26 @@ impl<'a> Admin<'a> {
         self.0.runtime().command(Command::ForceStart);
     }
 
+    /// Takes a [backup](crate::backup) of the running cluster. `file` is replaced only by one that is complete, on
+    /// the disk, and has been read back.
+    pub fn save_backup(self, file: impl AsRef<Path>) -> Result<Contents> {
+        save::save(self.0, file.as_ref())
+    }
+
+    /// Loads a backup into a cluster of one node, which refuses clients meanwhile. A larger cluster takes the
+    /// steps of [`Admin::restore`].
+    ///
+    /// The cluster must be empty, unless `overwrite` is set. Then keys that are not in the backup stay.
+    pub fn restore_backup(self, file: impl AsRef<Path>, overwrite: bool) -> Result<Contents> {
+        restore::restore_alone(self.0, file.as_ref(), overwrite)
+    }
+
+    /// Hands the bytes of a backup file to `sink`, as fast as it takes them, and stops if it fails. If the cluster
+    /// fails instead, the last bytes say why, and a reader gets [`Error::BackupInterrupted`](crate::Error::BackupInterrupted).
+    pub fn write_backup(self, sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
+        save::write(self.0, sink)
+    }
+
     /// The entries of a backup: a [snapshot](Harbor::snapshot) that includes Harbor's own hidden keys.
     pub fn backup(self) -> Snapshot {
         Snapshot::new(self.0, Listing::Backup)
@@ -51,6 +72,6 @@ impl<'a> Admin<'a> {
 
     /// The id of the restore that has begun and not finished, if there is one. Blocks for a transaction.
     pub fn unfinished_restore(self) -> Result<Option<u64>> {
-        crate::backup::unfinished_restore(self.0)
+        restore::unfinished_restore(self.0)
     }
 }

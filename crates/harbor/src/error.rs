@@ -32,6 +32,12 @@ pub enum Error {
     /// See [`Snapshot`](crate::Snapshot).
     #[error("the snapshot ended, with a change of view, a broken link or a minute of disuse; take a new one")]
     SnapshotLost,
+    /// A backup file is damaged, or does not fit the cluster into which it was to be restored.
+    #[error("{0}")]
+    Backup(String),
+    /// The cluster could not finish a backup, for this reason. Another attempt may succeed.
+    #[error("the backup was broken off: {0}")]
+    BackupInterrupted(String),
     #[error("{0}")]
     Config(String),
     /// The data directory is foreign, damaged, in use, or of another version.

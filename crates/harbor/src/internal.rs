@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+#[cfg(feature = "faults")]
 pub use crate::net::Fault;
 pub use harbor_core::ObjectId;
 pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
@@ -174,6 +175,7 @@ impl Internal<'_> {
     }
 
     /// Only a cluster with `test_cluster = true` obeys.
+    #[cfg(feature = "faults")]
     pub fn inject(self, fault: Fault) -> Result<()> {
         if !self.0.config().test_cluster {
             return Err(Error::Config("faults can be injected only where `test_cluster = true`".into()));

@@ -2,7 +2,8 @@
 
 use super::Dir;
 use anyhow::{Context, Result};
-use harbor_admin::backup::{self, Contents, Progress};
+use harbor::backup::{Contents, verify};
+use harbor_admin::backup::{self, Progress};
 use harbor_admin::progress;
 use harbor_admin::words::count;
 use indicatif::HumanBytes;
@@ -52,7 +53,7 @@ pub fn save(args: BackupArgs) -> Result<()> {
 pub fn restore(args: RestoreArgs) -> Result<()> {
     let Some(file) = &args.file else { return abort(&args.dir) };
     // The whole file first: damage at its end must not leave half of it in the cluster.
-    let contents = backup::verify(file)?;
+    let contents = verify(file)?;
     if args.check {
         println!("{} is intact, and holds {}.", file.display(), describe(contents));
         return Ok(());

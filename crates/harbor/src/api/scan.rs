@@ -132,6 +132,11 @@ impl Harbor {
 }
 
 impl Entry {
+    /// The bytes of its key and its value.
+    pub fn size(&self) -> u64 {
+        (self.key.len() + self.value.len()) as u64
+    }
+
     pub(crate) fn as_key(&self) -> Key<'_> {
         Key { name: &self.key, hidden: self.hidden }
     }

@@ -1,6 +1,26 @@
-//! Backups: one consistent state of a running cluster.
+//! Backups: one consistent state of a running cluster, in one file that fits a cluster of any size.
+//!
+//! ```
+//! # let dir = tempfile::tempdir().unwrap();
+//! # let (old, new) = (harbor::Harbor::open(dir.path().join("old"))?, harbor::Harbor::open(dir.path().join("new"))?);
+//! # let file = dir.path().join("monday.backup");
+//! old.atomically(|tx| tx.set_raw("berth/1", "Aurora"))?;
+//! assert_eq!(old.admin().save_backup(&file)?.keys, 1);
+//!
+//! new.admin().restore_backup(&file, false)?;
+//! assert!(new.atomically(|tx| tx.get_raw("berth/1"))?.is_some());
+//! # Ok::<(), harbor::Error>(())
+//! ```
+//!
+//! The files are those of `harbor backup` and `harbor restore`. A program that carries a backup between machines
+//! itself, as those commands do, uses the parts: [`Admin::write_backup`](crate::Admin::write_backup) and a [`Draft`]
+//! to save one, and a [`Reader`] and the steps of a [`Restore`] to load it.
 
-mod restore;
+mod file;
+mod format;
+pub(crate) mod restore;
+pub(crate) mod save;
 
-pub use restore::Restore;
-pub(crate) use restore::unfinished_restore;
+pub use file::{Contents, Draft, Reader, verify};
+pub use restore::{Obstacle, Restore};
+pub use save::MAX_ATTEMPTS;

@@ -5,24 +5,32 @@
 //!
 //! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
 
+use super::file::{Contents, Reader, verify};
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::{Entry, Harbor, Transaction};
 use crate::encoding::envelope::Envelope;
 use crate::error::{Error, Result};
 use harbor_core::client::{Failure, Mode};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 
-/// The steps of one restore, from [`Admin::restore`](crate::Admin::restore). Each may be taken on any node, and repeated after an error.
+/// The steps of one restore, from [`Admin::restore`](crate::Admin::restore). Each may be taken on any node, and
+/// repeated after an error.
 ///
 /// ```
-/// # let (old, new) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-/// # let (old, new) = (harbor::Harbor::open(old.path())?, harbor::Harbor::open(new.path())?);
-/// old.atomically(|tx| tx.set_raw("berth/1", "Aurora"))?;
-/// let restore = new.admin().restore(1);
+/// # let dir = tempfile::tempdir().unwrap();
+/// # let (old, new) = (harbor::Harbor::open(dir.path().join("old"))?, harbor::Harbor::open(dir.path().join("new"))?);
+/// # let file = dir.path().join("monday.backup");
+/// # old.atomically(|tx| tx.set_raw("berth/1", "Aurora"))?;
+/// # old.admin().save_backup(&file)?;
+/// let contents = harbor::backup::verify(&file)?;
+/// let restore = new.admin().restore(contents.id);
+/// assert_eq!(restore.obstacle(contents.bytes, false)?, None);
 /// restore.begin()?;
-/// for entries in old.admin().backup() {
-///     restore.write(entries?)?;
-/// }
+/// // Here, every other running node calls `expect`.
+/// restore.load(&file)?;
 /// assert!(matches!(new.atomically(|tx| tx.get_raw("berth/1")), Err(harbor::Error::Restoring)));
 /// restore.finish()?;
 /// assert!(new.atomically(|tx| tx.get_raw("berth/1"))?.is_some());
@@ -33,6 +41,40 @@ pub struct Restore<'a> {
     id: u64,
 }
 
+/// Why a backup should not be restored into a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Obstacle {
+    #[error("the cluster already holds keys, and a mixture would be no state that ever existed")]
+    Keys,
+    #[error(
+        "the cluster already holds part of another backup, and a mixture would be no state that ever existed"
+    )]
+    AnotherRestore,
+    #[error(
+        "the backup holds {needed_mb} MiB, and memory_limit_mb leaves room for {} ({limit_mb} on each home)",
+        limit_mb * homes
+    )]
+    MemoryLimit { needed_mb: u64, limit_mb: u64, homes: u64 },
+}
+
+/// All the steps, where there is no other node to tell.
+pub(crate) fn restore_alone(harbor: &Harbor, file: &Path, overwrite: bool) -> Result<Contents> {
+    if harbor.config().nodes.len() > 1 || harbor.inspect().members().len() > 1 {
+        let problem =
+            "the cluster's other nodes would serve clients meanwhile; take the steps of a `Restore`";
+        return Err(Error::Backup(problem.into()));
+    }
+    // The whole file first: damage at its end must not leave half of it in the cluster.
+    let contents = verify(file)?;
+    let restore = Restore::new(harbor, contents.id);
+    if let Some(obstacle) = restore.obstacle(contents.bytes, overwrite)? {
+        return Err(Error::Backup(obstacle.to_string()));
+    }
+    restore.begin()?;
+    restore.load(file)?;
+    restore.finish().map(|()| contents)
+}
+
 pub(crate) fn unfinished_restore(harbor: &Harbor) -> Result<Option<u64>> {
     with_marker(harbor.transaction(), Mode::Read).run(read_marker)
 }
@@ -40,6 +82,42 @@ pub(crate) fn unfinished_restore(harbor: &Harbor) -> Result<Option<u64>> {
 impl<'a> Restore<'a> {
     pub(crate) fn new(harbor: &'a Harbor, id: u64) -> Restore<'a> {
         Restore { harbor, id }
+    }
+
+    /// What stands in the way of a backup of so many [bytes](Contents::bytes). With `overwrite`, data that the
+    /// cluster already holds does not.
+    pub fn obstacle(&self, bytes: u64, overwrite: bool) -> Result<Option<Obstacle>> {
+        match self.lack_of_memory(bytes) {
+            None if !overwrite => self.other_data(),
+            obstacle => Ok(obstacle),
+        }
+    }
+
+    /// Only the backup counts. How much of the present data it would replace is not known until it has.
+    fn lack_of_memory(&self, bytes: u64) -> Option<Obstacle> {
+        let (needed_mb, limit_mb) = (bytes.div_ceil(1 << 20), self.harbor.config().settings.memory_limit_mb?);
+        let view = self.harbor.runtime().view()?;
+        let homes = BTreeSet::from_iter(view.shards.iter().map(|shard| shard.home)).len() as u64;
+        (needed_mb > limit_mb.saturating_mul(homes)).then_some(Obstacle::MemoryLimit {
+            needed_mb,
+            limit_mb,
+            homes,
+        })
+    }
+
+    fn other_data(&self) -> Result<Option<Obstacle>> {
+        if let Some(unfinished) = unfinished_restore(self.harbor)? {
+            return Ok((unfinished != self.id).then_some(Obstacle::AnotherRestore));
+        }
+        let mut next = Some(0);
+        while let Some(cursor) = next {
+            let page = self.harbor.scan(cursor, 100)?;
+            if !page.entries.is_empty() {
+                return Ok(Some(Obstacle::Keys));
+            }
+            next = page.cursor;
+        }
+        Ok(None)
     }
 
     /// From now on this node refuses clients, and so does any that starts later. Call
@@ -55,6 +133,13 @@ impl<'a> Restore<'a> {
     /// Tells this node that another has called [`Restore::begin`].
     pub fn expect(&self) {
         self.harbor.node().restore_check.require();
+    }
+
+    /// [Writes](Restore::write) all of a file, whose [id](Contents::id) must be that of this restore.
+    pub fn load(&self, file: impl AsRef<Path>) -> Result<()> {
+        let mut reader = Reader::open(file)?;
+        reader.try_for_each(|entries| self.write(entries?))?;
+        reader.must_have_been(self.id)
     }
 
     /// Writes in as few transactions as their limits allow, even past `memory_limit_mb`. It fails once the restore

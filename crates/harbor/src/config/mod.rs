@@ -47,7 +47,7 @@ pub struct Config {
     pub insecure: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Tuning,
-    /// Delay to inject between nodes, for experiments on one machine.
+    /// Delay to inject between nodes, for experiments on one machine. It needs the `faults` feature.
     pub network: Option<Network>,
     pub tls: Option<Tls>,
     /// With none, clients need no password.

@@ -1,11 +1,10 @@
 //! The life of one connection: opened, greeted, read and written, closed.
 
-use super::conditions::Owed;
 use super::frame;
 use super::greeting::{Challenge, Greeting, Hello, MAX_GREETING};
-use super::link::{LinkId, MAX_FRAME, Route, Token, resting_capacity};
+use super::link::{LinkId, MAX_FRAME, Route, SentAt, Token, resting_capacity};
 use super::socket::Socket;
-use super::{FIRST_CONNECTION, LISTENER, Net, Reminder};
+use super::{Event, FIRST_CONNECTION, LISTENER, Net, Reminder};
 use crate::config::random_bytes;
 use crate::os::{READABLE, Readiness, WRITABLE};
 use harbor_core::{Packet, Time};
@@ -16,9 +15,6 @@ use std::time::Duration;
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
 /// How a TLS server's answer to plain text begins. It is too short to be parsed as a frame.
 const TLS_ALERT: [u8; 2] = [21, 3];
-const ACCEPT_AT_ONCE: usize = 64;
-/// How long callers are left in the kernel's queue when the process has no descriptor for them.
-const DEAF_FOR: Duration = Duration::from_millis(50);
 
 pub(super) struct Connection {
     pub socket: Socket,
@@ -75,35 +71,6 @@ impl Net {
         }
     }
 
-    fn accept(&mut self, now: Time, listener: usize) {
-        for _ in 0..ACCEPT_AT_ONCE {
-            let Some(listener) = self.listeners.get(listener) else { return };
-            match listener.accept().map(|(stream, _)| self.open(now, stream, None)) {
-                Ok(opened) => self.strangers.extend(opened),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
-                Err(error) => {
-                    tracing::warn!("cannot accept a peer: {error}");
-                    self.reminders.push(Reverse((now + DEAF_FOR, Reminder::Listen)));
-                    return self.set_listening(false);
-                }
-            }
-            // A newcomer always gets in, or idle connections could keep every peer out.
-            if self.strangers.len() > self.most_strangers
-                && let Some(&oldest) = self.strangers.first()
-            {
-                self.close_if_silent(now, oldest);
-            }
-        }
-    }
-
-    pub(super) fn set_listening(&self, on: bool) {
-        for (token, listener) in (LISTENER..).zip(&self.listeners) {
-            self.epoll
-                .modify(listener, token, if on { READABLE } else { Readiness::empty() })
-                .expect("it is registered");
-        }
-    }
-
     pub(super) fn open(
         &mut self,
         now: Time,
@@ -142,14 +109,14 @@ impl Net {
     }
 
     pub(super) fn write(&mut self, now: Time, token: Token) {
-        if let Err(error) = self.try_write(now, token) {
+        if let Err(error) = self.try_write(token) {
             // The peer may have said why it hung up.
             self.read(now, token);
             self.close(now, token, error.into());
         }
     }
 
-    fn try_write(&mut self, now: Time, token: Token) -> io::Result<()> {
+    fn try_write(&mut self, token: Token) -> io::Result<()> {
         let resting_capacity = resting_capacity(self.connections.len());
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
         let (taken, mut blocked) = connection.socket.write(&connection.preamble)?;
@@ -161,7 +128,7 @@ impl Net {
             && !blocked
         {
             let taken;
-            (taken, blocked) = connection.socket.write(link.outbox.ready(now))?;
+            (taken, blocked) = connection.socket.write(link.outbox.ready())?;
             link.outbox.consume(taken, resting_capacity);
             self.traffic.bytes_sent += taken as u64;
         }
@@ -226,31 +193,21 @@ impl Net {
         Ok(used)
     }
 
+    #[cfg_attr(not(feature = "faults"), expect(unused_variables))]
     fn take_packet(&mut self, now: Time, token: Token, id: LinkId, payload: &[u8]) -> Result<(), Hangup> {
         let link = self.links.entry(id).or_default();
-        let packet = postcard::from_bytes::<(Option<Owed>, Packet)>(payload).ok();
-        let Some((owed, packet)) =
+        let packet = postcard::from_bytes::<(SentAt, Packet)>(payload).ok();
+        let Some((sent_at, packet)) =
             packet.filter(|(_, packet)| packet.lane() == id.1 && link.receiving == Some(token))
         else {
             return Err(Hangup::Because("a packet is malformed".into()));
         };
-        if !self.conditions.reaches(id.0) {
-            link.lossy = true;
-            return Ok(());
+        #[cfg(feature = "faults")]
+        if self.injector.is_active() {
+            let received = self.receive_with_injection(now, id, packet, payload.len(), sent_at);
+            return received.map_err(|trouble| Hangup::Because(trouble.into()));
         }
-        let elapsed = owed.filter(|_| link.same_machine).map_or(Duration::ZERO, Owed::elapsed);
-        // `now` is from the start of a batch, and would make the packet due too soon.
-        let now = if owed.is_some() { self.clock.now() } else { now };
-        let due = now + self.conditions.delay(link.place, owed.is_some()).saturating_sub(elapsed);
-        link.arrivals.push(packet, payload.len(), due);
-        if link.arrivals.overflows() {
-            return Err(Hangup::Because("its queue overflowed".into()));
-        }
-        if due > now {
-            self.reminders.push(Reverse((due, Reminder::Deliver(id))));
-        } else {
-            self.deliver(now, id);
-        }
+        self.events.push(Event::Packet(id.0, packet));
         Ok(())
     }
 

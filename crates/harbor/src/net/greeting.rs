@@ -9,7 +9,6 @@
 //! called:            challenge                     hello, packets...
 //! ```
 
-use super::conditions::Place;
 use super::frame;
 use crate::config::{ClusterId, Secret};
 use harbor_core::{Incarnation, Lane, NodeId};
@@ -36,6 +35,12 @@ pub(crate) struct Identity {
     pub id: NodeId,
     pub incarnation: Incarnation,
     pub place: Place,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub site: u16,
+    pub rack: u16,
 }
 
 /// Random, and used once.

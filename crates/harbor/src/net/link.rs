@@ -1,10 +1,9 @@
 //! What a node keeps for one lane to one peer, whichever connections carry it.
 
-use super::conditions::{Owed, Place};
 use super::frame::{self, BadFrame};
+use super::greeting::Place;
 use harbor_core::settings::Limits;
 use harbor_core::{Incarnation, Lane, NodeId, Packet, Time};
-use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The largest packet. The core bounds those of the data lane; the control lane's grow with the number of members.
@@ -24,6 +23,7 @@ pub(super) type Token = u64;
 
 #[derive(Default)]
 pub(super) struct Link {
+    /// Where the peer stands. Only injected delay depends on these two.
     pub place: Place,
     pub same_machine: bool,
     pub address: Option<String>,
@@ -35,14 +35,11 @@ pub(super) struct Link {
     pub receiving: Option<Token>,
     /// The peer's latest choice of connection. An earlier one that turns up late would reorder packets.
     pub newest_stream: Option<(Incarnation, u64)>,
-    pub arrivals: Arrivals,
     /// Breaks since the peer last greeted us.
     pub failures: u32,
     pub no_dial_before: Time,
     /// It has waited once for the peer to dial first.
     pub gave_way: bool,
-    /// An injected fault has swallowed some of its packets.
-    pub lossy: bool,
 }
 
 /// How packets leave.
@@ -73,70 +70,43 @@ impl Link {
     }
 }
 
-/// Encoded frames: those written, those ready for the socket, and those that injected delay still holds.
+/// Goes with each packet. It is set only by a sender that leaves an injected delay for the receiver to add, and is
+/// then the time on the sender's machine.
+pub(super) type SentAt = Option<Duration>;
+
+/// Encoded frames that wait for the socket.
 #[derive(Default)]
 pub(super) struct Outbox {
     bytes: Vec<u8>,
     written: usize,
-    released: usize,
-    /// When each held frame is due, and its length. None leaves before those ahead of it.
-    held: VecDeque<(Time, usize)>,
+    /// So many bytes at the end may not leave yet. Only injected delay holds any.
+    pub held: usize,
 }
 
 impl Outbox {
-    pub fn push(&mut self, packet: &Packet, owed: Option<Owed>, due: Time) -> Result<(), BadFrame> {
+    /// Returns the frame's length.
+    pub fn push(&mut self, packet: &Packet, sent_at: SentAt) -> Result<usize, BadFrame> {
         let start = self.bytes.len();
-        frame::encode(&mut self.bytes, &(owed, packet), MAX_FRAME)?;
-        self.held.push_back((due, self.bytes.len() - start));
-        Ok(())
+        frame::encode(&mut self.bytes, &(sent_at, packet), MAX_FRAME)?;
+        Ok(self.bytes.len() - start)
     }
 
     pub fn overflows(&self) -> bool {
         self.bytes.len() - self.written > MAX_QUEUE
     }
 
-    pub fn ready(&mut self, now: Time) -> &[u8] {
-        while let Some(&(_, length)) = self.held.front().filter(|(due, _)| *due <= now) {
-            self.released += length;
-            self.held.pop_front();
-        }
-        &self.bytes[self.written..self.released]
+    pub fn ready(&self) -> &[u8] {
+        &self.bytes[self.written..self.bytes.len() - self.held]
     }
 
     pub fn consume(&mut self, count: usize, resting_capacity: usize) {
         self.written += count;
         // Moving no more than was written keeps the cost linear, however long the backlog.
         if self.written >= self.bytes.len() - self.written {
-            self.bytes.drain(..self.written);
-            self.released -= std::mem::take(&mut self.written);
+            self.bytes.drain(..std::mem::take(&mut self.written));
         }
         if self.bytes.is_empty() {
             self.bytes.shrink_to(resting_capacity);
         }
-    }
-}
-
-/// Packets that have arrived, and that injected delay still holds. None leaves before those ahead of it.
-#[derive(Default)]
-pub(super) struct Arrivals {
-    packets: VecDeque<(Time, Packet, usize)>,
-    bytes: usize,
-}
-
-impl Arrivals {
-    pub fn push(&mut self, packet: Packet, length: usize, due: Time) {
-        self.packets.push_back((due, packet, length));
-        self.bytes += length;
-    }
-
-    pub fn overflows(&self) -> bool {
-        self.bytes > MAX_QUEUE
-    }
-
-    pub fn pop(&mut self, now: Time) -> Option<Packet> {
-        self.packets.front().filter(|(due, ..)| *due <= now)?;
-        let (_, packet, length) = self.packets.pop_front()?;
-        self.bytes -= length;
-        Some(packet)
     }
 }

@@ -4,7 +4,7 @@ use super::*;
 use crate::config::{Network, RoundTrips, Secret};
 use crate::os::Events;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -162,7 +162,7 @@ fn neighbours_need_no_tcp_unless_either_end_insists() {
 fn role_holders_that_both_have_something_to_say_share_one_connection() {
     let config = cluster();
     let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
-    (a.net.busy, b.net.busy) = (true, true);
+    (a.net.holds_role, b.net.holds_role) = (true, true);
     // The clock of the one that gives way stands still, so that no slow machine can wear out its patience.
     b.clock = Clock::starting_in(Duration::from_secs(3600));
     b.send(2);
@@ -224,7 +224,7 @@ fn however_links_break_nothing_is_reordered_and_no_loss_goes_untold() {
 fn break_links_at_random(mut config: Config) {
     config.network = Some(Network { rtt_ms: RoundTrips { rack: 0.0, site: 0.0, wide: 0.2 }, jitter: 5.0 });
     let mut ends = [End::new(&config, 0), End::new(&config, 1)];
-    ends[0].net.busy = true;
+    ends[0].net.holds_role = true;
     let (mut rng, mut sent) = (fastrand::Rng::with_seed(7), [Vec::new(), Vec::new()]);
     for _ in 0..20_000 {
         let side = rng.usize(..2);
@@ -266,7 +266,7 @@ fn injected_delay_is_served_in_both_directions_at_either_end() {
     let mut config = cluster();
     config.network = Some(Network { rtt_ms: RoundTrips { rack: 0.0, site: 0.0, wide: 40.0 }, jitter: 0.0 });
     let (mut hub, mut member) = (End::new(&config, 0), End::new(&config, 1));
-    hub.net.busy = true;
+    hub.net.holds_role = true;
     let start = Instant::now();
     member.send(1);
     run_until(&mut hub, &mut member, |hub, _| hub.heard == [Some(1)]);
@@ -470,7 +470,7 @@ fn measure_injected_delay() {
         let mut config = cluster();
         config.network = Some(Network { rtt_ms: RoundTrips { rack: 0.0, site: 0.0, wide }, jitter: 0.0 });
         let (mut hub, mut member) = (End::new(&config, 0), End::new(&config, 1));
-        hub.net.busy = true;
+        hub.net.holds_role = true;
         let trips = std::thread::scope(|scope| {
             scope.spawn(|| play(&mut member, false));
             play(&mut hub, true)

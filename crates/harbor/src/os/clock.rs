@@ -1,7 +1,7 @@
 //! The monotonic clock.
 
 use harbor_core::Time;
-use rustix::time::{ClockId, Timespec, clock_gettime};
+use rustix::time::Timespec;
 use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
@@ -34,8 +34,9 @@ impl Clock {
 }
 
 /// The clock behind `Instant`, as a number that all processes of this machine agree on.
+#[cfg(feature = "faults")]
 pub(crate) fn uptime() -> Duration {
-    let Timespec { tv_sec, tv_nsec } = clock_gettime(ClockId::Monotonic);
+    let Timespec { tv_sec, tv_nsec } = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
     Duration::new(tv_sec as u64, tv_nsec as u32)
 }
 

@@ -7,7 +7,9 @@ mod pool;
 mod private_file;
 mod wakeup;
 
-pub(crate) use clock::{Clock, sharpen_timers, uptime};
+#[cfg(feature = "faults")]
+pub(crate) use clock::uptime;
+pub(crate) use clock::{Clock, sharpen_timers};
 pub(crate) use cpu_load::CpuLoad;
 pub(crate) use epoll::{EACH_SIGNAL, Epoll, Events, READABLE, Readiness, WRITABLE};
 pub(crate) use pool::BlockingPool;

@@ -30,7 +30,6 @@ pub(crate) struct Driver {
     pub workers: WorkerPool,
     pub stats: TransactionStats,
     pub scans: FxHashMap<ScanId, SyncSender<Result<Page, ScanFailure>>>,
-    id: NodeId,
     clock: Clock,
     pub(super) inbox: Arc<Inbox>,
     timers: Timers,
@@ -88,7 +87,6 @@ impl Driver {
             workers: WorkerPool::default(),
             stats: TransactionStats::new(config.settings.slow_after()),
             scans: FxHashMap::default(),
-            id,
             clock,
             inbox: inbox.clone(),
             timers: Timers::default(),
@@ -222,8 +220,7 @@ impl Driver {
         };
         self.view_noted = (view.id, is_leader);
         if let Ok(resources) = &mut self.resources {
-            resources.net.busy = view.holders.contains_key(&self.id);
-            resources.net.busy_peers = view.holders.keys().copied().collect();
+            resources.net.set_role_holders(view.holders.keys().copied().collect());
         }
         self.watchers.view_changed(&self.node, &mut self.workers);
     }
@@ -234,7 +231,7 @@ impl Driver {
         net.flush(self.clock.now());
         // A stall of a role holder's loop shows in everyone's latency, so it never risks one to save a wake-up.
         disk.start(|task| {
-            if net.busy {
+            if net.holds_role {
                 return Some(task);
             }
             self.workers.call(task);
@@ -252,7 +249,7 @@ impl Driver {
 
     /// When to look at the sockets again at the earliest, having last done so at `looked`.
     pub(super) fn nap_after(&self, looked: Time) -> Time {
-        let holds_role = self.resources.as_ref().is_ok_and(|resources| resources.net.busy);
+        let holds_role = self.resources.as_ref().is_ok_and(|resources| resources.net.holds_role);
         if holds_role && !self.workers.has_job() { looked + self.pacer.nap() } else { Time(0) }
     }
 

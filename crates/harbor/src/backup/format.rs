@@ -8,8 +8,8 @@
 //! another backup shows like any other damage. A file is complete only if it stops right after `End`.
 //! It holds keys, values and their envelopes, and nothing of the cluster's size, secret or shards.
 
-use anyhow::{Context, Result, bail, ensure};
-use harbor::Entry;
+use crate::api::Entry;
+use crate::error::{Error, Result};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 
@@ -24,11 +24,6 @@ pub(super) enum Frame {
     /// The node could not finish, for this reason.
     Failed(String),
 }
-
-/// The cluster broke a backup off, for this reason. Another attempt may succeed.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Unfinished(pub(super) String);
 
 #[derive(Default)]
 pub(super) struct Encoder {
@@ -55,26 +50,30 @@ impl<R: Read> Decoder<R> {
     pub fn new(source: R) -> Result<Decoder<R>> {
         let mut decoder = Decoder { source, checksum: 0, offset: 0 };
         let known = decoder.take(MAGIC.len() as u32).is_ok_and(|magic| magic == MAGIC);
-        ensure!(known, "it is not a backup that this version of Harbor can read");
+        if !known {
+            return Err(unusable("it is not a backup that this version of Harbor can read"));
+        }
         Ok(decoder)
     }
 
     /// `None` at the end of a complete file.
     pub fn next_entries(&mut self) -> Result<Option<Vec<Entry>>> {
         let start = self.offset;
-        let damaged = || format!("it is damaged, in the frame at byte {start}");
+        let damaged = || unusable(format!("it is damaged, in the frame at byte {start}"));
         let (length, checksum) = (self.take_number()?, self.take_number()?);
-        ensure!(length <= MAX_FRAME_BYTES, damaged());
+        if length > MAX_FRAME_BYTES {
+            return Err(damaged());
+        }
         let payload = self.take(length)?;
         self.checksum = run_on(self.checksum, &payload);
-        ensure!(self.checksum == checksum, damaged());
-        match postcard::from_bytes(&payload).with_context(damaged)? {
+        if self.checksum != checksum {
+            return Err(damaged());
+        }
+        match postcard::from_bytes(&payload).map_err(|_| damaged())? {
             Frame::Entries(entries) => Ok(Some(entries)),
-            Frame::Failed(reason) => bail!(Unfinished(reason)),
-            Frame::End => {
-                ensure!(self.source.read(&mut [0])? == 0, "it goes on past its end");
-                Ok(None)
-            }
+            Frame::Failed(reason) => Err(Error::BackupInterrupted(reason)),
+            Frame::End if self.source.read(&mut [0]).map_err(unusable)? == 0 => Ok(None),
+            Frame::End => Err(unusable("it goes on past its end")),
         }
     }
 
@@ -89,10 +88,17 @@ impl<R: Read> Decoder<R> {
 
     fn take(&mut self, length: u32) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        self.offset += self.source.by_ref().take(length.into()).read_to_end(&mut bytes)? as u64;
-        ensure!(bytes.len() == length as usize, "it is cut short, at byte {}", self.offset);
+        self.offset +=
+            self.source.by_ref().take(length.into()).read_to_end(&mut bytes).map_err(unusable)? as u64;
+        if bytes.len() < length as usize {
+            return Err(unusable(format!("it is cut short, at byte {}", self.offset)));
+        }
         Ok(bytes)
     }
+}
+
+fn unusable(problem: impl ToString) -> Error {
+    Error::Backup(problem.to_string())
 }
 
 fn run_on(checksum: u32, payload: &[u8]) -> u32 {
@@ -104,7 +110,7 @@ fn run_on(checksum: u32, payload: &[u8]) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use harbor::{Envelope, Kind};
+    use crate::{Envelope, Kind};
 
     fn entry(key: &str) -> Entry {
         let envelope = Envelope { kind: Kind::List, expires: Some(1 << 40), mark: Some([7; 8]) };

@@ -1,0 +1,46 @@
+//! Taking a backup: walking a snapshot, and encoding it as the file.
+
+use super::file::{Contents, Draft};
+use super::format::{Encoder, Frame};
+use crate::api::scan::Listing;
+use crate::api::{Harbor, Snapshot};
+use crate::error::{Error, Result};
+use std::path::Path;
+
+/// How often a backup is begun before it is given up. A snapshot ends with a change of view, and the backup must
+/// then start over.
+pub const MAX_ATTEMPTS: usize = 10;
+/// A frame is restored as one transaction, so it stays well within the limits of one.
+const FRAME_ENTRIES: usize = 1000;
+const FRAME_BYTES: u64 = 1 << 20;
+
+pub(crate) fn save(harbor: &Harbor, file: &Path) -> Result<Contents> {
+    let mut attempts = 1;
+    loop {
+        let mut draft = Draft::create(file)?;
+        match write(harbor, |bytes| draft.append(&bytes)) {
+            Err(Error::SnapshotLost) if attempts < MAX_ATTEMPTS => attempts += 1,
+            written => return written.and_then(|()| draft.commit()),
+        }
+    }
+}
+
+pub(crate) fn write(harbor: &Harbor, mut sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
+    let mut encoder = Encoder::default();
+    let mut send = |frame| sink(encoder.encode(&frame));
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    for page in Snapshot::new(harbor, Listing::Backup) {
+        for entry in page.inspect_err(|error| _ = send(Frame::Failed(error.to_string())))? {
+            bytes += entry.size();
+            entries.push(entry);
+            if entries.len() == FRAME_ENTRIES || bytes >= FRAME_BYTES {
+                bytes = 0;
+                send(Frame::Entries(std::mem::take(&mut entries)))?;
+            }
+        }
+    }
+    if !entries.is_empty() {
+        send(Frame::Entries(entries))?;
+    }
+    send(Frame::End)
+}
