@@ -20,7 +20,7 @@ segment does the same for 200 ms. Every round crosses 552 links twice, so a rare
 | The sender notices missing acknowledgements | Saves one hop | The last packet of every burst looks lost |
 | **The receiver asks** | Costs no packet until needed | A stall still costs some 40 ms |
 
-We built only the last (`core/src/detours.rs`). Packets were already numbered, so a copy is opened only if it is the one that is owed next, and the original is
+We built only the last (`core/src/link/reroutes.rs`). Packets were already numbered, so a copy is opened only if it is the one that is owed next, and the original is
 then dropped. No part above can tell, which is why the argument for safety is one sentence. Senders keep about a tenth of a second's packets, shared and not copied.
 The simulator's random runs have detours on in half of their seeds.
 
@@ -33,7 +33,7 @@ The main job at full rate on 1 million objects, 30 s, on 24 machines of 4 EPYC c
 | **With** | 39, 42, 39 | 325; 871; 132 | 0, 1, 0 | 129, 129, 128 |
 
 An earlier two pairs, with the first version, were mixed: 973 and 271 ms with, 1,764 and 87 without. Stalls come when they like, so three pairs are
-thin evidence. The story in `sim/tests/detours.rs` is the firm kind: a link held for 300 ms delays nobody by 100.
+thin evidence. The story in `sim/tests/reroutes.rs` is the firm kind: a link held for 300 ms delays nobody by 100.
 
 ## Wrong guesses
 - **That one link stalls at a time.** The first version gave up if more than three did. It now goes on up to three quarters of a node's links, tries another way after

@@ -4,7 +4,7 @@
 in which it was first admitted. Its packets carry that, and a peer that has heard a later one ignores them. Once it sees a later one
 itself, it answers `Unknown` to what is in doubt, and stops with exit code 3.
 
-The code is `views/consensus/generations.rs`, `views/admission.rs` and `Post::is_replaced`. The stories are `crates/sim/tests/twins.rs`.
+The code is `views/consensus/generations.rs`, `views/joining.rs` and `Post::is_replaced`. The stories are `crates/sim/tests/twins.rs`.
 
 ## The problem
 We took a restart for the death of one process and the birth of the next. But a machine can freeze, be replaced, and wake up.

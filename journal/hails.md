@@ -1,7 +1,7 @@
 # A stalled link must not end a view
 
 **Decision.** When a node has been silent for a quarter of its timeout, the leader *hails* it by way of other nodes. An answer by any way counts,
-for up to 1.6 s. The code is in `crates/core/src/views/leader/watch.rs`, and the stories are in `crates/sim/tests/stalled_links.rs`.
+for up to 1.6 s. The code is in `crates/core/src/views/leader/detector.rs`, and the stories are in `crates/sim/tests/stalled_links.rs`.
 
 ## The problem
 On [24 machines](many-machines.md), 1 to 17 of one machine's links stand still together, for up to 1.5 s. [Detours](detours.md) carry the data round, but

@@ -4,11 +4,11 @@
 
 | Where | The rule | In |
 |---|---|---|
-| A member | One window of writes is not yet durable. Further large records give their objects back, and wait for a share | `custody/member/budget.rs` |
-| A round | Each hub has a share. A record larger than that goes only in its hub's *own* round, which the hubs have in rotation | `custody/hub/{rounds,postponed}.rs` |
-| A link | A window of credit. A packet is full at 1 MiB, and a longer message goes in parts | `post/{flow,queue}.rs` |
-| Timeouts | A link that is moving, with more to come, is *busy*. That restarts pings, probes, knocks, turn deadlines, fetches and a member's patience | `post/flow.rs` |
-| Recovery | It renews clients' patience only while some hub sees it get further, and only in 16 views in a row | `ledger/recovery/headway.rs` |
+| A member | One window of writes is not yet durable. Further large records give their objects back, and wait for a share | `admission/budget.rs` |
+| A round | Each hub has a share. A record larger than that goes only in its hub's *own* round, which the hubs have in rotation | `hub/{rounds,postponed}.rs` |
+| A link | A window of credit. A packet is full at 1 MiB, and a longer message goes in parts | `link/{flow,queue}.rs` |
+| Timeouts | A link that is moving, with more to come, is *busy*. That restarts pings, probes, knocks, turn deadlines, fetches and a member's patience | `link/flow.rs` |
+| Recovery | It renews clients' patience only while some hub sees it get further, and only in 16 views in a row | `log/recovery/headway.rs` |
 
 All figures are from a 32-core Xeon virtual machine, loaded by other work (a load of 13 to 61), in the optimized debug build.
 

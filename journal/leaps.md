@@ -51,7 +51,7 @@ The hard case is a giver whose turn falls. Its taker must not commit, and must n
 The last throws away a few hundred grants for one fault. Those that then see the same values need not run again, and a second grant takes no relays, so [the bound on retries](discovery.md) stands.
 Two role holders never leap to each other, since a broken link between them would end the view.
 
-A reader who had not written it found no bug, but of 12 faults that they planted, our stories caught 3 and 2,000 random runs one. Each now has a story in `crates/sim/tests/leaps.rs`.
+A reader who had not written it found no bug, but of 12 faults that they planted, our stories caught 3 and 2,000 random runs one. Each now has a story in `crates/sim/tests/remote_handoffs.rs`.
 8,000 simulated storms with 13,953 recanted leaps showed no lost write, mixed state or view change.
 
 ## On real processes

@@ -1,7 +1,7 @@
 # Partial partitions: ask before dealing
 
 **Decision.** Before it deals on complaints, or merely to improve a view, the leader has a sample of the members call each other. If any link is dead, roles go only to
-nodes that reach everybody. The code is `crates/core/src/views/leader/chart.rs`, and the stories are in `crates/sim/tests/partial_partitions.rs`.
+nodes that reach everybody. The code is `crates/core/src/views/leader/connectivity.rs`, and the stories are in `crates/sim/tests/partial_partitions.rs`.
 
 ## The problem
 [The audit's third reader](audit.md#the-third-reader) cut two halves from each other, but not from the leader. The leader sees only its own links, so it guessed: the

@@ -1,7 +1,7 @@
 # Recovery
 
 Every view opens with a recovery, which decides what counts of the views before. The code is in
-`crates/core/src/ledger/recovery`, and the stories in `crates/sim/tests/ledger`.
+`crates/core/src/log/recovery`, and the stories in `crates/sim/tests/log`.
 
 ## What happens
 1. **Seal and report.** A node that enters the view acknowledges nothing older, and tells the root which rounds it holds.

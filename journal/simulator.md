@@ -82,7 +82,7 @@ All were caught the first time that we tried, by these seeds:
 | Write despite copies | 101 | a stale read |
 
 Two more put back the faults behind [large values](large-values.md#the-simulator).
-A later one lets a heralded turn fall with no word to other hubs. Ordinary seeds caught it only 3 times in 18,000, so `tests/leaps_that_fall.rs` hunts it in storms.
+A later one lets a heralded turn fall with no word to other hubs. Ordinary seeds caught it only 3 times in 18,000, so `tests/remote_handoffs_that_fall.rs` hunts it in storms.
 
 ## Bugs found
 
@@ -173,7 +173,7 @@ None gave a wrong answer. Each was a `TRYAGAIN` or `UNKNOWN` that the harness di
 
 **Bug 19: a node that was cut off while commits were paused gave up early,** in three seeds that we traced 6.2 to 6.9 s after its cut. A dead link between *other* nodes had stopped all commits, and it counted from there. We had
 let that stand, because a node cannot tell such a pause from being cut off together with its hub. It can, well enough. While nothing commits it now probes its hub four times a second, and
-the leader's heartbeats say whether a majority still answers them. It counts from when it last heard both (`custody/member/patience.rs`).
+the leader's heartbeats say whether a majority still answers them. It counts from when it last heard both (`member/lease.rs`).
 
 | Count from | A node that is cut off later refuses | One that is cut off with its hub or the leader refuses |
 |---|---|---|

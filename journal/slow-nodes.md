@@ -1,6 +1,6 @@
 # Slow is not down
 
-The code is `crates/core/src/views/leader/{watch,lag}.rs` and `crates/core/src/custody/hub/{curfew,roster}.rs`, and the stories are in `crates/sim/tests/slow_{links,minority}.rs`.
+The code is `crates/core/src/views/leader/{watch,lag}.rs` and `crates/core/src/hub/{curfew,roster}.rs`, and the stories are in `crates/sim/tests/slow_{links,minority}.rs`.
 
 A slow member is no longer refused: its requests [wait](push-back.md#members-on-slow-links). The rest stands.
 

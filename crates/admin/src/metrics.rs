@@ -23,9 +23,9 @@ pub fn render(harbor: &Harbor) -> String {
 }
 
 fn membership(page: &mut Page, harbor: &Harbor, status: &Status) {
-    let Status { id, views, ledger, .. } = status;
+    let Status { id, views, log: ledger, .. } = status;
     page.flag("serving", "Whether this node can run transactions now.", status.serving);
-    page.flag("whole", "Whether this node has caught up, and counts toward the majority.", ledger.whole);
+    page.flag("whole", "Whether this node has caught up, and counts toward the majority.", ledger.caught_up);
     page.flag(
         "restore_unfinished",
         "Whether the cluster holds only part of a backup.",
@@ -58,9 +58,9 @@ fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
         ("retries_total", "Runs of a body beyond its first, and turns given up.", counters.retries),
         ("local_commits_total", "Commits on objects that this node kept.", counters.local_commits),
         ("object_hops_total", "Links crossed by objects that this node sent.", counters.object_hops),
-        ("detoured_packets_total", "Packets that went round a link that stood still.", counters.detoured),
-        ("convoyed_requests_total", "Requests that a site sent past a sliced root.", counters.convoyed),
-        ("relays_total", "Objects handed straight from member to member.", counters.relays),
+        ("detoured_packets_total", "Packets that went round a link that stood still.", counters.rerouted),
+        ("convoyed_requests_total", "Requests that a site sent past a sliced root.", counters.batched),
+        ("relays_total", "Objects handed straight from member to member.", counters.handoffs),
         ("parked_total", "Requests that this node parked behind a congested object.", counters.parked),
         ("revocations_total", "Turns that this hub took back at their deadline.", counters.revocations),
         ("fencings_total", "Times that this hub shut out a silent member.", counters.fencings),
@@ -99,17 +99,17 @@ fn latency(page: &mut Page, latencies: &Latencies) {
     let spent = &latencies.stages;
     let stages = [
         ("directory", spent.directory),
-        ("line", spent.line),
+        ("line", spent.wait_queue),
         ("travel", spent.travel),
         ("body", spent.body),
-        ("ledger", spent.ledger),
+        ("ledger", spent.log),
     ];
     let stages = stages.map(|(stage, time)| (stage, time.as_secs_f64()));
     page.labelled("commit_stage_seconds_total", COUNTER, "Where the time of commits went.", "stage", stages);
 }
 
 fn storage(page: &mut Page, harbor: &Harbor, status: &Status) {
-    let ledger = &status.ledger;
+    let ledger = &status.log;
     page.gauge("held_objects", "Objects that this node keeps, or that rest with it.", status.objects_held);
     page.gauge("home_objects", "Objects in the shards that this node is home to.", ledger.objects);
     page.gauge("home_bytes", "The size of those objects.", ledger.object_bytes);
@@ -131,7 +131,7 @@ fn storage(page: &mut Page, harbor: &Harbor, status: &Status) {
     page.counter(
         "ledger_damaged_total",
         "Rounds whose fragments were found damaged on this disk.",
-        ledger.damaged_bundles,
+        ledger.damaged_batches,
     );
     if let Some(disk) =
         harbor.config().node(status.id).ok().and_then(|node| rustix::fs::statvfs(&node.data_dir).ok())

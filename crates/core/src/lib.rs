@@ -3,28 +3,23 @@
 //!
 //! `ARCHITECTURE.md` is the map. Each part of the design has a folder here, and owns its state.
 
-pub mod client;
-mod custody;
-mod detours;
+mod admission;
+mod context;
 mod directory;
-pub mod disk;
-pub mod ids;
-pub mod inspect;
-mod io;
-pub mod ledger;
+mod hub;
+mod link;
+mod log;
+mod member;
 mod node;
 pub mod pacer;
-pub mod planted;
-mod post;
-mod probes;
 mod roles;
-mod scheduler;
-pub mod settings;
 mod table;
+mod types;
 pub mod views;
-pub mod wire;
 
-pub use ids::{Incarnation, NodeId, ObjectId, Round, Time, Value, ViewId};
-pub use node::{Boot, Effect, Node};
-pub use post::{Lane, Packet};
-pub use settings::Settings;
+pub use node::{Boot, Node};
+pub use types::Effect;
+pub use types::ids::{Epoch, Incarnation, NodeId, ObjectId, Time, Value, ViewId};
+pub use types::packet::{Lane, Packet};
+pub use types::settings::Settings;
+pub use types::{client, disk, ids, inspect, planted, scan, settings, wire};

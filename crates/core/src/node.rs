@@ -1,19 +1,25 @@
 //! One node: routes each input to the part that owns it.
 
-use crate::client::{Call, Failure, RunId, Step, TxnId, Wants};
-use crate::custody;
-use crate::detours::{self, Detour, Detours, Errand};
-use crate::disk::{File, Op, OpId, OpResult};
-use crate::inspect::{Counters, Holdings, HotObject, Sighting, Status};
-use crate::io::Io;
-use crate::ledger::{self, Cut, Ledger, Page, Scan, ScanFailure, ScanId};
-use crate::planted::Bug;
-use crate::post::{Batch, Body, Message};
-use crate::probes::{self, Probes};
+use crate::context::Context;
+use crate::hub::Hub;
+use crate::link::{Probes, Reroutes, reroutes};
+use crate::log::{Asker, Log};
+use crate::member::LocalMember;
 use crate::roles::Roles;
-use crate::settings::Timing;
-use crate::views::{self, Command, Complaint, Member, View, Views};
-use crate::{Incarnation, Lane, NodeId, ObjectId, Packet, Settings, Time};
+use crate::types::batch::Batch;
+use crate::types::client::{Failure, RunId, Step, TxnId, Wants};
+use crate::types::disk::{File, OpId, OpResult};
+use crate::types::inspect::{Counters, Holdings, HotObject, Sighting, Status};
+use crate::types::membership::{Command, Member};
+use crate::types::messages::{Complaint, LogMessage, Message, ProbeMessage};
+use crate::types::packet::{Body, Lane, Packet, Reroute, RerouteKind};
+use crate::types::planted::Bug;
+use crate::types::recovery_point::RecoveryPoint;
+use crate::types::scan::{Scan, ScanId};
+use crate::types::settings::{Settings, Timing};
+use crate::types::view::View;
+use crate::types::{Effect, Incarnation, NodeId, ObjectId, Time};
+use crate::views::{ViewEvent, Views};
 use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,16 +33,16 @@ const READ_AHEAD: usize = 24;
 /// Give it any number of inputs, then call [`Node::poll`] and carry out the effects.
 /// Equal inputs give equal effects.
 pub struct Node {
-    io: Io,
+    cx: Context,
     views: Views,
-    ledger: Ledger,
+    log: Log,
     view: Option<Arc<View>>,
-    member: custody::member::Member,
-    scans: ledger::Asker,
+    member: LocalMember,
+    scans: Asker,
     /// `None` until the view is live.
     roles: Option<Roles>,
     probes: Probes,
-    detours: Detours,
+    reroutes: Reroutes,
     /// From peers that entered a view before this node did.
     early: Vec<(NodeId, Packet)>,
     /// From peers that learned before this node that the view is live.
@@ -55,35 +61,20 @@ pub struct Boot {
     pub files: Vec<(File, u64)>,
 }
 
-#[derive(Debug)]
-pub enum Effect {
-    /// Packets on one lane must not be reordered or duplicated. Whenever some may have been lost, or the
-    /// peer cannot be reached, call [`Node::link_broken`].
-    Send(NodeId, Packet),
-    Disk(OpId, File, Op),
-    Client(Call),
-    /// The answer to [`Node::scan`].
-    Page(ScanId, Result<Page, ScanFailure>),
-    /// Memory that would take long to free. Drop it on another thread.
-    Discard(Box<dyn std::any::Any + Send>),
-    /// The node cannot safely go on. Stop it, and tell the operator this.
-    Stop(String),
-}
-
 impl Node {
     pub fn new(now: Time, settings: Settings, boot: Boot) -> Node {
-        let mut io = Io::new(now, settings, boot.incarnation, boot.seed);
-        let (views, ledger) = (Views::new(&mut io, &boot.files), Ledger::new(&mut io, &boot.files));
+        let mut cx = Context::new(now, settings, boot.incarnation, boot.seed);
+        let (views, log) = (Views::new(&mut cx, &boot.files), Log::new(&mut cx, &boot.files));
         Node {
-            io,
+            cx,
             views,
-            ledger,
+            log,
             view: None,
             member: Default::default(),
             scans: Default::default(),
             roles: None,
             probes: Probes::default(),
-            detours: Detours::default(),
+            reroutes: Reroutes::default(),
             early: Vec::new(),
             before_live: Vec::new(),
             to_self: Vec::new(),
@@ -92,14 +83,14 @@ impl Node {
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, packet: Packet) {
-        self.io.advance(now);
+        self.cx.advance(now);
         self.open(from, packet);
     }
 
     fn open(&mut self, from: NodeId, packet: Packet) {
-        let current = self.io.post.view();
+        let current = self.cx.outbox.view();
         match packet.body {
-            Body::Control(message) => self.views.receive(&mut self.io, from, packet.sender, message),
+            Body::Control(message) => self.views.receive(&mut self.cx, from, packet.sender, message),
             Body::Data { view, .. } if view > current => {
                 if self.early.len() < EARLY_PACKETS {
                     self.early.push((from, packet));
@@ -107,39 +98,41 @@ impl Node {
             }
             Body::Data { view, number, messages } if view == current && self.view.is_some() => {
                 let heard_anyway =
-                    self.io.planted(Bug::HearReplacedProcess) || self.io.planted(Bug::ReadmitReplacedProcess);
-                if self.io.post.is_replaced(from, packet.generation) && !heard_anyway {
-                    return self.io.reached("a packet came from a process that has been replaced");
+                    self.cx.planted(Bug::HearReplacedProcess) || self.cx.planted(Bug::ReadmitReplacedProcess);
+                if self.cx.outbox.is_replaced(from, packet.generation) && !heard_anyway {
+                    return self.cx.reached("a packet came from a process that has been replaced");
                 }
-                if let Some(patience) = self.detour_patience(from) {
-                    self.detours.note_heard(self.io.now, patience, from);
+                if let Some(timeout) = self.reroute_timeout(from) {
+                    self.reroutes.note_heard(self.cx.now, timeout, from);
                 }
                 // A copy may have come first.
-                if self.io.post.compare(from, packet.sender, number) != Some(Ordering::Less) {
+                if self.cx.outbox.compare(from, packet.sender, number) != Some(Ordering::Less) {
                     self.unpack(from, packet.sender, number, messages);
                 }
             }
-            Body::Detour { view, ref detour } if view == current && detour.to != self.io.me => {
-                if detour.from == from && self.detour_patience(detour.to).is_some() {
-                    self.io.post.send_aside(self.io.now, detour.to, packet, &mut self.io.effects);
+            Body::Reroute { view, ref reroute } if view == current && reroute.to != self.cx.me => {
+                if reroute.from == from && self.reroute_timeout(reroute.to).is_some() {
+                    self.cx.outbox.send_aside(self.cx.now, reroute.to, packet, &mut self.cx.effects);
                 }
             }
-            Body::Detour { view, detour } if view == current => self.end_detour(from, packet.sender, detour),
-            Body::Flow(signal) => {
-                self.io.post.flow.receive(self.io.now, from, packet.sender, signal, &mut self.io.effects)
+            Body::Reroute { view, reroute } if view == current => {
+                self.end_reroute(from, packet.sender, reroute)
             }
-            Body::Data { .. } | Body::Detour { .. } => {}
+            Body::Flow(signal) => {
+                self.cx.outbox.flow.receive(self.cx.now, from, packet.sender, signal, &mut self.cx.effects)
+            }
+            Body::Data { .. } | Body::Reroute { .. } => {}
         }
     }
 
     fn unpack(&mut self, from: NodeId, sender: Incarnation, number: u64, messages: Arc<Batch>) {
-        if !self.io.post.follows(from, sender, number) {
+        if !self.cx.outbox.follows(from, sender, number) {
             self.lose_messages(from);
         }
         let mut reader = Arc::unwrap_or_clone(messages).read();
         self.deliver_all(from, &mut reader);
         if reader.is_garbled {
-            self.io.counters.nonsense += 1;
+            self.cx.counters.protocol_violations += 1;
             self.lose_messages(from);
         }
     }
@@ -147,8 +140,8 @@ impl Node {
     fn deliver_all(&mut self, from: NodeId, mut messages: impl Iterator<Item = Message>) {
         let mut ahead = std::mem::take(&mut self.ahead);
         while let Some(roles) = self.roles.as_ref().filter(|roles| !roles.is_empty()) {
-            ahead.extend(messages.by_ref().take(READ_AHEAD).inspect(|message| roles.warm(message)));
-            ahead.iter().for_each(|message| roles.warm_further(message));
+            ahead.extend(messages.by_ref().take(READ_AHEAD).inspect(|message| roles.prefetch(message)));
+            ahead.iter().for_each(|message| roles.prefetch_further(message));
             let was_all = ahead.len() < READ_AHEAD;
             ahead.drain(..).for_each(|message| self.deliver(from, message));
             if was_all {
@@ -159,68 +152,68 @@ impl Node {
         messages.for_each(|message| self.deliver(from, message));
     }
 
-    fn end_detour(&mut self, via: NodeId, sender: Incarnation, Detour { from, errand, .. }: Detour) {
-        let Some(patience) = self.detour_patience(from) else { return };
-        match errand {
-            Errand::Ask { number } => self.detours.answer(&mut self.io, patience, from, via, number),
-            Errand::Copy { number, messages } => {
-                if self.io.post.compare(from, sender, number) == Some(Ordering::Equal) {
-                    self.io.counters.detoured += 1;
-                    self.detours.note_copy(from);
+    fn end_reroute(&mut self, via: NodeId, sender: Incarnation, Reroute { from, kind, .. }: Reroute) {
+        let Some(timeout) = self.reroute_timeout(from) else { return };
+        match kind {
+            RerouteKind::Ask { number } => self.reroutes.answer(&mut self.cx, timeout, from, via, number),
+            RerouteKind::Copy { number, messages } => {
+                if self.cx.outbox.compare(from, sender, number) == Some(Ordering::Equal) {
+                    self.cx.counters.rerouted += 1;
+                    self.reroutes.note_copy(from);
                     self.unpack(from, sender, number, messages);
                 }
             }
         }
     }
 
-    /// `None` unless the link to that peer may take a detour.
-    fn detour_patience(&self, peer: NodeId) -> Option<Duration> {
+    /// `None` unless the link to that peer may take a reroute.
+    fn reroute_timeout(&self, peer: NodeId) -> Option<Duration> {
         let view = self.view.as_ref()?;
-        detours::patience(&self.io, view).filter(|_| peer != self.io.me && view.holders.contains_key(&peer))
+        reroutes::timeout(&self.cx, view).filter(|_| peer != self.cx.me && view.holders.contains_key(&peer))
     }
 
     /// A connection closed, could not be made, or was dropped because its queue overflowed.
     pub fn link_broken(&mut self, now: Time, peer: NodeId, lane: Lane) {
-        self.io.advance(now);
-        self.views.link_broken(&mut self.io, peer);
+        self.cx.advance(now);
+        self.views.link_broken(&mut self.cx, peer);
         if lane == Lane::Data {
-            self.io.post.link_broken(peer);
+            self.cx.outbox.link_broken(peer);
             self.lose_messages(peer);
         }
     }
 
     pub fn disk_done(&mut self, now: Time, op: OpId, file: File, result: OpResult) {
-        self.io.advance(now);
+        self.cx.advance(now);
         match (result, file) {
-            (Ok(data), File::Views(_)) => self.views.disk_done(&mut self.io, op, data),
-            (Ok(data), File::Segment(_)) => self.ledger.disk_done(&mut self.io, op, data),
-            (Err(error), _) => self.io.effects.push(Effect::Stop(format!("the disk failed: {error}"))),
+            (Ok(data), File::Views(_)) => self.views.disk_done(&mut self.cx, op, data),
+            (Ok(data), File::Segment(_)) => self.log.disk_done(&mut self.cx, op, data),
+            (Err(error), _) => self.cx.effects.push(Effect::Stop(format!("the disk failed: {error}"))),
         }
     }
 
     /// Takes a transaction, however many wait already: it is for the driver to hold its callers back. `declared` may be
     /// in any order, repeat objects, or be empty. The transaction fails unless it has its objects `within` that time.
     pub fn submit(&mut self, now: Time, declared: Wants, within: Option<Duration>) -> Result<TxnId, Failure> {
-        self.io.advance(now);
-        self.member.submit(&mut self.io, declared, within)
+        self.cx.advance(now);
+        self.member.submit(&mut self.cx, declared, within)
     }
 
     /// Ends those of these transactions that still wait for room, as if their deadlines had passed.
     pub fn withdraw(&mut self, now: Time, unwanted: &[TxnId]) {
-        self.io.advance(now);
-        self.member.withdraw(&mut self.io, unwanted);
+        self.cx.advance(now);
+        self.member.withdraw(&mut self.cx, unwanted);
     }
 
     /// A thread has come to a `Run` or a `Resume`. Returns false if the run is not to go on: its `Abandon` follows.
     pub fn body_begins(&mut self, now: Time, run: RunId) -> bool {
-        self.io.advance(now);
-        self.member.body_begins(&mut self.io, run)
+        self.cx.advance(now);
+        self.member.body_begins(&mut self.cx, run)
     }
 
     /// A body that has waited for something of its own now waits for its thread, as after a `Resume`.
     pub fn body_woke(&mut self, now: Time, run: RunId) {
-        self.io.advance(now);
-        self.member.body_woke(&self.io, run);
+        self.cx.advance(now);
+        self.member.body_woke(&self.cx, run);
     }
 
     /// Lets a transaction whose body has begun add data though the cluster is at its memory limit.
@@ -230,88 +223,88 @@ impl Node {
 
     /// Reports what a body did with its `Run` or `Resume`.
     pub fn body_stepped(&mut self, now: Time, run: RunId, step: Step) {
-        self.io.advance(now);
-        self.member.body_stepped(&mut self.io, run, step);
+        self.cx.advance(now);
+        self.member.body_stepped(&mut self.cx, run, step);
     }
 
     /// Answered by [`Effect::Page`], with all that was acknowledged anywhere before this call.
     pub fn scan(&mut self, now: Time, scan: Scan, max_objects: usize) -> ScanId {
-        self.io.advance(now);
-        self.scans.ask(&mut self.io, scan, max_objects)
+        self.cx.advance(now);
+        self.scans.ask(&mut self.cx, scan, max_objects)
     }
 
     /// Frees a snapshot before its last page.
     pub fn end_snapshot(&mut self, now: Time, cursor: u64) {
-        self.io.advance(now);
-        self.scans.end_snapshot(&mut self.io, cursor);
+        self.cx.advance(now);
+        self.scans.end_snapshot(&mut self.cx, cursor);
     }
 
     /// No duration affects safety, so the driver may change them at any time.
     pub fn set_timing(&mut self, timing: Timing) {
-        self.io.settings.timing = timing;
+        self.cx.settings.timing = timing;
     }
 
     pub fn command(&mut self, now: Time, command: Command) {
-        self.io.advance(now);
-        self.views.command(&mut self.io, command);
+        self.cx.advance(now);
+        self.views.command(&mut self.cx, command);
     }
 
     /// Finishes what the inputs began, appends the effects, and returns when to call again at the latest.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
-        self.io.advance(now);
+        self.cx.advance(now);
         let wake = loop {
-            let mut wake = self.views.tick(&mut self.io).min(self.tick_member());
-            wake = wake.min(self.ledger.tick(&mut self.io));
-            if let Some(roles) = self.roles.as_mut().filter(|_| !self.io.halted) {
-                wake = wake.min(roles.tick(&mut self.io, &self.ledger));
+            let mut wake = self.views.tick(&mut self.cx).min(self.tick_member());
+            wake = wake.min(self.log.tick(&mut self.cx));
+            if let Some(roles) = self.roles.as_mut().filter(|_| !self.cx.halted) {
+                wake = wake.min(roles.tick(&mut self.cx, &self.log));
             }
             wake = wake.min(self.probe_links());
             if !self.pass_between_parts() {
                 break wake;
             }
         };
-        effects.append(&mut self.io.effects);
+        effects.append(&mut self.cx.effects);
         let flushed = effects.len();
         let wake =
-            wake.min(self.io.post.flush(self.io.now, &self.io.settings, &mut self.io.counters, effects));
-        let wake = wake.min(self.mind_detours(&effects[flushed..]));
-        effects.append(&mut self.io.effects);
-        self.io.in_drivers_time(wake)
+            wake.min(self.cx.outbox.flush(self.cx.now, &self.cx.settings, &mut self.cx.counters, effects));
+        let wake = wake.min(self.mind_reroutes(&effects[flushed..]));
+        effects.append(&mut self.cx.effects);
+        self.cx.in_drivers_time(wake)
     }
 
-    /// Scans share the member's session with its hub, and its patience.
+    /// Scans share the member's session with its hub, and its lease.
     fn tick_member(&mut self) -> Time {
         self.member.scans_wait = self.scans.is_waiting();
-        let wake = self.member.tick(&mut self.io);
-        if self.member.patience.has_run_out() {
-            self.scans.give_up(&mut self.io);
+        let wake = self.member.tick(&mut self.cx);
+        if self.member.lease.has_run_out() {
+            self.scans.give_up(&mut self.cx);
         }
-        self.scans.follow(&mut self.io, self.member.session());
+        self.scans.follow(&mut self.cx, self.member.session());
         wake
     }
 
-    fn mind_detours(&mut self, sent: &[Effect]) -> Time {
+    fn mind_reroutes(&mut self, sent: &[Effect]) -> Time {
         let Some(view) = &self.view else { return Time::NEVER };
-        let Some(patience) = detours::patience(&self.io, view) else { return Time::NEVER };
+        let Some(timeout) = reroutes::timeout(&self.cx, view) else { return Time::NEVER };
         for effect in sent {
             if let Effect::Send(to, Packet { body: Body::Data { number, messages, .. }, .. }) = effect
                 && view.holders.contains_key(to)
             {
-                self.detours.note_sent(&mut self.io, *to, *number, messages);
+                self.reroutes.note_sent(&mut self.cx, *to, *number, messages);
             }
         }
-        self.detours.tick(&mut self.io, patience, view)
+        self.reroutes.tick(&mut self.cx, timeout, view)
     }
 
     fn probe_links(&mut self) -> Time {
-        let Some(view) = self.view.as_ref().filter(|_| !self.io.halted) else { return Time::NEVER };
-        let wake = self.probes.tick(&mut self.io, view, self.roles.is_some());
+        let Some(view) = self.view.as_ref().filter(|_| !self.cx.halted) else { return Time::NEVER };
+        let wake = self.probes.tick(&mut self.cx, view, self.roles.is_some());
         if let Some(peer) = self.probes.take_silent() {
-            self.io.reached("a link fell silent");
-            if view.holders.contains_key(&self.io.me) {
+            self.cx.reached("a link fell silent");
+            if view.holders.contains_key(&self.cx.me) {
                 self.halt(peer);
             } else {
-                self.io.complaints.push(Complaint::Stalled);
+                self.cx.complaints.push(Complaint::Stalled);
             }
         }
         wake
@@ -323,79 +316,79 @@ impl Node {
         while let Some(event) = self.views.next_event() {
             passed = true;
             match event {
-                views::Event::Entered(view) => self.enter(view),
-                views::Event::Live(cut) => self.go_live(&cut),
+                ViewEvent::Entered(view) => self.enter(view),
+                ViewEvent::Live(recovery_point) => self.go_live(&recovery_point),
             }
         }
         let mut messages = std::mem::take(&mut self.to_self);
-        while self.io.post.take_to_self(&mut messages) {
+        while self.cx.outbox.take_to_self(&mut messages) {
             passed = true;
-            self.deliver_all(self.io.me, messages.drain(..));
+            self.deliver_all(self.cx.me, messages.drain(..));
         }
         self.to_self = messages;
         passed |= self.keep_in_touch();
-        self.io.is_whole = self.ledger.is_whole();
-        let view = self.io.post.view();
-        if let Some(cut) = self.ledger.take_cut() {
+        self.cx.is_caught_up = self.log.is_caught_up();
+        let view = self.cx.outbox.view();
+        if let Some(recovery_point) = self.log.take_recovery_point() {
             passed = true;
-            self.views.propose_cut(&mut self.io, view, cut);
+            self.views.propose_recovery_point(&mut self.cx, view, recovery_point);
         }
-        while let Some(complaint) = self.io.complaints.pop() {
+        while let Some(complaint) = self.cx.complaints.pop() {
             passed = true;
-            self.views.complain(&mut self.io, view, complaint);
+            self.views.complain(&mut self.cx, view, complaint);
         }
         passed
     }
 
     /// Tells the member whom this node still hears. Returns whether that took a probe.
     fn keep_in_touch(&mut self) -> bool {
-        let patience = &mut self.member.patience;
-        // A recovery of much data, or a run of views that fail, may outlast any patience. But the hub may be cut off
+        let lease = &mut self.member.lease;
+        // A recovery of much data, or a run of views that fail, may outlast any lease. But the hub may be cut off
         // together with this node, and then no leader is heard.
-        if self.ledger.take_word_from_hub() && self.views.status().leader.is_some() {
-            patience.note_recovery(self.io.post.view());
+        if self.log.take_word_from_hub() && self.views.status().leader.is_some() {
+            lease.note_recovery(self.cx.outbox.view());
         }
         if self.views.take_word_from_leader() {
-            patience.hear_leader();
+            lease.hear_leader();
         }
-        let hub = if patience.take_probe() { self.own_hub() } else { None };
+        let hub = if lease.take_probe() { self.own_hub() } else { None };
         let Some(hub) = hub else { return false };
-        self.io.send(hub, probes::Message::Probe);
+        self.cx.send(hub, ProbeMessage::Probe);
         // The echo may be far behind.
-        if self.io.now - self.io.post.flow.busy_at(hub) < self.io.settings.timing.suspect_after {
+        if self.cx.now - self.cx.outbox.flow.busy_at(hub) < self.cx.settings.timing.suspect_after {
             self.note_transfer();
         }
         true
     }
 
-    /// Large values are on their way, here or at the hub. Over slow links that may outlast any patience.
+    /// Large values are on their way, here or at the hub. Over slow links that may outlast any lease.
     fn note_transfer(&mut self) {
         if self.views.status().leader.is_some() {
-            self.member.patience.note_transfer(self.io.post.view(), self.io.settings.timing.give_up_after);
+            self.member.lease.note_transfer(self.cx.outbox.view(), self.cx.settings.timing.give_up_after);
         }
     }
 
     fn own_hub(&self) -> Option<NodeId> {
         let view = self.view.as_ref()?;
-        Some(view.cells[view.cell_of(self.io.me)?].hub)
+        Some(view.cells[view.cell_of(self.cx.me)?].hub)
     }
 
     fn enter(&mut self, view: Arc<View>) {
-        self.io.post.enter(view.id, self.views.generation());
-        self.io.complaints.clear();
+        self.cx.outbox.enter(view.id, self.views.generation());
+        self.cx.complaints.clear();
         self.before_live.clear();
-        (self.probes, self.detours) = Default::default();
+        (self.probes, self.reroutes) = Default::default();
         self.member.leave_view();
         if self.views.is_given_up_in(view.id) {
-            self.member.patience.discount_hub(self.io.settings.timing.give_up_after);
+            self.member.lease.discount_hub(self.cx.settings.timing.give_up_after);
         }
         if let Some(roles) = self.roles.take().filter(|roles| !roles.is_empty()) {
-            self.io.effects.push(Effect::Discard(Box::new(roles)));
+            self.cx.effects.push(Effect::Discard(Box::new(roles)));
         }
         // A role belongs to an incarnation: one that restarted has lost what the role must remember.
-        self.io.halted = view.holders.get(&self.io.me).is_some_and(|&holder| holder != self.io.incarnation);
-        if !self.io.halted {
-            self.ledger.enter(&mut self.io, &view);
+        self.cx.halted = view.holders.get(&self.cx.me).is_some_and(|&holder| holder != self.cx.incarnation);
+        if !self.cx.halted {
+            self.log.enter(&mut self.cx, &view);
         }
         self.view = Some(view);
         for (from, packet) in std::mem::take(&mut self.early) {
@@ -403,14 +396,14 @@ impl Node {
         }
     }
 
-    fn go_live(&mut self, cut: &Cut) {
-        let Some(view) = self.view.as_ref().filter(|_| !self.io.halted) else { return };
-        if !self.ledger.go_live(&mut self.io, cut) {
-            return self.io.nonsense("a cut does not belong to its view");
+    fn go_live(&mut self, recovery_point: &RecoveryPoint) {
+        let Some(view) = self.view.as_ref().filter(|_| !self.cx.halted) else { return };
+        if !self.log.go_live(&mut self.cx, recovery_point) {
+            return self.cx.protocol_violation("a recovery point does not belong to its view");
         }
-        self.roles = Some(Roles::new(&self.io, view, cut.first_round));
+        self.roles = Some(Roles::new(&self.cx, view, recovery_point.first_epoch));
         if let Some(hub) = self.own_hub() {
-            self.member.join(&self.io, hub);
+            self.member.join(&self.cx, hub);
         }
         for (from, message) in std::mem::take(&mut self.before_live) {
             self.deliver(from, message);
@@ -418,40 +411,37 @@ impl Node {
     }
 
     fn deliver(&mut self, from: NodeId, message: Message) {
-        if let Message::Probe(probes::Message::Echo { is_busy }) = message
+        if let Message::Probe(ProbeMessage::Echo { is_busy }) = message
             && self.own_hub() == Some(from)
         {
-            self.member.patience.hear_hub();
+            self.member.lease.hear_hub();
             if is_busy {
                 self.note_transfer();
             }
         }
-        let io = &mut self.io;
-        io.counters.messages_handled += 1;
+        let cx = &mut self.cx;
+        cx.counters.messages_handled += 1;
         match (message, &mut self.roles) {
-            (Message::Probe(message), _) => self.probes.receive(io, from, message),
+            (Message::Probe(message), _) => self.probes.receive(cx, from, message),
             (Message::Part(part), _) => {
-                if let Some(whole) = io.post.join(from, part) {
+                if let Some(whole) = cx.outbox.join(from, part) {
                     self.deliver_joined(from, &whole);
                 }
             }
-            _ if io.halted => {}
-            (Message::Ledger(ledger::Message::Page(answer)), _) => self.scans.receive(io, *answer),
-            (
-                Message::Ledger(ledger::Message::Closed { round, writes }),
-                Some(Roles { hub: Some(hub), .. }),
-            ) => {
-                hub.witness(io, from, round);
-                self.ledger.receive(io, from, ledger::Message::Closed { round, writes });
+            _ if cx.halted => {}
+            (Message::Log(LogMessage::Page(answer)), _) => self.scans.receive(cx, *answer),
+            (Message::Log(LogMessage::Closed { epoch, writes }), Some(Roles { hub: Some(hub), .. })) => {
+                hub.witness(cx, from, epoch);
+                self.log.receive(cx, from, LogMessage::Closed { epoch, writes });
             }
-            (Message::Ledger(message), _) if !matches!(message, ledger::Message::Closed { .. }) => {
-                self.ledger.receive(io, from, message);
+            (Message::Log(message), _) if !matches!(message, LogMessage::Closed { .. }) => {
+                self.log.receive(cx, from, message);
             }
-            (Message::Member(message), _) => self.member.receive(io, from, message),
-            (Message::Directory(message), Some(roles)) => roles.receive(io, message),
-            (Message::Slices(message), Some(roles)) => roles.receive_sliced(io, from, message),
-            (Message::Hub(message), Some(Roles { hub: Some(hub), .. })) => hub.receive(io, from, message),
-            (_, Some(_)) => io.nonsense("a message came for a hub that is not here"),
+            (Message::Member(message), _) => self.member.receive(cx, from, message),
+            (Message::Directory(message), Some(roles)) => roles.receive(cx, message),
+            (Message::RootShards(message), Some(roles)) => roles.receive_sharded(cx, from, message),
+            (Message::Hub(message), Some(Roles { hub: Some(hub), .. })) => hub.receive(cx, from, message),
+            (_, Some(_)) => cx.protocol_violation("a message came for a hub that is not here"),
             (message, None) if self.before_live.len() < MESSAGES_BEFORE_LIVE => {
                 self.before_live.push((from, message))
             }
@@ -460,10 +450,10 @@ impl Node {
     }
 
     fn deliver_joined(&mut self, from: NodeId, encoded: &[u8]) {
-        self.io.reached("post: a message came in parts");
+        self.cx.reached("link: a message came in parts");
         match postcard::from_bytes(encoded) {
             Ok(Message::Part(_)) | Err(_) => {
-                self.io.counters.nonsense += 1;
+                self.cx.counters.protocol_violations += 1;
                 self.lose_messages(from);
             }
             Ok(message) => self.deliver(from, message),
@@ -471,21 +461,21 @@ impl Node {
     }
 
     fn lose_messages(&mut self, peer: NodeId) {
-        let Some(view) = self.view.as_ref().filter(|_| !self.io.halted) else { return };
-        if view.holders.contains_key(&peer) && view.holders.contains_key(&self.io.me) {
+        let Some(view) = self.view.as_ref().filter(|_| !self.cx.halted) else { return };
+        if view.holders.contains_key(&peer) && view.holders.contains_key(&self.cx.me) {
             return self.halt(peer);
         }
-        self.ledger.link_broken(&mut self.io, peer);
-        self.member.link_broken(&mut self.io, peer);
+        self.log.link_broken(&mut self.cx, peer);
+        self.member.link_broken(&mut self.cx, peer);
         if let Some(Roles { hub: Some(hub), .. }) = &mut self.roles {
-            hub.link_broken(&mut self.io, peer);
+            hub.link_broken(&mut self.cx, peer);
         }
     }
 
-    /// The directory and the rounds rely on every message between roles, so one that is lost ends the view.
+    /// The directory and the epochs rely on every message between roles, so one that is lost ends the view.
     fn halt(&mut self, lost: NodeId) {
-        self.io.halted = true;
-        self.io.complaints.push(Complaint::Link(lost));
+        self.cx.halted = true;
+        self.cx.complaints.push(Complaint::Link(lost));
     }
 }
 
@@ -501,7 +491,7 @@ impl Node {
     }
 
     pub fn counters(&self) -> &Counters {
-        &self.io.counters
+        &self.cx.counters
     }
 
     pub fn is_leader(&self) -> bool {
@@ -509,39 +499,39 @@ impl Node {
     }
 
     /// Whether a hot object is passing through. The driver should then put quickness before thrift.
-    pub fn is_in_haste(&self) -> bool {
-        self.io.now < self.io.haste_until
+    pub fn wants_priority_boost(&self) -> bool {
+        self.cx.now < self.cx.boost_until
     }
 
     /// From 0 to 1: how far hot objects have fallen behind, for want of processor time or otherwise.
-    pub fn strain(&self) -> f64 {
-        self.member.strain()
+    pub fn tour_backlog(&self) -> f64 {
+        self.member.tour_backlog()
     }
 
     /// Whether it can run transactions now.
     pub fn is_serving(&self) -> bool {
-        self.member.is_serving() && !self.io.halted
+        self.member.is_serving() && !self.cx.halted
     }
 
     pub fn status(&self) -> Status {
         let at_hub = self.hub().map_or(0, |hub| hub.objects_held());
         Status {
-            id: self.io.me,
+            id: self.cx.me,
             serving: self.is_serving(),
             open_txns: self.member.open_count(),
-            objects_held: self.member.objects_kept() + at_hub,
+            objects_held: self.member.objects_cached() + at_hub,
             views: self.views.status(),
-            ledger: self.ledger.status(),
+            log: self.log.status(),
         }
     }
 
     pub fn sighting(&self, object: ObjectId) -> Sighting {
-        self.roles.as_ref().map(|roles| roles.sighting(self.io.now, object)).unwrap_or_default()
+        self.roles.as_ref().map(|roles| roles.sighting(self.cx.now, object)).unwrap_or_default()
     }
 
     /// The objects with the most waiters at this node, most first.
     pub fn hot_objects(&self, most: usize) -> Vec<HotObject> {
-        self.roles.as_ref().map(|roles| roles.hot_objects(self.io.now, most)).unwrap_or_default()
+        self.roles.as_ref().map(|roles| roles.hot_objects(self.cx.now, most)).unwrap_or_default()
     }
 
     /// Objects that this node, as a hub of its view, could accept a write to now. It walks them all.
@@ -549,17 +539,17 @@ impl Node {
         self.hub().map(|hub| hub.writable_objects()).unwrap_or_default()
     }
 
-    /// It walks every round.
+    /// It walks every epoch.
     pub fn holdings(&self) -> Holdings {
-        self.ledger.holdings()
+        self.log.holdings()
     }
 
-    /// The bytes of writes in the round that this node, as a hub, has open.
-    pub fn open_round_bytes(&self) -> usize {
-        self.hub().map_or(0, |hub| hub.open_round_bytes())
+    /// The bytes of writes in the epoch that this node, as a hub, has open.
+    pub fn open_epoch_bytes(&self) -> usize {
+        self.hub().map_or(0, |hub| hub.open_epoch_bytes())
     }
 
-    fn hub(&self) -> Option<&custody::hub::Hub> {
+    fn hub(&self) -> Option<&Hub> {
         self.roles.as_ref()?.hub.as_deref()
     }
 }

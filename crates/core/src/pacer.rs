@@ -4,8 +4,8 @@
 //! ones make it quicker while it can keep up. Nodes that share their cores read the same load, and so agree on the
 //! paces without a word. `journal/pacing.md` has the measurements.
 
-use crate::Time;
-use crate::settings::Timing;
+use crate::types::Time;
+use crate::types::settings::Timing;
 use std::time::Duration;
 
 const PERIOD: Duration = Duration::from_millis(300);
@@ -17,13 +17,13 @@ const FULL: f64 = 0.97;
 /// Hot objects go one step at a time, and each step waits for a core. Under full strain so much more is left spare.
 const HEADROOM: f64 = 0.3;
 const MOST_STRETCH: f64 = 4.0;
-const NAPS_IN_A_PACE: u32 = 7;
+const NAPS_IN_AN_INTERVAL: u32 = 7;
 
 /// A driver keeps one beside its node.
 pub struct Pacer {
     /// `None` if there are no paces, or the operator has set them.
     usual: Option<Timing>,
-    link_pace: Duration,
+    link_interval: Duration,
     stretch: f64,
     /// When it last looked, with the node's wake-ups until then.
     looked: (Time, u64),
@@ -31,8 +31,8 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn new(timing: &Timing, fixed: bool) -> Pacer {
-        let usual = (!fixed && !timing.link_pace.is_zero()).then(|| timing.clone());
-        Pacer { usual, link_pace: timing.link_pace, stretch: 1.0, looked: Default::default() }
+        let usual = (!fixed && !timing.link_interval.is_zero()).then(|| timing.clone());
+        Pacer { usual, link_interval: timing.link_interval, stretch: 1.0, looked: Default::default() }
     }
 
     /// How long a role holder lets packets gather between two looks at its sockets.
@@ -40,11 +40,11 @@ impl Pacer {
     /// On a crowded machine each wake-up finds the caches cold, and costs more than the packet that caused it.
     /// Unchecked, a hub would have thousands a second.
     pub fn nap(&self) -> Duration {
-        self.link_pace / NAPS_IN_A_PACE
+        self.link_interval / NAPS_IN_AN_INTERVAL
     }
 
-    pub fn link_pace(&self) -> Duration {
-        self.link_pace
+    pub fn link_interval(&self) -> Duration {
+        self.link_interval
     }
 
     /// Returns new paces, now and then. `busy` reads the share of the machine's time in use since its last call.
@@ -52,16 +52,16 @@ impl Pacer {
         &mut self,
         now: Time,
         wakeups: u64,
-        strain: f64,
+        tour_backlog: f64,
         busy: impl FnOnce() -> Option<f64>,
     ) -> Option<Timing> {
         let (then, woken) = self.looked;
         let usual = self.usual.as_ref().filter(|_| now - then >= PERIOD && wakeups - woken >= WAKEUPS)?;
         self.looked = (now, wakeups);
         // Only half way, or the relief that it brings would swing it back.
-        self.stretch = f64::midpoint(self.stretch, stretch_for(busy()? + strain * HEADROOM));
-        let timing = usual.stretched(self.stretch, strain);
-        self.link_pace = timing.link_pace;
+        self.stretch = f64::midpoint(self.stretch, stretch_for(busy()? + tour_backlog * HEADROOM));
+        let timing = usual.stretched(self.stretch, tour_backlog);
+        self.link_interval = timing.link_interval;
         Some(timing)
     }
 }

@@ -1,15 +1,14 @@
 //! The roles that a live view deals to this node. They hold nothing that outlasts the view.
 
-use crate::custody::hub::Hub;
-use crate::directory::slices::{self, Slice, ToVertex};
-use crate::directory::{self, Down, Gate, Level, Up, Vertex};
-use crate::inspect::{HotObject, Sighting};
-use crate::io::Io;
-use crate::ledger::Ledger;
-use crate::post::Message;
+use crate::context::Context;
+use crate::directory::{Gate, RootShard, Vertex};
+use crate::hub::Hub;
+use crate::log::Log;
 use crate::table::Map;
-use crate::views::View;
-use crate::{NodeId, ObjectId, Round, Time};
+use crate::types::inspect::{HotObject, Sighting};
+use crate::types::messages::{DirectoryMessage, Down, Level, Message, RootShardMessage, ToVertex, Up};
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, ObjectId, Time};
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -18,46 +17,47 @@ pub(crate) struct Roles {
     pub hub: Option<Box<Hub>>,
     site: Option<Box<Vertex>>,
     root: Option<Box<Vertex>>,
-    slice: Option<Box<Slice>>,
+    root_shard: Option<Box<RootShard>>,
 }
 
 impl Roles {
-    pub fn new(io: &Io, view: &Arc<View>, first_round: Round) -> Roles {
+    pub fn new(cx: &Context, view: &Arc<View>, first_epoch: Epoch) -> Roles {
         Roles {
-            hub: Hub::new(io, view, first_round).map(Box::new),
-            site: Vertex::new(io, view, Level::Site).map(Box::new),
-            root: Vertex::new(io, view, Level::Root).map(Box::new),
-            slice: Slice::new(io, view).map(Box::new),
+            hub: Hub::new(cx, view, first_epoch).map(Box::new),
+            site: Vertex::new(cx, view, Level::Site).map(Box::new),
+            root: Vertex::new(cx, view, Level::Root).map(Box::new),
+            root_shard: RootShard::new(cx, view).map(Box::new),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.hub.is_none() && self.site.is_none() && self.root.is_none() && self.slice.is_none()
+        self.hub.is_none() && self.site.is_none() && self.root.is_none() && self.root_shard.is_none()
     }
 
     /// Starts to fetch what a message will need. The tables are far larger than the cache.
-    pub fn warm(&self, message: &Message) {
+    pub fn prefetch(&self, message: &Message) {
         match (message, &self.hub) {
-            (Message::Directory(directory::Message::Down(Level::Hub, order)), Some(hub)) => {
-                hub.warm_order(order)
+            (Message::Directory(DirectoryMessage::Down(Level::Hub, order)), Some(hub)) => {
+                hub.prefetch_order(order)
             }
             (Message::Directory(message), _) => {
-                self.vertex(message.level()).iter().for_each(|v| v.warm(message))
+                self.vertex(message.level()).iter().for_each(|v| v.prefetch(message))
             }
-            (Message::Hub(message), Some(hub)) => hub.warm(message),
+            (Message::Hub(message), Some(hub)) => hub.prefetch(message),
             _ => {}
         }
     }
 
     /// The same for what can be found only once that has come.
-    pub fn warm_further(&self, message: &Message) {
+    pub fn prefetch_further(&self, message: &Message) {
         match (message, &self.hub) {
-            (Message::Directory(directory::Message::Down(Level::Hub, Down::Give(object, _))), Some(hub)) => {
-                hub.warm_value(*object)
+            (Message::Directory(DirectoryMessage::Down(Level::Hub, Down::Give(object, _))), Some(hub)) => {
+                hub.prefetch_value(*object)
             }
-            (Message::Directory(directory::Message::Up(level, Up::Done { ticket, .. })), _) => {
-                self.vertex(*level).iter().for_each(|vertex| vertex.gate.scheduler.warm_flight(*ticket))
-            }
+            (Message::Directory(DirectoryMessage::Up(level, Up::Done { ticket, .. })), _) => self
+                .vertex(*level)
+                .iter()
+                .for_each(|vertex| vertex.gate.scheduler.prefetch_in_flight(*ticket)),
             _ => {}
         }
     }
@@ -70,46 +70,44 @@ impl Roles {
         }
     }
 
-    pub fn receive(&mut self, io: &mut Io, message: directory::Message) {
+    pub fn receive(&mut self, cx: &mut Context, message: DirectoryMessage) {
         match (message.level(), &mut self.hub, &mut self.site, &mut self.root, message) {
-            (Level::Hub, Some(hub), _, _, directory::Message::Down(_, message)) => {
-                hub.going_down(io, message)
-            }
+            (Level::Hub, Some(hub), _, _, DirectoryMessage::Down(_, message)) => hub.going_down(cx, message),
             (Level::Site, _, Some(vertex), _, message) | (Level::Root, _, _, Some(vertex), message) => {
-                vertex.receive(io, message);
+                vertex.receive(cx, message);
             }
-            _ => io.nonsense("a message came for a vertex that is not here"),
+            _ => cx.protocol_violation("a message came for a vertex that is not here"),
         }
     }
 
-    pub fn receive_sliced(&mut self, io: &mut Io, from: NodeId, message: slices::Message) {
+    pub fn receive_sharded(&mut self, cx: &mut Context, from: NodeId, message: RootShardMessage) {
         let is_here = match message {
-            slices::Message::Slice(places, part) => {
-                self.slice.as_mut().map(|slice| slice.receive(io, places, &part))
+            RootShardMessage::RootShard(places, part) => {
+                self.root_shard.as_mut().map(|root_shard| root_shard.receive(cx, places, &part))
             }
-            slices::Message::Vertex(message) => {
-                let vertex = if let ToVertex::Convoy(_) = message { &mut self.root } else { &mut self.site };
-                vertex.as_mut().map(|vertex| vertex.receive_sliced(io, from, message))
+            RootShardMessage::Vertex(message) => {
+                let vertex = if let ToVertex::Batch(_) = message { &mut self.root } else { &mut self.site };
+                vertex.as_mut().map(|vertex| vertex.receive_sharded(cx, from, message))
             }
         };
         if is_here.is_none() {
-            io.nonsense("a message came for a vertex that is not here");
+            cx.protocol_violation("a message came for a vertex that is not here");
         }
     }
 
     /// Returns when it next needs a call.
-    pub fn tick(&mut self, io: &mut Io, ledger: &Ledger) -> Time {
-        self.slice.iter_mut().for_each(|slice| slice.tick(io));
-        let vertices = self.root.iter_mut().chain(&mut self.site).map(|vertex| vertex.tick(io));
+    pub fn tick(&mut self, cx: &mut Context, log: &Log) -> Time {
+        self.root_shard.iter_mut().for_each(|root_shard| root_shard.tick(cx));
+        let vertices = self.root.iter_mut().chain(&mut self.site).map(|vertex| vertex.tick(cx));
         vertices
             .fold(Time::NEVER, Time::min)
-            .min(self.hub.as_mut().map_or(Time::NEVER, |hub| hub.tick(io, ledger)))
+            .min(self.hub.as_mut().map_or(Time::NEVER, |hub| hub.tick(cx, log)))
     }
 
     pub fn sighting(&self, now: Time, object: ObjectId) -> Sighting {
         Sighting {
             parked: self.gates().flat_map(|gate| gate.scheduler.parked_for(now, object)).collect(),
-            pinned: self.gates().any(|gate| gate.is_pinned(object)),
+            held_by_token: self.gates().any(|gate| gate.is_held_by_token(object)),
             ..self.hub.as_ref().map(|hub| hub.sighting(now, object)).unwrap_or_default()
         }
     }

@@ -4,7 +4,7 @@
 use fastrand::Rng;
 use harbor_core::client::{Call, Mode, Objects, RunId, Step, Want};
 use harbor_core::disk::{File, Op};
-use harbor_core::ledger::Scan;
+use harbor_core::scan::Scan;
 use harbor_core::views::Member;
 use harbor_core::{Boot, Effect, Incarnation, Lane, Node, NodeId, ObjectId, Packet, Settings, Time, Value};
 use std::collections::{BTreeMap, VecDeque};
@@ -49,9 +49,9 @@ impl Cluster {
         let member = |id: NodeId| Member { id, site: id.0 / 4, rack: id.0 / 2 % 2, address: String::new() };
         let mut settings = Settings::new(id, self.ids().map(member).collect());
         // Disks here take no time, so only this keeps rounds apart.
-        settings.timing.round_pace = Duration::from_millis(1);
+        settings.timing.epoch_interval = Duration::from_millis(1);
         settings.cell_size = Some(3);
-        settings.slices = self.slices;
+        settings.root_shards = self.slices;
         settings.limits.segment_bytes = 32 << 10;
         settings.limits.resting_bytes = 400;
         let files =

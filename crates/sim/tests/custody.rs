@@ -11,7 +11,7 @@ use harbor_sim::{Outcome, Setup, Story, ms, named, txn};
 fn let_keep(story: &mut Story, member: NodeId, name: &str) {
     story.commit(member, txn().add(name, 1));
     story.commit(member, txn().add(name, 1));
-    assert!(story.node(story.hub_of(member)).unwrap().sighting(named(name)).kept);
+    assert!(story.node(story.hub_of(member)).unwrap().sighting(named(name)).cached);
 }
 
 #[test]
@@ -26,7 +26,7 @@ fn a_member_runs_on_what_it_keeps_without_asking() {
 }
 
 #[test]
-fn a_paused_keeper_is_fenced_with_no_view_change() {
+fn a_paused_server_is_fenced_with_no_view_change() {
     let mut story = Story::with(port());
     let ((_, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 5));
     let_keep(&mut story, alice, "stack");
@@ -59,7 +59,7 @@ fn trap_6_one_record_is_refused_and_the_next_accepted_and_then_the_view_changes(
     // Alice never hears that her slow turn was revoked, nor what became of either record.
     let slow = story.submit(alice, txn().add("berth", 1).work(ms(260)));
     story.run_until("the hub is about to revoke", |story| {
-        story.node(hub).unwrap().sighting(named("berth")).line.iter().any(|turn| turn.waited > ms(190))
+        story.node(hub).unwrap().sighting(named("berth")).wait_queue.iter().any(|turn| turn.waited > ms(190))
     });
     let quick = story.submit(alice, txn().add("crane", 1).work(ms(80)));
     story.hold_from(hub, alice, "Revoked");
@@ -105,7 +105,7 @@ fn trap_6_a_restarted_member_does_not_take_its_former_outcome_for_its_own() {
 }
 
 #[test]
-fn trap_7_what_was_run_on_a_relayed_write_falls_with_it() {
+fn trap_7_what_was_run_on_a_handed_off_write_falls_with_it() {
     let mut story = Story::with(port());
     let (hub, [first, alice, bob]) = cell(&story, 0);
     story.submit(first, txn().add("berth", 1).work(ms(30)));
@@ -113,22 +113,22 @@ fn trap_7_what_was_run_on_a_relayed_write_falls_with_it() {
     story.hold_from(alice, hub, "Record");
     story.submit(alice, txn().add("berth", 10).add("crane", 10));
     story.run_until("alice is next in line", |story| {
-        story.node(hub).unwrap().sighting(named("berth")).line.len() == 2
+        story.node(hub).unwrap().sighting(named("berth")).wait_queue.len() == 2
     });
     let by_alice = story.submit(alice, txn().add("crane", 100));
     let by_bob = story.submit(bob, txn().add("berth", 1000));
-    story.run_until("alice has relayed the berth", |story| story.counters().relays >= 2);
+    story.run_until("alice has relayed the berth", |story| story.counters().handoffs >= 2);
     story.run_for(ms(20));
     assert_eq!((story.outcome(by_alice), story.outcome(by_bob)), (None, None));
     story.kill(alice);
     assert_eq!(story.expect_commit(by_bob).body.saw("berth"), 1);
-    assert!(story.reached("hub: a relayed turn falls with the one before") > 0);
+    assert!(story.reached("hub: a handed-off turn falls with the one before") > 0);
     story.expect("berth", 1001);
     story.expect("crane", 0);
 }
 
 #[test]
-fn a_relay_that_is_lost_is_made_up_for_by_the_hub() {
+fn a_handoff_that_is_lost_is_made_up_for_by_the_hub() {
     let mut story = Story::with(port());
     let (_, [alice, bob]) = cell(&story, 0);
     story.hold(alice, bob, Lane::Data);
@@ -152,7 +152,7 @@ fn trap_9_a_skipped_turn_still_gathers_its_objects_and_their_copies() {
     story.kill(alice);
     let next = story.submit(bob, txn().add("tide", 100));
     story.run_for(ms(50));
-    assert!(story.node(hub).unwrap().sighting(named("tide")).line.iter().all(|turn| !turn.running));
+    assert!(story.node(hub).unwrap().sighting(named("tide")).wait_queue.iter().all(|turn| !turn.running));
     story.release(readers_hub, hub);
     story.expect_commit(next);
     story.expect("tide", 101);

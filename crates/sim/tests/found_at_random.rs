@@ -8,7 +8,7 @@ use std::time::Duration;
 
 #[test]
 fn a_clock_that_jumps_back_stops_no_timer() {
-    let mut story = Story::with(Setup::new(5).with(|settings| settings.timing.link_pace = ms(1)));
+    let mut story = Story::with(Setup::new(5).with(|settings| settings.timing.link_interval = ms(1)));
     let (hub, member) = story.hub_and_member();
     story.commit(member, txn().add("berth", 1));
     story.jump_clock(hub, -3_600_000_000);

@@ -53,10 +53,10 @@ fn waiting_for_the_budget_costs_one_retry_at_most_and_holds_nobody_up() {
     story.expect("chart", 100);
 }
 
-/// The world checks the size of every frame, queue and round.
+/// The world checks the size of every frame, queue and epoch.
 #[test]
-fn large_writes_to_kept_objects_wait_for_room_in_a_round() {
-    let mut story = Story::with(narrow().with(|settings| settings.limits.rounds_in_flight = 1));
+fn large_writes_to_kept_objects_wait_for_room_in_an_epoch() {
+    let mut story = Story::with(narrow().with(|settings| settings.limits.epochs_in_flight = 1));
     let writers = story.nodes().into_iter().flat_map(|node| (0..5).map(move |client| (node, client)));
     let small: Vec<_> =
         writers.map(|(node, client)| (node, add_to_all(&format!("{node}/{client}"), 15))).collect();
@@ -65,7 +65,7 @@ fn large_writes_to_kept_objects_wait_for_room_in_a_round() {
     }
     let large = small.iter().map(|(node, txn)| (*node, txn.clone().padded_to(WINDOW / 16)));
     assert_eq!(commit_all(&mut story, large), 0);
-    assert!(story.reached("hub: a record on kept objects waits for room in a round") > 0);
+    assert!(story.reached("hub: a record on cached objects waits for room in an epoch") > 0);
     story.expect("8/4/14", 4);
 }
 
@@ -80,17 +80,17 @@ fn a_kept_object_goes_to_another_member_only_after_the_record_that_waits() {
     story.nodes().into_iter().for_each(|node| story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(50)))));
     story.submit(member, txn().add("log", 1).padded_to(WINDOW / 2));
     story.run_for(ms(10));
-    let waits = story.reached("hub: a record on kept objects waits for room in a round");
+    let waits = story.reached("hub: a record on cached objects waits for room in an epoch");
     let write = story.submit(member, txn().add("chart", 1).padded_to(WINDOW / 2));
     story.run_until("the record waits", |story| {
-        story.reached("hub: a record on kept objects waits for room in a round") > waits
+        story.reached("hub: a record on cached objects waits for room in an epoch") > waits
     });
     assert_eq!(story.read_on(hub, "chart"), 4);
     story.expect_commit(write);
 }
 
 #[test]
-fn nobody_gives_up_behind_a_round_that_takes_longer_than_their_patience() {
+fn nobody_gives_up_behind_an_epoch_that_takes_longer_than_their_patience() {
     let mut story = Story::with(narrow());
     let (_, member) = story.hub_and_member();
     story.nodes().into_iter().for_each(|node| story.slow(node, ms(40)));
@@ -117,11 +117,11 @@ fn a_long_transfer_costs_no_retry_no_session_and_no_view() {
 }
 
 #[test]
-fn a_recovery_carries_a_round_that_takes_long_to_cross_the_links() {
+fn a_recovery_carries_an_epoch_that_takes_long_to_cross_the_links() {
     let mut story = Story::with(narrow());
     let (hub, member) = story.hub_and_member();
     let hubs: Vec<_> = story.view().cells.iter().map(|cell| cell.hub).collect();
-    // The round reaches every disk, and no hub learns that.
+    // The epoch reaches every disk, and no hub learns that.
     for (&from, &to) in hubs.iter().zip(hubs.iter().cycle().skip(1)) {
         story.hold_from(from, to, "Counts");
         story.hold_from(to, from, "Counts");

@@ -129,7 +129,7 @@ fn lasting_overload_with_deadlines_commits_as_much_as_without() {
         }
         story.counters().committed - before
     };
-    // The queue forms at the member, and then in the lobby.
+    // The queue forms at the member, and then in the admission queue.
     for places in [32, 8192] {
         let [hasty, patient] = [ms(500), ms(60_000)].map(|within| commits_in_the_last_second(within, places));
         assert!(

@@ -5,7 +5,7 @@ use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// Noticing a silent link, one sounding, and one view.
+/// Noticing a silent link, one connectivity probe, and one view.
 const ONE_PAUSE: Duration = Duration::from_millis(3500);
 
 struct Toll {
@@ -151,7 +151,7 @@ fn a_view_that_never_opens_does_not_make_a_cut_off_node_hold_its_clients_longer(
 #[test]
 fn a_node_that_is_cut_off_while_commits_are_paused_counts_from_its_own_cut() {
     for loses_leader in [true, false] {
-        let mut story = Story::with(Setup::new(60).spread(3, 1).with(|s| s.timing.detour_after = None));
+        let mut story = Story::with(Setup::new(60).spread(3, 1).with(|s| s.timing.reroute_after = None));
         let (leader, view) = (story.leader().unwrap(), story.view());
         let is_plain = |id: &&NodeId| **id != leader && !view.holders.contains_key(id);
         let member = *view.cells[2].members.iter().find(is_plain).unwrap();
@@ -169,7 +169,7 @@ fn a_node_that_is_cut_off_while_commits_are_paused_counts_from_its_own_cut() {
 
 /// A dead link between the first two hubs stops all commits.
 fn paused_port() -> Story {
-    let mut story = Story::with(Setup::new(60).spread(3, 1).with(|s| s.timing.detour_after = None));
+    let mut story = Story::with(Setup::new(60).spread(3, 1).with(|s| s.timing.reroute_after = None));
     let view = story.view();
     story.partition(&[view.cells[0].hub], &[view.cells[1].hub]);
     story
@@ -247,7 +247,7 @@ fn a_sounding_that_outlasts_its_survey_is_not_taken_twice() {
     let leader = story.leader().unwrap();
     let holder = *story.view().holders.keys().find(|&&holder| holder != leader).unwrap();
     cut_in_halves(&mut story, &[leader]);
-    // Its slowness starts the survey early, and makes the sounding long.
+    // Its slowness starts the survey early, and makes the connectivity probe long.
     let Toll { views, longest_wait, refusers, .. } = toll_with(&mut story, |story| {
         for pause in [360, 800] {
             story.pause(holder);
@@ -284,7 +284,7 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
     story.run_for(ms(50));
     story.partition(&[leader], &others[..2]);
     let Toll { refusers, .. } = toll(&mut story);
-    assert!(story.reached("ledger: a recovery waits for absentees") > 0);
+    assert!(story.reached("log: a recovery waits for absentees") > 0);
     assert!(story.reached("views: handed over the leadership") > 0);
     assert!(refusers.is_empty(), "{refusers:?} refused");
 }
@@ -312,7 +312,7 @@ fn an_heir_that_reaches_the_absentees_deals_again_though_it_misses_another_node(
     story.partition(&[leader, root, near], far);
     story.partition(&[near], &[between, root]);
     let Toll { refusers, .. } = toll(&mut story);
-    assert!(story.reached("ledger: a recovery waits for absentees") > 0);
+    assert!(story.reached("log: a recovery waits for absentees") > 0);
     assert!(refusers.iter().all(|&node| node == near), "{refusers:?} refused");
 }
 
@@ -366,13 +366,13 @@ fn a_leader_that_loses_its_majority_to_a_cut_and_to_wipes_is_replaced() {
     story.start(root);
     let Toll { longest_wait, refusers, .. } = toll(&mut story);
     assert!(refusers.is_empty() && longest_wait < ms(5000), "{refusers:?} refused; {longest_wait:?}");
-    assert!(story.reached("ledger: a recovery waits for absentees") > 0);
+    assert!(story.reached("log: a recovery waits for absentees") > 0);
 }
 
 #[test]
 fn a_link_that_carries_calls_but_no_data_costs_one_end_its_role() {
     let mut story =
-        Story::with(Setup::new(60).spread(3, 1).with(|settings| settings.timing.detour_after = None));
+        Story::with(Setup::new(60).spread(3, 1).with(|settings| settings.timing.reroute_after = None));
     let view = story.view();
     story.hold(view.cells[0].hub, view.cells[1].hub, Lane::Data);
     story.submit(view.cells[0].hub, txn().add("berth", 1));

@@ -36,8 +36,8 @@ macro_rules! caught {
         })*
 
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those named here,
-        /// so skewed ones, `leaps_that_fall.rs` and `slices.rs` hunt those.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipRecanting | Bug::MergeEarly => {} };
+        /// so skewed ones, `remote_handoffs_that_fall.rs` and `root_shards.rs` hunt those.
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipCancel | Bug::MergeEarly => {} };
     };
 }
 
@@ -45,7 +45,7 @@ caught! {
     acknowledging_one_fragment_short: AcknowledgeOneShort => TOO_FEW_COPIES,
     skipping_the_seal: SkipSeal => MISSING_WRITE,
     skipping_a_sync: SkipSync => LOST_LOG,
-    scanning_without_a_round: ScanWithoutRound => MISSING_WRITE,
+    scanning_without_an_epoch: ScanWithoutEpoch => MISSING_WRITE,
     trusting_a_restarted_node: TrustRestartedNode => WRONG_ANSWER,
     letting_a_replaced_process_run_its_transactions_again: ReadmitReplacedProcess => APPLIED_TWICE,
     accepting_a_fenced_record: AcceptFencedRecord => WRONG_ANSWER,
@@ -54,7 +54,7 @@ caught! {
     rerunning_without_settling: RerunWithoutSettling => APPLIED_TWICE,
     waiting_on_threads: WaitOnThreads => &["Failed(TimeLimit) with no excuse"],
     refusing_for_no_reason: RefuseHalf => &["with no excuse"],
-    overfilling_a_round: OverfillRound => &["a round is over the limit"],
+    overfilling_an_epoch: OverfillEpoch => &["a round is over the limit"],
     never_splitting_a_packet: NeverSplit => &["a frame is over the limit"],
     writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
     answering_a_watch_before_its_marks_are_durable: WatchWithoutConfirming => NO_ORDER,

@@ -31,15 +31,15 @@ fn every_promise_holds_with_two_processes_under_one_id() {
 }
 
 #[test]
-fn every_promise_holds_with_a_sliced_root() {
+fn every_promise_holds_with_a_sharded_root() {
     all_pass(500, Skew::None, 3);
 }
 
 /// Outside CI, a machine of under 16 cores runs its share of the seeds.
-fn all_pass(most: u64, skew: Skew, slices: usize) {
+fn all_pass(most: u64, skew: Skew, root_shards: usize) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
     let seeds = if std::env::var_os("CI").is_some() { most } else { most * cores.min(16) / 16 };
-    let campaign = Campaign::run(0..seeds, skew, |setup| setup.settings.slices = slices, |_| {});
+    let campaign = Campaign::run(0..seeds, skew, |setup| setup.settings.root_shards = root_shards, |_| {});
     println!("{campaign}");
     assert!(campaign.failed.is_empty(), "{} of {seeds} seeds failed", campaign.failed.len());
 }

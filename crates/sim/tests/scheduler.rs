@@ -18,12 +18,12 @@ fn storm(story: &mut Story, berth: &str, each: usize) -> Vec<(NodeId, Ticket)> {
 }
 
 fn is_pinned(story: &Story, name: &str) -> bool {
-    story.node(story.view().root).unwrap().sighting(named(name)).pinned
+    story.node(story.view().root).unwrap().sighting(named(name)).held_by_token
 }
 
 /// With no guards, a slow reader of a busy object keeps losing until it has the token.
 fn unguarded_port() -> Setup {
-    port().with(|settings| settings.guards = false)
+    port().with(|settings| settings.reservations = false)
 }
 
 /// Keeps a crowd writing to the tide until `until` holds.
@@ -59,7 +59,7 @@ fn a_storm_visits_each_member_about_once_with_no_retry() {
     order.sort();
     let moves = order.windows(2).filter(|pair| pair[0].1 != pair[1].1).count();
     assert!(moves < 80, "{moves} moves for 60 members");
-    assert!(story.counters().relays > 40);
+    assert!(story.counters().handoffs > 40);
     story.expect("berth", 480);
 }
 
@@ -125,7 +125,7 @@ fn a_body_that_keeps_losing_takes_the_pin_token_and_commits_within_the_bound() {
     let chase = story.submit(alice, chaser());
     let writes = churn(&mut story, |story| story.outcome(chase).is_some());
     assert!(story.expect_commit(chase).trace.retries <= MAX_RETRIES);
-    assert_eq!(story.reached("member: a body resorts to the pin token"), 1);
+    assert_eq!(story.reached("member: a body resorts to the priority token"), 1);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }
@@ -141,7 +141,7 @@ fn trap_11_the_pins_and_the_token_of_a_fenced_holder_are_released() {
     writes.extend(churn(&mut story, |story| story.outcome(second).is_some()));
     story.expect_commit(second);
     assert_eq!(story.reached("hub: a fenced member's pins are released"), 1);
-    assert_eq!(story.reached("member: a body resorts to the pin token"), 2);
+    assert_eq!(story.reached("member: a body resorts to the priority token"), 2);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }
@@ -152,7 +152,7 @@ fn readers_share_copies_and_the_original_stays() {
     let (hub, [alice]) = cell(&story, 0);
     story.commit(alice, txn().add("tides", 5));
     story.expect("tides", 5);
-    assert!(story.node(hub).unwrap().sighting(named("tides")).original);
+    assert!(story.node(hub).unwrap().sighting(named("tides")).exclusive);
     story.commit(alice, txn().add("tides", 1));
     story.expect("tides", 6);
 }
@@ -193,7 +193,7 @@ fn stream(story: &mut Story, span: u64, mut also: impl FnMut(&mut Story, usize))
 /// The longest that nine in ten of them waited for their objects.
 fn usual_wait(story: &mut Story, tickets: impl Iterator<Item = Ticket>) -> Duration {
     let traces = tickets.map(|ticket| story.expect_commit(ticket).trace);
-    let mut waits: Vec<_> = traces.map(|trace| trace.directory + trace.travel + trace.line).collect();
+    let mut waits: Vec<_> = traces.map(|trace| trace.directory + trace.travel + trace.wait_queue).collect();
     waits.sort();
     waits[waits.len() * 9 / 10]
 }
@@ -219,11 +219,11 @@ fn an_overloaded_object_delays_only_its_own_and_gives_up_only_those_with_a_deadl
 #[test]
 fn a_member_on_a_slow_link_is_not_visited_on_every_lap() {
     let mut story = Story::with(port());
-    let (_, [laggard]) = cell(&story, 3);
-    story.slow(laggard, ms(40));
+    let (_, [straggler]) = cell(&story, 3);
+    story.slow(straggler, ms(40));
     let tickets = stream(&mut story, 4000, |_, _| {});
     // Its hub needs two turns to notice.
-    let others = tickets[1000..].iter().filter(|(node, _)| *node != laggard);
+    let others = tickets[1000..].iter().filter(|(node, _)| *node != straggler);
     let wait = usual_wait(&mut story, others.map(|&(_, ticket)| ticket));
     assert!(wait < ms(50), "the others wait {wait:?}");
     tickets.iter().for_each(|&(_, ticket)| _ = story.expect_commit(ticket));
@@ -254,7 +254,7 @@ fn a_body_that_has_lost_twice_is_guarded_and_needs_no_token() {
         writes.push(story.submit([bob, dave, carol, dave][writes.len() % 4], txn().add("tide", 1)));
     }
     assert!((2..=4).contains(&story.expect_commit(chase).trace.retries));
-    assert!(story.reached("directory: a writer waits for a guard") > 0);
+    assert!(story.reached("directory: a writer waits for a reservation") > 0);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }
@@ -319,7 +319,7 @@ fn those_who_waited_for_the_token_are_served_on_a_tour() {
 fn guards_that_overlap_without_end_do_not_starve_a_writer() {
     let mut story = Story::with(port());
     let (nodes, start, mut write) = (story.nodes(), story.now(), None);
-    // Each loses runs over a tide of its own, and is a ward by the time that it comes to the chart.
+    // Each loses runs over a tide of its own, and is a reservation holder by the time that it comes to the chart.
     let reader = |number: usize| {
         let link = |link| if link == 8 { "chart".into() } else { format!("link {number}.{link}") };
         let start = txn().discover().read(&format!("tide {number}"));
@@ -344,7 +344,7 @@ fn guards_that_overlap_without_end_do_not_starve_a_writer() {
 }
 
 #[test]
-fn wards_that_come_and_go_on_two_objects_let_a_writer_of_both_through() {
+fn reservers_that_come_and_go_on_two_objects_let_a_writer_of_both_through() {
     let mut story = Story::with(port());
     let (nodes, mut writes) = (story.nodes(), Vec::new());
     let chaser = |number: usize| {

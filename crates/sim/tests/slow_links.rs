@@ -110,13 +110,13 @@ fn a_minority_that_stays_slow_costs_one_view_and_soon_holds_nobody_up_for_long()
 }
 
 #[test]
-fn k_falls_if_no_round_could_be_durable_without_a_slow_member() {
+fn k_falls_if_no_epoch_could_be_durable_without_a_slow_member() {
     let mut story = Story::with(Setup::new(9).spread(3, 1).with(|settings| settings.cell_size = Some(9)));
     let (slow, hub) = (story.plain_members()[..4].to_vec(), story.view().cells[0].hub);
     slow.iter().for_each(|&id| story.slow(id, ms(150)));
     story.run_for(ms(3000));
-    let ledger = story.commit(hub, txn().add("berth", 1)).trace.ledger;
-    assert!(ledger < ms(100), "{ledger:?}");
+    let log = story.commit(hub, txn().add("berth", 1)).trace.log;
+    assert!(log < ms(100), "{log:?}");
 }
 
 /// Reads and writes a few keys, most of which many others want too.
@@ -191,7 +191,7 @@ fn a_member_whose_link_has_recovered_is_served_though_lines_stay_long() {
         }
         story.run_for(ms(20));
     }
-    assert!(story.reached("hub: a slow member is under curfew") > 0);
+    assert!(story.reached("hub: a slow member is throttled") > 0);
     tickets.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
 }
 

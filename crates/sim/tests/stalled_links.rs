@@ -10,7 +10,7 @@ const MACHINES: usize = 24;
 fn port(nodes_a_machine: usize) -> Story {
     let mut setup = Setup::new(MACHINES * nodes_a_machine).spread(3, MACHINES / 3).with(|settings| {
         settings.cell_size = Some(nodes_a_machine);
-        (settings.timing.round_pace, settings.timing.detour_after) = (ms(15), Some(ms(25)));
+        (settings.timing.epoch_interval, settings.timing.reroute_after) = (ms(15), Some(ms(25)));
     });
     setup.thorough = false;
     let mut story = Story::with(setup);

@@ -178,7 +178,7 @@ fn a_late_knock_from_a_dead_process_stops_nobody() {
     let mut story = Story::new(5);
     let (leader, node) = (story.leader().unwrap(), story.plain_members()[0]);
     story.restart(node);
-    story.hold_from(node, leader, "Knock");
+    story.hold_from(node, leader, "JoinRequest");
     story.run_until("it knocks", |story| story.is_holding(node, leader));
     let knock = story.copy_held(node, leader, Lane::Control);
     story.restart(node);

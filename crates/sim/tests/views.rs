@@ -1,4 +1,4 @@
-//! Views, restarts and membership, with real transactions. The ledger's tests have its side of the same traps.
+//! Views, restarts and membership, with real transactions. The log's tests have its side of the same traps.
 
 use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId};
@@ -12,7 +12,7 @@ fn nodes(range: std::ops::Range<u16>) -> Vec<NodeId> {
     range.map(NodeId).collect()
 }
 
-fn views(story: &Story, node: NodeId) -> harbor_core::views::Status {
+fn views(story: &Story, node: NodeId) -> harbor_core::inspect::ViewStatus {
     story.node(node).expect("the node is up").status().views
 }
 
@@ -28,7 +28,7 @@ fn trap_1_a_cut_that_comes_after_a_newer_view_is_not_committed() {
     let mut story = port();
     let (leader, first) = (story.leader().unwrap(), story.view());
     story.commit(NodeId(59), txn().add("berth", 1));
-    story.hold_from(first.root, leader, "Cut(ViewId");
+    story.hold_from(first.root, leader, "RecoveryPoint(ViewId");
     story.kill(first.cells[3].hub);
     story.run_until("the root's cut is on its way", |story| story.is_holding(first.root, leader));
     let overtaken = story.view().id;
@@ -36,7 +36,7 @@ fn trap_1_a_cut_that_comes_after_a_newer_view_is_not_committed() {
     story.release(first.root, leader);
     story.commit(NodeId(59), txn().add("berth", 1));
     let first_cut = story.view().previous.clone().expect("the first view had a cut");
-    assert!(first_cut.first_round.0 <= 1, "the overtaken view was cut");
+    assert!(first_cut.first_epoch.0 <= 1, "the overtaken view was cut");
     story.expect("berth", 2);
 }
 
@@ -227,7 +227,7 @@ fn a_slow_minority_with_the_leader_in_it_gives_up_the_lead_and_gets_no_roles() {
 #[test]
 fn a_delayed_command_does_not_undo_a_later_one() {
     let mut story = Story::new(5);
-    let (leader, laggard, node) = (story.leader().unwrap(), NodeId(3), NodeId(4));
+    let (leader, straggler, node) = (story.leader().unwrap(), NodeId(3), NodeId(4));
     let (remove, add) = (Command::Remove(vec![node]), Command::Add(vec![story.member(node).clone()]));
     for (first, members_then, second, members_now) in [(&remove, 4, &add, 5), (&add, 5, &remove, 4)] {
         if members_now == 4 {
@@ -236,13 +236,13 @@ fn a_delayed_command_does_not_undo_a_later_one() {
             story.settle();
         }
         // The operator gets no answer from one node, and asks another.
-        story.hold(laggard, leader, Lane::Control);
-        story.command(laggard, first.clone());
+        story.hold(straggler, leader, Lane::Control);
+        story.command(straggler, first.clone());
         story.command(leader, first.clone());
         await_members(&mut story, members_then);
         story.command(leader, second.clone());
         await_members(&mut story, members_now);
-        story.release(laggard, leader);
+        story.release(straggler, leader);
         story.run_for(ms(5000));
         assert_eq!(story.view().members.len(), members_now, "after a late {first:?}");
     }

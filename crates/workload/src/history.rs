@@ -113,7 +113,7 @@ impl Stages {
 
 impl From<&Trace> for Stages {
     fn from(trace: &Trace) -> Stages {
-        let spans = [trace.directory, trace.line, trace.travel, trace.body, trace.ledger];
+        let spans = [trace.directory, trace.wait_queue, trace.travel, trace.body, trace.log];
         Stages(spans.map(|span| span.as_micros().try_into().unwrap_or(u32::MAX)))
     }
 }

@@ -8,17 +8,16 @@ mod network;
 #[allow(dead_code, reason = "the scheduler needs only some of it")]
 #[path = "../../../crates/core/src/table/object_map.rs"]
 mod object_map;
-#[allow(dead_code, reason = "the model uses only what the root does")]
-#[path = "../../../crates/core/src/scheduler/mod.rs"]
+#[allow(dead_code, unused_imports, reason = "the model uses only what the root does")]
+#[path = "../../../crates/core/src/directory/scheduler/mod.rs"]
 mod scheduler;
 mod surroundings;
 mod traffic;
 
 use clap::Parser;
-use harbor_core::{NodeId, ObjectId, Time, client, inspect, settings};
 use model::{Model, Stall, Stalled};
 use network::Network;
-use surroundings::{directory, io, table};
+use surroundings::{context, table, types};
 use traffic::{Load, Txn};
 
 /// Waits are counted from here, in milliseconds. A storm or a stall also begins here.
@@ -64,7 +63,7 @@ fn main() {
         if options.timeline {
             let starts = (0..options.span as u32).step_by(200).map(f64::from);
             println!("# {:.0?}", starts.map(|at| waits(false, at, at + 200.0).at(0.99)).collect::<Vec<_>>());
-            println!("# {:?}", model.io.counters.rare);
+            println!("# {:?}", model.cx.counters.rare);
         }
     }
 }

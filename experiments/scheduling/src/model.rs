@@ -1,11 +1,11 @@
 //! Once a transaction is admitted its place in all lines is fixed, so its finish follows from those ahead.
 //! The scheduler learns of that only when the news has travelled back.
 
-use crate::directory::{Claim, Level, Request, Ticket};
-use crate::io::Io;
+use crate::context::Context;
 use crate::network::{CELL, CELLS_IN_SITE, NODES, Network};
-use crate::scheduler::{Offer, Scheduler};
+use crate::scheduler::{Offer, TourScheduler};
 use crate::traffic::{OBJECTS, Txn};
+use crate::types::messages::{Claim, Level, Request, Ticket};
 use fastrand::Rng;
 use harbor_core::client::Mode;
 use harbor_core::{NodeId, ObjectId, Settings, Time};
@@ -48,8 +48,8 @@ pub struct Model<'a> {
     network: Network,
     stall: Stall,
     rng: Rng,
-    pub io: Io,
-    scheduler: Scheduler,
+    pub cx: Context,
+    scheduler: TourScheduler,
     objects: Vec<Object>,
     /// At the root, in microseconds.
     events: BinaryHeap<Reverse<(u64, Event)>>,
@@ -64,17 +64,17 @@ impl<'a> Model<'a> {
     pub fn run(txns: &'a [Txn], network: Network, stall: Stall, rng: Rng) -> Model<'a> {
         let mut settings = Settings::new(NodeId(0), Vec::new());
         settings.timing.widest_rtt = Duration::from_secs_f64(network.wide / 1e3);
-        settings.timing.link_pace = Duration::from_secs_f64(network.pace / 1e3);
-        let io = Io { now: Time(0), settings, counters: Default::default() };
+        settings.timing.link_interval = Duration::from_secs_f64(network.pace / 1e3);
+        let cx = Context { now: Time(0), settings, counters: Default::default() };
         let objects = (0..=OBJECTS).map(|id| Object { node: (id % NODES) as u16, ..Object::default() });
-        let (scheduler, objects, waits) = (fresh_scheduler(&io), objects.collect(), vec![None; txns.len()]);
+        let (scheduler, objects, waits) = (fresh_scheduler(&cx), objects.collect(), vec![None; txns.len()]);
         let events = BinaryHeap::new();
         let mut model = Model {
             txns,
             network,
             stall,
             rng,
-            io,
+            cx,
             scheduler,
             objects,
             events,
@@ -103,18 +103,18 @@ impl<'a> Model<'a> {
                 }
                 event
             });
-            self.io.now = Time(at);
+            self.cx.now = Time(at);
             match event {
-                Event::Look if self.io.now == Time::NEVER => return,
+                Event::Look if self.cx.now == Time::NEVER => return,
                 Event::Look => {}
                 Event::NewView => self.change_view(),
                 Event::Offer(id) => self.offer(id),
                 Event::Done(id) => {
                     let body = Duration::from_secs_f64(self.txns[id].body / 1e3);
-                    self.scheduler.done(self.io.now, self.ticket(id), body);
+                    self.scheduler.done(self.cx.now, self.ticket(id), body);
                 }
             }
-            while let Some(request) = self.scheduler.sweep(&mut self.io) {
+            while let Some(request) = self.scheduler.sweep(&mut self.cx) {
                 self.admit(&request);
             }
         }
@@ -122,7 +122,7 @@ impl<'a> Model<'a> {
 
     /// Whatever was parked is asked for again.
     fn change_view(&mut self) {
-        self.scheduler = fresh_scheduler(&self.io);
+        self.scheduler = fresh_scheduler(&self.cx);
         for id in std::mem::take(&mut self.offered) {
             if self.waits[id].is_none() {
                 self.offer(id);
@@ -131,7 +131,7 @@ impl<'a> Model<'a> {
     }
 
     fn now(&self) -> f64 {
-        self.io.now.0 as f64 / 1e3
+        self.cx.now.0 as f64 / 1e3
     }
 
     fn ticket(&self, id: usize) -> Ticket {
@@ -169,10 +169,10 @@ impl<'a> Model<'a> {
             priority: 0,
             age_us: 0,
             lag_us,
-            pin: None,
-            guarded: None,
+            token_id: None,
+            reserved: None,
         };
-        match self.scheduler.offer(&mut self.io, Box::new(request)) {
+        match self.scheduler.offer(&mut self.cx, Box::new(request)) {
             Offer::Admit(request) => self.admit(&request),
             Offer::Uncounted(request) => {
                 self.uncounted += 1;
@@ -187,7 +187,8 @@ impl<'a> Model<'a> {
         let Txn { due, node, body, .. } = self.txns[id];
         let (hot, cell) = (request.claims.iter().any(|claim| claim.hot), node / CELL);
         let mut at_hub = self.now() + self.network.trunk(&mut self.rng, cell);
-        let (mut relayed, leaps) = (0f64, self.network.leaps() && self.scheduler.wants_leaps(request));
+        let (mut relayed, leaps) =
+            (0f64, self.network.leaps() && self.scheduler.wants_remote_handoffs(request));
         for claim in &request.claims {
             match self.bring(claim, node, leaps && claim.hot) {
                 Way::Hub(time) => at_hub = at_hub.max(time),
@@ -263,8 +264,8 @@ impl Stall {
     }
 }
 
-fn fresh_scheduler(io: &Io) -> Scheduler {
-    Scheduler::new(io, Level::Root, (0..NODES / CELL).map(|cell| cell / CELLS_IN_SITE).collect())
+fn fresh_scheduler(cx: &Context) -> TourScheduler {
+    TourScheduler::new(cx, Level::Root, (0..NODES / CELL).map(|cell| cell / CELLS_IN_SITE).collect())
 }
 
 /// Real ids are hashes. These keep the index in their top bits.

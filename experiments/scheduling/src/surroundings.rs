@@ -1,50 +1,55 @@
 //! Stand-ins for the private parts of `harbor-core` that the scheduler's source names.
 
-pub mod directory {
-    use harbor_core::client::{Mode, TxnId};
-    use harbor_core::{NodeId, ObjectId};
+pub mod types {
+    pub use harbor_core::{NodeId, ObjectId, Time, client, inspect, settings};
 
     pub type CellId = u16;
 
-    #[derive(Clone, Copy, PartialEq, Eq)]
-    pub enum Level {
-        Root,
-    }
+    pub mod messages {
+        use super::CellId;
+        use harbor_core::client::{Mode, TxnId};
+        use harbor_core::{NodeId, ObjectId};
 
-    #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-    pub struct Ticket {
-        pub cell: CellId,
-        pub number: u64,
-    }
+        #[derive(Clone, Copy, PartialEq, Eq)]
+        pub enum Level {
+            Root,
+        }
 
-    pub struct Request {
-        pub ticket: Ticket,
-        pub member: NodeId,
-        pub claims: Vec<Claim>,
-        pub priority: u8,
-        pub age_us: u64,
-        pub lag_us: u32,
-        #[allow(dead_code, reason = "only the directory reads it")]
-        pub pin: Option<Ticket>,
-        pub guarded: Option<TxnId>,
-    }
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct Ticket {
+            pub cell: CellId,
+            pub number: u64,
+        }
 
-    #[derive(Clone, Copy)]
-    pub struct Claim {
-        pub object: ObjectId,
-        pub mode: Mode,
-        pub hot: bool,
+        pub struct Request {
+            pub ticket: Ticket,
+            pub member: NodeId,
+            pub claims: Vec<Claim>,
+            pub priority: u8,
+            pub age_us: u64,
+            pub lag_us: u32,
+            #[allow(dead_code, reason = "only the directory reads it")]
+            pub token_id: Option<Ticket>,
+            pub reserved: Option<TxnId>,
+        }
+
+        #[derive(Clone, Copy)]
+        pub struct Claim {
+            pub object: ObjectId,
+            pub mode: Mode,
+            pub hot: bool,
+        }
     }
 }
 
-pub mod io {
-    pub struct Io {
+pub mod context {
+    pub struct Context {
         pub now: harbor_core::Time,
         pub settings: harbor_core::Settings,
         pub counters: harbor_core::inspect::Counters,
     }
 
-    impl Io {
+    impl Context {
         pub fn reached(&mut self, path: &'static str) {
             *self.counters.rare.entry(path).or_default() += 1;
         }

@@ -131,7 +131,7 @@ fn unfinished_restore() -> Problem {
 }
 
 fn damaged_disks(poll: &ClusterPoll) -> Option<Problem> {
-    let damaged = poll.reports.iter().filter(|(_, report)| report.status.ledger.damaged_bundles > 0);
+    let damaged = poll.reports.iter().filter(|(_, report)| report.status.log.damaged_batches > 0);
     let ids = Vec::from_iter(damaged.map(|(&id, _)| id));
     (!ids.is_empty()).then(|| Problem {
         what: format!("Found damage on disk: {}.", words::nodes(ids)),
@@ -195,7 +195,7 @@ fn quoted_troubles(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> V
     // Nodes that are cut off believe the rest to be dead, and following their advice would split the cluster.
     let credible = nodes.iter().filter(|node| !serving || node.state != State::Down);
     for status in credible.filter_map(|node| Some(&poll.reports.get(&node.id)?.status)) {
-        for trouble in [&status.views.trouble, &status.ledger.trouble].into_iter().flatten() {
+        for trouble in [&status.views.trouble, &status.log.trouble].into_iter().flatten() {
             reporters.entry(trouble).or_default().push(status.id);
         }
     }

@@ -107,7 +107,7 @@ async fn sum_over_holders(client: &Client, view: &View) -> BTreeMap<ObjectId, Pe
 async fn find_key(client: &Client, object: ObjectId, at: NodeId) -> Option<Vec<u8>> {
     let sighting: Sighting = client.get(at, &sighting_path(object), TIMEOUT).await.ok()?;
     // The last to be served are the likeliest to be waiting still when our question arrives.
-    let last = sighting.line.iter().chain(&sighting.parked).rev().take(3).map(|waiter| waiter.node);
+    let last = sighting.wait_queue.iter().chain(&sighting.parked).rev().take(3).map(|waiter| waiter.node);
     let path = format!("/api/key?object={}", object.0);
     let answers = client.get_each(BTreeSet::from_iter(last.chain(sighting.member)), &path, TIMEOUT).await;
     answers.into_iter().find_map(|(_, key)| key.ok()?)

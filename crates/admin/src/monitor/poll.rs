@@ -160,10 +160,10 @@ impl ClusterPoll {
         let mut roles = Vec::from_iter(self.leader().map(|leader| (leader, Role::Leader)));
         if let Some(view) = &self.view {
             roles.push((view.root, Role::Root));
-            roles.extend(view.slices.iter().map(|&slice| (slice, Role::Slice)));
+            roles.extend(view.root_shards.iter().map(|&slice| (slice, Role::Slice)));
             roles.extend(view.sites.iter().map(|&site| (site, Role::Site)));
             roles.extend(view.shards.iter().map(|shard| (shard.home, Role::Home)));
-            roles.extend(view.shards.iter().filter_map(|shard| Some((shard.deputy?, Role::Deputy))));
+            roles.extend(view.shards.iter().filter_map(|shard| Some((shard.standby?, Role::Deputy))));
             for cell in &view.cells {
                 roles.push((cell.hub, Role::Hub));
                 for member in &cell.members {
@@ -180,7 +180,7 @@ impl ClusterPoll {
 impl State {
     /// `heard`: whether the leader hears from the node, if there is a leader to ask.
     fn of(status: &harbor::internal::Status, heard: Option<bool>, too_few_to_serve: bool) -> State {
-        let counts = status.views.admitted && status.ledger.whole;
+        let counts = status.views.admitted && status.log.caught_up;
         if counts && too_few_to_serve {
             State::Up
         } else if heard == Some(false) && (counts || status.views.leader.is_none()) {

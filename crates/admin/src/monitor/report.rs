@@ -27,7 +27,7 @@ pub struct NodeReport {
 impl NodeReport {
     /// Whether the node serves and has caught up.
     pub fn is_ready(&self) -> bool {
-        self.status.serving && self.status.ledger.whole && self.restore_is_unfinished.is_some()
+        self.status.serving && self.status.log.caught_up && self.restore_is_unfinished.is_some()
     }
 
     pub(crate) fn of(harbor: &Harbor) -> NodeReport {
@@ -79,10 +79,10 @@ impl Slow {
             finished: slow.finished.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
             total_ms: in_ms(slow.total),
             directory_ms: in_ms(slow.trace.directory),
-            line_ms: in_ms(slow.trace.line),
+            line_ms: in_ms(slow.trace.wait_queue),
             travel_ms: in_ms(slow.trace.travel),
             body_ms: in_ms(slow.trace.body),
-            ledger_ms: in_ms(slow.trace.ledger),
+            ledger_ms: in_ms(slow.trace.log),
             retries: slow.trace.retries,
             keys: keys.into_iter().map(|key| words::key(key)).collect(),
             failure: slow.failure.map(|failure| format!("{failure:?}")),

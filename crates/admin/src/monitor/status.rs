@@ -20,7 +20,7 @@ impl ClusterPoll {
     pub fn status(&self, config: &Config) -> ClusterStatus {
         let nodes = self.nodes(config);
         let homes = nodes.iter().filter(|node| node.roles.contains(&Role::Home));
-        let ledgers = homes.filter_map(|home| Some(&self.reports.get(&home.id)?.status.ledger));
+        let ledgers = homes.filter_map(|home| Some(&self.reports.get(&home.id)?.status.log));
         ClusterStatus {
             view: self.in_newest_view().next().map_or(0, |report| report.status.views.view.0),
             diagnosis: Diagnosis::new(self, config, &nodes),

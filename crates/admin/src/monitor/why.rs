@@ -70,13 +70,13 @@ impl Why {
                 why.silent.push(at);
                 continue;
             };
-            if sighting.original {
-                why.place = Some(Place { hub: at, member: sighting.member, kept: sighting.kept });
-            } else if sighting.copy {
+            if sighting.exclusive {
+                why.place = Some(Place { hub: at, member: sighting.member, kept: sighting.cached });
+            } else if sighting.shared {
                 why.copies.push(at);
             }
-            why.pinned |= sighting.pinned;
-            why.waiting.extend(sighting.line.iter().map(|waiter| Waiting::new(waiter, at, false)));
+            why.pinned |= sighting.held_by_token;
+            why.waiting.extend(sighting.wait_queue.iter().map(|waiter| Waiting::new(waiter, at, false)));
             parked.extend(sighting.parked.iter().map(|waiter| Waiting::new(waiter, at, true)));
         }
         parked.sort_by(|a, b| b.waited_ms.total_cmp(&a.waited_ms));
@@ -169,7 +169,7 @@ mod tests {
     #[test]
     fn the_story_joins_what_each_role_holder_saw() {
         let line = vec![waiter(4, true, 30), waiter(5, false, 12)];
-        let hub = Sighting { original: true, line, ..Sighting::default() };
+        let hub = Sighting { exclusive: true, wait_queue: line, ..Sighting::default() };
         let root =
             Sighting { parked: vec![waiter(8, false, 40), waiter(9, false, 1500)], ..Sighting::default() };
         let sightings =

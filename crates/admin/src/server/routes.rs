@@ -54,7 +54,7 @@ impl Endpoint {
     async fn readiness(&self) -> Result<Response> {
         let status = with_node(&self.harbor, |harbor| harbor.internal().status()).await?;
         ensure!(status.serving, "not serving");
-        ensure!(status.ledger.whole, "catching up");
+        ensure!(status.log.caught_up, "catching up");
         let unfinished = with_node(&self.harbor, |harbor| harbor.internal().restore_is_unfinished()).await?;
         ensure!(!unfinished.context("starting")?, "a restore has not ended");
         Ok(plain(StatusCode::OK, "ready"))

@@ -1,9 +1,9 @@
 //! Per object: the children that will hold it, once everything already sent down is done.
 
-use super::Claim;
-use crate::ObjectId;
-use crate::client::Mode;
 use crate::table::{Map, Table};
+use crate::types::ObjectId;
+use crate::types::client::Mode;
+use crate::types::messages::Claim;
 use smallvec::{SmallVec, smallvec};
 
 /// An index into a vertex's children.
@@ -43,8 +43,8 @@ impl Arrows {
         self.table.get(object).is_some()
     }
 
-    pub fn warm(&self, object: ObjectId) {
-        self.table.warm(object);
+    pub fn prefetch(&self, object: ObjectId) {
+        self.table.prefetch(object);
     }
 
     /// Makes `child` the only holder anywhere, and returns the former holders.

@@ -1,11 +1,12 @@
 //! The ways down from a vertex, and the arrows that say which of them each object took.
 
 use super::arrows::{Arrows, Child, Lender};
-use super::{Admission, CellId, Claim, Delivery, Destination, Down, Level, Link, Ticket, Tree};
-use crate::client::Mode;
-use crate::io::Io;
-use crate::views::View;
-use crate::{NodeId, ObjectId};
+use super::tree::{Tree, VertexAddress};
+use crate::context::Context;
+use crate::types::client::Mode;
+use crate::types::messages::{Admission, Claim, Delivery, Destination, Down, Level, Ticket};
+use crate::types::view::View;
+use crate::types::{CellId, NodeId, ObjectId};
 use std::sync::Arc;
 
 /// `O` says how its orders reach a child.
@@ -13,7 +14,7 @@ pub(super) struct Fork<O = Direct> {
     view: Arc<View>,
     /// At the root, an object without an arrow is at home. Elsewhere it is outside the subtree.
     is_root: bool,
-    children: Vec<Link>,
+    children: Vec<VertexAddress>,
     /// By cell: the child on the way there.
     toward: Vec<Option<Child>>,
     pub arrows: Arrows,
@@ -21,21 +22,21 @@ pub(super) struct Fork<O = Direct> {
 }
 
 pub(super) trait Outlet {
-    fn send(&self, io: &mut Io, child: Link, order: Down);
+    fn send(&self, cx: &mut Context, child: VertexAddress, order: Down);
 }
 
 /// Orders need no number, since they all come from one node.
 pub(super) struct Direct;
 
 impl Outlet for Direct {
-    fn send(&self, io: &mut Io, child: Link, order: Down) {
-        child.send_down(io, order);
+    fn send(&self, cx: &mut Context, child: VertexAddress, order: Down) {
+        child.send_down(cx, order);
     }
 }
 
 impl<O: Outlet> Fork<O> {
     /// `None` if no cell lies below that vertex.
-    pub fn new(view: &Arc<View>, vertex: Link, outlet: O) -> Option<Fork<O>> {
+    pub fn new(view: &Arc<View>, vertex: VertexAddress, outlet: O) -> Option<Fork<O>> {
         let mut children = Vec::new();
         let toward = (0..view.cells.len() as CellId)
             .map(|cell| {
@@ -56,27 +57,27 @@ impl<O: Outlet> Fork<O> {
         })
     }
 
-    pub fn warm(&self, claims: &[Claim]) {
-        claims.iter().for_each(|claim| self.arrows.warm(claim.object));
+    pub fn prefetch(&self, claims: &[Claim]) {
+        claims.iter().for_each(|claim| self.arrows.prefetch(claim.object));
     }
 
-    pub fn admit(&mut self, io: &mut Io, admission: Admission) {
+    pub fn admit(&mut self, cx: &mut Context, admission: Admission) {
         for &claim in &admission.claims {
-            self.turn(io, claim, admission.ticket, admission.taker);
+            self.turn(cx, claim, admission.ticket, admission.taker);
         }
-        self.tell(io, admission.ticket, Down::Admit(admission));
+        self.tell(cx, admission.ticket, Down::Admit(admission));
     }
 
     /// Turns one arrow toward a request, and sends for the object.
-    pub fn turn(&mut self, io: &mut Io, claim: Claim, ticket: Ticket, taker: Option<NodeId>) {
-        let Some(toward) = self.child_toward(io, ticket) else { return };
+    pub fn turn(&mut self, cx: &mut Context, claim: Claim, ticket: Ticket, taker: Option<NodeId>) {
+        let Some(toward) = self.child_toward(cx, ticket) else { return };
         let Claim { object, mode, hot } = claim;
         let was_outside = match mode {
             Mode::Write => {
                 let holders = self.arrows.turn_for_write(object, toward);
                 let delivery = Delivery { to: Destination::Turn(ticket), hot, taker: taker.filter(|_| hot) };
                 for &child in holders.iter().filter(|&&child| child != toward) {
-                    self.send(io, child, Down::Give(object, delivery));
+                    self.send(cx, child, Down::Give(object, delivery));
                 }
                 holders.is_empty()
             }
@@ -84,58 +85,58 @@ impl<O: Outlet> Fork<O> {
                 Lender::Outside => true,
                 Lender::Nobody => false,
                 Lender::Child(child) => {
-                    self.send(io, child, Down::Lend { object, to: ticket, hot });
+                    self.send(cx, child, Down::Lend { object, to: ticket, hot });
                     false
                 }
             },
         };
         if was_outside && self.is_root {
-            self.home_of(object).send_down(io, Down::Fetch { object, to: ticket });
+            self.home_of(object).send_down(cx, Down::Fetch { object, to: ticket });
         }
     }
 
     /// Has every holder give the object up.
-    pub fn give(&mut self, io: &mut Io, object: ObjectId, delivery: Delivery) {
+    pub fn give(&mut self, cx: &mut Context, object: ObjectId, delivery: Delivery) {
         for child in self.arrows.give_up(object) {
-            self.send(io, child, Down::Give(object, delivery));
+            self.send(cx, child, Down::Give(object, delivery));
         }
     }
 
-    pub fn lend(&mut self, io: &mut Io, object: ObjectId, order: Down) {
+    pub fn lend(&mut self, cx: &mut Context, object: ObjectId, order: Down) {
         match self.arrows.lend(object) {
-            Some(child) => self.send(io, child, order),
-            None => io.nonsense("a vertex was told to lend what it does not have"),
+            Some(child) => self.send(cx, child, order),
+            None => cx.protocol_violation("a vertex was told to lend what it does not have"),
         }
     }
 
     /// Sends an order toward the hub that made this request.
-    pub fn tell(&self, io: &mut Io, ticket: Ticket, order: Down) {
-        if let Some(toward) = self.child_toward(io, ticket) {
-            self.send(io, toward, order);
+    pub fn tell(&self, cx: &mut Context, ticket: Ticket, order: Down) {
+        if let Some(toward) = self.child_toward(cx, ticket) {
+            self.send(cx, toward, order);
         }
     }
 
     /// Drops every arrow for an idle object: "no arrow" at the root means "at home". No two returns share a `number`.
-    pub fn send_home(&mut self, io: &mut Io, object: ObjectId, number: u64) {
+    pub fn send_home(&mut self, cx: &mut Context, object: ObjectId, number: u64) {
         if self.arrows.knows(object) {
-            self.home_of(object).send_down(io, Down::Expect { object, number });
-            self.give(io, object, Delivery { to: Destination::Home(number), hot: false, taker: None });
+            self.home_of(object).send_down(cx, Down::Expect { object, number });
+            self.give(cx, object, Delivery { to: Destination::Home(number), hot: false, taker: None });
         }
     }
 
-    fn child_toward(&self, io: &mut Io, ticket: Ticket) -> Option<Child> {
+    fn child_toward(&self, cx: &mut Context, ticket: Ticket) -> Option<Child> {
         let child = self.toward.get(usize::from(ticket.cell)).copied().flatten();
         if child.is_none() {
-            io.nonsense("a request names a cell outside this subtree");
+            cx.protocol_violation("a request names a cell outside this subtree");
         }
         child
     }
 
-    fn home_of(&self, object: ObjectId) -> Link {
-        Link { node: self.view.home_of(object), level: Level::Hub }
+    fn home_of(&self, object: ObjectId) -> VertexAddress {
+        VertexAddress { node: self.view.home_of(object), level: Level::Hub }
     }
 
-    fn send(&self, io: &mut Io, child: Child, order: Down) {
-        self.outlet.send(io, self.children[usize::from(child)], order);
+    fn send(&self, cx: &mut Context, child: Child, order: Down) {
+        self.outlet.send(cx, self.children[usize::from(child)], order);
     }
 }

@@ -1,25 +1,26 @@
-//! Who goes first: a request that a guard has held up, or a younger body that would be a ward on its objects.
+//! Who goes first: a request that a reservation has held up, or a younger body that would be a reservation holder on its objects.
 //!
-//! A request needs all its objects unguarded at once. If wards could come and go on each of them, that might not
-//! happen until their head start had run out. So no younger body becomes a ward there until it has been admitted.
+//! A request needs all its objects unreserved at once. If reservation holders could come and go on each of them, that might not
+//! happen until their head start had run out. So no younger body becomes a reservation holder there until it has been admitted.
 
-use super::{Request, Seniority, Ticket};
-use crate::client::Mode;
+use super::Seniority;
 use crate::table::Map;
-use crate::{ObjectId, Time};
+use crate::types::client::Mode;
+use crate::types::messages::{Request, Ticket};
+use crate::types::{ObjectId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Precedence {
     /// With the objects that each would write.
     delayed: Map<Ticket, (Seniority, Vec<ObjectId>)>,
-    objects: Map<ObjectId, Queue>,
+    objects: Map<ObjectId, PrecedenceQueue>,
     released: BTreeMap<Seniority, Box<Request>>,
 }
 
 /// Invariant: everyone in `behind` is younger than the first of `writers`.
 #[derive(Default)]
-struct Queue {
+struct PrecedenceQueue {
     writers: BTreeSet<Seniority>,
     behind: BTreeMap<Seniority, Box<Request>>,
 }
@@ -37,7 +38,7 @@ impl Precedence {
         });
     }
 
-    /// Returns a request that would be a ward, unless it must wait.
+    /// Returns a request that would be a reservation holder, unless it must wait.
     pub fn pass(&mut self, now: Time, request: Box<Request>) -> Option<Box<Request>> {
         let seniority = request.seniority(now);
         let is_owed = |object: &ObjectId| self.objects.get(object).is_some_and(|queue| queue.bars(seniority));
@@ -72,7 +73,7 @@ impl Precedence {
     }
 }
 
-impl Queue {
+impl PrecedenceQueue {
     fn bars(&self, seniority: Seniority) -> bool {
         self.writers.first().is_some_and(|&first| first < seniority)
     }

@@ -1,13 +1,14 @@
-//! The root's one pin token: the last resort of a body that discovers its objects.
+//! The root's one priority token: the last resort of a body that discovers its objects.
 //!
-//! Its holder is a ward that outranks everyone, and whose guards last until it gives the token back. So nobody
+//! Its holder is a reservation holder that outranks everyone, and whose reservations last until it gives the token back. So nobody
 //! can write what it has read, and it cannot lose.
 //!
 //! Invariant: whoever has waited for one holder is admitted before there is another.
 
-use super::{Request, Seniority, Ticket};
-use crate::Time;
+use super::Seniority;
 use crate::table::Set;
+use crate::types::Time;
+use crate::types::messages::{Request, Ticket};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -21,21 +22,21 @@ pub(super) struct Token {
 impl Token {
     /// Returns the request if its transaction holds the token, and queues it otherwise.
     pub fn ask(&mut self, now: Time, request: Box<Request>) -> Option<Box<Request>> {
-        if self.holder == request.pin {
+        if self.holder == request.token_id {
             return Some(request);
         }
         self.queue.insert(request.seniority(now), request);
         None
     }
 
-    /// Returns whether `pin` held the token.
-    pub fn release(&mut self, pin: Ticket) -> bool {
-        self.holder.take_if(|holder| *holder == pin).is_some()
+    /// Returns whether `token_id` held the token.
+    pub fn release(&mut self, token_id: Ticket) -> bool {
+        self.holder.take_if(|holder| *holder == token_id).is_some()
     }
 
     /// Takes a transaction that gave up out of the queue.
-    pub fn withdraw(&mut self, pin: Ticket) -> Option<Box<Request>> {
-        let key = *self.queue.iter().find(|(_, request)| request.pin == Some(pin))?.0;
+    pub fn withdraw(&mut self, token_id: Ticket) -> Option<Box<Request>> {
+        let key = *self.queue.iter().find(|(_, request)| request.token_id == Some(token_id))?.0;
         self.queue.remove(&key)
     }
 
@@ -45,7 +46,7 @@ impl Token {
             return None;
         }
         let (_, request) = self.queue.pop_first()?;
-        self.holder = request.pin;
+        self.holder = request.token_id;
         Some(request)
     }
 

@@ -2,27 +2,31 @@
 //! durable.
 
 use super::fork::{Direct, Fork};
-use super::guards::Posting;
-use super::slices::{self, Bypass, Dispatcher, Merger};
-use super::{Admission, Claim, Decision, Down, Gate, Level, Link, Message, Request, Ticket, Tree, Up};
-use crate::io::Io;
-use crate::views::View;
-use crate::{NodeId, ObjectId, Time};
+use super::gate::{Decision, Gate};
+use super::reservations::ReservedSet;
+use super::root_shards::{Bypass, Dispatcher, Merger};
+use super::tree::{Tree, VertexAddress};
+use crate::context::Context;
+use crate::types::messages::{
+    Admission, Claim, DirectoryMessage, Down, Level, Request, Ticket, ToVertex, Up,
+};
+use crate::types::view::View;
+use crate::types::{NodeId, ObjectId, Time};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) struct Vertex {
     level: Level,
     /// `None` at the root.
-    parent: Option<Link>,
+    parent: Option<VertexAddress>,
     pub gate: Gate,
     fork: Fork,
     returns: u64,
-    sliced: Sliced,
+    sharded: Sharded,
 }
 
-/// What a vertex needs besides, if the view has [`slices`].
-enum Sliced {
+/// What a vertex needs besides, if the view has [`root_shards`].
+enum Sharded {
     No,
     /// The root's own fork then stays empty.
     Root(Dispatcher),
@@ -31,177 +35,182 @@ enum Sliced {
 
 impl Vertex {
     /// This node's vertex of that level, if the view gives it one.
-    pub fn new(io: &Io, view: &Arc<View>, level: Level) -> Option<Vertex> {
+    pub fn new(cx: &Context, view: &Arc<View>, level: Level) -> Option<Vertex> {
         Some(Vertex {
-            fork: Fork::new(view, Link { node: io.me, level }, Direct)?,
+            fork: Fork::new(view, VertexAddress { node: cx.me, level }, Direct)?,
             level,
             parent: (level != Level::Root).then(|| Tree(view).root()),
-            gate: Gate::new(io, view, level),
+            gate: Gate::new(cx, view, level),
             returns: 0,
-            sliced: match level {
-                _ if view.slices.is_empty() => Sliced::No,
-                Level::Root => Sliced::Root(Dispatcher::new(view)),
-                _ => Sliced::Site(Bypass::new(view.root, view.slices.len()), Merger::new(&view.slices)),
+            sharded: match level {
+                _ if view.root_shards.is_empty() => Sharded::No,
+                Level::Root => Sharded::Root(Dispatcher::new(view)),
+                _ => Sharded::Site(
+                    Bypass::new(view.root, view.root_shards.len()),
+                    Merger::new(&view.root_shards),
+                ),
             },
         })
     }
 
-    pub fn receive(&mut self, io: &mut Io, message: Message) {
+    pub fn receive(&mut self, cx: &mut Context, message: DirectoryMessage) {
         match message {
-            Message::Up(_, message) => self.going_up(io, message),
-            Message::Down(_, message) => self.going_down(io, message),
+            DirectoryMessage::Up(_, message) => self.going_up(cx, message),
+            DirectoryMessage::Down(_, message) => self.going_down(cx, message),
         }
     }
 
-    pub fn warm(&self, message: &Message) {
+    pub fn prefetch(&self, message: &DirectoryMessage) {
         match message {
-            Message::Up(Level::Root, Up::Request(request)) => {
-                self.fork.warm(&request.claims);
-                self.gate.scheduler.warm(&request.claims);
+            DirectoryMessage::Up(Level::Root, Up::Request(request)) => {
+                self.fork.prefetch(&request.claims);
+                self.gate.scheduler.prefetch(&request.claims);
             }
             // A site looks no further than a request's first object that it lacks.
-            Message::Up(_, Up::Request(request)) => {
-                self.fork.warm(&request.claims[..request.claims.len().min(2)])
+            DirectoryMessage::Up(_, Up::Request(request)) => {
+                self.fork.prefetch(&request.claims[..request.claims.len().min(2)])
             }
-            Message::Up(..) => {}
-            Message::Down(_, order) => self.warm_order(order),
+            DirectoryMessage::Up(..) => {}
+            DirectoryMessage::Down(_, order) => self.prefetch_order(order),
         }
     }
 
-    fn warm_order(&self, order: &Down) {
+    fn prefetch_order(&self, order: &Down) {
         match order {
-            Down::Admit(admission) => self.fork.warm(&admission.claims),
-            Down::Give(object, _) => self.fork.arrows.warm(*object),
+            Down::Admit(admission) => self.fork.prefetch(&admission.claims),
+            Down::Give(object, _) => self.fork.arrows.prefetch(*object),
             _ => {}
         }
     }
 
     /// Admits whatever the scheduler lets go, and returns when it next needs a call.
-    pub fn tick(&mut self, io: &mut Io) -> Time {
+    pub fn tick(&mut self, cx: &mut Context) -> Time {
         let is_root = self.parent.is_none();
-        while let Some(decision) = self.gate.release(io, |claim| is_root || self.fork.arrows.covers(claim)) {
+        while let Some(decision) = self.gate.release(cx, |claim| is_root || self.fork.arrows.covers(claim)) {
             if let Decision::Admit(admission) = &decision {
-                self.fork.warm(&admission.claims);
+                self.fork.prefetch(&admission.claims);
             }
-            self.carry_out(io, decision);
+            self.carry_out(cx, decision);
         }
-        while let Some(Posting { ticket, claims }) = self.gate.next_lifted() {
-            self.tell(io, ticket, Down::Unguard { ticket, claims });
+        while let Some(ReservedSet { ticket, claims }) = self.gate.next_lifted() {
+            self.tell(cx, ticket, Down::Unreserve { ticket, claims });
         }
-        match &mut self.sliced {
-            Sliced::No => {}
-            Sliced::Root(dispatcher) => dispatcher.flush(io),
-            Sliced::Site(bypass, _) => bypass.flush(io),
+        match &mut self.sharded {
+            Sharded::No => {}
+            Sharded::Root(dispatcher) => dispatcher.flush(cx),
+            Sharded::Site(bypass, _) => bypass.flush(cx),
         }
         self.gate.scheduler.next_look()
     }
 
-    fn going_up(&mut self, io: &mut Io, message: Up) {
+    fn going_up(&mut self, cx: &mut Context, message: Up) {
         match (message, self.parent) {
-            (Up::Request(request), _) => self.arrive(io, request),
+            (Up::Request(request), _) => self.arrive(cx, request),
             (Up::Done { ticket, counted_by, body_us }, _) if counted_by == self.level => {
-                self.gate.done(io.now, ticket, Duration::from_micros(body_us.into()));
+                self.gate.done(cx.now, ticket, Duration::from_micros(body_us.into()));
             }
-            (message, Some(parent)) => parent.send_up(io, message),
-            (Up::Evict(object), None) => self.send_home(io, object),
-            (Up::Unpin(pin), None) => {
-                if let Some(ticket) = self.gate.unpin(pin) {
-                    self.tell(io, ticket, Down::Withdrawn(ticket));
+            (message, Some(parent)) => parent.send_up(cx, message),
+            (Up::Evict(object), None) => self.send_home(cx, object),
+            (Up::ReleaseToken(token_id), None) => {
+                if let Some(ticket) = self.gate.release_token(token_id) {
+                    self.tell(cx, ticket, Down::Withdrawn(ticket));
                 }
             }
             (Up::Done { .. }, None) => {}
         }
     }
 
-    fn going_down(&mut self, io: &mut Io, message: Down) {
+    fn going_down(&mut self, cx: &mut Context, message: Down) {
         match message {
             Down::Admit(admission) => {
-                if admission.guarded {
+                if admission.reserved {
                     self.gate.reserve(&admission.claims);
                 }
-                self.admit(io, admission)
+                self.admit(cx, admission)
             }
-            Down::Withdrawn(ticket) | Down::Held(ticket) => self.tell(io, ticket, message),
-            Down::Give(object, delivery) => self.fork.give(io, object, delivery),
-            Down::Lend { object, .. } => self.fork.lend(io, object, message),
-            Down::Unguard { ticket, ref claims } => {
+            Down::Withdrawn(ticket) | Down::Held(ticket) => self.tell(cx, ticket, message),
+            Down::Give(object, delivery) => self.fork.give(cx, object, delivery),
+            Down::Lend { object, .. } => self.fork.lend(cx, object, message),
+            Down::Unreserve { ticket, ref claims } => {
                 self.gate.unreserve(claims);
-                self.tell(io, ticket, message);
+                self.tell(cx, ticket, message);
             }
-            Down::Fetch { .. } | Down::Expect { .. } => io.nonsense("a vertex was taken for a home"),
+            Down::Fetch { .. } | Down::Expect { .. } => {
+                cx.protocol_violation("a vertex was taken for a home")
+            }
         }
     }
 
-    pub fn receive_sliced(&mut self, io: &mut Io, from: NodeId, message: slices::ToVertex) {
-        match (message, &mut self.sliced) {
-            (slices::ToVertex::Convoy(convoy), Sliced::Root(dispatcher)) if !self.gate.has_guards() => {
-                dispatcher.forward(io, convoy)
+    pub fn receive_sharded(&mut self, cx: &mut Context, from: NodeId, message: ToVertex) {
+        match (message, &mut self.sharded) {
+            (ToVertex::Batch(batch), Sharded::Root(dispatcher)) if !self.gate.has_reservations() => {
+                dispatcher.forward(cx, batch)
             }
-            (slices::ToVertex::Convoy(convoy), Sliced::Root(_)) => {
-                io.reached("slices: the root opens a convoy for its guards");
-                convoy.into_requests(io).into_iter().for_each(|request| self.arrive(io, request));
+            (ToVertex::Batch(batch), Sharded::Root(_)) => {
+                cx.reached("root shards: the root opens a batch for its reservations");
+                batch.into_requests(cx).into_iter().for_each(|request| self.arrive(cx, request));
             }
-            (slices::ToVertex::Order(place, order), Sliced::Site(bypass, merger)) => {
-                bypass.note(io.now, &order);
-                merger.push(io, from, place, order);
+            (ToVertex::Order(place, order), Sharded::Site(bypass, merger)) => {
+                bypass.note(cx.now, &order);
+                merger.push(cx, from, place, order);
             }
-            (slices::ToVertex::Before(place), Sliced::Site(_, merger)) => {
-                let orders = merger.advance(io, from, place);
-                orders.iter().for_each(|(_, order)| self.warm_order(order));
-                orders.into_iter().for_each(|(_, order)| self.going_down(io, order));
+            (ToVertex::Before(place), Sharded::Site(_, merger)) => {
+                let orders = merger.advance(cx, from, place);
+                orders.iter().for_each(|(_, order)| self.prefetch_order(order));
+                orders.into_iter().for_each(|(_, order)| self.going_down(cx, order));
             }
-            _ => io.nonsense("a vertex was taken for part of a sliced root"),
+            _ => cx.protocol_violation("a vertex was taken for part of a sliced root"),
         }
     }
 
-    fn arrive(&mut self, io: &mut Io, request: Box<Request>) {
+    fn arrive(&mut self, cx: &mut Context, request: Box<Request>) {
         let covers = |claim: &Claim| self.parent.is_none() || self.fork.arrows.covers(claim);
         let ticket = request.ticket;
-        match self.gate.arrive(io, request, covers) {
-            Some(decision) => self.carry_out(io, decision),
-            None => self.tell(io, ticket, Down::Held(ticket)),
+        match self.gate.arrive(cx, request, covers) {
+            Some(decision) => self.carry_out(cx, decision),
+            None => self.tell(cx, ticket, Down::Held(ticket)),
         }
     }
 
-    fn carry_out(&mut self, io: &mut Io, decision: Decision) {
+    fn carry_out(&mut self, cx: &mut Context, decision: Decision) {
         match decision {
-            Decision::Admit(admission) => self.admit(io, admission),
-            Decision::Climb(request) => self.climb(io, request),
+            Decision::Admit(admission) => self.admit(cx, admission),
+            Decision::Climb(request) => self.climb(cx, request),
         }
     }
 
-    fn climb(&mut self, io: &mut Io, request: Box<Request>) {
-        let request = match &mut self.sliced {
-            Sliced::Site(bypass, _) => bypass.offer(io, &mut self.gate.scheduler, request),
+    fn climb(&mut self, cx: &mut Context, request: Box<Request>) {
+        let request = match &mut self.sharded {
+            Sharded::Site(bypass, _) => bypass.offer(cx, &mut self.gate.scheduler, request),
             _ => Some(request),
         };
         if let Some(request) = request {
-            self.parent.expect("the root covers everything").send_up(io, Up::Request(request));
+            self.parent.expect("the root covers everything").send_up(cx, Up::Request(request));
         }
     }
 
-    fn admit(&mut self, io: &mut Io, admission: Admission) {
-        match &mut self.sliced {
-            Sliced::Root(dispatcher) => dispatcher.own.admit(admission),
-            _ => self.fork.admit(io, admission),
+    fn admit(&mut self, cx: &mut Context, admission: Admission) {
+        match &mut self.sharded {
+            Sharded::Root(dispatcher) => dispatcher.own.admit(admission),
+            _ => self.fork.admit(cx, admission),
         }
     }
 
-    fn tell(&mut self, io: &mut Io, ticket: Ticket, order: Down) {
-        match &mut self.sliced {
-            Sliced::Root(dispatcher) => dispatcher.own.tell(ticket, order),
-            _ => self.fork.tell(io, ticket, order),
+    fn tell(&mut self, cx: &mut Context, ticket: Ticket, order: Down) {
+        match &mut self.sharded {
+            Sharded::Root(dispatcher) => dispatcher.own.tell(ticket, order),
+            _ => self.fork.tell(cx, ticket, order),
         }
     }
 
-    fn send_home(&mut self, io: &mut Io, object: ObjectId) {
+    fn send_home(&mut self, cx: &mut Context, object: ObjectId) {
         if self.gate.is_wanted(object) {
             return;
         }
         self.returns += 1;
-        match &mut self.sliced {
-            Sliced::Root(dispatcher) => dispatcher.own.send_home(object, self.returns),
-            _ => self.fork.send_home(io, object, self.returns),
+        match &mut self.sharded {
+            Sharded::Root(dispatcher) => dispatcher.own.send_home(object, self.returns),
+            _ => self.fork.send_home(cx, object, self.returns),
         }
     }
 }

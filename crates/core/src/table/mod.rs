@@ -4,7 +4,7 @@ mod object_map;
 
 pub(crate) use object_map::ObjectMap;
 
-use crate::ObjectId;
+use crate::types::ObjectId;
 
 pub(crate) type Map<K, V> = rustc_hash::FxHashMap<K, V>;
 pub(crate) type Set<K> = rustc_hash::FxHashSet<K>;
@@ -27,8 +27,8 @@ impl<V> Table<V> {
         object.0 as usize % PARTS
     }
 
-    pub fn warm(&self, object: ObjectId) {
-        self.parts[Self::part_of(object)].warm(object);
+    pub fn prefetch(&self, object: ObjectId) {
+        self.parts[Self::part_of(object)].prefetch(object);
     }
 
     pub fn get(&self, object: ObjectId) -> Option<&V> {

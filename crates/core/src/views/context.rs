@@ -1,37 +1,38 @@
 //! What every piece of the control plane is handed: its own clock, its timeouts, and a way to send.
 
-use super::{Member, Message};
-use crate::io::Io;
-use crate::settings::Timing;
-use crate::{NodeId, Time};
+use crate::context::Context;
+use crate::types::membership::Member;
+use crate::types::messages::ControlMessage;
+use crate::types::settings::Timing;
+use crate::types::{NodeId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub(super) struct Context<'a> {
-    pub io: &'a mut Io,
-    /// By the [`Clock`], not by `io.now`.
+pub(super) struct ControlContext<'a> {
+    pub node: &'a mut Context,
+    /// By the [`Clock`], not by `node_cx.now`.
     pub now: Time,
-    pub pace: Pace,
-    pub to_self: VecDeque<Message>,
+    pub timeouts: Timeouts,
+    pub to_self: VecDeque<ControlMessage>,
 }
 
-impl<'a> Context<'a> {
-    pub fn new(io: &'a mut Io, clock: &mut Clock, members: usize) -> Context<'a> {
-        let (now, pace) = (clock.read(io.now), Pace::new(&io.settings.timing, members));
-        Context { io, now, pace, to_self: VecDeque::new() }
+impl<'a> ControlContext<'a> {
+    pub fn new(node_cx: &'a mut Context, clock: &mut Clock, members: usize) -> ControlContext<'a> {
+        let (now, timeouts) = (clock.read(node_cx.now), Timeouts::new(&node_cx.settings.timing, members));
+        ControlContext { node: node_cx, now, timeouts, to_self: VecDeque::new() }
     }
 
-    pub fn send(&mut self, to: NodeId, message: Message) {
-        if to == self.io.me {
+    pub fn send(&mut self, to: NodeId, message: ControlMessage) {
+        if to == self.node.me {
             self.to_self.push_back(message);
         } else {
-            self.io.send_control(to, message);
+            self.node.send_control(to, message);
         }
     }
 
     /// This node's address goes with every message that may be the first that a peer hears of it.
     pub fn me(&self) -> Member {
-        let me = self.io.settings.members.iter().find(|member| member.id == self.io.me);
+        let me = self.node.settings.members.iter().find(|member| member.id == self.node.me);
         me.expect("a node's settings list the node itself").clone()
     }
 }
@@ -66,9 +67,9 @@ impl Clock {
 
 /// Every span of the control plane, as a multiple of [`Timing::suspect_after`].
 #[derive(Clone, Copy)]
-pub(super) struct Pace {
+pub(super) struct Timeouts {
     /// How long a node may leave a question unanswered.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// The same, once there is other evidence against it. Also the gap between two ranks' campaigns.
     pub grace: Duration,
     /// How long a link may stand still before it is taken for dead, though both its ends are well.
@@ -76,25 +77,25 @@ pub(super) struct Pace {
     /// A node whose round trips are longer by this much than most is on a slow link.
     pub lag: Duration,
     /// Between heartbeats to the few whose failure, or whose help, cannot wait.
-    pub fast_beat: Duration,
+    pub fast_heartbeat: Duration,
     /// Between heartbeats to everybody else. It grows with the cluster, to bound the cost of idling.
-    pub slow_beat: Duration,
+    pub slow_heartbeat: Duration,
     /// How long things must be quiet before a view is changed merely to improve it.
     pub calm: Duration,
     /// From near 0 in a small cluster to 1 in a large one, where every campaign is costly.
     pub size: f32,
 }
 
-impl Pace {
-    pub fn new(timing: &Timing, members: usize) -> Pace {
+impl Timeouts {
+    pub fn new(timing: &Timing, members: usize) -> Timeouts {
         let unit = timing.suspect_after.max(Duration::from_millis(1));
-        Pace {
-            patience: unit + timing.widest_rtt,
+        Timeouts {
+            timeout: unit + timing.widest_rtt,
             grace: unit / 4 + timing.widest_rtt,
             longest_stall: unit * 4 + timing.widest_rtt,
             lag: unit / 4 + 2 * timing.widest_rtt,
-            fast_beat: unit / 8,
-            slow_beat: unit / 8 * (members as u32 / 60).clamp(2, 16),
+            fast_heartbeat: unit / 8,
+            slow_heartbeat: unit / 8 * (members as u32 / 60).clamp(2, 16),
             calm: unit * 10,
             size: (members as f32 / 500.0).min(1.0),
         }

@@ -1,34 +1,37 @@
 //! The control plane of one node, once its log is loaded: routes each message to the piece that owns it.
 
-use super::admission::Admission;
-use super::consensus::{Kind, Log, RaftMessage, Seat, State, Store};
-use super::context::Context;
-use super::convener::Convener;
-use super::errands::Errands;
+use super::bootstrap::BootstrapCoordinator;
+use super::consensus::RaftStore;
+use super::context::ControlContext;
 use super::follower::Follower;
+use super::joining::Joining;
 use super::leader::Leader;
-use super::message::{ColdMessage, Hail};
-use super::sounder::Sounder;
-use super::{Complaint, Member, Message};
+use super::prober::Prober;
+use super::requests::LeaderRequests;
 use crate::table::Map;
-use crate::{Incarnation, NodeId, Time, ViewId};
+use crate::types::membership::Member;
+use crate::types::messages::{
+    ClusterState, ColdMessage, Complaint, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog, RaftMessage,
+    VoterId,
+};
+use crate::types::{Incarnation, NodeId, Time, ViewId};
 use std::sync::Arc;
 
 const LONGEST_VERDICT: usize = 1024;
 
 pub(super) struct Control {
-    pub admission: Admission,
-    pub errands: Errands,
+    pub joining: Joining,
+    pub requests: LeaderRequests,
     follower: Follower,
-    sounder: Sounder,
+    prober: Prober,
     /// With the term that it leads.
     leader: Option<(u64, Leader)>,
     /// Where every link is slow, each leader finds that it lags. One that gave way for that will not soon again.
     stays_until: Time,
     /// Only while there is no leader.
-    convener: Option<Convener>,
+    coordinator: Option<BootstrapCoordinator>,
     next_presence: Time,
-    /// What the convener last said, and when.
+    /// What the bootstrap coordinator last said, and when.
     verdict: Option<(String, Time)>,
     /// Addresses that the log does not have: of former members, and of a leader that a newcomer has yet to join.
     strangers: Map<NodeId, Member>,
@@ -41,15 +44,15 @@ pub(super) struct Control {
 }
 
 impl Control {
-    pub fn new(cx: &mut Context, log: Log, knows_of_a_cluster: bool) -> Control {
+    pub fn new(cx: &mut ControlContext, log: RaftLog, knows_of_a_cluster: bool) -> Control {
         Control {
-            admission: Admission::new(cx, log, knows_of_a_cluster),
-            errands: Errands::default(),
+            joining: Joining::new(cx, log, knows_of_a_cluster),
+            requests: LeaderRequests::default(),
             follower: Follower::default(),
-            sounder: Sounder::default(),
+            prober: Prober::default(),
             leader: None,
             stays_until: Time(0),
-            convener: None,
+            coordinator: None,
             next_presence: Time(0),
             verdict: None,
             strangers: Map::default(),
@@ -59,13 +62,13 @@ impl Control {
         }
     }
 
-    pub fn state(&self) -> &State {
-        &self.admission.log().state
+    pub fn state(&self) -> &ClusterState {
+        &self.joining.log().state
     }
 
     pub fn address(&self, node: NodeId) -> Option<&Member> {
         let known = self.state().address(node).or_else(|| self.strangers.get(&node));
-        known.or_else(|| self.convener.as_ref()?.address(node))
+        known.or_else(|| self.coordinator.as_ref()?.address(node))
     }
 
     pub fn remember(&mut self, member: &Member) {
@@ -89,49 +92,61 @@ impl Control {
 
     pub fn receive(
         &mut self,
-        cx: &mut Context,
-        store: &mut Store,
+        cx: &mut ControlContext,
+        store: &mut RaftStore,
         from: NodeId,
         sender: Incarnation,
-        message: Message,
+        message: ControlMessage,
     ) {
         match message {
-            Message::Raft(message, address) if message.from.node() == from => {
+            ControlMessage::Raft(message, address) if message.from.node() == from => {
                 if let Some(candidate) = address.filter(|candidate| candidate.id == from) {
                     self.remember(&candidate);
                 }
                 self.receive_raft(cx, sender, message);
             }
-            Message::Beat(beat) if beat.leader.id == from && beat.from.node() == from => {
-                self.remember(&beat.leader);
-                self.heard_leader |= beat.backed;
-                self.admission.hear_beat(cx, &mut self.follower, beat);
-                self.follower.prepare_to_lead(cx, &self.admission.log().state);
+            ControlMessage::Heartbeat(heartbeat)
+                if heartbeat.leader.id == from && heartbeat.from.node() == from =>
+            {
+                self.remember(&heartbeat.leader);
+                self.heard_leader |= heartbeat.backed;
+                self.joining.hear_heartbeat(cx, &mut self.follower, heartbeat);
+                self.follower.prepare_to_lead(cx, &self.joining.log().state);
             }
-            Message::Welcome { from, to, term, log } => self.receive_welcome(cx, store, from, to, term, log),
-            Message::Dismissed(at) => self.admission.hear_dismissal(cx, at),
-            Message::Nominate => {
-                if let (Some(group), None) = (self.admission.group(), &self.leader) {
+            ControlMessage::InstallSnapshot { from, to, term, log } => {
+                self.receive_install_snapshot(cx, store, from, to, term, log)
+            }
+            ControlMessage::Dismissed(at) => self.joining.hear_dismissal(cx, at),
+            ControlMessage::Nominate => {
+                if let (Some(group), None) = (self.joining.group(), &self.leader) {
                     self.follower.hear_nomination(cx, group, from);
                 }
             }
-            Message::Hello => {}
-            Message::Hail(hail) => self.receive_hail(cx, from, hail),
-            Message::Sound { nonce, wait, nodes } => self.sounder.sound(cx, from, nonce, wait, &nodes),
-            Message::Call(nonce) => cx.send(from, Message::Reply { nonce, is_whole: cx.io.is_whole }),
-            Message::Reply { nonce, is_whole } => self.sounder.hear_reply(from, nonce, is_whole),
-            Message::GivenUp(view) => self.given_up_in = view,
-            Message::TakeOver { absentees_in } => {
-                if let Some(group) = self.admission.group().filter(|_| self.follower.leader == Some(from)) {
+            ControlMessage::Hello => {}
+            ControlMessage::IndirectHeartbeat(indirect_heartbeat) => {
+                self.receive_indirect_heartbeat(cx, from, indirect_heartbeat)
+            }
+            ControlMessage::ProbeConnectivity { nonce, wait, nodes } => {
+                self.prober.probe(cx, from, nonce, wait, &nodes)
+            }
+            ControlMessage::Call(nonce) => {
+                cx.send(from, ControlMessage::Reply { nonce, is_caught_up: cx.node.is_caught_up })
+            }
+            ControlMessage::Reply { nonce, is_caught_up } => {
+                self.prober.hear_reply(from, nonce, is_caught_up)
+            }
+            ControlMessage::GivenUp(view) => self.given_up_in = view,
+            ControlMessage::TakeOver { absentees_in } => {
+                if let Some(group) = self.joining.group().filter(|_| self.follower.leader == Some(from)) {
                     group.campaign(store, true);
                     if let Some(view) = absentees_in {
-                        self.errands.complain(view, Complaint::Absentees);
+                        self.requests.complain(view, Complaint::Absentees);
                     }
                 }
             }
-            Message::ColdStart(message) => self.receive_cold(cx, store, from, message),
+            ControlMessage::ColdStart(message) => self.receive_cold(cx, store, from, message),
             message => {
-                if let (Some((_, leader)), Some(group)) = (&mut self.leader, self.admission.group()) {
+                if let (Some((_, leader)), Some(group)) = (&mut self.leader, self.joining.group()) {
                     leader.receive(cx, group, from, sender, message);
                 }
             }
@@ -139,47 +154,52 @@ impl Control {
         self.follow_raft(cx);
     }
 
-    fn receive_raft(&mut self, cx: &mut Context, sender: Incarnation, message: RaftMessage) {
-        let Some(group) = self.admission.group().filter(|group| group.seat() == message.to) else { return };
+    fn receive_raft(&mut self, cx: &mut ControlContext, sender: Incarnation, message: RaftMessage) {
+        let Some(group) = self.joining.group().filter(|group| group.voter_id() == message.to) else { return };
         match &mut self.leader {
             // The candidate has missed this leader's heartbeats, or the news that it was removed.
-            Some((_, leader)) if message.kind == Kind::PreVote => {
-                leader.receive(cx, group, message.from.node(), sender, Message::Ping);
+            Some((_, leader)) if message.kind == RaftKind::PreVote => {
+                leader.receive(cx, group, message.from.node(), sender, ControlMessage::Ping);
             }
             Some(_) => group.step(message),
             None => self.follower.receive(cx, group, message),
         }
     }
 
-    fn receive_hail(&mut self, cx: &mut Context, way: NodeId, hail: Hail) {
-        if hail.to != cx.io.me {
-            if way == hail.from && self.address(hail.to).is_some() {
-                cx.send(hail.to, Message::Hail(hail));
+    fn receive_indirect_heartbeat(
+        &mut self,
+        cx: &mut ControlContext,
+        way: NodeId,
+        indirect_heartbeat: IndirectHeartbeat,
+    ) {
+        if indirect_heartbeat.to != cx.node.me {
+            if way == indirect_heartbeat.from && self.address(indirect_heartbeat.to).is_some() {
+                cx.send(indirect_heartbeat.to, ControlMessage::IndirectHeartbeat(indirect_heartbeat));
             }
-        } else if self.admission.group().is_some_and(|group| group.term() == hail.term) {
+        } else if self.joining.group().is_some_and(|group| group.term() == indirect_heartbeat.term) {
             match &mut self.leader {
-                Some((_, leader)) => leader.hear_hail(cx, hail.from),
-                None => self.follower.hear_hail(cx, way, hail),
+                Some((_, leader)) => leader.hear_indirect_heartbeat(cx, indirect_heartbeat.from),
+                None => self.follower.hear_indirect_heartbeat(cx, way, indirect_heartbeat),
             }
         }
     }
 
-    fn receive_welcome(
+    fn receive_install_snapshot(
         &mut self,
-        cx: &mut Context,
-        store: &mut Store,
-        from: Seat,
-        to: Seat,
+        cx: &mut ControlContext,
+        store: &mut RaftStore,
+        from: VoterId,
+        to: VoterId,
         term: u64,
-        log: Arc<Log>,
+        log: Arc<RaftLog>,
     ) {
-        let was_seated = self.admission.is_seated();
-        if !self.admission.welcome(store, from, to, term, log) {
+        let had_joined = self.joining.has_joined();
+        if !self.joining.install_snapshot(store, from, to, term, log) {
             return;
         }
-        (self.changed, self.convener, self.verdict) = (true, None, None);
-        if !was_seated && !self.follower.is_led(cx.now) {
-            let place = self.state().seating.voters.iter().position(|&seat| seat == to);
+        (self.changed, self.coordinator, self.verdict) = (true, None, None);
+        if !had_joined && !self.follower.is_led(cx.now) {
+            let place = self.state().voter_config.voters.iter().position(|&voter_id| voter_id == to);
             self.follower.start_over(cx, place.unwrap_or_default());
         }
         if from == to {
@@ -188,60 +208,66 @@ impl Control {
         }
     }
 
-    fn receive_cold(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, message: ColdMessage) {
-        if self.leader(cx.io.me, cx.now).is_some() {
+    fn receive_cold(
+        &mut self,
+        cx: &mut ControlContext,
+        store: &mut RaftStore,
+        from: NodeId,
+        message: ColdMessage,
+    ) {
+        if self.leader(cx.node.me, cx.now).is_some() {
             return;
         }
-        let answer = |cx: &mut Context, answer| cx.send(from, Message::ColdStart(answer));
+        let answer = |cx: &mut ControlContext, answer| cx.send(from, ControlMessage::ColdStart(answer));
         match message {
-            ColdMessage::Census(convener) if convener.id == from => {
-                self.remember(&convener);
-                let presence = self.admission.presence(cx, store);
+            ColdMessage::Census(coordinator) if coordinator.id == from => {
+                self.remember(&coordinator);
+                let presence = self.joining.presence(cx, store);
                 answer(cx, ColdMessage::Present(presence));
             }
-            ColdMessage::Fetch => answer(cx, ColdMessage::Fetched(Arc::new(self.admission.log().clone()))),
-            ColdMessage::RollCall { nonce, convener, generation } if convener.id == from => {
-                self.remember(&convener);
-                self.admission.pledge(cx, store, nonce, &convener, generation);
+            ColdMessage::Fetch => answer(cx, ColdMessage::Fetched(Arc::new(self.joining.log().clone()))),
+            ColdMessage::RollCall { nonce, coordinator, generation } if coordinator.id == from => {
+                self.remember(&coordinator);
+                self.joining.pledge(cx, store, nonce, &coordinator, generation);
             }
-            ColdMessage::Confirm { seat, enrol } => self.admission.confirm(store, seat, enrol),
+            ColdMessage::Confirm { voter_id, enrol } => self.joining.confirm(store, voter_id, enrol),
             ColdMessage::Verdict(verdict) if verdict.len() <= LONGEST_VERDICT => {
                 self.verdict = Some((verdict, cx.now))
             }
             message => {
                 if let ColdMessage::Present(presence) | ColdMessage::Pledged { presence, .. } = &message {
-                    if presence.member.id != from || presence.seat.node() != from {
+                    if presence.member.id != from || presence.voter_id.node() != from {
                         return;
                     }
                     self.remember(&presence.member);
                 }
-                self.convener.get_or_insert_default().receive(cx, from, message);
+                self.coordinator.get_or_insert_default().receive(cx, from, message);
             }
         }
     }
 
-    pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
-        match (&mut self.leader, self.admission.group()) {
+    pub fn link_broken(&mut self, cx: &mut ControlContext, peer: NodeId) {
+        match (&mut self.leader, self.joining.group()) {
             (Some((_, leader)), Some(group)) => leader.link_broken(cx, group, peer),
             _ => self.follower.link_broken(cx, peer),
         }
     }
 
-    pub fn retire(&mut self, cx: &mut Context) {
-        self.admission.retiring = true;
+    pub fn retire(&mut self, cx: &mut ControlContext) {
+        self.joining.retiring = true;
         match (&mut self.leader, self.follower.leader) {
             (Some((_, leader)), _) => leader.note_news(),
-            (None, Some(leader)) if self.admission.admitted => self.admission.answer(cx, leader, None),
+            (None, Some(leader)) if self.joining.admitted => self.joining.answer(cx, leader, None),
             _ => {}
         }
     }
 
     /// Takes up or lays down the leader's duties, as Raft has decided.
-    fn follow_raft(&mut self, cx: &mut Context) {
-        let group = self.admission.group().filter(|group| group.is_leader());
+    fn follow_raft(&mut self, cx: &mut ControlContext) {
+        let group = self.joining.group().filter(|group| group.is_leader());
         if self.leader.as_ref().map(|(term, _)| *term) != group.as_ref().map(|group| group.term()) {
             if self.leader.as_ref().is_some_and(|(_, leader)| leader.lags(cx)) {
-                self.stays_until = cx.now + 4 * cx.pace.calm;
+                self.stays_until = cx.now + 4 * cx.timeouts.calm;
             }
             let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));
             self.leader = group.map(|group| (group.term(), Leader::new(cx, group, ousted, self.stays_until)));
@@ -252,9 +278,9 @@ impl Control {
         }
     }
 
-    fn pump(&mut self, cx: &mut Context, store: &mut Store) {
+    fn pump(&mut self, cx: &mut ControlContext, store: &mut RaftStore) {
         self.follow_raft(cx);
-        if let Some(group) = self.admission.group()
+        if let Some(group) = self.joining.group()
             && group.pump(cx, store)
         {
             self.changed = true;
@@ -262,74 +288,75 @@ impl Control {
                 leader.state_changed(cx, group);
             }
         }
-        if self.admission.tick(cx, store) {
+        if self.joining.tick(cx, store) {
             self.changed = true;
             if let Some(leader) = self.follower.leader {
-                self.admission.answer(cx, leader, None);
+                self.joining.answer(cx, leader, None);
             }
         }
         self.follow_raft(cx);
     }
 
-    pub fn tick(&mut self, cx: &mut Context, store: &mut Store) -> Time {
+    pub fn tick(&mut self, cx: &mut ControlContext, store: &mut RaftStore) -> Time {
         self.pump(cx, store);
-        let retiring = self.admission.retiring;
-        let mut wake = match (self.admission.group(), &mut self.leader) {
+        let retiring = self.joining.retiring;
+        let mut wake = match (self.joining.group(), &mut self.leader) {
             (Some(group), Some((_, leader))) => leader.tick(cx, group, store, retiring),
             (Some(group), None) => self.follower.tick(cx, group, store, retiring),
-            (None, _) => cx.now + cx.pace.slow_beat,
+            (None, _) => cx.now + cx.timeouts.slow_heartbeat,
         };
         self.pump(cx, store);
         self.heard_leader |= self.leader.as_ref().is_some_and(|(_, leader)| leader.is_backed());
-        let leader = self.leader(cx.io.me, cx.now);
-        wake = wake.min(self.errands.tick(cx, &self.admission.log().state, leader));
-        wake = wake.min(self.sounder.tick(cx));
+        let leader = self.leader(cx.node.me, cx.now);
+        wake = wake.min(self.requests.tick(cx, &self.joining.log().state, leader));
+        wake = wake.min(self.prober.tick(cx));
         match leader {
-            Some(_) => (self.convener, self.verdict) = (None, None),
+            Some(_) => (self.coordinator, self.verdict) = (None, None),
             None => wake = wake.min(self.look_for_a_cold_start(cx, store)),
         }
-        wake.min(store.tick(cx.io, cx.now, self.admission.log()))
+        wake.min(store.tick(cx.node, cx.now, self.joining.log()))
     }
 
-    fn look_for_a_cold_start(&mut self, cx: &mut Context, store: &Store) -> Time {
+    fn look_for_a_cold_start(&mut self, cx: &mut ControlContext, store: &RaftStore) -> Time {
         let leaderless = self.follower.leaderless_for(cx.now);
-        let force = self.errands.wants_force() && !(self.admission.is_seated() && self.state().forced);
-        // A node with a seat first gives an election its chance.
-        let electing = self.admission.is_seated() && leaderless < 3 * cx.pace.patience;
-        if electing && !force && self.convener.is_none() {
-            return cx.now + cx.pace.patience;
+        let force = self.requests.wants_force() && !(self.joining.has_joined() && self.state().forced);
+        // A node with a voter id first gives an election its chance.
+        let electing = self.joining.has_joined() && leaderless < 3 * cx.timeouts.timeout;
+        if electing && !force && self.coordinator.is_none() {
+            return cx.now + cx.timeouts.timeout;
         }
-        let (admission, convener) = (&self.admission, self.convener.get_or_insert_default());
-        let unprompted = leaderless >= cx.pace.patience + 2 * cx.pace.slow_beat;
-        let wake = convener.tick(cx, admission.log(), |cx| admission.presence(cx, store), unprompted, force);
+        let (joining, coordinator) = (&self.joining, self.coordinator.get_or_insert_default());
+        let unprompted = leaderless >= cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat;
+        let wake = coordinator.tick(cx, joining.log(), |cx| joining.presence(cx, store), unprompted, force);
         if let Some(rightful) =
-            convener.rightful().filter(|&node| node != cx.io.me && cx.now >= self.next_presence)
+            coordinator.rightful().filter(|&node| node != cx.node.me && cx.now >= self.next_presence)
         {
             // Quickly at first, since nodes that start together should not wait for each other.
-            self.next_presence = cx.now + (leaderless / 4).clamp(cx.pace.fast_beat, cx.pace.patience);
-            let presence = admission.presence(cx, store);
-            cx.send(rightful, Message::ColdStart(ColdMessage::Present(presence)));
+            self.next_presence =
+                cx.now + (leaderless / 4).clamp(cx.timeouts.fast_heartbeat, cx.timeouts.timeout);
+            let presence = joining.presence(cx, store);
+            cx.send(rightful, ControlMessage::ColdStart(ColdMessage::Present(presence)));
         }
-        self.verdict.take_if(|(_, heard)| cx.now - *heard > 4 * cx.pace.patience);
+        self.verdict.take_if(|(_, heard)| cx.now - *heard > 4 * cx.timeouts.timeout);
         if self.next_presence > cx.now { wake.min(self.next_presence) } else { wake }
     }
 
     /// In plain words, what keeps this node from a leader that has admitted it.
     pub fn trouble(&self, me: NodeId, now: Time) -> Option<String> {
-        if let Some(refusal) = self.admission.refusal {
+        if let Some(refusal) = self.joining.refusal {
             return Some(refusal.into());
         }
         if let Some(leader) = self.leader(me, now) {
             let waiting = || format!("waiting for the leader, node {leader}, to admit this node");
-            return (!self.admission.admitted).then(waiting);
+            return (!self.joining.admitted).then(waiting);
         }
-        let own = self.convener.as_ref().and_then(|convener| convener.verdict.as_ref());
+        let own = self.coordinator.as_ref().and_then(|coordinator| coordinator.verdict.as_ref());
         let verdict = own.or(self.verdict.as_ref().map(|(verdict, _)| verdict));
-        let convener = self.convener.as_ref().and_then(Convener::rightful);
-        Some(match (verdict, convener) {
+        let coordinator = self.coordinator.as_ref().and_then(BootstrapCoordinator::rightful);
+        Some(match (verdict, coordinator) {
             (Some(verdict), _) => verdict.clone(),
-            (None, Some(convener)) if convener != me => format!(
-                "this node hears neither a leader nor node {convener}, which would restart the cluster; check \
+            (None, Some(coordinator)) if coordinator != me => format!(
+                "this node hears neither a leader nor node {coordinator}, which would restart the cluster; check \
                  the network, and that a majority of members is up. A new node must first be added"
             ),
             _ => "the cluster is choosing a leader".into(),

@@ -3,11 +3,12 @@
 //! A candidate must reach every node, so hundreds of them at once would swamp each other. The leader ranks
 //! its followers; the first stands as soon as it misses the leader, and each other only well after the last.
 
-use super::Message;
-use super::consensus::{Group, Kind, RaftMessage, State, Store};
-use super::context::{Context, Pace};
-use super::message::{Hail, Rank};
-use crate::{NodeId, Time};
+use super::consensus::{Group, RaftStore};
+use super::context::{ControlContext, Timeouts};
+use crate::types::messages::{
+    ClusterState, ControlMessage, IndirectHeartbeat, RaftKind, RaftMessage, SuccessionRank,
+};
+use crate::types::{NodeId, Time};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ pub(super) struct Follower {
     pub leader: Option<NodeId>,
     /// When the leader is taken for gone, unless it is heard again.
     trusted_until: Time,
-    rank: Rank,
+    rank: SuccessionRank,
     next_campaign: Time,
     /// How far other candidates may put that off.
     campaign_by: Option<Time>,
@@ -51,35 +52,55 @@ impl Follower {
         now - self.trusted_until
     }
 
-    pub fn hear_leader(&mut self, cx: &Context, leader: NodeId, rank: Rank) {
-        let silence = if rank.officer { cx.pace.patience } else { cx.pace.patience + 2 * cx.pace.slow_beat };
+    pub fn hear_leader(&mut self, cx: &ControlContext, leader: NodeId, rank: SuccessionRank) {
+        let silence = if rank.is_watched {
+            cx.timeouts.timeout
+        } else {
+            cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat
+        };
         let trusted_until = cx.now + silence;
-        let next_campaign = trusted_until + turn(cx.pace, rank);
+        let next_campaign = trusted_until + turn(cx.timeouts, rank);
         let (leader, hellos_sent) = (Some(leader), self.hellos_sent);
         *self = Follower { leader, hellos_sent, trusted_until, rank, next_campaign, ..Follower::default() };
     }
 
-    pub fn hear_hail(&mut self, cx: &mut Context, way: NodeId, hail: Hail) {
-        if self.leader == Some(hail.from) {
-            self.hear_leader(cx, hail.from, self.rank);
-            cx.send(way, Message::Hail(Hail { from: hail.to, to: hail.from, ..hail }));
+    pub fn hear_indirect_heartbeat(
+        &mut self,
+        cx: &mut ControlContext,
+        way: NodeId,
+        indirect_heartbeat: IndirectHeartbeat,
+    ) {
+        if self.leader == Some(indirect_heartbeat.from) {
+            self.hear_leader(cx, indirect_heartbeat.from, self.rank);
+            cx.send(
+                way,
+                ControlMessage::IndirectHeartbeat(IndirectHeartbeat {
+                    from: indirect_heartbeat.to,
+                    to: indirect_heartbeat.from,
+                    ..indirect_heartbeat
+                }),
+            );
         }
     }
 
-    pub fn prepare_to_lead(&mut self, cx: &mut Context, state: &State) {
+    pub fn prepare_to_lead(&mut self, cx: &mut ControlContext, state: &ClusterState) {
         let members = state.members();
-        if self.rank.officer && self.rank.number < PREPARED && members.len() >= LARGE && state.is_cut() {
+        if self.rank.is_watched
+            && self.rank.number < PREPARED
+            && members.len() >= LARGE
+            && state.has_recovery_point()
+        {
             for _ in 0..if self.hellos_sent < members.len() { HELLOS } else { 1 } {
-                cx.send(members[self.hellos_sent % members.len()].id, Message::Hello);
+                cx.send(members[self.hellos_sent % members.len()].id, ControlMessage::Hello);
                 self.hellos_sent += 1;
             }
         }
     }
 
-    /// For a node that has just taken a seat, or given up leading: no leader, and no rank but `number`.
-    pub fn start_over(&mut self, cx: &Context, number: usize) {
-        let rank = Rank { officer: false, number: number as u16 };
-        let next_campaign = cx.now + 2 * cx.pace.patience + turn(cx.pace, rank);
+    /// For a node that has just taken a voter id, or given up leading: no leader, and no rank but `number`.
+    pub fn start_over(&mut self, cx: &ControlContext, number: usize) {
+        let rank = SuccessionRank { is_watched: false, number: number as u16 };
+        let next_campaign = cx.now + 2 * cx.timeouts.timeout + turn(cx.timeouts, rank);
         *self = Follower { trusted_until: cx.now, rank, next_campaign, ..Follower::default() };
     }
 
@@ -89,57 +110,61 @@ impl Follower {
 
     /// A candidate has found this node's log to be better than its own. But it may be the only one that reaches
     /// a majority, so it gets the log too: just what it could have got, late, from the leader that wrote it.
-    pub fn hear_nomination(&mut self, cx: &mut Context, group: &Group, candidate: NodeId) {
-        let Some(to) = group.state().seating.seat_of(candidate).filter(|_| !self.is_led(cx.now)) else {
+    pub fn hear_nomination(&mut self, cx: &mut ControlContext, group: &Group, candidate: NodeId) {
+        let Some(to) = group.state().voter_config.voter_id_of(candidate).filter(|_| !self.is_led(cx.now))
+        else {
             return;
         };
         if self.campaigns == 0 {
             self.campaign_now(cx.now);
         }
-        cx.io.reached("views: a candidate was given a better log");
+        cx.node.reached("views: a candidate was given a better log");
         let log = Arc::new(group.log().clone());
-        cx.send(candidate, Message::Welcome { from: group.seat(), to, term: log.end().term, log });
+        cx.send(
+            candidate,
+            ControlMessage::InstallSnapshot { from: group.voter_id(), to, term: log.end().term, log },
+        );
     }
 
-    pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
+    pub fn link_broken(&mut self, cx: &mut ControlContext, peer: NodeId) {
         if self.leader == Some(peer) && self.is_led(cx.now) {
             self.ask_leader(cx);
-            let after_officers = if self.rank.officer { Duration::ZERO } else { 2 * cx.pace.patience };
-            let campaign = self.trusted_until + after_officers + turn(cx.pace, self.rank);
+            let after_watched = if self.rank.is_watched { Duration::ZERO } else { 2 * cx.timeouts.timeout };
+            let campaign = self.trusted_until + after_watched + turn(cx.timeouts, self.rank);
             self.next_campaign = self.next_campaign.min(campaign);
         }
     }
 
-    fn ask_leader(&mut self, cx: &mut Context) {
+    fn ask_leader(&mut self, cx: &mut ControlContext) {
         if let (Some(leader), false) = (self.leader, self.pinged) {
             self.pinged = true;
-            self.trusted_until = self.trusted_until.min(cx.now + cx.pace.grace);
-            cx.send(leader, Message::Ping);
+            self.trusted_until = self.trusted_until.min(cx.now + cx.timeouts.grace);
+            cx.send(leader, ControlMessage::Ping);
         }
     }
 
-    pub fn receive(&mut self, cx: &mut Context, group: &mut Group, message: RaftMessage) {
+    pub fn receive(&mut self, cx: &mut ControlContext, group: &mut Group, message: RaftMessage) {
         match message.kind {
-            Kind::PreVote if self.is_led(cx.now) => {
+            RaftKind::PreVote if self.is_led(cx.now) => {
                 self.ask_leader(cx);
                 if self.doubts.len() < DOUBTS {
                     self.doubts.push(message);
                 }
                 return;
             }
-            Kind::PreVote => {
+            RaftKind::PreVote => {
                 // Another candidate would most likely do no better. But this one may be deaf, so not for ever.
-                let wait = turn(cx.pace, self.rank).mul_f32(cx.pace.size).max(2 * cx.pace.grace);
+                let wait = turn(cx.timeouts, self.rank).mul_f32(cx.timeouts.size).max(2 * cx.timeouts.grace);
                 let limit = *self.campaign_by.get_or_insert(self.next_campaign + 8 * wait);
-                self.hold_off(cx.pace, (cx.now + wait).min(limit));
+                self.hold_off(cx.timeouts, (cx.now + wait).min(limit));
             }
-            Kind::Vote => self.hold_off(cx.pace, cx.now + cx.pace.patience),
-            Kind::PreVoted if message.reject && group.is_canvassing() && !self.deferred => {
+            RaftKind::Vote => self.hold_off(cx.timeouts, cx.now + cx.timeouts.timeout),
+            RaftKind::PreVoted if message.reject && group.is_canvassing() && !self.deferred => {
                 self.deferred = true;
-                cx.send(message.from.node(), Message::Nominate);
+                cx.send(message.from.node(), ControlMessage::Nominate);
             }
-            Kind::PreVoted | Kind::Voted if !message.reject => {
-                self.hold_off(cx.pace, cx.now + cx.pace.patience)
+            RaftKind::PreVoted | RaftKind::Voted if !message.reject => {
+                self.hold_off(cx.timeouts, cx.now + cx.timeouts.timeout)
             }
             _ => {}
         }
@@ -148,39 +173,46 @@ impl Follower {
 
     /// Gives an election that is under way the time to finish. If it fails, those who waited must not all stand at
     /// once: with a bare majority, any two candidates split the vote.
-    fn hold_off(&mut self, pace: Pace, until: Time) {
+    fn hold_off(&mut self, timeouts: Timeouts, until: Time) {
         self.next_campaign =
-            self.next_campaign.max(until + pace.grace * u32::from(self.rank.number % STAGGER));
+            self.next_campaign.max(until + timeouts.grace * u32::from(self.rank.number % STAGGER));
     }
 
-    pub fn tick(&mut self, cx: &mut Context, group: &mut Group, store: &Store, retiring: bool) -> Time {
+    pub fn tick(
+        &mut self,
+        cx: &mut ControlContext,
+        group: &mut Group,
+        store: &RaftStore,
+        retiring: bool,
+    ) -> Time {
         if self.is_led(cx.now) {
             // The next heartbeat normally comes first. The alarm is for noticing this node's own pauses.
-            let beat = if self.rank.officer { cx.pace.fast_beat } else { cx.pace.slow_beat };
-            return self.trusted_until.min(cx.now + 2 * beat);
+            let heartbeat =
+                if self.rank.is_watched { cx.timeouts.fast_heartbeat } else { cx.timeouts.slow_heartbeat };
+            return self.trusted_until.min(cx.now + 2 * heartbeat);
         }
         for request in std::mem::take(&mut self.doubts) {
             self.receive(cx, group, request);
         }
         // A node that is about to stop leads only if nobody else will.
-        let due = self.next_campaign + if retiring { 2 * cx.pace.patience } else { Duration::ZERO };
+        let due = self.next_campaign + if retiring { 2 * cx.timeouts.timeout } else { Duration::ZERO };
         if cx.now < due {
             return due;
         }
         if !group.campaign(store, false) {
-            return cx.now + cx.pace.fast_beat;
+            return cx.now + cx.timeouts.fast_heartbeat;
         }
-        cx.io.reached("views: campaign");
+        cx.node.reached("views: campaign");
         (self.campaigns, self.deferred, self.campaign_by) = (self.campaigns + 1, false, None);
-        let pause = (cx.pace.patience + turn(cx.pace, self.rank)) * self.campaigns.min(2);
-        self.next_campaign = cx.now + pause + cx.pace.grace.mul_f32(cx.io.rng.f32());
+        let pause = (cx.timeouts.timeout + turn(cx.timeouts, self.rank)) * self.campaigns.min(2);
+        self.next_campaign = cx.now + pause + cx.timeouts.grace.mul_f32(cx.node.rng.f32());
         self.next_campaign
     }
 }
 
 /// In a large cluster the gaps widen, so that even a long time without a majority draws only a few nodes into
 /// campaigning.
-fn turn(pace: Pace, rank: Rank) -> Duration {
+fn turn(timeouts: Timeouts, rank: SuccessionRank) -> Duration {
     let number = f32::from(rank.number);
-    pace.grace.mul_f32(number + pace.size * number * (number - 1.0) / 2.0)
+    timeouts.grace.mul_f32(number + timeouts.size * number * (number - 1.0) / 2.0)
 }

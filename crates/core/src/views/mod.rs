@@ -1,121 +1,76 @@
-//! Views: one Raft group of all nodes decides who the members are, who plays which role, and each cut.
+//! Views: one Raft group of all nodes decides who the members are, who plays which role, and each recovery point.
 //!
 //! | | |
 //! |---|---|
 //! | `consensus` | The Raft group, its state, and its log on disk |
-//! | `admission` | How a node, which cannot trust its disk, gets a seat in that group |
-//! | `convener` | The cold start, which founds a group when there is none |
-//! | `follower`, `errands` | Watching the leader, replacing it, and asking things of it |
+//! | `joining` | How a node, which cannot trust its disk, gets a voter id in that group |
+//! | `bootstrap` | The cold start, which founds a group when there is none |
+//! | `follower`, `requests` | Watching the leader, replacing it, and asking things of it |
 //! | `leader` | Watching everybody, and deciding when a view is over |
-//! | `sounder` | Testing links for the leader, which cannot see them |
-//! | `deal` | Who gets which role |
+//! | `prober` | Testing links for the leader, which cannot see them |
+//! | `placement` | Who gets which role |
 //!
 //! `journal/views.md` has the safety argument.
 
-mod admission;
+mod bootstrap;
 mod consensus;
 mod context;
 mod control;
-mod convener;
-mod deal;
-mod errands;
 mod follower;
+mod joining;
 mod leader;
-mod message;
-mod sounder;
+mod placement;
+mod prober;
+mod requests;
 #[cfg(test)]
 mod tests;
-mod view;
 
-pub use admission::REPLACED;
-pub use consensus::Generation;
-pub(crate) use message::Message;
-pub use view::{Cell, Member, Reason, Shard, View};
+pub use crate::types::membership::{Command, Generation, Member};
+pub use crate::types::view::{Cell, Reason, Shard, View};
+pub use joining::REPLACED;
 
-use crate::disk::{File, OpId};
-use crate::io::Io;
-use crate::ledger::Cut;
-use crate::{Effect, Incarnation, NodeId, Time, ViewId};
-use consensus::{Log, Store};
-use context::{Clock, Context};
+use crate::context::Context;
+use crate::types::disk::{File, OpId};
+use crate::types::inspect::ViewStatus;
+use crate::types::messages::{Complaint, ControlMessage, Order, RaftLog};
+use crate::types::recovery_point::RecoveryPoint;
+use crate::types::{Effect, Incarnation, NodeId, Time, ViewId};
+use consensus::RaftStore;
+use context::{Clock, ControlContext};
 use control::Control;
-use message::Order;
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub(crate) struct Views {
     me: NodeId,
     clock: Clock,
-    store: Store,
+    store: RaftStore,
     control: Control,
     /// What the rest of the node has been told.
     view: ViewId,
     live: bool,
-    events: VecDeque<Event>,
+    events: VecDeque<ViewEvent>,
     /// Unless an input comes first, ticks have nothing to do until then.
     quiet_until: Time,
 }
 
 /// What `Views` tells the rest of the node, in order. Nothing comes until this incarnation is admitted.
-pub(crate) enum Event {
+pub(crate) enum ViewEvent {
     /// A view newer than any before. Older ones are over.
     Entered(Arc<View>),
-    /// The cut that opens the view last entered is committed: serve.
-    Live(Cut),
-}
-
-/// Why the current view cannot go on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Complaint {
-    /// Messages between this role holder and another were lost, or that one has long been silent.
-    Link(NodeId),
-    /// The ledger gets nowhere, for instance because fewer than k + f members answer.
-    Stalled,
-    /// Recovery must wait for members that have not reported. Other hubs or another leader may reach them.
-    Absentees,
-}
-
-impl Complaint {
-    /// Any other, if it was made during a recovery, is void once the view is live.
-    fn outlasts_recovery(&self) -> bool {
-        matches!(self, Complaint::Link(_))
-    }
-}
-
-/// An operator's word. It is passed on to the leader; watch [`Status`] for its effect, and repeat it if it has
-/// none. It is dropped if it would undo a command that its node had not yet seen carried out.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Command {
-    Add(Vec<Member>),
-    Remove(Vec<NodeId>),
-    /// Start with whoever is here, though members are missing. Acknowledged writes may be lost.
-    ForceStart,
-    /// This node is about to stop: give its roles and its leadership to others.
-    StepDown,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Status {
-    pub view: ViewId,
-    pub live: bool,
-    pub admitted: bool,
-    pub leader: Option<NodeId>,
-    /// Members that are not heard from. Only the leader knows.
-    pub down: Vec<NodeId>,
-    /// In plain words, why this node has no live view, and what to do about it.
-    pub trouble: Option<String>,
+    /// The recovery point that opens the view last entered is committed: serve.
+    Live(RecoveryPoint),
 }
 
 impl Views {
-    pub fn new(io: &mut Io, files: &[(File, u64)]) -> Views {
-        let (store, mut clock) = (Store::open(io, files), Clock::default());
+    pub fn new(node_cx: &mut Context, files: &[(File, u64)]) -> Views {
+        let (store, mut clock) = (RaftStore::open(node_cx, files), Clock::default());
         let has_fragments = files.iter().any(|(file, _)| matches!(file, File::Segment(_)));
-        let knows_of_a_cluster = has_fragments || !io.settings.founder;
-        let genesis = Log::genesis(&io.settings.members);
-        let mut cx = Context::new(io, &mut clock, genesis.state.members().len());
+        let knows_of_a_cluster = has_fragments || !node_cx.settings.founder;
+        let genesis = RaftLog::genesis(&node_cx.settings.members);
+        let mut cx = ControlContext::new(node_cx, &mut clock, genesis.state.members().len());
         Views {
-            me: cx.io.me,
+            me: cx.node.me,
             control: Control::new(&mut cx, genesis, knows_of_a_cluster),
             clock,
             store,
@@ -127,10 +82,14 @@ impl Views {
     }
 
     /// Lets `act` work on the control plane, and then delivers what that has sent to itself.
-    fn act<T>(&mut self, io: &mut Io, act: impl FnOnce(&mut Control, &mut Context, &mut Store) -> T) -> T {
-        let mut cx = Context::new(io, &mut self.clock, self.control.state().members().len());
+    fn act<T>(
+        &mut self,
+        node_cx: &mut Context,
+        act: impl FnOnce(&mut Control, &mut ControlContext, &mut RaftStore) -> T,
+    ) -> T {
+        let mut cx = ControlContext::new(node_cx, &mut self.clock, self.control.state().members().len());
         let result = act(&mut self.control, &mut cx, &mut self.store);
-        let incarnation = cx.io.incarnation;
+        let incarnation = cx.node.incarnation;
         while let Some(message) = cx.to_self.pop_front() {
             self.control.receive(&mut cx, &mut self.store, self.me, incarnation, message);
         }
@@ -138,58 +97,69 @@ impl Views {
         result
     }
 
-    pub fn receive(&mut self, io: &mut Io, from: NodeId, sender: Incarnation, message: Message) {
+    pub fn receive(
+        &mut self,
+        node_cx: &mut Context,
+        from: NodeId,
+        sender: Incarnation,
+        message: ControlMessage,
+    ) {
         if !self.store.is_loading() && from != self.me {
-            self.act(io, |control, cx, store| control.receive(cx, store, from, sender, message));
+            self.act(node_cx, |control, cx, store| control.receive(cx, store, from, sender, message));
         }
     }
 
     /// A connection to `peer`, on either lane, closed or could not be made: a hint that it is down.
-    pub fn link_broken(&mut self, io: &mut Io, peer: NodeId) {
-        self.act(io, |control, cx, _| control.link_broken(cx, peer));
+    pub fn link_broken(&mut self, node_cx: &mut Context, peer: NodeId) {
+        self.act(node_cx, |control, cx, _| control.link_broken(cx, peer));
     }
 
-    pub fn disk_done(&mut self, io: &mut Io, op: OpId, data: Vec<u8>) {
-        self.act(io, |control, cx, store| {
-            if let Err(error) = store.disk_done(cx.io.me, op, &data) {
-                cx.io.effects.push(Effect::Stop(error));
-            } else if let Some(log) = store.take_loaded().filter(|log| log.era > 0) {
-                let configured = cx.io.settings.members.iter();
+    pub fn disk_done(&mut self, node_cx: &mut Context, op: OpId, data: Vec<u8>) {
+        self.act(node_cx, |control, cx, store| {
+            if let Err(error) = store.disk_done(cx.node.me, op, &data) {
+                cx.node.effects.push(Effect::Stop(error));
+            } else if let Some(log) = store.take_loaded().filter(|log| log.group_number > 0) {
+                let configured = cx.node.settings.members.iter();
                 configured
                     .filter(|member| log.state.address(member.id).is_none())
                     .for_each(|member| control.remember(member));
-                control.admission.resume(cx, log);
+                control.joining.resume(cx, log);
             }
         });
     }
 
-    pub fn complain(&mut self, io: &mut Io, view: ViewId, complaint: Complaint) {
-        self.act(io, |control, _, _| control.errands.complain(view, complaint));
+    pub fn complain(&mut self, node_cx: &mut Context, view: ViewId, complaint: Complaint) {
+        self.act(node_cx, |control, _, _| control.requests.complain(view, complaint));
     }
 
-    /// Asks for `cut` to open `view`. It commits only while that view is the newest. Retried until then.
-    pub fn propose_cut(&mut self, io: &mut Io, view: ViewId, cut: Cut) {
-        self.act(io, |control, _, _| control.errands.propose_cut(view, cut));
+    /// Asks for `recovery_point` to open `view`. It commits only while that view is the newest. Retried until then.
+    pub fn propose_recovery_point(
+        &mut self,
+        node_cx: &mut Context,
+        view: ViewId,
+        recovery_point: RecoveryPoint,
+    ) {
+        self.act(node_cx, |control, _, _| control.requests.propose_recovery_point(view, recovery_point));
     }
 
-    pub fn command(&mut self, io: &mut Io, command: Command) {
-        self.act(io, |control, cx, _| match command {
+    pub fn command(&mut self, node_cx: &mut Context, command: Command) {
+        self.act(node_cx, |control, cx, _| match command {
             Command::StepDown => control.retire(cx),
             command => {
                 let order = Order { command, after: control.state().last_order() };
-                control.errands.command(order, cx.now + 4 * cx.pace.calm);
+                control.requests.command(order, cx.now + 4 * cx.timeouts.calm);
             }
         });
     }
 
     /// Called after every batch of inputs, so it must be cheap. Returns when it next needs a call.
-    pub fn tick(&mut self, io: &mut Io) -> Time {
+    pub fn tick(&mut self, node_cx: &mut Context) -> Time {
         if self.store.is_loading() {
             return Time::NEVER;
         }
-        if self.clock.read(io.now) >= self.quiet_until {
+        if self.clock.read(node_cx.now) >= self.quiet_until {
             self.quiet_until = loop {
-                let (wake, settled) = self.act(io, |control, cx, store| {
+                let (wake, settled) = self.act(node_cx, |control, cx, store| {
                     let wake = control.tick(cx, store);
                     (wake, cx.to_self.is_empty() && wake > cx.now)
                 });
@@ -197,7 +167,7 @@ impl Views {
                     break wake;
                 }
             };
-            io.view_is_ending = self.control.admission.log().proposes_view();
+            node_cx.view_is_ending = self.control.joining.log().proposes_view();
         }
         self.clock.set_alarm(self.quiet_until)
     }
@@ -208,7 +178,8 @@ impl Views {
             return false;
         }
         let state = self.control.state();
-        let Some(newest) = state.deal().map(|deal| deal.id).filter(|_| self.control.admission.admitted)
+        let Some(newest) =
+            state.placement().map(|placement| placement.id).filter(|_| self.control.joining.admitted)
         else {
             return true;
         };
@@ -217,18 +188,20 @@ impl Views {
             state.is_member(self.me) || state.view_members().iter().any(|member| member.id == self.me);
         if newest > self.view && concerned {
             let view = state.view().expect("there is a view");
-            let previous = view.previous.iter().flat_map(|cut| &cut.members);
+            let previous = view.previous.iter().flat_map(|recovery_point| &recovery_point.members);
             let leaving = previous.filter(|member| Member::find(&view.members, member.id).is_none());
             leaving.for_each(|member| self.control.remember(member));
             (self.view, self.live) = (newest, false);
-            self.control.errands.enter(newest);
-            self.events.push_back(Event::Entered(Arc::new(view)));
+            self.control.requests.enter(newest);
+            self.events.push_back(ViewEvent::Entered(Arc::new(view)));
         }
         let state = self.control.state();
         if newest == self.view && !self.live && state.is_live() {
             self.live = true;
-            self.events.push_back(Event::Live(state.cut().expect("a live view has its cut")));
-            self.control.errands.go_live();
+            self.events.push_back(ViewEvent::Live(
+                state.recovery_point().expect("a live view has its recovery point"),
+            ));
+            self.control.requests.go_live();
         }
         true
     }
@@ -240,7 +213,7 @@ impl Views {
 
     /// That of this process, once it has been admitted.
     pub fn generation(&self) -> Generation {
-        self.control.admission.generation.unwrap_or_default()
+        self.control.joining.generation.unwrap_or_default()
     }
 
     /// Whether the leader, in dealing that view, took this node for cut off from most others.
@@ -248,7 +221,7 @@ impl Views {
         self.control.given_up_in == view
     }
 
-    pub fn next_event(&mut self) -> Option<Event> {
+    pub fn next_event(&mut self) -> Option<ViewEvent> {
         self.events.pop_front()
     }
 
@@ -261,15 +234,15 @@ impl Views {
         self.control.leader(self.me, self.clock.last_read()) == Some(self.me)
     }
 
-    pub fn status(&self) -> Status {
-        let (now, admitted) = (self.clock.last_read(), self.control.admission.admitted);
-        let is_newest = self.control.state().deal().is_some_and(|deal| deal.id == self.view);
+    pub fn status(&self) -> ViewStatus {
+        let (now, admitted) = (self.clock.last_read(), self.control.joining.admitted);
+        let is_newest = self.control.state().placement().is_some_and(|placement| placement.id == self.view);
         let live = self.live && admitted && is_newest;
         let changing = || match is_newest {
             true => format!("view {} has not finished its recovery", self.view.0),
             false => "waiting for the leader to deal a view".into(),
         };
-        Status {
+        ViewStatus {
             view: self.view,
             live,
             admitted,

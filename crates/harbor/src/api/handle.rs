@@ -78,7 +78,7 @@ impl Harbor {
             status => Err(status
                 .views
                 .trouble
-                .or(status.ledger.trouble)
+                .or(status.log.trouble)
                 .map_or(Failure::Unavailable.into(), Error::NotServing)),
         }
     }

@@ -7,7 +7,7 @@ use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{self, Key};
 use crate::error::{Error, Result};
 use harbor_core::client::Failure;
-use harbor_core::ledger::{self, Scan, ScanFailure};
+use harbor_core::scan::{self, Scan, ScanFailure};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ pub(crate) enum Listing {
 }
 
 impl Listing {
-    fn entries(self, page: &ledger::Page) -> Result<Vec<Entry>> {
+    fn entries(self, page: &scan::Page) -> Result<Vec<Entry>> {
         let mut entries = Vec::with_capacity(page.objects.len());
         for (_, bucket) in &page.objects {
             for entry in keys::entries(bucket) {
@@ -111,7 +111,7 @@ impl Harbor {
         Ok(Page { entries: listing.entries(&page)?, cursor: page.cursor })
     }
 
-    fn page(&self, scan: Scan, count: usize) -> Result<ledger::Page> {
+    fn page(&self, scan: Scan, count: usize) -> Result<scan::Page> {
         nesting::may_block()?;
         self.check_for_restore(Duration::MAX)?;
         loop {

@@ -67,11 +67,11 @@ impl Tuning {
         network: Option<&Network>,
     ) {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut timing = Timing::paced_for(nodes, neighbours, cores);
+        let mut timing = Timing::for_cluster(nodes, neighbours, cores);
         for (span, ms) in [
-            (&mut timing.link_pace, self.link_pace_ms),
-            (&mut timing.mesh_pace, self.mesh_pace_ms),
-            (&mut timing.round_pace, self.round_pace_ms),
+            (&mut timing.link_interval, self.link_pace_ms),
+            (&mut timing.transfer_interval, self.mesh_pace_ms),
+            (&mut timing.epoch_interval, self.round_pace_ms),
             (&mut timing.widest_rtt, self.widest_rtt_ms.or(network.map(Network::widest_rtt_ms))),
             (&mut timing.turn_deadline, self.turn_deadline_ms),
             (&mut timing.body_limit, self.body_limit_ms),
@@ -80,14 +80,14 @@ impl Tuning {
         ] {
             *span = ms.map_or(*span, millis);
         }
-        timing.detour_after = timing.detour_after.filter(|_| self.detours.unwrap_or(true));
+        timing.reroute_after = timing.reroute_after.filter(|_| self.detours.unwrap_or(true));
         settings.timing = timing;
         settings.scheduler = self.scheduler.unwrap_or(settings.scheduler);
         settings.cell_size = self.cell_size;
         settings.max_k = self.max_k;
-        settings.slices = self.slices.map_or(0, usize::from);
-        settings.keep = self.keep.unwrap_or(settings.keep);
-        settings.relay = self.relay.unwrap_or(settings.relay);
+        settings.root_shards = self.slices.map_or(0, usize::from);
+        settings.cache = self.keep.unwrap_or(settings.cache);
+        settings.handoff = self.relay.unwrap_or(settings.handoff);
         settings.evict_after = self.evict_after_s.map(Duration::from_secs_f64);
         settings.memory_limit = self.memory_limit_mb.map(|mb| mb.saturating_mul(1 << 20));
         settings.scrub_every = self.scrub_every_s.map_or(settings.scrub_every, Duration::from_secs_f64);

@@ -13,8 +13,8 @@ use crate::error::{Result, panic_message};
 use crate::net::{self, Net};
 use crate::os::{BlockingPool, Clock, CpuLoad, Epoll, Events};
 use harbor_core::client::Failure;
-use harbor_core::ledger::{Page, ScanFailure, ScanId};
 use harbor_core::pacer::Pacer;
+use harbor_core::scan::{Page, ScanFailure, ScanId};
 use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
 use rustc_hash::FxHashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -241,8 +241,8 @@ impl Driver {
 
     pub(super) fn review_paces(&mut self, link_pace_us: &AtomicU64, now: Time) {
         let busy = || self.cpu_load.read(now);
-        if let Some(timing) = self.pacer.review(now, self.workers.wakeups, self.node.strain(), busy) {
-            link_pace_us.store(timing.link_pace.as_micros() as u64, Ordering::Relaxed);
+        if let Some(timing) = self.pacer.review(now, self.workers.wakeups, self.node.tour_backlog(), busy) {
+            link_pace_us.store(timing.link_interval.as_micros() as u64, Ordering::Relaxed);
             self.node.set_timing(timing);
         }
     }

@@ -46,7 +46,7 @@ impl Runtime {
         Ok(Runtime {
             id: settings.id,
             timing: settings.timing.clone(),
-            link_pace_us: AtomicU64::new(settings.timing.link_pace.as_micros() as u64),
+            link_pace_us: AtomicU64::new(settings.timing.link_interval.as_micros() as u64),
             hasher: Hasher::new(&config.secret),
             directory: Arc::downgrade(&directory),
             driver: Mutex::new(Driver::new(&config, settings, directory, &epoll, &inbox, clock)?),

@@ -70,10 +70,10 @@ impl TransactionStats {
             counts[Latencies::BOUNDS.partition_point(|&bound| bound < total)] += 1;
             *sum += total;
             stages.directory += trace.directory;
-            stages.line += trace.line;
+            stages.wait_queue += trace.wait_queue;
             stages.travel += trace.travel;
             stages.body += trace.body;
-            stages.ledger += trace.ledger;
+            stages.log += trace.log;
         }
         if total <= self.slow_after {
             return;
@@ -102,10 +102,10 @@ fn warn_of(total: Duration, trace: Trace, failure: Option<Failure>) {
     tracing::warn!(
         total_ms = ms(total),
         directory_ms = ms(trace.directory),
-        line_ms = ms(trace.line),
+        line_ms = ms(trace.wait_queue),
         travel_ms = ms(trace.travel),
         body_ms = ms(trace.body),
-        ledger_ms = ms(trace.ledger),
+        ledger_ms = ms(trace.log),
         retries = trace.retries,
         failure = failure.map(tracing::field::debug),
         "a transaction was slow"

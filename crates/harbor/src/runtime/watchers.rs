@@ -27,7 +27,7 @@ impl Watchers {
 
     /// Called after every poll of the node.
     pub(super) fn check_boost(&mut self, node: &Node, workers: &mut WorkerPool) {
-        let boosted = node.is_in_haste();
+        let boosted = node.wants_priority_boost();
         if std::mem::replace(&mut self.boosted, boosted) != boosted
             && let Some(watcher) = self.of_boost.clone()
         {

@@ -108,7 +108,7 @@ fn a_rolling_restart_under_load_refuses_nothing_on_other_nodes() {
             committed += 50 + load.join().unwrap();
         });
         assert!(matches!(leaving.atomically(|_| Ok(())), Err(Error::Failed(Failure::Unavailable))));
-        eventually(|| cluster.nodes[index].internal().status().ledger.whole);
+        eventually(|| cluster.nodes[index].internal().status().log.caught_up);
     }
     assert_eq!(read(&cluster.nodes[0], "n"), Some(committed));
 }
@@ -130,7 +130,7 @@ fn a_hot_object_is_named_by_a_node_that_waits_for_it() {
         node.internal().hot_objects(3).iter().any(|(_, key)| key.as_deref() == Some(b"berth/4"))
     };
     eventually(|| cluster.nodes.iter().any(named));
-    assert!(cluster.nodes.iter().any(|node| !node.internal().sighting("berth/4").line.is_empty()));
+    assert!(cluster.nodes.iter().any(|node| !node.internal().sighting("berth/4").wait_queue.is_empty()));
     drop(closed);
     pending.into_iter().for_each(|pending| _ = pending.wait().unwrap());
 }

@@ -31,8 +31,8 @@ impl BatchWidth {
     /// Learns from a transaction that had this many keys.
     pub fn note(&mut self, keys: usize, trace: &Trace) {
         // Fetching many keys takes a while even when nobody else wants them.
-        let waited = trace.directory + trace.line + trace.travel;
-        let held_up = trace.contended && waited > trace.body + trace.ledger;
+        let waited = trace.directory + trace.wait_queue + trace.travel;
+        let held_up = trace.contended && waited > trace.body + trace.log;
         if held_up && keys > LEAST_KEYS {
             self.keys = (keys.min(self.keys) * 3 / 4).max(LEAST_KEYS);
         } else if !held_up && keys >= self.keys {
@@ -49,7 +49,7 @@ mod tests {
     #[test]
     fn it_narrows_while_it_waits_for_others_and_widens_again() {
         let alone =
-            Trace { travel: Duration::from_millis(9), ledger: Duration::from_millis(2), ..Trace::default() };
+            Trace { travel: Duration::from_millis(9), log: Duration::from_millis(2), ..Trace::default() };
         let in_line = Trace { contended: true, ..alone };
         let mut batch_width = BatchWidth::default();
         (0..20).for_each(|_| batch_width.note(batch_width.keys(), &in_line));

@@ -333,7 +333,7 @@ impl Chaos {
                 .shards
                 .first()
                 .iter()
-                .flat_map(|shard| [Some(shard.home), shard.deputy])
+                .flat_map(|shard| [Some(shard.home), shard.standby])
                 .flatten()
                 .collect(),
             4 => nodes.iter().copied().filter(|id| !view.holders.contains_key(id)).collect(),

@@ -9,7 +9,7 @@
 //! | At most one writable version | every step, in `world/writable.rs` |
 //! | No doubt and no refusal on a node that stays with the majority | each answer, in `judge.rs` |
 //! | Once faults stop, all commits within `MAX_RETRIES` | a last wave of traffic, in `trial.rs` |
-//! | No frame, queue or round is over its limit | every step, in `world/bytes.rs` |
+//! | No frame, queue or epoch is over its limit | every step, in `world/bytes.rs` |
 //! | `OutOfMemory` at the memory limit, and only there | `memory.rs` |
 //! | Redis clients: all of the above as they see it, `WATCH`, and tokens | their own history, in `redis/` |
 //! | With too many disks lost, no wrong answer | [`Severity::Beyond`] |

@@ -66,8 +66,8 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
         settings.cell_size = rng.bool().then(|| rng.scale(smallest as u64..=nodes as u64) as usize);
         settings.max_k = rng.one_in(4).then(|| rng.usize(1..=4));
     }
-    settings.keep = !rng.one_in(6);
-    settings.relay = !rng.one_in(6);
+    settings.cache = !rng.one_in(6);
+    settings.handoff = !rng.one_in(6);
     if rng.one_in(8) {
         settings.scheduler =
             rng.pick(&[Scheduler::Fifo, Scheduler::Naive, Scheduler::Backoff, Scheduler::Window]);
@@ -81,8 +81,8 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     if seed.is_multiple_of(4) {
         settings.scrub_every = settings.timing.suspect_after * 10;
     }
-    // Guards leave little work for the pin token.
-    settings.guards = !seed.is_multiple_of(5);
+    // Guards leave little work for the priority token.
+    settings.reservations = !seed.is_multiple_of(5);
     setup.threads = [1, 2, 3, 4].get((seed % 7) as usize).copied().unwrap_or(setup.threads);
     (setup, severity)
 }
@@ -124,18 +124,18 @@ fn network(rng: &mut Rng) -> NetworkModel {
 fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
     let usual = setup.settings.timing.clone();
     let widest_rtt = setup.network.wide_rtt.mul_f64(1.0 + setup.network.jitter);
-    let link_pace = if rng.one_in(3) { rng.span(50 * MICRO..=ms(4)) } else { Duration::ZERO };
-    let round_pace =
-        if rng.bool() { rng.span(50 * MICRO..=ms(10)) } else { Duration::ZERO }.max(usual.round_pace);
-    let exchange = widest_rtt + 2 * (link_pace + setup.loop_time) + 200 * MICRO;
+    let link_interval = if rng.one_in(3) { rng.span(50 * MICRO..=ms(4)) } else { Duration::ZERO };
+    let epoch_interval =
+        if rng.bool() { rng.span(50 * MICRO..=ms(10)) } else { Duration::ZERO }.max(usual.epoch_interval);
+    let exchange = widest_rtt + 2 * (link_interval + setup.loop_time) + 200 * MICRO;
     let sync = setup.disk.sync.mul_f64(1.0 + setup.disk.jitter);
     let turn_deadline = rng.span(4 * exchange..=usual.turn_deadline);
-    let suspect_after = rng.span((8 * (exchange + sync + round_pace)).max(ms(50))..=usual.suspect_after);
+    let suspect_after = rng.span((8 * (exchange + sync + epoch_interval)).max(ms(50))..=usual.suspect_after);
     Timing {
-        mesh_pace: link_pace,
-        detour_after: rng.one_in(2).then(|| round_pace + rng.span(100 * MICRO..=ms(20))),
-        link_pace,
-        round_pace,
+        transfer_interval: link_interval,
+        reroute_after: rng.one_in(2).then(|| epoch_interval + rng.span(100 * MICRO..=ms(20))),
+        link_interval,
+        epoch_interval,
         widest_rtt,
         turn_deadline,
         body_limit: turn_deadline * rng.u32(2..=25),
@@ -154,9 +154,9 @@ fn limits(rng: &mut Rng) -> Limits {
         |least: u64, small: u64, usual: u64| if rng.bool() { rng.scale(least..=small) } else { usual };
     Limits {
         open_txns: shrink(4, 512, usual.open_txns as u64) as usize,
-        kept_objects: shrink(1, 32, usual.kept_objects as u64) as usize,
+        cached_objects: shrink(1, 32, usual.cached_objects as u64) as usize,
         resting_bytes: shrink(1, 8 << 10, usual.resting_bytes as u64) as usize,
-        rounds_in_flight: shrink(1, 8, usual.rounds_in_flight),
+        epochs_in_flight: shrink(1, 8, usual.epochs_in_flight),
         segment_bytes: shrink(2, 32, 64) * harbor_core::disk::ALIGN as u64,
         ..usual
     }

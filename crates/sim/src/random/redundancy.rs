@@ -2,23 +2,23 @@
 
 use crate::{Body, World};
 use harbor_core::inspect::Holdings;
-use harbor_core::{Node, Round};
+use harbor_core::{Epoch, Node};
 
-/// Call it when every member that is up says that it is whole. Each durable round that the log still needs must then
+/// Call it when every member that is up says that it is whole. Each durable epoch that the log still needs must then
 /// be on so many of them that k remain, whichever minority is lost.
 pub(super) fn check(world: &World<impl Body>) {
     let view = world.view().expect("a cluster that has settled has a view");
     let nodes = Vec::from_iter(view.members.iter().filter_map(|member| world.node(member.id)));
     let may_yet_fail = view.f().saturating_sub(view.members.len() - nodes.len());
-    let durable = nodes.iter().map(|node| node.status().ledger.watermark).max().unwrap_or_default();
+    let durable = nodes.iter().map(|node| node.status().log.watermark).max().unwrap_or_default();
     let holdings: Vec<Holdings> = nodes.into_iter().map(Node::holdings).collect();
-    let base = holdings.iter().map(|held| held.base).max().unwrap_or_default();
-    for round in (base.0..=durable.0).map(Round) {
-        let copies = Vec::from_iter(holdings.iter().filter_map(|held| held.rounds.get(&round)));
+    let base = holdings.iter().map(|held| held.log_start).max().unwrap_or_default();
+    for epoch in (base.0..=durable.0).map(Epoch) {
+        let copies = Vec::from_iter(holdings.iter().filter_map(|held| held.epochs.get(&epoch)));
         let needed = copies.first().map_or(1, |&&k| k) + may_yet_fail;
         assert!(
             copies.len() >= needed,
-            "a minority could lose {round:?}: it is on {} disks, of {needed} that are needed\n{}",
+            "a minority could lose {epoch:?}: it is on {} disks, of {needed} that are needed\n{}",
             copies.len(),
             world.describe()
         );

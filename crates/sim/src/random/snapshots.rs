@@ -6,7 +6,7 @@ use super::dice::Dice;
 use crate::World;
 use crate::clients::{Clients, Job, ballast, check_shadow, id_of, shadow_of};
 use fastrand::Rng;
-use harbor_core::ledger::{Page, Scan, ScanFailure, ScanId};
+use harbor_core::scan::{Page, Scan, ScanFailure, ScanId};
 use harbor_core::{NodeId, ObjectId, Time, Value};
 use harbor_workload::{Micros, Seen};
 use std::collections::BTreeMap;

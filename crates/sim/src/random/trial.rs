@@ -14,7 +14,7 @@ use crate::clients::{Clients, Job};
 use crate::{Outcome, Setup, World, ms};
 use fastrand::Rng;
 use harbor_core::client::Failure;
-use harbor_core::ledger::Scan;
+use harbor_core::scan::Scan;
 use harbor_core::views::Command;
 use harbor_core::{NodeId, Settings, Time};
 use harbor_workload::Anomaly;

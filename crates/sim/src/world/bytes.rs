@@ -1,4 +1,4 @@
-//! Watches the bounds on bytes: in a frame, in a link's queue, and in a round.
+//! Watches the bounds on bytes: in a frame, in a link's queue, and in an epoch.
 //!
 //! A real driver would break the link. Here that is a panic, with or without a fault, since the core promises to stay
 //! within these bounds whatever happens. The control lane is left out: what it carries does not grow with the data.
@@ -8,7 +8,7 @@ use harbor_core::settings::Limits;
 use harbor_core::{Lane, Node, NodeId, Packet, wire};
 use rustc_hash::FxHashMap;
 
-/// What a write may cost in a round, beyond its value.
+/// What a write may cost in an epoch, beyond its value.
 const WRITE_BYTES: usize = 16;
 
 pub(crate) struct Bytes {
@@ -64,7 +64,7 @@ impl Bytes {
     }
 
     pub fn observe(&self, id: NodeId, node: &Node) {
-        let bytes = node.open_round_bytes();
+        let bytes = node.open_epoch_bytes();
         assert!(
             bytes <= self.window_bytes / 2 + self.largest_record,
             "a round is over the limit: {bytes} bytes, at node {id}"

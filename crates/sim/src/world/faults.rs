@@ -174,7 +174,7 @@ impl<B: Body> World<B> {
         self.machines[usize::from(id.0)].disk.corrupt(&mut self.rng);
     }
 
-    /// Spoils one record of the ledger, behind the back of a node that may be running.
+    /// Spoils one record of the log, behind the back of a node that may be running.
     pub fn rot(&mut self, id: NodeId) {
         self.note(id, format_args!("!! a fragment rots on its disk"));
         self.machines[usize::from(id.0)].disk.spoil(&mut self.rng, |file| matches!(file, File::Segment(_)));

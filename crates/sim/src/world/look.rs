@@ -77,7 +77,7 @@ impl<B: Body> World<B> {
 
     /// Whether the node has been admitted since its start, and holds all that it may have acknowledged.
     pub fn is_whole(&self, id: NodeId) -> bool {
-        self.node(id).map(Node::status).is_some_and(|status| status.views.admitted && status.ledger.whole)
+        self.node(id).map(Node::status).is_some_and(|status| status.views.admitted && status.log.caught_up)
     }
 
     /// What the node said, if it stopped itself.
@@ -157,17 +157,17 @@ impl<B: Body> World<B> {
     }
 }
 
-fn summary(Status { serving, open_txns, views, ledger, .. }: Status) -> String {
+fn summary(Status { serving, open_txns, views, log, .. }: Status) -> String {
     let flags = [
         (views.admitted, " admitted"),
         (views.live, " live"),
         (serving, " serving"),
-        (ledger.whole, " whole"),
+        (log.caught_up, " whole"),
     ];
     let flags: String = flags.into_iter().filter_map(|(is_set, name)| is_set.then_some(name)).collect();
-    let (view, watermark, leader) = (views.view.0, ledger.watermark.0, views.leader.map(|leader| leader.0));
+    let (view, watermark, leader) = (views.view.0, log.watermark.0, views.leader.map(|leader| leader.0));
     let trouble: String =
-        [views.trouble, ledger.trouble].into_iter().flatten().map(|text| format!("; {text}")).collect();
+        [views.trouble, log.trouble].into_iter().flatten().map(|text| format!("; {text}")).collect();
     format!("view {view}{flags}, leader {leader:?}, watermark {watermark}, {open_txns} open{trouble}")
 }
 
@@ -180,9 +180,9 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.messages_sent += more.messages_sent;
     total.messages_handled += more.messages_handled;
     total.object_hops += more.object_hops;
-    total.detoured += more.detoured;
-    total.convoyed += more.convoyed;
-    total.relays += more.relays;
+    total.rerouted += more.rerouted;
+    total.batched += more.batched;
+    total.handoffs += more.handoffs;
     total.parked += more.parked;
     total.revocations += more.revocations;
     total.fencings += more.fencings;

@@ -36,7 +36,7 @@ use fastrand::Rng;
 use harbor_core::client::{Call, RunId, Step, Trace, TxnId};
 use harbor_core::disk::{File, OpId, OpResult};
 use harbor_core::inspect::Counters;
-use harbor_core::ledger::{Page, Scan, ScanFailure, ScanId};
+use harbor_core::scan::{Page, Scan, ScanFailure, ScanId};
 use harbor_core::views::{Command, Member};
 use harbor_core::{Effect, Lane, Node, NodeId, Packet, Time, ViewId};
 use machines::{EventLoop, Hosts};
@@ -199,7 +199,7 @@ impl<B: Body> World<B> {
         self.novelty.take()
     }
 
-    /// Tightens the check on rounds, once large records are over.
+    /// Tightens the check on epochs, once large records are over.
     pub fn forget_largest_record(&mut self) {
         self.bytes.largest_record = 0;
     }
@@ -355,7 +355,7 @@ impl<B: Body> World<B> {
         let wake = process.node.poll(clock, &mut effects);
         let counters = process.node.counters();
         assert!(
-            counters.nonsense == 0,
+            counters.protocol_violations == 0,
             "node {id} got a message that breaks the protocol: {:?}",
             counters.rare
         );

@@ -35,7 +35,7 @@ impl Setup {
     pub fn new(nodes: usize) -> Setup {
         let member = |id| Member { id: NodeId(id), site: 0, rack: 0, address: String::new() };
         let mut settings = Settings::new(NodeId(0), (0..nodes as u16).map(member).collect());
-        settings.timing = Timing::paced_for(nodes, 1, 1);
+        settings.timing = Timing::for_cluster(nodes, 1, 1);
         Setup {
             seed: 0,
             settings,
@@ -71,7 +71,7 @@ impl Setup {
         let neighbours = racks.map(<[Member]>::len).max().unwrap_or(1);
         let widest_rtt = self.settings.timing.widest_rtt;
         self.settings.timing =
-            Timing { widest_rtt, ..Timing::paced_for(members.len(), neighbours, model.cores) };
+            Timing { widest_rtt, ..Timing::for_cluster(members.len(), neighbours, model.cores) };
         // The machines now take the time that these figures stood for.
         (network.rack_rtt, network.per_packet, self.loop_time) = Default::default();
         network.site_rtt = network.site_rtt.saturating_sub(TUNNELS_RTT);

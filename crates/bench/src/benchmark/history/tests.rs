@@ -29,7 +29,7 @@ fn records_come_back_as_written_across_chunks_and_restarts() {
                 slot.finish_run(&record.seen);
             }
             if !arrival.number.is_multiple_of(5) {
-                let trace = Trace { retries: 7, ledger: Duration::from_millis(3), ..Trace::default() };
+                let trace = Trace { retries: 7, log: Duration::from_millis(3), ..Trace::default() };
                 record.answer(arrival.due + 9000, Err(harbor::Failure::Unknown), &trace);
                 slot.answer(record.answered, record.outcome, record.failure, &trace);
             }

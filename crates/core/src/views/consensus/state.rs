@@ -1,62 +1,27 @@
 //! What the nodes agree on, and the entries that change it. An entry that makes no sense changes nothing.
 
-use super::generations::Generations;
-use super::seats::{Reseat, Seat, Seating};
-use crate::ledger::Cut;
-use crate::views::deal::Deal;
-use crate::views::message::Order;
-use crate::views::{Command, Member, View};
-use crate::{Incarnation, NodeId, ViewId};
+use super::voters::VoterChange;
+use crate::types::membership::{Command, Member};
+use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
+use crate::types::recovery_point::RecoveryPoint;
+use crate::types::view::{Placement, View};
+use crate::types::{Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// A forced start may not know the newest view, so it skips to the next multiple of this.
 const FORCED_VIEW_GAP: u64 = 1_000_000;
 
-/// Lists of members are long, so each is kept once: the cuts here are stripped of theirs.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct State {
-    /// Drawn with the first view. It tells this cluster from another founded on the same addresses.
-    pub lineage: Option<Incarnation>,
-    pub seating: Seating,
-    pub generations: Generations,
-    /// The voters are other nodes than they were, and a majority of them may not yet know that this is settled.
-    pub resizing: bool,
-    /// The membership and the last cut, as they were when the newest view was dealt.
-    members_before: Vec<Member>,
-    cut_before: Option<Cut>,
-    newest: Option<Newest>,
-    last_view: ViewId,
-    /// The addresses of those who are members no more, but may still have seats.
-    former: Vec<Member>,
-    /// Orders to join or leave are numbered. This is the last about each node that has ever had one.
-    orders: BTreeMap<NodeId, u64>,
-    /// What operators have asked for, and no cut has yet brought about. Sorted by id.
-    pub joining: Vec<Member>,
-    pub leaving: BTreeSet<NodeId>,
-    pub forced: bool,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Newest {
-    deal: Deal,
-    /// If the view changes them.
-    members: Option<Vec<Member>>,
-    cut: Option<Cut>,
-    /// A cold start has ended it.
-    void: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Entry {
+pub(crate) enum ClusterEntry {
     View {
-        deal: Deal,
+        placement: Placement,
         members: Option<Vec<Member>>,
-        dealer: Incarnation,
+        assigner: Incarnation,
     },
-    Cut(ViewId, Cut),
-    /// Starts a change of seats, which `Settle` ends. With the processes that get new ones.
-    Reseat(Reseat, Vec<(NodeId, Incarnation)>),
+    RecoveryPoint(ViewId, RecoveryPoint),
+    /// Starts a change of voter ids, which `Settle` ends. With the processes that get new ones.
+    ChangeVoters(VoterChange, Vec<(NodeId, Incarnation)>),
     Settle,
     /// Follows a `Settle` that changed the set of voting nodes. Whoever has this entry knows that one to be
     /// committed, and so no longer counts on the old voters.
@@ -64,16 +29,16 @@ pub(crate) enum Entry {
     Command(Command),
 }
 
-impl State {
-    pub fn genesis(members: &[Member]) -> State {
+impl ClusterState {
+    pub fn genesis(members: &[Member]) -> ClusterState {
         let mut members_before = members.to_vec();
         members_before.sort_by_key(|member| member.id);
-        State { members_before, ..State::default() }
+        ClusterState { members_before, ..ClusterState::default() }
     }
 
-    /// The membership of the last cut.
+    /// The membership of the last recovery point.
     pub fn members(&self) -> &[Member] {
-        if self.is_cut() { self.view_members() } else { &self.members_before }
+        if self.has_recovery_point() { self.view_members() } else { &self.members_before }
     }
 
     pub fn view_members(&self) -> &[Member] {
@@ -112,41 +77,44 @@ impl State {
     }
 
     /// The newest view's roles, unless a cold start has ended it.
-    pub fn deal(&self) -> Option<&Deal> {
-        self.newest.as_ref().filter(|newest| !newest.void).map(|newest| &newest.deal)
+    pub fn placement(&self) -> Option<&Placement> {
+        self.newest.as_ref().filter(|newest| !newest.void).map(|newest| &newest.placement)
     }
 
     /// The same even after a cold start: a home that has run throughout still has its shards.
-    pub fn last_deal(&self) -> Option<&Deal> {
-        self.newest.as_ref().map(|newest| &newest.deal)
+    pub fn last_placement(&self) -> Option<&Placement> {
+        self.newest.as_ref().map(|newest| &newest.placement)
     }
 
     pub fn view(&self) -> Option<View> {
-        let previous = self.cut_before.as_ref().map(|cut| with_members(cut, &self.members_before));
-        Some(self.deal()?.clone().into_view(self.view_members().to_vec(), previous))
+        let previous = self
+            .recovery_point_before
+            .as_ref()
+            .map(|recovery_point| with_members(recovery_point, &self.members_before));
+        Some(self.placement()?.clone().into_view(self.view_members().to_vec(), previous))
     }
 
-    pub fn is_cut(&self) -> bool {
-        self.newest.as_ref().is_some_and(|newest| newest.cut.is_some())
+    pub fn has_recovery_point(&self) -> bool {
+        self.newest.as_ref().is_some_and(|newest| newest.recovery_point.is_some())
     }
 
     /// A view that changes the membership opens only once Raft's voters have changed with it. Until then,
-    /// losing a minority of the new members could lose the record of its cut.
+    /// losing a minority of the new members could lose the record of its recovery point.
     pub fn is_live(&self) -> bool {
-        self.deal().is_some() && self.is_cut() && self.voters_are_the_members()
+        self.placement().is_some() && self.has_recovery_point() && self.voters_are_the_members()
     }
 
     pub fn voters_are_the_members(&self) -> bool {
-        let voters = self.seating.voters.iter().map(|seat| seat.node());
+        let voters = self.voter_config.voters.iter().map(|voter_id| voter_id.node());
         !self.resizing && voters.eq(self.members().iter().map(|member| member.id))
     }
 
-    pub fn cut(&self) -> Option<Cut> {
-        Some(with_members(self.newest.as_ref()?.cut.as_ref()?, self.members()))
+    pub fn recovery_point(&self) -> Option<RecoveryPoint> {
+        Some(with_members(self.newest.as_ref()?.recovery_point.as_ref()?, self.members()))
     }
 
-    pub fn awaits_cut(&self, view: ViewId) -> bool {
-        self.deal().is_some_and(|deal| deal.id == view) && !self.is_cut()
+    pub fn awaits_recovery_point(&self, view: ViewId) -> bool {
+        self.placement().is_some_and(|placement| placement.id == view) && !self.has_recovery_point()
     }
 
     pub fn last_order(&self) -> u64 {
@@ -177,60 +145,66 @@ impl State {
         }
     }
 
-    pub fn apply(&mut self, entry: Entry) {
+    pub fn apply(&mut self, entry: ClusterEntry) {
         match entry {
-            Entry::View { deal, members, dealer } => self.apply_view(deal, members, dealer),
-            Entry::Cut(view, cut) => self.apply_cut(view, cut),
-            Entry::Reseat(change, seated) => {
-                if let Some(seating) = self.seating.changed_by(&change) {
-                    let nodes = |seats: &[Seat]| seats.iter().map(|seat| seat.node()).collect::<Vec<_>>();
-                    self.resizing |= nodes(&seating.voters) != nodes(&seating.outgoing);
-                    self.seating = seating;
-                    seated
+            ClusterEntry::View { placement, members, assigner } => {
+                self.apply_view(placement, members, assigner)
+            }
+            ClusterEntry::RecoveryPoint(view, recovery_point) => {
+                self.apply_recovery_point(view, recovery_point)
+            }
+            ClusterEntry::ChangeVoters(change, joined) => {
+                if let Some(voter_config) = self.voter_config.changed_by(&change) {
+                    let nodes = |voter_ids: &[VoterId]| {
+                        voter_ids.iter().map(|voter_id| voter_id.node()).collect::<Vec<_>>()
+                    };
+                    self.resizing |= nodes(&voter_config.voters) != nodes(&voter_config.outgoing);
+                    self.voter_config = voter_config;
+                    joined
                         .into_iter()
-                        .for_each(|(node, process)| self.generations.note_seated(node, process));
+                        .for_each(|(node, process)| self.generations.note_joined(node, process));
                 }
             }
-            Entry::Settle => self.seating.outgoing.clear(),
-            Entry::Proceed => self.resizing &= self.seating.is_joint(),
-            Entry::Command(Command::Add(members)) => {
+            ClusterEntry::Settle => self.voter_config.outgoing.clear(),
+            ClusterEntry::Proceed => self.resizing &= self.voter_config.is_joint(),
+            ClusterEntry::Command(Command::Add(members)) => {
                 self.note_order(members.iter().map(|member| member.id));
                 members.into_iter().for_each(|member| self.add(member));
             }
-            Entry::Command(Command::Remove(nodes)) => self.remove(&nodes),
-            Entry::Command(Command::ForceStart) => self.forced |= !self.is_live(),
-            Entry::Command(Command::StepDown) => {}
+            ClusterEntry::Command(Command::Remove(nodes)) => self.remove(&nodes),
+            ClusterEntry::Command(Command::ForceStart) => self.forced |= !self.is_live(),
+            ClusterEntry::Command(Command::StepDown) => {}
         }
     }
 
-    fn apply_view(&mut self, deal: Deal, members: Option<Vec<Member>>, dealer: Incarnation) {
-        if deal.id != self.next_view() || !deal.fits(members.as_deref().unwrap_or(self.members())) {
+    fn apply_view(&mut self, placement: Placement, members: Option<Vec<Member>>, assigner: Incarnation) {
+        if placement.id != self.next_view() || !placement.fits(members.as_deref().unwrap_or(self.members())) {
             return;
         }
-        if let Some(Newest { cut: Some(cut), members, .. }) = self.newest.take() {
-            self.cut_before = Some(cut);
+        if let Some(Newest { recovery_point: Some(recovery_point), members, .. }) = self.newest.take() {
+            self.recovery_point_before = Some(recovery_point);
             if let Some(members) = members {
                 let old = std::mem::replace(&mut self.members_before, members);
                 self.former.extend(
                     old.into_iter().filter(|member| Member::find(&self.members_before, member.id).is_none()),
                 );
-                self.former.retain(|member| self.seating.seat_of(member.id).is_some());
+                self.former.retain(|member| self.voter_config.voter_id_of(member.id).is_some());
                 self.former.sort_by_key(|member| member.id);
                 self.former.dedup_by_key(|member| member.id);
             }
         }
-        self.lineage.get_or_insert(dealer);
-        self.last_view = deal.id;
-        self.newest = Some(Newest { deal, members, cut: None, void: false });
+        self.cluster_id.get_or_insert(assigner);
+        self.last_view = placement.id;
+        self.newest = Some(Newest { placement, members, recovery_point: None, void: false });
     }
 
-    /// Only the newest view takes a cut, and only one: a later view's recovery may already rely on that.
-    fn apply_cut(&mut self, view: ViewId, cut: Cut) {
-        if !self.awaits_cut(view) || !cut.fits(self.view_members().len()) {
+    /// Only the newest view takes a recovery point, and only one: a later view's recovery may already rely on that.
+    fn apply_recovery_point(&mut self, view: ViewId, recovery_point: RecoveryPoint) {
+        if !self.awaits_recovery_point(view) || !recovery_point.fits(self.view_members().len()) {
             return;
         }
-        let newest = self.newest.as_mut().expect("a view awaits its cut");
-        newest.cut = Some(cut);
+        let newest = self.newest.as_mut().expect("a view awaits its recovery point");
+        newest.recovery_point = Some(recovery_point);
         self.forced = false;
         let members = newest.members.as_ref().unwrap_or(&self.members_before);
         self.joining.retain(|member| Member::find(members, member.id).is_none());
@@ -262,13 +236,14 @@ impl State {
         self.leaving.extend(known);
     }
 
-    /// Starts a new era with the seats of those who are here. Only a forced start can lack any member.
-    pub fn refound(&mut self, seat_of: impl Fn(NodeId) -> Option<Seat>, forced: bool) {
+    /// Starts a new era with the voter ids of those who are here. Only a forced start can lack any member.
+    pub fn refound(&mut self, voter_id_of: impl Fn(NodeId) -> Option<VoterId>, forced: bool) {
         let members = || self.members().iter().map(|member| member.id);
-        let absent: Vec<NodeId> = members().filter(|&node| seat_of(node).is_none()).collect();
+        let absent: Vec<NodeId> = members().filter(|&node| voter_id_of(node).is_none()).collect();
         let has_majority = 2 * absent.len() < self.members().len();
-        let seats = members().filter_map(|node| seat_of(node).or(has_majority.then_some(Seat::vacant(node))));
-        (self.seating, self.resizing) = (Seating::of_voters(seats.collect()), false);
+        let voter_ids =
+            members().filter_map(|node| voter_id_of(node).or(has_majority.then_some(VoterId::vacant(node))));
+        (self.voter_config, self.resizing) = (VoterConfig::of_voters(voter_ids.collect()), false);
         if !has_majority {
             // The few who are here can only serve by becoming the whole cluster.
             self.note_order(absent.iter().copied());
@@ -288,14 +263,19 @@ impl State {
         !self.members_before.is_empty()
             && sorted(&self.members_before)
             && sorted(&self.joining)
-            && self.last_deal().is_none_or(|deal| deal.fits(self.view_members()))
-            && self.cut_before.as_ref().is_none_or(|cut| cut.fits(self.members_before.len()))
-            && self.cut().is_none_or(|cut| cut.fits(cut.members.len()))
+            && self.last_placement().is_none_or(|placement| placement.fits(self.view_members()))
+            && self
+                .recovery_point_before
+                .as_ref()
+                .is_none_or(|recovery_point| recovery_point.fits(self.members_before.len()))
+            && self
+                .recovery_point()
+                .is_none_or(|recovery_point| recovery_point.fits(recovery_point.members.len()))
     }
 }
 
-fn with_members(cut: &Cut, members: &[Member]) -> Cut {
-    let mut cut = cut.clone();
-    cut.members = members.to_vec();
-    cut
+fn with_members(recovery_point: &RecoveryPoint, members: &[Member]) -> RecoveryPoint {
+    let mut recovery_point = recovery_point.clone();
+    recovery_point.members = members.to_vec();
+    recovery_point
 }

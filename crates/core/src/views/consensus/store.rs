@@ -1,13 +1,14 @@
 //! The log on disk: two files, each with a whole copy, overwritten in turn.
 //!
 //! A torn write spoils only the older copy. Soon after each save the other file is brought up to date too,
-//! so that later damage to either loses nothing. Terms and votes are not saved: they belong to a seat, and
-//! a seat does not outlive its process.
+//! so that later damage to either loses nothing. Terms and votes are not saved: they belong to a voter id, and
+//! a voter id does not outlive its process.
 
-use super::log::{LARGEST, Log};
-use crate::disk::{File, Op, OpId};
-use crate::io::Io;
-use crate::{NodeId, Time};
+use super::log::LARGEST;
+use crate::context::Context;
+use crate::types::disk::{File, Op, OpId};
+use crate::types::messages::RaftLog;
+use crate::types::{NodeId, Time};
 use std::time::Duration;
 
 const MAGIC: [u8; 8] = *b"HRBVIEWS";
@@ -20,32 +21,32 @@ const MIRROR_DELAY: Duration = Duration::from_millis(2);
 
 /// Saves are numbered. One write serves all that were asked for before it began.
 #[derive(Default)]
-pub(crate) struct Store {
+pub(crate) struct RaftStore {
     reading: Vec<(OpId, u32)>,
-    loaded: Option<Log>,
+    loaded: Option<RaftLog>,
     /// Counts writes, across restarts: the copy with the greater count is the newer.
     sequence: u64,
     next_file: u32,
     asked: u64,
     durable: u64,
-    writing: Option<Writing>,
+    writing: Option<RaftWrite>,
     /// Since when the two files have not both been up to date.
     stale_since: Option<Time>,
 }
 
-struct Writing {
+struct RaftWrite {
     op: OpId,
     serves: u64,
     since: Time,
 }
 
-impl Store {
-    pub fn open(io: &mut Io, files: &[(File, u64)]) -> Store {
-        let mut store = Store::default();
+impl RaftStore {
+    pub fn open(node_cx: &mut Context, files: &[(File, u64)]) -> RaftStore {
+        let mut store = RaftStore::default();
         for &(file, len) in files {
             if let File::Views(number @ (0 | 1)) = file {
                 let read = Op::Read { offset: 0, len: len.min(LARGEST_FILE) as usize };
-                store.reading.push((io.disk(file, read), number));
+                store.reading.push((node_cx.disk(file, read), number));
             }
         }
         store
@@ -56,7 +57,7 @@ impl Store {
     }
 
     /// The newer sound copy, once both files are read.
-    pub fn take_loaded(&mut self) -> Option<Log> {
+    pub fn take_loaded(&mut self) -> Option<RaftLog> {
         self.loaded.take_if(|_| self.reading.is_empty())
     }
 
@@ -79,7 +80,7 @@ impl Store {
         Ok(())
     }
 
-    /// Asks for the log to be saved as it will be at the next [`Store::tick`].
+    /// Asks for the log to be saved as it will be at the next [`RaftStore::tick`].
     pub fn save(&mut self) {
         self.asked += 1;
     }
@@ -105,7 +106,7 @@ impl Store {
         self.writing.as_ref().map_or(Duration::ZERO, |writing| now - writing.since)
     }
 
-    pub fn tick(&mut self, io: &mut Io, now: Time, log: &Log) -> Time {
+    pub fn tick(&mut self, node_cx: &mut Context, now: Time, log: &RaftLog) -> Time {
         if self.writing.is_some() {
             return Time::NEVER;
         }
@@ -116,15 +117,15 @@ impl Store {
         }
         self.stale_since = (!self.is_saved()).then_some(now);
         self.sequence += 1;
-        let write = Op::Write { offset: 0, data: encode(io.me, self.sequence, log), sync: true };
-        let op = io.disk(File::Views(self.next_file), write);
+        let write = Op::Write { offset: 0, data: encode(node_cx.me, self.sequence, log), sync: true };
+        let op = node_cx.disk(File::Views(self.next_file), write);
         self.next_file = 1 - self.next_file;
-        self.writing = Some(Writing { op, serves: self.asked, since: now });
+        self.writing = Some(RaftWrite { op, serves: self.asked, since: now });
         Time::NEVER
     }
 }
 
-fn encode(me: NodeId, sequence: u64, log: &Log) -> Vec<u8> {
+fn encode(me: NodeId, sequence: u64, log: &RaftLog) -> Vec<u8> {
     let mut file = postcard::to_extend(&(me, sequence, log), vec![0; HEADER]).expect("a log can be encoded");
     let len = (file.len() - HEADER) as u32;
     file[..8].copy_from_slice(&MAGIC);
@@ -136,7 +137,7 @@ fn encode(me: NodeId, sequence: u64, log: &Log) -> Vec<u8> {
 }
 
 /// `None` if the file is torn or damaged.
-fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, Log)>, String> {
+fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, RaftLog)>, String> {
     let Some((version, body)) = unwrap(file) else { return Ok(None) };
     if version != VERSION {
         return Err(format!(
@@ -144,7 +145,7 @@ fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, Log)>, String> {
              run the version of Harbor that wrote it"
         ));
     }
-    let Ok((owner, sequence, log)) = postcard::from_bytes::<(NodeId, u64, Log)>(body) else {
+    let Ok((owner, sequence, log)) = postcard::from_bytes::<(NodeId, u64, RaftLog)>(body) else {
         return Ok(None);
     };
     if owner != me {
@@ -164,11 +165,11 @@ fn unwrap(file: &[u8]) -> Option<(u32, &[u8])> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::views::Member;
+    use crate::types::membership::Member;
 
     fn file() -> Vec<u8> {
         let member = Member { id: NodeId(3), site: 0, rack: 0, address: "here".into() };
-        encode(NodeId(3), 7, &Log::genesis(&[member]))
+        encode(NodeId(3), 7, &RaftLog::genesis(&[member]))
     }
 
     #[test]

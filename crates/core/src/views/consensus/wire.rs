@@ -3,52 +3,25 @@
 //! The library's protobuf parser never sees a byte from outside, and the library, which panics on what no
 //! honest peer would send, sees only messages that have been checked here.
 
-use super::log::{LARGEST, Record};
-use super::seats::Seat;
+use super::log::LARGEST;
+use crate::types::messages::{RaftKind, RaftMessage, RaftRecord, VoterId};
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct RaftMessage {
-    pub from: Seat,
-    pub to: Seat,
-    pub kind: Kind,
-    pub reject: bool,
-    term: u64,
-    index: u64,
-    log_term: u64,
-    commit: u64,
-    commit_term: u64,
-    reject_hint: u64,
-    /// They follow `index`.
-    records: Vec<Record>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Kind {
-    Append,
-    Appended,
-    PreVote,
-    PreVoted,
-    Vote,
-    Voted,
-}
-
-const KINDS: [(Kind, MessageType); 6] = [
-    (Kind::Append, MessageType::MsgAppend),
-    (Kind::Appended, MessageType::MsgAppendResponse),
-    (Kind::PreVote, MessageType::MsgRequestPreVote),
-    (Kind::PreVoted, MessageType::MsgRequestPreVoteResponse),
-    (Kind::Vote, MessageType::MsgRequestVote),
-    (Kind::Voted, MessageType::MsgRequestVoteResponse),
+const KINDS: [(RaftKind, MessageType); 6] = [
+    (RaftKind::Append, MessageType::MsgAppend),
+    (RaftKind::Appended, MessageType::MsgAppendResponse),
+    (RaftKind::PreVote, MessageType::MsgRequestPreVote),
+    (RaftKind::PreVoted, MessageType::MsgRequestPreVoteResponse),
+    (RaftKind::Vote, MessageType::MsgRequestVote),
+    (RaftKind::Voted, MessageType::MsgRequestVoteResponse),
 ];
 
 impl RaftMessage {
     /// `None` for the library's answers to heartbeats, which Harbor gives in its own words.
     pub(super) fn from_library(message: &Message) -> Option<RaftMessage> {
         Some(RaftMessage {
-            from: Seat(message.from),
-            to: Seat(message.to),
+            from: VoterId(message.from),
+            to: VoterId(message.to),
             kind: KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type)?.0,
             reject: message.reject,
             term: message.term,
@@ -57,7 +30,7 @@ impl RaftMessage {
             commit: message.commit,
             commit_term: message.commit_term,
             reject_hint: message.reject_hint,
-            records: message.entries.iter().map(Record::from_library).collect(),
+            records: message.entries.iter().map(RaftRecord::from_library).collect(),
         })
     }
 
@@ -65,8 +38,8 @@ impl RaftMessage {
     pub(super) fn into_library(self, last_index: u64) -> Option<Message> {
         let terms = || std::iter::once(self.log_term).chain(self.records.iter().map(|record| record.term));
         let sound = match self.kind {
-            Kind::Append => self.log_term > 0 && terms().chain([self.term]).is_sorted(),
-            Kind::Appended => self.index <= last_index && self.reject_hint <= last_index,
+            RaftKind::Append => self.log_term > 0 && terms().chain([self.term]).is_sorted(),
+            RaftKind::Appended => self.index <= last_index && self.reject_hint <= last_index,
             _ => true,
         };
         if !sound || !(1..LARGEST).contains(&self.term) || self.index >= LARGEST || self.from.0 == 0 {
@@ -90,14 +63,15 @@ impl RaftMessage {
     }
 }
 
-impl Record {
-    pub(super) fn from_library(entry: &Entry) -> Record {
-        let reseats = entry.entry_type != EntryType::EntryNormal;
-        Record { term: entry.term, reseats, data: entry.data[..].into() }
+impl RaftRecord {
+    pub(super) fn from_library(entry: &Entry) -> RaftRecord {
+        let changes_voters = entry.entry_type != EntryType::EntryNormal;
+        RaftRecord { term: entry.term, changes_voters, data: entry.data[..].into() }
     }
 
     pub(super) fn to_library(&self, index: u64) -> Entry {
-        let entry_type = if self.reseats { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+        let entry_type =
+            if self.changes_voters { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
         Entry { entry_type, term: self.term, index, data: self.data.to_vec().into(), ..Entry::default() }
     }
 }

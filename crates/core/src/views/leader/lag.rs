@@ -1,6 +1,6 @@
 //! Telling a slow link from a busy node. Both answer late, but only the link is late by the same every time.
 
-use crate::Time;
+use crate::types::Time;
 use std::time::Duration;
 
 /// The latest unbroken run of answers that were all late by about as much.
@@ -33,17 +33,17 @@ mod tests {
 
     fn lasts_a_second(late_by_ms: impl Fn(u64) -> u64) -> bool {
         let mut lag = Lag::default();
-        (0..200).any(|beat| {
-            lag.note(Time(beat * 50_000), Duration::from_millis(late_by_ms(beat)));
+        (0..200).any(|heartbeat| {
+            lag.note(Time(heartbeat * 50_000), Duration::from_millis(late_by_ms(heartbeat)));
             lag.exceeds(Duration::from_millis(100), Duration::from_secs(1))
         })
     }
 
     #[test]
     fn a_slow_link_lags_and_a_busy_node_does_not() {
-        assert!(lasts_a_second(|beat| 300 + beat % 7 * 10));
+        assert!(lasts_a_second(|heartbeat| 300 + heartbeat % 7 * 10));
         assert!(!lasts_a_second(|_| 90));
         // Every 200 ms it reads four heartbeats, and it answers them 200 ms later.
-        assert!(!lasts_a_second(|beat| 350 - beat % 4 * 50));
+        assert!(!lasts_a_second(|heartbeat| 350 - heartbeat % 4 * 50));
     }
 }

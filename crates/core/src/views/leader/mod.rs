@@ -1,34 +1,33 @@
-//! The Raft leader's duties: watching everybody, admitting nodes, dealing views, and committing cuts.
+//! The Raft leader's duties: watching everybody, admitting nodes, dealing views, and committing recovery points.
 //!
 //! It keeps nothing that matters: a new leader learns it all again from the log and from its heartbeats.
 
-mod chart;
-mod dealing;
+mod connectivity;
+mod detector;
+mod fallback;
 mod lag;
-mod retreat;
-mod watch;
+mod view_changer;
 
-use super::consensus::seats::{self, Reseat};
-use super::consensus::{Entry, Group, Seat, Seating, State, Store};
-use super::context::Context;
-use super::message::{Ack, Order};
-use super::{Command, Message};
-use crate::ledger::Cut;
-use crate::{Incarnation, NodeId, Time, ViewId};
-use dealing::Dealing;
+use super::consensus::{ClusterEntry, Group, RaftStore, VoterChange, voters};
+use super::context::ControlContext;
+use crate::types::membership::Command;
+use crate::types::messages::{Ack, ClusterState, ControlMessage, Order, VoterConfig, VoterId};
+use crate::types::recovery_point::RecoveryPoint;
+use crate::types::{Incarnation, NodeId, Time, ViewId};
+use detector::{FailureDetector, Peer, Standing};
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
-use watch::{Peer, Standing, Watch};
+use view_changer::ViewChanger;
 
 const ORDERS: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Leader {
-    watch: Watch,
-    dealing: Dealing,
-    cut: Option<(ViewId, Cut)>,
+    detector: FailureDetector,
+    view_changer: ViewChanger,
+    recovery_point: Option<(ViewId, RecoveryPoint)>,
     orders: VecDeque<Order>,
     /// Deciding takes a pass over all members, so it is done only on news, and at each heartbeat.
     news: bool,
@@ -40,8 +39,8 @@ pub(super) struct Leader {
 
 impl Leader {
     /// The `ousted` leader has been silent for a while already, which counts against it.
-    pub fn new(cx: &mut Context, group: &Group, ousted: Option<NodeId>, stays_until: Time) -> Leader {
-        cx.io.reached("views: elected");
+    pub fn new(cx: &mut ControlContext, group: &Group, ousted: Option<NodeId>, stays_until: Time) -> Leader {
+        cx.node.reached("views: elected");
         let mut leader = Leader { stays_until, ..Leader::default() };
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
@@ -50,54 +49,64 @@ impl Leader {
         leader
     }
 
-    pub fn state_changed(&mut self, cx: &mut Context, group: &Group) {
+    pub fn state_changed(&mut self, cx: &mut ControlContext, group: &Group) {
         self.news = true;
-        self.dealing.state_changed(cx.now, group.state());
-        self.watch.enrol(cx, group);
-        let mut seated = Vec::new();
-        for peer in self.watch.peers.values_mut().filter(|peer| peer.standing == Standing::Knocking) {
-            if let Some((_, seat)) = peer.identity.filter(|&(_, seat)| group.state().seating.contains(seat)) {
-                peer.standing = Standing::Seated;
-                seated.push(seat);
+        self.view_changer.state_changed(cx.now, group.state());
+        self.detector.enrol(cx, group);
+        let mut joined = Vec::new();
+        for peer in self.detector.peers.values_mut().filter(|peer| peer.standing == Standing::Requesting) {
+            if let Some((_, voter_id)) =
+                peer.identity.filter(|&(_, voter_id)| group.state().voter_config.contains(voter_id))
+            {
+                peer.standing = Standing::Joined;
+                joined.push(voter_id);
             }
         }
-        welcome(cx, group, seated);
+        install_snapshot(cx, group, joined);
     }
 
     pub fn receive(
         &mut self,
-        cx: &mut Context,
+        cx: &mut ControlContext,
         group: &mut Group,
         from: NodeId,
         sender: Incarnation,
-        message: Message,
+        message: ControlMessage,
     ) {
-        let Some(peer) = self.watch.peers.get_mut(&from) else {
-            return cx.send(from, Message::Dismissed(group.at()));
+        let Some(peer) = self.detector.peers.get_mut(&from) else {
+            return cx.send(from, ControlMessage::Dismissed(group.at()));
         };
         match message {
-            Message::Ack(ack) if ack.term == group.term() && ack.seat.node() == from => {
-                self.news |= peer.hear(cx.now, (sender, ack.seat), Standing::of(&ack));
-                ack.beat_sent_us
+            ControlMessage::Ack(ack) if ack.term == group.term() && ack.voter_id.node() == from => {
+                self.news |= peer.hear(cx.now, (sender, ack.voter_id), Standing::of(&ack));
+                ack.heartbeat_sent_us
                     .into_iter()
-                    .for_each(|sent| self.watch.note_round_trip(cx, from, Time(sent)));
+                    .for_each(|sent| self.detector.note_round_trip(cx, from, Time(sent)));
                 self.hear_ack(cx, group, ack);
             }
-            Message::Knock(seat, after) if seat.node() == from && seat.0 != 0 => {
-                self.news |= peer.hear(cx.now, (sender, seat), Standing::Knocking);
-                peer.knocked_after = after;
-                welcome(cx, group, Some(seat).filter(|&seat| group.state().seating.contains(seat)));
+            ControlMessage::JoinRequest(voter_id, after) if voter_id.node() == from && voter_id.0 != 0 => {
+                self.news |= peer.hear(cx.now, (sender, voter_id), Standing::Requesting);
+                peer.requested_after = after;
+                install_snapshot(
+                    cx,
+                    group,
+                    Some(voter_id).filter(|&voter_id| group.state().voter_config.contains(voter_id)),
+                );
             }
-            Message::Ping => self.watch.beat_one(cx, group, from),
-            Message::Cut(view, cut) if group.state().awaits_cut(view) => {
-                (self.cut, self.news) = (Some((view, cut)), true);
+            ControlMessage::Ping => self.detector.heartbeat_one(cx, group, from),
+            ControlMessage::RecoveryPoint(view, recovery_point)
+                if group.state().awaits_recovery_point(view) =>
+            {
+                (self.recovery_point, self.news) = (Some((view, recovery_point)), true);
             }
-            Message::Complaint(view, complaint) => {
-                self.dealing.complain(cx.now, from, view, complaint);
+            ControlMessage::Complaint(view, complaint) => {
+                self.view_changer.complain(cx.now, from, view, complaint);
                 self.news = true;
             }
-            Message::Sounded(nonce, reach) => self.news |= self.dealing.chart.hear(from, nonce, reach),
-            Message::Order(order) if self.orders.len() < ORDERS && !self.orders.contains(&order) => {
+            ControlMessage::ProbeResult(nonce, reach) => {
+                self.news |= self.view_changer.connectivity.hear(from, nonce, reach)
+            }
+            ControlMessage::Order(order) if self.orders.len() < ORDERS && !self.orders.contains(&order) => {
                 self.orders.push_back(order);
                 self.news = true;
             }
@@ -105,21 +114,21 @@ impl Leader {
         }
     }
 
-    fn hear_ack(&mut self, cx: &mut Context, group: &mut Group, ack: Ack) {
-        if !group.hear_ack(ack.seat) {
-            cx.io.reached("views: a follower fell behind the log");
-            welcome(cx, group, [ack.seat]);
+    fn hear_ack(&mut self, cx: &mut ControlContext, group: &mut Group, ack: Ack) {
+        if !group.hear_ack(ack.voter_id) {
+            cx.node.reached("views: a follower fell behind the log");
+            install_snapshot(cx, group, [ack.voter_id]);
         }
-        // In a small cluster the last answer to a survey is worth acting on at once.
-        self.news |= self.dealing.is_surveying() && self.watch.peers.len() < 64;
+        // In a small cluster the last answer to a poll is worth acting on at once.
+        self.news |= self.view_changer.is_polling() && self.detector.peers.len() < 64;
     }
 
-    pub fn hear_hail(&mut self, cx: &mut Context, from: NodeId) {
-        self.watch.hear_hail(cx, from);
+    pub fn hear_indirect_heartbeat(&mut self, cx: &mut ControlContext, from: NodeId) {
+        self.detector.hear_indirect_heartbeat(cx, from);
     }
 
-    pub fn link_broken(&mut self, cx: &mut Context, group: &Group, peer: NodeId) {
-        self.news |= self.watch.link_broken(cx, group, peer);
+    pub fn link_broken(&mut self, cx: &mut ControlContext, group: &Group, peer: NodeId) {
+        self.news |= self.detector.link_broken(cx, group, peer);
     }
 
     pub fn note_news(&mut self) {
@@ -127,182 +136,208 @@ impl Leader {
     }
 
     pub fn down(&self) -> Vec<NodeId> {
-        self.watch.peers.iter().filter(|(_, peer)| peer.is_down()).map(|(&node, _)| node).collect()
+        self.detector.peers.iter().filter(|(_, peer)| peer.is_down()).map(|(&node, _)| node).collect()
     }
 
-    pub fn tick(&mut self, cx: &mut Context, group: &mut Group, store: &Store, retiring: bool) -> Time {
+    pub fn tick(
+        &mut self,
+        cx: &mut ControlContext,
+        group: &mut Group,
+        store: &RaftStore,
+        retiring: bool,
+    ) -> Time {
         if !std::mem::take(&mut self.news) && cx.now < self.next_decision {
             return self.next_decision;
         }
-        let has_beaten = self.watch.tick(cx, group);
-        if !self.dealing.is_content() {
-            // Raft takes no detours, so a node whose link stands still would only hold up the next view.
-            self.watch.forget_hails();
-        } else if has_beaten {
-            self.watch.hail(cx, group.term());
+        let has_sent_heartbeats = self.detector.tick(cx, group);
+        if !self.view_changer.is_content() {
+            // Raft takes no reroutes, so a node whose link stands still would only hold up the next view.
+            self.detector.forget_indirect_heartbeats();
+        } else if has_sent_heartbeats {
+            self.detector.indirect_heartbeat(cx, group.term());
         }
-        let patience = self.dealing.patience(cx.pace);
-        self.watch.sweep(cx, group.state(), patience, self.dealing.backed_off(cx.pace.grace));
-        if let Some(me) = self.watch.peers.get_mut(&cx.io.me) {
+        let timeout = self.view_changer.timeout(cx.timeouts);
+        self.detector.sweep(cx, group.state(), timeout, self.view_changer.backed_off(cx.timeouts.grace));
+        if let Some(me) = self.detector.peers.get_mut(&cx.node.me) {
             let standing = if retiring { Standing::Retiring } else { Standing::Admitted };
-            me.hear(cx.now, (cx.io.incarnation, group.seat()), standing);
+            me.hear(cx.now, (cx.node.incarnation, group.voter_id()), standing);
         }
-        self.watch.backed = self.hears_majority(cx, group, cx.pace.grace);
+        self.detector.backed = self.hears_majority(cx, group, cx.timeouts.grace);
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
         // Where links are known to be dead, silence is more likely another cut than a backlog.
-        let lingers = 2 * if self.dealing.chart.is_clear() { patience } else { cx.pace.patience };
-        let has_majority = self.watch.backed || self.hears_majority(cx, group, lingers);
-        if !has_majority || store.busy_for(cx.now) > cx.pace.calm {
-            cx.io.reached("views: a leader gave up");
+        let lingers =
+            2 * if self.view_changer.connectivity.is_clear() { timeout } else { cx.timeouts.timeout };
+        let has_majority = self.detector.backed || self.hears_majority(cx, group, lingers);
+        if !has_majority || store.busy_for(cx.now) > cx.timeouts.calm {
+            cx.node.reached("views: a leader gave up");
             group.step_down();
             return cx.now;
         }
         let state = group.state();
-        self.dealing.sound(cx, state, &self.watch);
-        let must_go = retiring || state.leaving.contains(&cx.io.me) || !state.is_member(cx.io.me);
-        if let Some(heir) = self.heir(cx, group, must_go || self.lags(cx)) {
-            self.hand_over(cx, group, heir);
+        self.view_changer.probe(cx, state, &self.detector);
+        let must_go = retiring || state.leaving.contains(&cx.node.me) || !state.is_member(cx.node.me);
+        if let Some(successor) = self.successor(cx, group, must_go || self.lags(cx)) {
+            self.hand_over(cx, group, successor);
         }
         if let Some(entry) = self.next_entry(cx, group) {
             group.propose(&entry);
         }
-        let soon = if self.dealing.is_surveying() { cx.now + cx.pace.fast_beat / 5 } else { Time::NEVER };
-        self.next_decision = self.watch.next_beat().min(soon);
+        let soon = if self.view_changer.is_polling() {
+            cx.now + cx.timeouts.fast_heartbeat / 5
+        } else {
+            Time::NEVER
+        };
+        self.next_decision = self.detector.next_heartbeat().min(soon);
         self.next_decision
     }
 
     /// Whether it should give way to a node whose links may be quicker.
-    pub fn lags(&self, cx: &Context) -> bool {
+    pub fn lags(&self, cx: &ControlContext) -> bool {
         // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
-        let span = (2 * cx.pace.patience).max(4 * cx.pace.slow_beat);
-        cx.now >= self.stays_until && self.watch.lag_of(cx.io.me).exceeds(cx.pace.lag, span)
+        let span = (2 * cx.timeouts.timeout).max(4 * cx.timeouts.slow_heartbeat);
+        cx.now >= self.stays_until && self.detector.lag_of(cx.node.me).exceeds(cx.timeouts.lag, span)
     }
 
     pub fn is_backed(&self) -> bool {
-        self.watch.backed
+        self.detector.backed
     }
 
-    fn hears_majority(&self, cx: &Context, group: &Group, within: Duration) -> bool {
-        let answers = |seat: Seat, peer: &Peer| peer.may_hold(seat) && peer.silent_for(cx.now) < within;
-        self.has_majority(&group.state().seating, answers)
+    fn hears_majority(&self, cx: &ControlContext, group: &Group, within: Duration) -> bool {
+        let answers =
+            |voter_id: VoterId, peer: &Peer| peer.may_hold(voter_id) && peer.silent_for(cx.now) < within;
+        self.has_majority(&group.state().voter_config, answers)
     }
 
-    fn has_majority(&self, seating: &Seating, counts: impl Fn(Seat, &Peer) -> bool) -> bool {
-        seating.has_majority(|seat| self.watch.peers.get(&seat.node()).is_some_and(|peer| counts(seat, peer)))
+    fn has_majority(&self, voter_config: &VoterConfig, counts: impl Fn(VoterId, &Peer) -> bool) -> bool {
+        voter_config.has_majority(|voter_id| {
+            self.detector.peers.get(&voter_id.node()).is_some_and(|peer| counts(voter_id, peer))
+        })
     }
 
-    /// Unless the leader `gives_way` anyhow, an heir must be better placed to open the view. So the lead comes to
+    /// Unless the leader `gives_way` anyhow, a successor must be better placed to open the view. So the lead comes to
     /// rest, even if the absentees are really gone.
-    fn heir(&self, cx: &Context, group: &Group, gives_way: bool) -> Option<NodeId> {
-        let (state, chart) = (group.state(), &self.dealing.chart);
-        let misses_some = chart.shows_absentees() && self.watch.peers.values().any(Peer::is_down);
+    fn successor(&self, cx: &ControlContext, group: &Group, gives_way: bool) -> Option<NodeId> {
+        let (state, connectivity) = (group.state(), &self.view_changer.connectivity);
+        let misses_some = connectivity.shows_absentees() && self.detector.peers.values().any(Peer::is_down);
         if !gives_way && !misses_some {
             return None;
         }
         let fit = |&(&node, peer): &(&NodeId, &Peer)| {
             let caught_up =
-                peer.identity.is_some_and(|(_, s)| state.seating.votes(s) && group.has_caught_up(s));
+                peer.identity.is_some_and(|(_, s)| state.voter_config.votes(s) && group.has_caught_up(s));
             let stays = state.is_member(node) && !state.leaving.contains(&node);
-            node != cx.io.me && peer.is_up() && caught_up && stays
+            node != cx.node.me && peer.is_up() && caught_up && stays
         };
-        let (&heir, _) = self.watch.peers.iter().filter(fit).max_by_key(|&(&node, peer)| {
-            let is_quick = self.watch.is_among_most(peer, cx.pace);
-            (chart.placing(node), chart.allows(node), is_quick, peer.rank.officer, Reverse(peer.rank.number))
+        let (&successor, _) = self.detector.peers.iter().filter(fit).max_by_key(|&(&node, peer)| {
+            let is_quick = self.detector.is_among_most(peer, cx.timeouts);
+            (
+                connectivity.placing(node),
+                connectivity.allows(node),
+                is_quick,
+                peer.rank.is_watched,
+                Reverse(peer.rank.number),
+            )
         })?;
-        (gives_way || chart.placing(heir) > chart.placing(cx.io.me)).then_some(heir)
+        (gives_way || connectivity.placing(successor) > connectivity.placing(cx.node.me)).then_some(successor)
     }
 
-    fn hand_over(&mut self, cx: &mut Context, group: &Group, heir: NodeId) {
+    fn hand_over(&mut self, cx: &mut ControlContext, group: &Group, successor: NodeId) {
         if cx.now >= self.next_handover && group.is_idle() {
-            cx.io.reached("views: handed over the leadership");
-            self.next_handover = cx.now + cx.pace.patience;
-            cx.send(heir, Message::TakeOver { absentees_in: self.dealing.absentees_in() });
+            cx.node.reached("views: handed over the leadership");
+            self.next_handover = cx.now + cx.timeouts.timeout;
+            cx.send(successor, ControlMessage::TakeOver { absentees_in: self.view_changer.absentees_in() });
         }
     }
 
-    /// The most urgent first: everybody is stalled while a view or its cut is due.
-    fn next_entry(&mut self, cx: &mut Context, group: &Group) -> Option<Entry> {
-        // A new entry would leave the heir behind, and so cost it the election.
-        if cx.now + cx.pace.patience / 2 < self.next_handover {
+    /// The most urgent first: everybody is stalled while a view or its recovery point is due.
+    fn next_entry(&mut self, cx: &mut ControlContext, group: &Group) -> Option<ClusterEntry> {
+        // A new entry would leave the successor behind, and so cost it the election.
+        if cx.now + cx.timeouts.timeout / 2 < self.next_handover {
             return None;
         }
         let state = group.state();
-        if let Some((view, cut)) = self.cut.take_if(|_| group.is_idle())
-            && state.awaits_cut(view)
+        if let Some((view, recovery_point)) = self.recovery_point.take_if(|_| group.is_idle())
+            && state.awaits_recovery_point(view)
         {
-            return Some(Entry::Cut(view, cut));
+            return Some(ClusterEntry::RecoveryPoint(view, recovery_point));
         }
-        let view = self.dealing.tick(cx, group, &mut self.watch);
+        let view = self.view_changer.tick(cx, group, &mut self.detector);
         if view.is_some() || !group.is_idle() {
             return view;
         }
-        if state.seating.is_joint() {
-            return Some(Entry::Settle);
+        if state.voter_config.is_joint() {
+            return Some(ClusterEntry::Settle);
         }
         if state.resizing {
-            return Some(Entry::Proceed);
+            return Some(ClusterEntry::Proceed);
         }
-        if let Some(change) = self.reseat(group) {
-            cx.io.reached("views: changed seats");
-            let is_new = |seat: &&Seat| !state.seating.contains(**seat);
-            let seated = change.voters.iter().chain(&change.learners).filter(is_new).filter_map(|&seat| {
-                let (process, _) = self.watch.peers[&seat.node()].identity.filter(|&(_, own)| own == seat)?;
-                Some((seat.node(), process))
-            });
-            let seated = seated.collect();
-            return Some(Entry::Reseat(change, seated));
+        if let Some(change) = self.change_voters(group) {
+            cx.node.reached("views: changed voter ids");
+            let is_new = |voter_id: &&VoterId| !state.voter_config.contains(**voter_id);
+            let joined =
+                change.voters.iter().chain(&change.learners).filter(is_new).filter_map(|&voter_id| {
+                    let (process, _) =
+                        self.detector.peers[&voter_id.node()].identity.filter(|&(_, own)| own == voter_id)?;
+                    Some((voter_id.node(), process))
+                });
+            let joined = joined.collect();
+            return Some(ClusterEntry::ChangeVoters(change, joined));
         }
         self.orders.retain(|order| !state.heeds(&order.command) && !state.overrules(order));
         self.orders
             .pop_front()
             .map(|order| order.command)
             .or_else(|| self.evict(cx, state))
-            .map(Entry::Command)
+            .map(ClusterEntry::Command)
     }
 
-    /// Every member votes and every joiner learns, each from the newest seat that it has asked for.
-    fn reseat(&self, group: &Group) -> Option<Reseat> {
-        let (state, mut next) = (group.state(), Seating::default());
-        let (seating, me) = (&state.seating, group.seat().node());
-        for (&node, peer) in &self.watch.peers {
-            // Any other knock is from before the newest process was seated, maybe from one that is long dead.
-            let knocks =
-                peer.standing == Standing::Knocking && peer.knocked_after == state.generations.newest(node);
-            let asked_for = peer.identity.filter(|_| knocks).map(|(_, seat)| seat);
-            // A removed leader leaves the unseating to its heir, but may first have to seat one that restarted.
-            let votes_still = !state.is_member(me) && seats::find(&seating.voters, node).is_some();
+    /// Every member votes and every joiner learns, each from the newest voter id that it has asked for.
+    fn change_voters(&self, group: &Group) -> Option<VoterChange> {
+        let (state, mut next) = (group.state(), VoterConfig::default());
+        let (voter_config, me) = (&state.voter_config, group.voter_id().node());
+        for (&node, peer) in &self.detector.peers {
+            // Any other join request is from before the newest process was seated, maybe from one that is long dead.
+            let requests_join = peer.standing == Standing::Requesting
+                && peer.requested_after == state.generations.newest(node);
+            let asked_for = peer.identity.filter(|_| requests_join).map(|(_, voter_id)| voter_id);
+            // A removed leader leaves the unseating to its successor, but may first have to voter id one that restarted.
+            let votes_still = !state.is_member(me) && voters::find(&voter_config.voters, node).is_some();
             if state.is_member(node) || votes_still {
-                // Only a forced start leaves a member without a seat, and that one is on its way out.
-                let vacant = (!state.leaving.contains(&node)).then_some(Seat::vacant(node));
-                next.voters.extend(asked_for.or(seating.seat_of(node)).or(vacant));
+                // Only a forced start leaves a member without a voter id, and that one is on its way out.
+                let vacant = (!state.leaving.contains(&node)).then_some(VoterId::vacant(node));
+                next.voters.extend(asked_for.or(voter_config.voter_id_of(node)).or(vacant));
             } else if state.expects(node) {
-                let seat = asked_for.or(seats::find(&seating.learners, node));
-                next.learners.extend(seat.filter(|&seat| !seating.votes(seat)));
+                let voter_id = asked_for.or(voters::find(&voter_config.learners, node));
+                next.learners.extend(voter_id.filter(|&voter_id| !voter_config.votes(voter_id)));
             }
         }
-        let workable = self.has_majority(&next, |seat, peer| peer.may_hold(seat) && !peer.is_down());
-        (next != *seating && workable && next.votes(group.seat())).then(|| seating.difference_to(&next))
+        let workable = self.has_majority(&next, |voter_id, peer| peer.may_hold(voter_id) && !peer.is_down());
+        (next != *voter_config && workable && next.votes(group.voter_id()))
+            .then(|| voter_config.difference_to(&next))
     }
 
-    fn evict(&self, cx: &mut Context, state: &State) -> Option<Command> {
-        let limit = cx.io.settings.evict_after.filter(|_| state.is_live())?;
+    fn evict(&self, cx: &mut ControlContext, state: &ClusterState) -> Option<Command> {
+        let limit = cx.node.settings.evict_after.filter(|_| state.is_live())?;
         let overdue = |(node, peer): &(&NodeId, &Peer)| {
             peer.down_since.is_some_and(|since| cx.now - since >= limit) && !state.leaving.contains(node)
         };
-        let nodes: Vec<NodeId> = self.watch.peers.iter().filter(overdue).map(|(&node, _)| node).collect();
+        let nodes: Vec<NodeId> = self.detector.peers.iter().filter(overdue).map(|(&node, _)| node).collect();
         let nodes: Vec<NodeId> = nodes.into_iter().filter(|&node| state.is_member(node)).collect();
-        let stays = !state.leaving.contains(&cx.io.me) && state.is_member(cx.io.me);
+        let stays = !state.leaving.contains(&cx.node.me) && state.is_member(cx.node.me);
         (!nodes.is_empty() && stays).then(|| {
-            cx.io.reached("views: evicted");
+            cx.node.reached("views: evicted");
             Command::Remove(nodes)
         })
     }
 }
 
-fn welcome(cx: &mut Context, group: &Group, seats: impl IntoIterator<Item = Seat>) {
+fn install_snapshot(cx: &mut ControlContext, group: &Group, voter_ids: impl IntoIterator<Item = VoterId>) {
     let mut log = None;
-    for to in seats {
+    for to in voter_ids {
         let log = log.get_or_insert_with(|| Arc::new(group.log().clone())).clone();
-        cx.send(to.node(), Message::Welcome { from: group.seat(), to, term: group.term(), log });
+        cx.send(
+            to.node(),
+            ControlMessage::InstallSnapshot { from: group.voter_id(), to, term: group.term(), log },
+        );
     }
 }

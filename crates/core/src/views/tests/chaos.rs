@@ -1,8 +1,8 @@
 //! Random faults, within the promise: at any time, only a minority of disks is lost and not yet made good.
 
 use super::harness::{Cluster, Disk, members, ms};
-use crate::NodeId;
-use crate::views::{Command, Member};
+use crate::types::NodeId;
+use crate::types::membership::{Command, Member};
 use std::collections::BTreeSet;
 
 struct Chaos {
@@ -105,7 +105,7 @@ fn for_each_seed(test: fn(u64)) {
 }
 
 #[test]
-fn views_and_cuts_are_agreed_and_never_lost() {
+fn views_and_recovery_points_are_agreed_and_never_lost() {
     for_each_seed(recovers);
 }
 
@@ -117,9 +117,12 @@ fn a_lasting_partition_ends_in_a_view_if_any_node_reaches_a_majority() {
         let mut cluster = Cluster::serving(nodes, rng.usize(1..4), rng.usize(1..3));
         let links = (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to)));
         cluster.cut_links = links.filter(|(from, to)| from != to && rng.f64() < share).collect();
-        let cut = cluster.cut_links.clone();
-        let apart =
-            |a: usize| Vec::from_iter((0..nodes).filter(|&b| cut.contains(&(a, b)) || cut.contains(&(b, a))));
+        let recovery_point = cluster.cut_links.clone();
+        let apart = |a: usize| {
+            Vec::from_iter(
+                (0..nodes).filter(|&b| recovery_point.contains(&(a, b)) || recovery_point.contains(&(b, a))),
+            )
+        };
         let fit: Vec<(usize, Vec<usize>)> =
             (0..nodes).map(|node| (node, apart(node))).filter(|(_, apart)| 2 * apart.len() < nodes).collect();
         if !fit.is_empty() {

@@ -1,7 +1,7 @@
 //! Starting when no Raft group is left: whom it waits for, and when it refuses.
 
 use super::harness::{Cluster, Disk, members, ms};
-use crate::views::Command;
+use crate::types::membership::Command;
 
 fn trouble(cluster: &Cluster, node: usize) -> String {
     cluster.status(node).trouble.unwrap_or_default()
@@ -57,7 +57,7 @@ fn a_cold_start_finds_the_one_disk_that_has_the_last_view() {
     cluster.restart(0, Some(old));
     (1..3).for_each(|node| cluster.restart(node, None));
     cluster.settle(ms(1000));
-    assert_eq!(cluster.view().previous.as_ref().unwrap().first_round.0, last.0);
+    assert_eq!(cluster.view().previous.as_ref().unwrap().first_epoch.0, last.0);
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn with_most_disks_gone_it_refuses_until_forced() {
 }
 
 #[test]
-fn a_forced_minority_becomes_the_whole_cluster() {
+fn a_forced_minority_becomes_the_caught_up_cluster() {
     let mut cluster = Cluster::serving(5, 1, 1);
     (0..3).for_each(|node| cluster.kill(node));
     cluster.run(ms(3000));

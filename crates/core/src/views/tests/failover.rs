@@ -1,8 +1,9 @@
 //! Role holders and leaders that crash, pause or are cut off, and what each costs in views.
 
 use super::harness::{Cluster, Disk, members, ms};
-use crate::NodeId;
-use crate::views::{Command, Message};
+use crate::types::NodeId;
+use crate::types::membership::Command;
+use crate::types::messages::ControlMessage;
 use std::time::Duration;
 
 fn full_size() -> Cluster {
@@ -14,12 +15,12 @@ fn index(node: NodeId) -> usize {
 }
 
 #[test]
-fn a_killed_hub_is_replaced_by_its_deputy_before_any_timeout() {
+fn a_killed_hub_is_replaced_by_its_standby_before_any_timeout() {
     let mut cluster = full_size();
     let shard = cluster.view().shards[5].clone();
     cluster.kill(index(shard.home));
     cluster.settle(ms(200));
-    assert_eq!((cluster.views.len(), Some(cluster.view().shards[5].home)), (2, shard.deputy));
+    assert_eq!((cluster.views.len(), Some(cluster.view().shards[5].home)), (2, shard.standby));
 }
 
 #[test]
@@ -74,7 +75,7 @@ fn the_largest_minority_may_be_wiped_and_come_back_at_once() {
         assert_eq!(cluster.view().k, 1);
         lost.iter().for_each(|&node| cluster.restart(node, Some(Disk::new())));
         cluster.settle(ms(1000));
-        assert!(cluster.reached("views: changed seats") <= 3);
+        assert!(cluster.reached("views: changed voter ids") <= 3);
     }
 }
 
@@ -136,9 +137,9 @@ fn a_bare_majority_soon_mends_a_split_vote() {
         // Two are told to stand at once, as their ranks may.
         rest[15..].iter().chain([&leader]).for_each(|&node| cluster.kill(node));
         cluster.run(ms(5));
-        rest[..2]
-            .iter()
-            .for_each(|&node| cluster.deliver(leader, node, &Message::TakeOver { absentees_in: None }));
+        rest[..2].iter().for_each(|&node| {
+            cluster.deliver(leader, node, &ControlMessage::TakeOver { absentees_in: None })
+        });
         let leads = |cluster: &Cluster, node: usize| cluster.status(node).leader == Some(NodeId(node as u16));
         cluster.run_until(ms(1000), |cluster| rest.iter().any(|&node| leads(cluster, node)));
     }
@@ -165,7 +166,7 @@ fn two_sites_that_cannot_talk_end_with_the_roles_near_the_leader() {
 }
 
 #[test]
-fn a_follower_that_missed_more_than_the_log_keeps_its_seat() {
+fn a_follower_that_missed_more_than_the_log_keeps_its_voter_id() {
     let mut cluster = Cluster::serving(5, 1, 1);
     cluster.sever(&[4], &[0, 1, 2, 3]);
     for _ in 0..6 {

@@ -1,13 +1,19 @@
-//! The control plane alone, on a lossy network and tearing disks, with a ledger that cuts every view at once.
+//! The control plane alone, on a lossy network and tearing disks, with a log that recovery points every view at once.
 //!
-//! It checks at every event that all nodes agree on each view and each cut, and that no view or cut is lost.
+//! It checks at every event that all nodes agree on each view and each recovery point, and that no view or recovery point is lost.
 
-use crate::disk::{File, Op, OpId};
-use crate::io::Io;
-use crate::ledger::Cut;
-use crate::post::Body;
-use crate::views::{Command, Complaint, Event, Member, Message, Status, View, Views};
-use crate::{Effect, Incarnation, NodeId, Round, Settings, Time, ViewId};
+use crate::context::Context;
+use crate::types::disk::{File, Op, OpId};
+use crate::types::inspect::ViewStatus;
+use crate::types::membership::{Command, Member};
+use crate::types::messages::{Complaint, ControlMessage};
+use crate::types::packet::Body;
+use crate::types::recovery_point::{History, RecoveryPoint, ViewTag};
+use crate::types::settings::Settings;
+use crate::types::view::View;
+use crate::types::{Effect, Epoch, Incarnation, NodeId, Time, ViewId};
+use crate::views::joining::REPLACED;
+use crate::views::{ViewEvent, Views};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,7 +30,7 @@ pub struct Cluster {
     /// The share of messages that arrive with a byte changed. Peers then lie, so agreement is not checked.
     pub garbling: f64,
     pub views: BTreeMap<ViewId, Arc<View>>,
-    pub cuts: BTreeMap<ViewId, Cut>,
+    pub recovery_points: BTreeMap<ViewId, RecoveryPoint>,
     /// An operator has accepted that views may be lost.
     pub forced: bool,
     pub messages: u64,
@@ -45,7 +51,7 @@ pub struct Machine {
 }
 
 struct Process {
-    io: Io,
+    node_cx: Context,
     views: Views,
     wake: Time,
     view: Option<Arc<View>>,
@@ -65,7 +71,7 @@ pub fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-/// Dealt evenly and in order to sites, then racks.
+/// Assigned evenly and in order to sites, then racks.
 pub fn members(nodes: usize, sites: usize, racks_per_site: usize) -> Vec<Member> {
     let member = |node: usize| {
         let rack = node * sites * racks_per_site / nodes;
@@ -99,7 +105,7 @@ impl Cluster {
             loss: 0.0,
             garbling: 0.0,
             views: BTreeMap::new(),
-            cuts: BTreeMap::new(),
+            recovery_points: BTreeMap::new(),
             forced: false,
             messages: 0,
             bytes: 0,
@@ -128,9 +134,10 @@ impl Cluster {
         let floor = self.views.keys().next_back().copied().unwrap_or_default();
         let machine = &mut self.machines[node];
         let files: Vec<_> = machine.disk.iter().map(|(&file, data)| (file, data.len() as u64)).collect();
-        let mut io = Io::new(self.now, machine.settings.clone(), incarnation, seed);
-        let views = Views::new(&mut io, &files);
-        machine.process = Some(Process { io, views, wake: Time::NEVER, view: None, writing: None, floor });
+        let mut node_cx = Context::new(self.now, machine.settings.clone(), incarnation, seed);
+        let views = Views::new(&mut node_cx, &files);
+        machine.process =
+            Some(Process { node_cx, views, wake: Time::NEVER, view: None, writing: None, floor });
         machine.paused_until = self.now;
         self.poll(node);
     }
@@ -168,24 +175,24 @@ impl Cluster {
     pub fn command(&mut self, node: usize, command: Command) {
         self.forced |= command == Command::ForceStart;
         if let Some(process) = &mut self.machines[node].process {
-            process.io.now = self.now;
-            process.views.command(&mut process.io, command);
+            process.node_cx.now = self.now;
+            process.views.command(&mut process.node_cx, command);
             self.poll(node);
         }
     }
 
-    pub fn deliver(&mut self, from: usize, to: usize, message: &Message) {
+    pub fn deliver(&mut self, from: usize, to: usize, message: &ControlMessage) {
         let bytes = postcard::to_stdvec(message).expect("a message can be encoded");
         self.schedule(self.now, to, Happening::Packet(from, Incarnation(0), bytes));
     }
 
-    pub fn status(&self, node: usize) -> Status {
-        self.machines[node].process.as_ref().map_or(Status::default(), |process| process.views.status())
+    pub fn status(&self, node: usize) -> ViewStatus {
+        self.machines[node].process.as_ref().map_or(ViewStatus::default(), |process| process.views.status())
     }
 
     pub fn reached(&self, path: &str) -> u64 {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        processes.filter_map(|process| process.io.counters.rare.get(path)).sum()
+        processes.filter_map(|process| process.node_cx.counters.rare.get(path)).sum()
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -208,7 +215,7 @@ impl Cluster {
         let holds = |(node, incarnation): (&NodeId, &Incarnation)| {
             let process = self.machines[node.0 as usize].process.as_ref();
             counts(node.0 as usize)
-                && process.is_some_and(|process| process.io.incarnation == *incarnation)
+                && process.is_some_and(|process| process.node_cx.incarnation == *incarnation)
                 && self.unreachable_holder(view, node.0 as usize).is_none()
         };
         let up = || view.members.iter().map(|member| member.id.0 as usize).filter(|&node| counts(node));
@@ -261,30 +268,30 @@ impl Cluster {
 
     fn happen(&mut self, node: usize, happening: Happening) {
         let machine = &mut self.machines[node];
-        let Some(Process { io, views, wake, writing, .. }) = &mut machine.process else {
+        let Some(Process { node_cx, views, wake, writing, .. }) = &mut machine.process else {
             if let Happening::Packet(from, ..) = happening {
                 self.schedule(self.now + ms(1), from, Happening::Broken(node));
             }
             return;
         };
         let started = Instant::now();
-        io.now = self.now;
+        node_cx.now = self.now;
         match happening {
             Happening::Wake if *wake > self.now => return,
             Happening::Wake => *wake = Time::NEVER,
             Happening::Packet(from, sender, bytes) => {
-                if let Ok(message) = postcard::from_bytes::<Message>(&bytes) {
-                    views.receive(io, NodeId(from as u16), sender, message);
+                if let Ok(message) = postcard::from_bytes::<ControlMessage>(&bytes) {
+                    views.receive(node_cx, NodeId(from as u16), sender, message);
                 }
             }
-            Happening::Broken(peer) => views.link_broken(io, NodeId(peer as u16)),
-            Happening::Disk(incarnation, ..) if incarnation != io.incarnation => return,
+            Happening::Broken(peer) => views.link_broken(node_cx, NodeId(peer as u16)),
+            Happening::Disk(incarnation, ..) if incarnation != node_cx.incarnation => return,
             Happening::Disk(_, op, file, Op::Write { data, .. }) => {
                 overwrite(machine.disk.entry(file).or_default(), &data);
                 *writing = None;
-                views.disk_done(io, op, Vec::new());
+                views.disk_done(node_cx, op, Vec::new());
             }
-            Happening::Disk(_, op, file, _) => views.disk_done(io, op, machine.disk[&file].clone()),
+            Happening::Disk(_, op, file, _) => views.disk_done(node_cx, op, machine.disk[&file].clone()),
         }
         machine.busy += started.elapsed();
         self.poll(node);
@@ -294,35 +301,36 @@ impl Cluster {
         let mut process = self.machines[node].process.take().expect("it runs");
         let started = Instant::now();
         let wake = loop {
-            let wake = process.views.tick(&mut process.io);
+            let wake = process.views.tick(&mut process.node_cx);
             let Some(event) = process.views.next_event() else { break wake };
             if self.garbling == 0.0 {
                 self.check(node, &process, &event);
             }
-            if let Event::Entered(view) = event {
+            if let ViewEvent::Entered(view) = event {
                 process.enter(view);
             }
         };
         // As a role holder would that misses another.
-        if let Some(view) = process.view.as_ref().filter(|view| view.holders.contains_key(&process.io.me))
+        if let Some(view) =
+            process.view.as_ref().filter(|view| view.holders.contains_key(&process.node_cx.me))
             && let Some(peer) = self.unreachable_holder(view, node)
         {
-            process.views.complain(&mut process.io, view.id, Complaint::Link(peer));
+            process.views.complain(&mut process.node_cx, view.id, Complaint::Link(peer));
         }
         self.machines[node].busy += started.elapsed();
         if wake < process.wake {
             process.wake = wake;
             self.schedule(wake, node, Happening::Wake);
         }
-        for effect in std::mem::take(&mut process.io.effects) {
+        for effect in std::mem::take(&mut process.node_cx.effects) {
             self.carry_out(node, &mut process, effect);
         }
         self.machines[node].process = Some(process);
     }
 
-    fn check(&mut self, node: usize, process: &Process, event: &Event) {
+    fn check(&mut self, node: usize, process: &Process, event: &ViewEvent) {
         match event {
-            Event::Entered(view) => {
+            ViewEvent::Entered(view) => {
                 assert!(process.view.as_ref().is_none_or(|old| old.id < view.id), "node {node} went back");
                 assert_eq!(
                     **self.views.entry(view.id).or_insert(view.clone()),
@@ -331,21 +339,32 @@ impl Cluster {
                 );
                 if !self.forced {
                     assert!(view.id >= process.floor, "node {node} entered a view that it may have sealed");
-                    let cut_before = self.cuts.range(..view.id).next_back().map(|(_, cut)| cut.first_round);
+                    let recovery_point_before = self
+                        .recovery_points
+                        .range(..view.id)
+                        .next_back()
+                        .map(|(_, recovery_point)| recovery_point.first_epoch);
                     assert!(
-                        view.previous.as_ref().map(|cut| cut.first_round) >= cut_before,
-                        "a cut was lost"
+                        view.previous.as_ref().map(|recovery_point| recovery_point.first_epoch)
+                            >= recovery_point_before,
+                        "a recovery point was lost"
                     );
                 }
             }
-            Event::Live(cut) => {
+            ViewEvent::Live(recovery_point) => {
                 let view = process.view.as_ref().expect("a view is entered before it is live");
-                assert_eq!((cut.first_round.0, &cut.members), (view.id.0, &view.members));
+                assert_eq!(
+                    (recovery_point.first_epoch.0, &recovery_point.members),
+                    (view.id.0, &view.members)
+                );
                 for later in self.views.range(ViewId(view.id.0 + 1)..).filter(|_| !self.forced) {
-                    let known = later.1.previous.as_ref().map(|cut| cut.first_round);
-                    assert!(known >= Some(cut.first_round), "a cut committed behind a later view's back");
+                    let known = later.1.previous.as_ref().map(|recovery_point| recovery_point.first_epoch);
+                    assert!(
+                        known >= Some(recovery_point.first_epoch),
+                        "a recovery point committed behind a later view's back"
+                    );
                 }
-                self.cuts.insert(view.id, cut.clone());
+                self.recovery_points.insert(view.id, recovery_point.clone());
             }
         }
     }
@@ -376,10 +395,10 @@ impl Cluster {
                     process.writing = Some((file, data.clone()));
                 }
                 let done = self.now + Duration::from_micros(self.rng.u64(200..5000));
-                self.schedule(done, node, Happening::Disk(process.io.incarnation, id, file, op));
+                self.schedule(done, node, Happening::Disk(process.node_cx.incarnation, id, file, op));
             }
             // A peer that lies can tell a node that it has been replaced.
-            Effect::Stop(reason) if reason == crate::views::REPLACED && self.garbling > 0.0 => {}
+            Effect::Stop(reason) if reason == REPLACED && self.garbling > 0.0 => {}
             other => panic!("node {node}: {other:?}"),
         }
     }
@@ -387,13 +406,13 @@ impl Cluster {
 
 impl Process {
     fn enter(&mut self, view: Arc<View>) {
-        if view.root == self.io.me && view.holders[&view.root] == self.io.incarnation {
-            let cut = Cut {
+        if view.root == self.node_cx.me && view.holders[&view.root] == self.node_cx.incarnation {
+            let recovery_point = RecoveryPoint {
                 members: view.members.clone(),
-                first_round: Round(view.id.0),
-                history: crate::ledger::History::begun_by(&view),
+                first_epoch: Epoch(view.id.0),
+                history: History::begun_by(ViewTag::of(&view), view.shards.len(), view.k),
             };
-            self.views.propose_cut(&mut self.io, view.id, cut);
+            self.views.propose_recovery_point(&mut self.node_cx, view.id, recovery_point);
         }
         self.view = Some(view);
     }

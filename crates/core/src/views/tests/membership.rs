@@ -1,8 +1,8 @@
 //! Adding, removing and evicting members, with faults in between.
 
 use super::harness::{Cluster, Disk, members, ms};
-use crate::NodeId;
-use crate::views::Command;
+use crate::types::NodeId;
+use crate::types::membership::Command;
 
 fn has_members(count: usize) -> impl Fn(&Cluster) -> bool {
     move |cluster| cluster.is_settled(&[]) && cluster.view().members.len() == count
@@ -35,7 +35,9 @@ fn once_a_grown_cluster_is_live_it_can_lose_all_that_it_was() {
         let mut cluster = Cluster::new(seed, &all, 1, |_| {});
         (1..3).for_each(|node| cluster.start(node));
         cluster.command(0, Command::Add(all[1..].to_vec()));
-        cluster.run_until(ms(1000), |cluster| cluster.cuts.values().any(|cut| cut.members.len() == 3));
+        cluster.run_until(ms(1000), |cluster| {
+            cluster.recovery_points.values().any(|recovery_point| recovery_point.members.len() == 3)
+        });
         cluster.kill(0);
         cluster.run_until(ms(3000), has_members(3));
     }

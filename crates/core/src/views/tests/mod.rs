@@ -2,7 +2,7 @@
 
 mod chaos;
 mod cold_start;
-mod dealing;
 mod failover;
 mod harness;
 mod membership;
+mod placement;

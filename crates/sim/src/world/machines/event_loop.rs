@@ -80,7 +80,7 @@ impl<B: Body> World<B> {
             return self.rouse(id);
         }
         // A transaction may wait a little for a wake-up that comes anyway.
-        let slack = harbor_workload::submit_slack(event_loop.pacer.link_pace());
+        let slack = harbor_workload::submit_slack(event_loop.pacer.link_interval());
         if now + slack < process.poll_at {
             process.poll_at = now + slack;
             self.set_alarm(id);
@@ -243,7 +243,7 @@ impl<B: Body> World<B> {
     pub(super) fn priority(&self, id: NodeId) -> Priority {
         match self.node(id) {
             Some(node) if holds_role(node, id) || node.is_leader() => Priority::RoleHolder,
-            Some(node) if node.is_in_haste() => Priority::Boosted,
+            Some(node) if node.wants_priority_boost() => Priority::Boosted,
             _ => Priority::Plain,
         }
     }
@@ -257,7 +257,7 @@ impl<B: Body> World<B> {
             let (then, before) = gauge.replace((now, held))?;
             Some(((held - before) / (now - then).as_micros() as f64 / cores).min(1.0))
         };
-        if let Some(timing) = pacer.review(now, *wakeups, process.node.strain(), busy) {
+        if let Some(timing) = pacer.review(now, *wakeups, process.node.tour_backlog(), busy) {
             process.node.set_timing(timing);
         }
     }

@@ -1,0 +1,72 @@
+//! Transactions that wait to be admitted: oldest first, but for those that are about to miss their deadline.
+//!
+//! Under lasting overload the oldest is always about to miss it. Admitted, it would most likely do so on its way, and
+//! nothing would commit at all. So one that has used up most of its time is *late*, and goes only when nobody else waits.
+
+use crate::types::Time;
+use crate::types::client::TxnId;
+use std::collections::BTreeMap;
+
+/// When a transaction was submitted, and by when it must have its objects.
+#[derive(Clone, Copy)]
+pub(crate) struct Term {
+    pub submitted: Time,
+    /// `NEVER` if its caller set none.
+    pub deadline: Time,
+}
+
+pub(crate) struct DeadlineQueue<T> {
+    waiting: BTreeMap<TxnId, (Term, T)>,
+    late: BTreeMap<(Time, TxnId), (Term, T)>,
+}
+
+impl Term {
+    /// A larger share would put a stall's backlog behind newcomers, and cost it deadlines that it could have met.
+    fn is_late(self, now: Time) -> bool {
+        self.deadline != Time::NEVER && self.deadline - now <= (self.deadline - self.submitted) / 4
+    }
+}
+
+impl<T> DeadlineQueue<T> {
+    pub fn push(&mut self, id: TxnId, term: Term, item: T) {
+        self.waiting.insert(id, (term, item));
+    }
+
+    /// Of the late ones, that with the most time left goes first.
+    pub fn pop(&mut self, now: Time) -> Option<(TxnId, Term, T)> {
+        while let Some((id, (term, item))) = self.waiting.pop_first() {
+            if !term.is_late(now) {
+                return Some((id, term, item));
+            }
+            self.late.insert((term.deadline, id), (term, item));
+        }
+        self.late.pop_last().map(|((_, id), (term, item))| (id, term, item))
+    }
+
+    /// One that was found late, and has since missed its deadline.
+    pub fn pop_expired(&mut self, now: Time) -> Option<T> {
+        Some(self.late.first_entry().filter(|late| late.key().0 <= now)?.remove().1)
+    }
+
+    /// Takes out all that are `unwanted`. It looks at each.
+    pub fn remove_all(&mut self, unwanted: impl Fn(TxnId, Term) -> bool) -> Vec<(TxnId, Term, T)> {
+        let waiting = self.waiting.extract_if(.., |&id, (term, _)| unwanted(id, *term));
+        let late = self.late.extract_if(.., |&(_, id), (term, _)| unwanted(id, *term));
+        let all = waiting.chain(late.map(|((_, id), entry)| (id, entry)));
+        all.map(|(id, (term, item))| (id, term, item)).collect()
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiting.len() + self.late.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+impl<T> Default for DeadlineQueue<T> {
+    fn default() -> DeadlineQueue<T> {
+        DeadlineQueue { waiting: BTreeMap::new(), late: BTreeMap::new() }
+    }
+}

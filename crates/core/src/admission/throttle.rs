@@ -1,0 +1,59 @@
+//! Keeps members on very slow links from jamming everybody's wait queues.
+//!
+//! Each of their turns keeps its objects for a round trip. If they ask for more such turns than fit, wait queues grow
+//! without limit, and move so slowly that no object looks hot. So for a spell after any long wait their requests
+//! stay in the admission queue, and those of their turns, already in the queue, that others wait for go back there. The wait queues then
+//! empty, and the tours catch up. In each spell one request is let through, and an old one keeps its turn, so none starves.
+//! `journal/slow-nodes.md` has the measurements.
+
+use crate::context::Context;
+use crate::types::Time;
+use crate::types::messages::TurnRequest;
+use std::time::Duration;
+
+// All in turn deadlines.
+/// A turn that waits so long for others is a sign of a jam.
+const JAM: u32 = 2;
+const PERIOD: u32 = 10;
+/// A transaction of this age gives way no more.
+const OLD: u32 = 100;
+
+#[derive(Default)]
+pub(crate) struct Throttle {
+    until: Time,
+    /// When a slow member's request may next be let through, jam or no jam.
+    next_exception: Time,
+}
+
+impl Throttle {
+    /// Anyone's turn is over, and took this long, its body and its own round trip aside. All hubs so see one jam.
+    pub fn note_wait(&mut self, cx: &Context, wait: Duration) {
+        if is_long(cx, wait) {
+            self.until = cx.now + cx.settings.timing.turn_deadline * PERIOD;
+        }
+    }
+
+    /// Whether slow members' requests must stay in the admission queue for now.
+    pub fn is_on(&self, now: Time) -> bool {
+        now < self.until && now < self.next_exception
+    }
+
+    /// A slow member's request leaves the admission queue.
+    pub fn let_through(&mut self, cx: &mut Context) {
+        if cx.now < self.until {
+            cx.reached("hub: a slow member is throttled");
+            self.next_exception = cx.now + cx.settings.timing.turn_deadline * PERIOD;
+        }
+    }
+
+    /// Whether a slow member's turn that could be granted now must give way to any who wait behind it.
+    pub fn must_give_way(&self, cx: &Context, request: &TurnRequest, admitted: Time) -> bool {
+        let is_old = Duration::from_micros(request.age_us) >= cx.settings.timing.turn_deadline * OLD;
+        let is_jammed = cx.now < self.until || is_long(cx, cx.now - admitted);
+        is_jammed && request.is_for_client() && !request.uses_token && !is_old
+    }
+}
+
+fn is_long(cx: &Context, wait: Duration) -> bool {
+    wait > cx.settings.timing.turn_deadline * JAM
+}

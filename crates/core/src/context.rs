@@ -1,0 +1,118 @@
+//! What every part is handed with each input: the time, the settings, and a place to put its effects.
+
+use crate::link::Outbox;
+use crate::types::disk::{File, Op, OpId};
+use crate::types::inspect::Counters;
+use crate::types::messages::{Complaint, ControlMessage, Message};
+use crate::types::planted::Bug;
+use crate::types::settings::Settings;
+use crate::types::{Effect, Incarnation, NodeId, Time};
+use std::time::Duration;
+
+/// About as long as a tour admits ahead of its objects.
+const PRIORITY_BOOST: Duration = Duration::from_millis(20);
+
+pub(crate) struct Context {
+    /// Never goes back, or every timer would stand still for as long as the driver's clock had lost.
+    pub now: Time,
+    /// How far the driver's clock has jumped back in all.
+    clock_lost: Duration,
+    pub me: NodeId,
+    pub incarnation: Incarnation,
+    pub settings: Settings,
+    pub rng: fastrand::Rng,
+    pub counters: Counters,
+    pub effects: Vec<Effect>,
+    pub outbox: Outbox,
+    /// Reasons why the current view cannot go on, for `views` to act on.
+    pub complaints: Vec<Complaint>,
+    /// Set once a role holder has missed a message, or had one that makes no sense. It then sits out the view.
+    pub halted: bool,
+    /// The next view has been proposed. It is a hint: that view may never be committed.
+    pub view_is_ending: bool,
+    /// This node holds all that it may have acknowledged, so a recovery can rely on its report.
+    pub is_caught_up: bool,
+    /// Until when a hot object is taken to be passing through this node.
+    pub boost_until: Time,
+    next_op: u64,
+}
+
+impl Context {
+    pub fn new(now: Time, settings: Settings, incarnation: Incarnation, seed: u64) -> Context {
+        Context {
+            now,
+            clock_lost: Duration::ZERO,
+            me: settings.id,
+            incarnation,
+            rng: fastrand::Rng::with_seed(seed),
+            counters: Counters::default(),
+            effects: Vec::new(),
+            outbox: Outbox::new(&settings, incarnation),
+            complaints: Vec::new(),
+            halted: false,
+            view_is_ending: false,
+            is_caught_up: false,
+            boost_until: Time(0),
+            next_op: 0,
+            settings,
+        }
+    }
+
+    pub fn advance(&mut self, drivers_time: Time) {
+        self.clock_lost = self.clock_lost.max(self.now - drivers_time);
+        self.now = drivers_time + self.clock_lost;
+    }
+
+    pub fn in_drivers_time(&self, time: Time) -> Time {
+        if time == Time::NEVER { time } else { Time(0) + (time - (Time(0) + self.clock_lost)) }
+    }
+
+    /// Sends within the current view, in order, with the link's next packet. `to` may be this node.
+    pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.send_if(false, to, message);
+    }
+
+    /// Like [`Context::send`], but the packet leaves at once. Each such packet wakes a process.
+    pub fn send_now(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.send_if(true, to, message);
+    }
+
+    pub fn send_if(&mut self, urgent: bool, to: NodeId, message: impl Into<Message>) {
+        let message = message.into();
+        let interval = if urgent { Duration::ZERO } else { message.interval(&self.settings.timing) };
+        self.outbox.push(to, message, interval);
+    }
+
+    /// A hot object is near. It takes one step at a time, so a delay here delays all who wait for it anywhere.
+    pub fn request_priority_boost(&mut self) {
+        self.boost_until = self.now + PRIORITY_BOOST.max(self.settings.timing.link_interval * 8);
+    }
+
+    /// A peer has broken the protocol. Roles hold nothing that a new view cannot rebuild, so end this one.
+    pub fn protocol_violation(&mut self, what: &'static str) {
+        self.counters.protocol_violations += 1;
+        self.reached(what);
+        self.halted = true;
+        self.complaints.push(Complaint::Stalled);
+    }
+
+    /// Sends outside any view, over a link that no data can clog. The message may be lost.
+    pub fn send_control(&mut self, to: NodeId, message: ControlMessage) {
+        self.effects.push(Effect::Send(to, self.outbox.control(message)));
+    }
+
+    pub fn disk(&mut self, file: File, op: Op) -> OpId {
+        self.next_op += 1;
+        self.effects.push(Effect::Disk(OpId(self.next_op), file, op));
+        OpId(self.next_op)
+    }
+
+    /// Counts a rare path, for metrics, and for the simulator to show that it gets there.
+    pub fn reached(&mut self, path: &'static str) {
+        *self.counters.rare.entry(path).or_default() += 1;
+    }
+
+    pub fn planted(&self, bug: Bug) -> bool {
+        self.settings.has_planted(bug)
+    }
+}

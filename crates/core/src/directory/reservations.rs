@@ -1,0 +1,230 @@
+//! The root's protection for bodies that discover their objects.
+//!
+//! Such a body gives its turn back to ask for one more object, and whoever writes in between costs it the
+//! run. So the root makes it a *reservation holder*, and holds back writers of its objects until its latest turn is over. Its
+//! next request travels ahead of that news, so the reservations pass from turn to turn without a gap, and need no timer.
+//!
+//! Invariant: a request waits only for a reservation holder of higher rank, and claims nothing meanwhile. So reservations cannot
+//! deadlock. Rank is by age, with a fixed head start for reservation holders, so only so many can ever outrank a request.
+
+use super::Seniority;
+use crate::table::Map;
+use crate::types::client::{Mode, TxnId};
+use crate::types::messages::{Claim, Request, Ticket};
+use crate::types::settings::Timing;
+use crate::types::{NodeId, ObjectId, Time};
+use smallvec::SmallVec;
+use std::collections::{BTreeMap, VecDeque};
+
+/// A reservation holder ranks as if it were older by so many turn deadlines. Or else it would lose to all who had queued longer.
+const HEAD_START: u32 = 5;
+
+pub(super) struct Reservations {
+    head_start_us: i64,
+    reservers: Map<Owner, ReservationHolder>,
+    /// By each reservation holder's latest request, whose end is the reservation holder's.
+    latest: Map<Ticket, Owner>,
+    objects: Map<ObjectId, ReservedObject>,
+    /// A reservation that they waited for is gone.
+    released: BTreeMap<Seniority, Box<Request>>,
+    /// Reservations that are gone, of which the vertices below have yet to hear.
+    lifted: VecDeque<ReservedSet>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Owner {
+    /// Whoever holds the priority token. It outranks everyone.
+    Token,
+    Txn(NodeId, TxnId),
+}
+
+struct ReservationHolder {
+    rank: ReservationRank,
+    latest: Ticket,
+    /// Of its last request that was admitted.
+    reserved_set: ReservedSet,
+}
+
+/// The objects that were reserved on the way to one turn.
+pub(crate) struct ReservedSet {
+    pub ticket: Ticket,
+    pub claims: Box<[Claim]>,
+}
+
+/// The least comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReservationRank {
+    Token,
+    Aged(Seniority),
+}
+
+#[derive(Default)]
+struct ReservedObject {
+    by: SmallVec<[(ReservationRank, Mode); 1]>,
+    waiting: Vec<(Seniority, Box<Request>)>,
+}
+
+impl Reservations {
+    pub fn new(timing: &Timing) -> Reservations {
+        Reservations {
+            head_start_us: (timing.turn_deadline * HEAD_START).as_micros() as i64,
+            reservers: Map::default(),
+            latest: Map::default(),
+            objects: Map::default(),
+            released: BTreeMap::new(),
+            lifted: VecDeque::new(),
+        }
+    }
+
+    /// An object for which the request must wait, and the highest rank that it waits for there.
+    pub fn obstacle(&self, now: Time, request: &Request) -> Option<(ObjectId, ReservationRank)> {
+        if self.is_empty() {
+            return None;
+        }
+        let rank = self
+            .reserver_of(request)
+            .map_or(ReservationRank::Aged(request.seniority(now)), |reserver| reserver.rank);
+        request.claims.iter().find_map(|claim| {
+            // A reader harms no reservation holder. But if it is to be a reservation holder itself, it would lose to one that writes.
+            let clashes =
+                |mode| claim.mode == Mode::Write || (mode == Mode::Write && request.reserved.is_some());
+            let reservations = self.objects.get(&claim.object)?.by.iter();
+            let barring = reservations.filter(|&&(other, mode)| other < rank && clashes(mode));
+            Some((claim.object, barring.map(|&(other, _)| other).min()?))
+        })
+    }
+
+    /// A reservation holder keeps its reservations while it waits.
+    pub fn wait(&mut self, now: Time, object: ObjectId, request: Box<Request>) {
+        if let Some(owner) = owner_of(&request)
+            && let Some(reserver) = self.reservers.get_mut(&owner)
+        {
+            self.latest.remove(&std::mem::replace(&mut reserver.latest, request.ticket));
+            self.latest.insert(request.ticket, owner);
+        }
+        let reserved = self.objects.get_mut(&object).expect("a request waits only for what is reserved");
+        reserved.waiting.push((request.seniority(now), request));
+    }
+
+    /// Guards the objects of a request that is being admitted, in place of those of its transaction's last.
+    pub fn reserve(&mut self, now: Time, request: &Request) {
+        let owner = owner_of(request).expect("only a request that asks for reservations gets them");
+        let rank = match (self.reservers.get(&owner), owner) {
+            (Some(reserver), _) => reserver.rank,
+            (None, Owner::Token) => ReservationRank::Token,
+            (None, Owner::Txn(..)) => {
+                let own = request.seniority(now);
+                ReservationRank::Aged(Seniority { born: own.born.saturating_sub(self.head_start_us), ..own })
+            }
+        };
+        for claim in &request.claims {
+            self.objects.entry(claim.object).or_default().by.push((rank, claim.mode));
+        }
+        self.lift(owner);
+        let reserved_set = ReservedSet { ticket: request.ticket, claims: request.claims[..].into() };
+        self.reservers.insert(owner, ReservationHolder { rank, latest: request.ticket, reserved_set });
+        if owner != Owner::Token {
+            self.latest.insert(request.ticket, owner);
+        }
+    }
+
+    pub fn turn_ended(&mut self, ticket: Ticket) {
+        if let Some(&owner) = self.latest.get(&ticket) {
+            self.lift(owner);
+        }
+    }
+
+    pub fn lift(&mut self, owner: Owner) {
+        let Some(ReservationHolder { rank, latest, reserved_set }) = self.reservers.remove(&owner) else {
+            return;
+        };
+        self.latest.remove(&latest);
+        for claim in &reserved_set.claims {
+            let reserved =
+                self.objects.get_mut(&claim.object).expect("a reservation holder's objects are reserved");
+            let place = reserved.by.iter().position(|&reservation| reservation == (rank, claim.mode));
+            reserved
+                .by
+                .swap_remove(place.expect("a reservation holder has a reservation on each of its objects"));
+            // Unless it has just posted the same again.
+            if !reserved.by.contains(&(rank, claim.mode)) {
+                self.released.extend(reserved.waiting.drain(..));
+            }
+            if reserved.by.is_empty() {
+                self.objects.remove(&claim.object);
+            }
+        }
+        self.lifted.push_back(reserved_set);
+    }
+
+    pub fn next_lifted(&mut self) -> Option<ReservedSet> {
+        self.lifted.pop_front()
+    }
+
+    /// It may yet meet another reservation.
+    pub fn next_released(&mut self, now: Time) -> Option<Box<Request>> {
+        self.released.pop_first().map(|(seniority, request)| request.aged(seniority, now))
+    }
+
+    pub fn is_reserver(&self, request: &Request) -> bool {
+        self.reserver_of(request).is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.objects.is_empty()
+    }
+
+    pub fn is_reserved(&self, object: ObjectId) -> bool {
+        self.objects.contains_key(&object)
+    }
+
+    pub fn is_held_by_token(&self, object: ObjectId) -> bool {
+        let holder = self.reservers.get(&Owner::Token);
+        holder.is_some_and(|reserver| reserver.reserved_set.claims.iter().any(|claim| claim.object == object))
+    }
+
+    fn reserver_of(&self, request: &Request) -> Option<&ReservationHolder> {
+        self.reservers.get(&owner_of(request)?)
+    }
+}
+
+fn owner_of(request: &Request) -> Option<Owner> {
+    request.token_id.map(|_| Owner::Token).or(request.reserved.map(|txn| Owner::Txn(request.member, txn)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Time = Time(60_000_000);
+
+    /// Wants to write these objects.
+    fn request(number: u64, age_us: u64, objects: &[u64]) -> Request {
+        let claim = |&id| Claim { object: ObjectId(id), mode: Mode::Write, hot: false };
+        Request {
+            ticket: Ticket { cell: 0, number },
+            member: NodeId(0),
+            claims: objects.iter().map(claim).collect(),
+            priority: 0,
+            age_us,
+            reserved: None,
+            lag_us: 0,
+            token_id: None,
+        }
+    }
+
+    /// The bound on retries rests on this. The token's stories run without reservations, and so meet no reservation holder.
+    #[test]
+    fn the_holder_of_the_token_outranks_an_older_reserver() {
+        let reserver = |objects| Request { reserved: Some(TxnId(1)), ..request(1, 30_000_000, objects) };
+        let holder =
+            |objects| Request { token_id: Some(Ticket { cell: 0, number: 2 }), ..request(2, 0, objects) };
+        let mut reservations = Reservations::new(&Timing::default());
+        reservations.reserve(NOW, &reserver(&[1]));
+        reservations.reserve(NOW, &holder(&[2]));
+        assert!(
+            reservations.obstacle(NOW, &reserver(&[1, 2])) == Some((ObjectId(2), ReservationRank::Token))
+        );
+        assert!(reservations.obstacle(NOW, &holder(&[1, 2])).is_none());
+    }
+}

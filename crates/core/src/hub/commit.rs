@@ -1,0 +1,167 @@
+//! How a turn ends: checking a member's record, stamping it, and passing its objects on.
+
+use super::Hub;
+use super::postponed::PostponedStep;
+use super::turns::{Next, Turn};
+use crate::context::Context;
+use crate::types::client::Mode;
+use crate::types::messages::{Level, Record, Report, Ticket, ToMember, Up};
+use crate::types::planted::Bug;
+use crate::types::{MemberIndex, ObjectId};
+use std::time::Duration;
+
+impl Hub {
+    pub(super) fn take_report(&mut self, cx: &mut Context, member_index: MemberIndex, report: Report) {
+        if let Some(record) = &report.record {
+            self.sessions.outcome(member_index).receive(record.number, record.settled_below);
+        }
+        report.written().for_each(|object| self.table.prefetch_value(object));
+        let entitled = match report.grant {
+            None => true,
+            Some(grant) => match self.turns.granted(grant, member_index) {
+                Some(turn) => {
+                    let held = Duration::from_micros(report.held_us);
+                    self.sessions.note_lag(cx, member_index, (cx.now - turn.granted).saturating_sub(held));
+                    report.written().all(|object| turn.mode_of(object) == Some(Mode::Write))
+                }
+                None => {
+                    // Even if nobody has written since: the member has been told that it is void.
+                    cx.reached("hub: a void turn's report comes late");
+                    if cx.planted(Bug::AcceptRevokedRecord) || !self.sessions.is_attached(member_index) {
+                        self.accept_regardless(cx, member_index, report);
+                    }
+                    return;
+                }
+            },
+        };
+        match report {
+            _ if !entitled => self.fence(cx, member_index),
+            Report { grant: Some(grant), .. } => self.turns.hold_report(cx.now, grant.turn, report),
+            Report { record: Some(record), .. } => self.take_cached_record(cx, member_index, record),
+            Report { record: None, .. } => {}
+        }
+    }
+
+    fn take_cached_record(&mut self, cx: &mut Context, member_index: MemberIndex, record: Record) {
+        let must_wait = self.postponed.holds_up(member_index) || !self.epochs.make_room(&record.writes);
+        if must_wait && !cx.planted(Bug::OverfillEpoch) {
+            cx.reached("hub: a record on cached objects waits for room in an epoch");
+            self.postponed.push(PostponedStep::Record(member_index, record));
+        } else if record
+            .writes
+            .iter()
+            .all(|&(object, _)| self.table.is_cached_for_writing(object, member_index, &self.sessions))
+        {
+            self.accept(cx, member_index, record);
+        } else {
+            self.fence(cx, member_index);
+        }
+    }
+
+    pub(super) fn take_return(&mut self, member_index: MemberIndex, object: ObjectId) {
+        if self.postponed.holds_up(member_index) {
+            self.postponed.push(PostponedStep::Return(member_index, object));
+        } else {
+            self.table.take_back(object, member_index, &mut self.sessions);
+        }
+    }
+
+    pub(super) fn take_test(&mut self, cx: &mut Context, member_index: MemberIndex, record: Record) {
+        self.sessions.outcome(member_index).receive(record.number, record.settled_below);
+        self.accept(cx, member_index, Record { writes: Vec::new(), ..record });
+    }
+
+    pub(super) fn try_again(&mut self, cx: &mut Context, step: PostponedStep) {
+        match step {
+            PostponedStep::Turn(number) => self.advance_turn(cx, number),
+            PostponedStep::Record(member_index, record) => self.take_cached_record(cx, member_index, record),
+            PostponedStep::Return(member_index, object) => self.take_return(member_index, object),
+        }
+    }
+
+    /// Only a planted bug leads here.
+    fn accept_regardless(&mut self, cx: &mut Context, member_index: MemberIndex, report: Report) {
+        if let Some(mut record) = report.record {
+            record.writes.retain(|&(object, _)| self.table.has(object));
+            self.accept(cx, member_index, record);
+        }
+    }
+
+    pub(super) fn advance_turn(&mut self, cx: &mut Context, number: u64) {
+        match self.turns.next_step(cx, number) {
+            Next::Wait => {}
+            Next::Grant | Next::Confirm | Next::Finish
+                if !self.epochs.make_room(self.turns.writes(number)) =>
+            {
+                cx.reached("hub: a turn waits for room in an epoch");
+                self.postponed.push(PostponedStep::Turn(number));
+            }
+            Next::Grant => {
+                self.admission_queue.leave(number);
+                match self.turns.give_way(cx, number, &self.table, &mut self.sessions, &self.throttle) {
+                    Some((member_index, request)) => self.admission_queue.wait(cx.now, member_index, request),
+                    None => self.turns.offer(cx, number, &self.table, &mut self.sessions),
+                }
+            }
+            Next::Confirm => {
+                let (member_index, record) = self.turns.confirm(cx, number, self.epochs.open());
+                self.accept(cx, member_index, record);
+            }
+            Next::Finish => self.finish(cx, number),
+        }
+    }
+
+    fn finish(&mut self, cx: &mut Context, number: u64) {
+        let (turn, report) = self.turns.close(cx, number, &mut self.sessions);
+        self.admission_queue.leave(number);
+        let (handed_off, body_us) =
+            report.as_ref().map_or((0, 0), |report| (report.handed_off, report.body_us));
+        let own = turn.slowness() + Duration::from_micros(body_us.into());
+        self.throttle.note_wait(cx, (cx.now - turn.admitted).saturating_sub(own));
+        let record = report.and_then(|report| report.record);
+        let committed = record.is_some();
+        if let Some(record) = record {
+            self.accept(cx, turn.member_index, record);
+        }
+        self.turns.hand_on(cx, number, &turn, handed_off, &self.table, &self.sessions);
+        self.leave_queues(cx, number, &turn, committed);
+        let ticket = Ticket { cell: self.cell, number };
+        match turn.counted_by {
+            Some(Level::Hub) => {
+                self.gate.scheduler.done(cx.now, ticket, Duration::from_micros(body_us.into()))
+            }
+            Some(counted_by) => self.parent.send_up(cx, Up::Done { ticket, counted_by, body_us }),
+            None => {}
+        }
+    }
+
+    fn leave_queues(&mut self, cx: &mut Context, number: u64, turn: &Turn, committed: bool) {
+        let habit = self.table.is_habit(&turn.request.wants, turn.member_index);
+        for want in &turn.request.wants {
+            self.table.leave_queue(want.object, number);
+            if self.table.value(want.object).is_empty() {
+                self.eviction.note_absent(cx.now, want.object);
+            } else if committed
+                && cx.settings.cache
+                && let Some(value) =
+                    self.table.offer_to_cache(*want, turn.member_index, habit, &self.sessions)
+            {
+                cx.send(self.sessions.id(turn.member_index), ToMember::Cache(want.object, want.mode, value));
+            }
+        }
+    }
+
+    /// The commit point, provided that the open epoch becomes durable.
+    fn accept(&mut self, cx: &mut Context, member_index: MemberIndex, record: Record) {
+        for (object, value) in record.writes {
+            if value.is_empty() {
+                self.eviction.note_absent(cx.now, object);
+            }
+            let version = self.table.write(object, value.clone());
+            self.epochs.append(object, version, value);
+        }
+        let outcome = self.sessions.outcome(member_index);
+        outcome.accept(record.number);
+        self.epochs.note_record(member_index, outcome.clone());
+    }
+}

@@ -1,0 +1,116 @@
+//! A bound on the bytes of objects that are on their way over one link.
+//!
+//! Nobody knows how large an object is before it comes, so a few small requests can call for gigabytes.
+//! Sent at once, those would hold up all that follows them on the link, the epochs included.
+//! What waits here costs next to nothing, since values are shared.
+
+use crate::context::Context;
+use crate::table::Map;
+use crate::types::messages::{Destination, ObjectTransfer, ToHub};
+use crate::types::view::View;
+use crate::types::{NodeId, ObjectId};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// Objects go straight from hub to hub, whatever way their orders came.
+///
+/// One that waits is overtaken by its sender's later epochs. That is safe: it only must not arrive early.
+pub(super) struct FlowControl {
+    view: Arc<View>,
+    outbound: Map<NodeId, ByteWindow<Shipment>>,
+    /// Bytes that have come from each hub since its last receipt.
+    landed: Map<NodeId, usize>,
+}
+
+struct Shipment {
+    object: ObjectId,
+    transfer: ObjectTransfer,
+    to: Destination,
+    hot: bool,
+}
+
+/// The bytes that are out on one link, and what waits for room, oldest first.
+pub(super) struct ByteWindow<T> {
+    bytes: usize,
+    pub waiting: VecDeque<T>,
+}
+
+impl FlowControl {
+    pub fn new(view: Arc<View>) -> FlowControl {
+        FlowControl { view, outbound: Map::default(), landed: Map::default() }
+    }
+
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        object: ObjectId,
+        transfer: ObjectTransfer,
+        to: Destination,
+        hot: bool,
+    ) {
+        let hub = match to {
+            Destination::Turn(ticket) => self.view.cells.get(usize::from(ticket.cell)).map(|cell| cell.hub),
+            Destination::Home(_) => Some(self.view.home_of(object)),
+        };
+        let Some(hub) = hub else {
+            return cx.protocol_violation("an object is bound for a cell that does not exist");
+        };
+        cx.counters.object_hops += u64::from(hub != cx.me);
+        let (window, shipment) =
+            (self.outbound.entry(hub).or_default(), Shipment { object, transfer, to, hot });
+        if window.has_room(cx) {
+            shipment.leave(cx, hub, window);
+        } else {
+            cx.reached("hub: an object waits for room on its link");
+            window.waiting.push_back(shipment);
+        }
+    }
+
+    pub fn note_arrival(&mut self, cx: &mut Context, from: NodeId, transfer: &ObjectTransfer) {
+        let landed = self.landed.entry(from).or_default();
+        *landed += transfer.value.len();
+        // Small objects so cost hardly a message.
+        if *landed >= cx.settings.limits.window_bytes / 4 {
+            cx.send(from, ToHub::Landed { bytes: std::mem::take(landed) });
+        }
+    }
+
+    pub fn take_receipt(&mut self, cx: &mut Context, from: NodeId, bytes: usize) {
+        let Some(window) = self.outbound.get_mut(&from) else { return };
+        window.release(bytes);
+        while window.has_room(cx)
+            && let Some(shipment) = window.waiting.pop_front()
+        {
+            shipment.leave(cx, from, window);
+        }
+    }
+}
+
+impl Shipment {
+    fn leave(self, cx: &mut Context, hub: NodeId, window: &mut ByteWindow<Shipment>) {
+        let Shipment { object, transfer, to, hot } = self;
+        window.fill(transfer.value.len());
+        cx.send_if(hot, hub, ToHub::Move { object, to, transfer });
+    }
+}
+
+impl<T> ByteWindow<T> {
+    /// Any room is room for one more, however large.
+    pub fn has_room(&self, cx: &Context) -> bool {
+        self.bytes < cx.settings.limits.window_bytes
+    }
+
+    pub fn fill(&mut self, bytes: usize) {
+        self.bytes += bytes;
+    }
+
+    pub fn release(&mut self, bytes: usize) {
+        self.bytes = self.bytes.saturating_sub(bytes);
+    }
+}
+
+impl<T> Default for ByteWindow<T> {
+    fn default() -> ByteWindow<T> {
+        ByteWindow { bytes: 0, waiting: VecDeque::new() }
+    }
+}

@@ -1,0 +1,391 @@
+//! A hub: the leaf of the directory for one cell, and the keeper of its members' objects.
+//!
+//! | part | owns |
+//! |---|---|
+//! | [`object_table`] | the objects that are here, and each one's wait queue |
+//! | [`turns`] | each request, from when it is let in until its record is accepted |
+//! | [`remote_handoffs`] | which handoffs from other cells may be trusted |
+//! | [`sessions`] | the members: sessions, outcomes, and who has fallen silent |
+//! | [`postponed`] | turns and records that wait for room in an epoch |
+//! | [`fetch_queue`] | as a home: objects that leave the shard, or come back to it |
+//! | [`eviction`] | which idle objects to send home |
+//! | [`flow_control`] | how many bytes of objects are on their way over each link |
+//! | [`commit`] | (no state) how a turn ends: the commit point |
+//!
+//! It also has an `AdmissionQueue` and a `Throttle`, from the admission module, and its `Epochs`, from the log.
+
+mod collected;
+mod commit;
+mod eviction;
+mod fetch_queue;
+mod flow_control;
+mod object_table;
+mod postponed;
+mod remote_handoffs;
+mod sessions;
+mod turns;
+
+use crate::admission::{AdmissionQueue, Throttle};
+use crate::context::Context;
+use crate::directory::{Decision, Gate, Tree, VertexAddress};
+use crate::log::{Epochs, Log};
+use crate::types::client::Failure;
+use crate::types::inspect::{HotObject, Sighting};
+use crate::types::messages::{
+    Admission, Claim, Destination, Down, Level, ObjectTransfer, Request, Ticket, ToHub, ToMember,
+    TurnRequest, Up,
+};
+use crate::types::planted::Bug;
+use crate::types::view::View;
+use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time};
+use eviction::Eviction;
+use fetch_queue::FetchQueue;
+use flow_control::FlowControl;
+use object_table::{ObjectTable, QueueStep};
+use postponed::Postponed;
+use remote_handoffs::RemoteHandoffs;
+use sessions::SessionTable;
+use std::sync::Arc;
+use std::time::Duration;
+use turns::Turns;
+
+pub(crate) struct Hub {
+    cell: CellId,
+    parent: VertexAddress,
+    pub gate: Gate,
+    table: ObjectTable,
+    admission_queue: AdmissionQueue,
+    throttle: Throttle,
+    turns: Turns,
+    sessions: SessionTable,
+    epochs: Epochs,
+    postponed: Postponed,
+    fetch_queue: FetchQueue,
+    eviction: Eviction,
+    next_check: Time,
+}
+
+impl Hub {
+    /// This node's hub, if the view makes it one.
+    pub fn new(cx: &Context, view: &Arc<View>, first_epoch: Epoch) -> Option<Hub> {
+        let cell = view.cells.iter().position(|cell| cell.hub == cx.me)? as CellId;
+        Some(Hub {
+            cell,
+            parent: Tree(view).parent_of_hub(cell),
+            gate: Gate::new(cx, view, Level::Hub),
+            table: ObjectTable::new(FlowControl::new(view.clone()), cell),
+            admission_queue: AdmissionQueue::new(cx.now, view.cells.len()),
+            throttle: Throttle::default(),
+            turns: Turns::new(RemoteHandoffs::new(view.clone(), cell)),
+            sessions: SessionTable::new(&view.cells[usize::from(cell)].members),
+            epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
+            postponed: Postponed::default(),
+            fetch_queue: FetchQueue::new(view.clone()),
+            eviction: Eviction::default(),
+            next_check: Time::NEVER,
+        })
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ToHub) {
+        match message {
+            ToHub::Move { object, to, transfer } => self.take_transfer(cx, from, object, to, transfer),
+            ToHub::PreGrant { object, turn, cancel_count } => self.table.expect(object, turn, cancel_count),
+            ToHub::Cancel { cancel_count } => self.turns.cancel(cx, cancel_count, &mut self.sessions),
+            ToHub::Landed { bytes } => self.table.flow_control.take_receipt(cx, from, bytes),
+            _ => self.hear_member(cx, from, message),
+        }
+    }
+
+    fn take_transfer(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        object: ObjectId,
+        to: Destination,
+        transfer: ObjectTransfer,
+    ) {
+        self.table.flow_control.note_arrival(cx, from, &transfer);
+        match to {
+            Destination::Turn(ticket) => {
+                self.table.arrive(object, ticket.number, transfer);
+                self.turns.note_arrival(cx, ticket.number, object, &self.table, &self.sessions);
+            }
+            Destination::Home(number) => self.fetch_queue.arrive(object, number, transfer),
+        }
+    }
+
+    fn hear_member(&mut self, cx: &mut Context, from: NodeId, message: ToHub) {
+        let Some(member_index) = self.sessions.hear(cx.now, from) else { return };
+        if let ToHub::Attach { incarnation, attempt } = message {
+            self.fence(cx, member_index);
+            return self.sessions.attach(cx, member_index, incarnation, attempt);
+        }
+        if !self.sessions.is_attached(member_index) && !cx.planted(Bug::AcceptFencedRecord) {
+            return cx.send(from, ToMember::Fenced);
+        }
+        match message {
+            ToHub::Request(request) => self.take_request(cx, member_index, *request),
+            ToHub::Report(report) => self.take_report(cx, member_index, *report),
+            ToHub::Return(object) => self.take_return(member_index, object),
+            ToHub::Test(record) => self.take_test(cx, member_index, *record),
+            ToHub::ReleaseToken(txn) => {
+                if let Some(token_id) = self.sessions.release_token(member_index, txn) {
+                    self.parent.send_up(cx, Up::ReleaseToken(token_id));
+                }
+            }
+            ToHub::Slow { round_trip_us } => {
+                self.sessions.set_lag(cx, member_index, Duration::from_micros(round_trip_us.into()))
+            }
+            ToHub::RttProbe { started_us } => {
+                self.sessions.note_lag(cx, member_index, cx.now - Time(started_us))
+            }
+            _ => {}
+        }
+    }
+
+    /// Starts to fetch what a message will need.
+    pub fn prefetch(&self, message: &ToHub) {
+        match message {
+            ToHub::Move { object, .. } => self.table.prefetch(*object),
+            ToHub::Request(request) => {
+                request.wants.iter().take(1).for_each(|want| self.table.prefetch(want.object))
+            }
+            ToHub::Report(report) => report.written().for_each(|object| self.table.prefetch(object)),
+            _ => {}
+        }
+    }
+
+    pub fn prefetch_order(&self, message: &Down) {
+        match message {
+            Down::Admit(admission) => {
+                admission.claims.iter().for_each(|claim| self.table.prefetch(claim.object))
+            }
+            Down::Give(object, _) => self.table.prefetch(*object),
+            _ => {}
+        }
+    }
+
+    pub fn prefetch_value(&self, object: ObjectId) {
+        self.table.prefetch_value(object);
+    }
+
+    pub fn going_down(&mut self, cx: &mut Context, message: Down) {
+        match message {
+            Down::Admit(admission) => {
+                if admission.reserved {
+                    self.gate.reserve(&admission.claims);
+                }
+                self.admit(cx, admission);
+            }
+            Down::Withdrawn(ticket) => {
+                self.admission_queue.leave(ticket.number);
+                self.turns.withdraw(cx, ticket.number, &mut self.sessions);
+            }
+            Down::Held(ticket) => self.admission_queue.leave(ticket.number),
+            Down::Give(object, delivery) => self.table.give(cx, object, delivery, &self.sessions),
+            Down::Lend { object, to, hot } => self.table.lend(cx, object, to, hot),
+            Down::Unreserve { claims, .. } => self.gate.unreserve(&claims),
+            Down::Fetch { object, to } => self.fetch_queue.fetch(object, to),
+            Down::Expect { object, number } => self.fetch_queue.expect(object, number),
+        }
+    }
+
+    /// Another hub has closed `epoch`. Whatever it sends from now on may bear a later stamp.
+    pub fn witness(&mut self, cx: &mut Context, from: NodeId, epoch: Epoch) {
+        self.epochs.witness(cx, from, epoch);
+        // What has waited goes ahead of whatever comes next.
+        if self.postponed.wake(self.epochs.open(), self.epochs.watermark()) {
+            self.settle(cx);
+        }
+    }
+
+    pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
+        if let Some(member_index) = self.sessions.member_index_of(peer) {
+            self.fence(cx, member_index);
+        }
+    }
+
+    /// Carries on as far as it can, and returns when it next needs a call.
+    pub fn tick(&mut self, cx: &mut Context, log: &Log) -> Time {
+        self.fetch_queue.serve(cx, log, &mut self.epochs, &mut self.table.flow_control);
+        self.epochs.acknowledge(cx, log.watermark(), |cx, member_index, outcome| {
+            self.sessions.tell_durable(cx, member_index, outcome)
+        });
+        self.sessions.tell_memory(cx, log.memory_full());
+        self.turns.resume_confirmed(cx, log.watermark());
+        self.admission_queue.expire(cx);
+        self.settle(cx);
+        if cx.now >= self.next_check {
+            self.next_check = Time::NEVER;
+            self.check_timeouts(cx);
+            self.settle(cx);
+        }
+        if self.next_check == Time::NEVER
+            && (self.sessions.needs_watching() || self.admission_queue.holds_any())
+        {
+            self.next_check = cx.now + cx.settings.timing.turn_deadline / 8;
+        }
+        let supplies = self.turns.supply_late(cx, &self.table, &self.sessions);
+        let eviction = self.eviction.tick(cx, &mut self.table, &self.sessions, self.parent);
+        let epochs = self.epochs.tick(cx, log);
+        let admissions = self.admission_queue.next_expiry(cx).min(self.gate.scheduler.next_look());
+        self.next_check.min(admissions).min(supplies).min(eviction).min(epochs)
+    }
+
+    fn take_request(&mut self, cx: &mut Context, member_index: MemberIndex, request: TurnRequest) {
+        if !request.wants.is_sorted_by(|a, b| a.object < b.object) {
+            return self.fence(cx, member_index);
+        }
+        if cx.planted(Bug::RefuseHalf) && request.is_for_client() && request.ask.txn.0.is_multiple_of(2) {
+            return cx.send(
+                self.sessions.id(member_index),
+                ToMember::Refused(request.ask, Failure::DeadlineMissed),
+            );
+        }
+        // Others wait for a reservation holder, and its reservations end if the news of its last turn gets ahead of this request.
+        let is_slow = self.sessions.is_slow(member_index);
+        let is_urgent = request.uses_token || !request.is_for_client() || (request.reserved && !is_slow);
+        if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx)) {
+            self.let_in(cx, member_index, request);
+        } else {
+            cx.reached("hub: a request waits in the admission queue");
+            self.admission_queue.wait(cx.now, member_index, request);
+        }
+    }
+
+    fn let_in(&mut self, cx: &mut Context, member_index: MemberIndex, request: TurnRequest) {
+        let ticket = Ticket { cell: self.cell, number: self.admission_queue.enter(cx.now) };
+        // Everyone who would write what the token's holder has touched is waiting for it.
+        let hot = request.uses_token;
+        let claims = request.wants.iter().map(|want| Claim { object: want.object, mode: want.mode, hot });
+        let climbing = Box::new(Request {
+            ticket,
+            member: self.sessions.id(member_index),
+            claims: claims.collect(),
+            priority: request.retries,
+            age_us: request.age_us,
+            reserved: request.reserved.then_some(request.ask.txn),
+            lag_us: self.sessions.lag_us(member_index),
+            token_id: request
+                .uses_token
+                .then(|| self.sessions.note_token(cx.now, member_index, request.ask.txn, ticket)),
+        });
+        self.sessions.open_turn(cx.now, member_index);
+        self.turns.open(cx.now, ticket.number, member_index, request);
+        match self.gate.arrive(cx, climbing, |claim| self.table.covers(claim)) {
+            Some(decision) => self.carry_out(cx, decision),
+            None => self.admission_queue.leave(ticket.number),
+        }
+    }
+
+    fn release_held(&mut self, cx: &mut Context) {
+        while let Some(decision) = self.gate.release(cx, |claim| self.table.covers(claim)) {
+            self.carry_out(cx, decision);
+        }
+    }
+
+    fn carry_out(&mut self, cx: &mut Context, decision: Decision) {
+        match decision {
+            Decision::Admit(admission) => self.admit(cx, admission),
+            Decision::Climb(request) => self.parent.send_up(cx, Up::Request(request)),
+        }
+    }
+
+    fn admit(&mut self, cx: &mut Context, Admission { ticket, claims, counted_by, .. }: Admission) {
+        if !self.turns.admit(cx.now, ticket.number, &claims, counted_by) {
+            return cx.protocol_violation("a hub was told to admit a request that it did not make");
+        }
+        for claim in claims {
+            self.table.enqueue(claim.object, ticket.number, claim.mode);
+        }
+    }
+
+    /// Moves wait queues and turns along until nothing more can happen.
+    fn settle(&mut self, cx: &mut Context) {
+        self.postponed.wake(self.epochs.open(), self.epochs.watermark());
+        loop {
+            self.release_held(cx);
+            while let Some(step) = self.table.next_step(cx, &mut self.sessions) {
+                match step {
+                    QueueStep::Cleared { turn, object, after } => self.turns.clear(turn, object, after),
+                    QueueStep::RemoteHandoff { from, remote_handoff } => {
+                        self.turns.plan_remote_handoff(cx, from, remote_handoff, &self.sessions)
+                    }
+                }
+            }
+            if let Some(step) = self.postponed.next_due() {
+                self.try_again(cx, step);
+            } else if let Some(number) = self.turns.next_ready() {
+                self.advance_turn(cx, number);
+            } else if let Some((member_index, request)) = self
+                .admission_queue
+                .next(cx, |member_index| self.sessions.is_slow(member_index) && self.throttle.is_on(cx.now))
+            {
+                if self.sessions.is_slow(member_index) {
+                    self.throttle.let_through(cx);
+                }
+                self.let_in(cx, member_index, request);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Fences the silent, revokes the turns of those who answer but are late, and looks after those who wait.
+    fn check_timeouts(&mut self, cx: &mut Context) {
+        for member_index in self.sessions.probe(cx) {
+            cx.reached("hub: a silent member is fenced");
+            self.fence(cx, member_index);
+        }
+        self.turns.revoke_overdue(cx, &mut self.sessions);
+        while let Some((member_index, request)) = self.admission_queue.next_expired(cx.now) {
+            cx.reached("hub: a request misses its deadline in the admission queue");
+            cx.send(self.sessions.id(member_index), ToMember::Refused(request.ask, Failure::DeadlineMissed));
+        }
+        self.sessions
+            .time_waiting_members(cx, |member_index| self.admission_queue.holds_any_of(member_index));
+    }
+
+    /// Ends a member's session: its later records are refused, and its turns run empty.
+    fn fence(&mut self, cx: &mut Context, member_index: MemberIndex) {
+        let Some(debts) = self.sessions.detach(cx, member_index) else { return };
+        self.admission_queue.drop_all_of(member_index);
+        self.postponed.drop_all_of(member_index);
+        self.turns.drop_all_of(cx, member_index, &mut self.sessions);
+        for object in debts.recalls {
+            self.table.mark_ready(object);
+        }
+        for token_id in debts.tokens.into_values() {
+            cx.reached("hub: a fenced member's pins are released");
+            self.parent.send_up(cx, Up::ReleaseToken(token_id));
+        }
+    }
+}
+
+/// Looking, without touching.
+impl Hub {
+    pub fn objects_held(&self) -> usize {
+        self.table.len()
+    }
+
+    pub fn open_epoch_bytes(&self) -> usize {
+        self.epochs.open_bytes()
+    }
+
+    pub fn writable_objects(&self) -> Vec<ObjectId> {
+        self.table.writable().collect()
+    }
+
+    pub fn sighting(&self, now: Time, object: ObjectId) -> Sighting {
+        let wait_queue = self
+            .table
+            .queued_turns(object)
+            .filter_map(|turn| self.turns.waiter(now, turn, object, &self.sessions));
+        Sighting { wait_queue: wait_queue.collect(), ..self.table.sighting(object, &self.sessions) }
+    }
+
+    /// One entry for each turn in the queue and object that it wants.
+    pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
+        self.turns.waits(now)
+    }
+}

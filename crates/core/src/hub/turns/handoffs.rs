@@ -1,0 +1,182 @@
+//! Turns that run on what others have not yet had accepted.
+//!
+//! A turn may be granted while the writers ahead of it still run. Their members are told to *pass* each
+//! object straight to its member, which saves the way through the hub. That is only a hint: the hub accepts
+//! records in the queue order, and supplies whatever was not passed.
+//!
+//! Invariant: a grant that may have been fed by a turn that is dropped is void, and so are those that it may
+//! have fed. Each is granted afresh under a new id, so no body ever mixes values from before and after.
+
+use super::{Turn, TurnStage, Turns};
+use crate::context::Context;
+use crate::hub::object_table::ObjectTable;
+use crate::hub::remote_handoffs::{CancelCount, RemoteHandoff};
+use crate::hub::sessions::SessionTable;
+use crate::types::messages::{GrantId, ToMember};
+use crate::types::planted::Bug;
+use crate::types::{ObjectId, Time};
+use std::time::Duration;
+
+/// How long a handoff has to show its effect, before the hub assumes that it was lost.
+const HANDOFF_GRACE: Duration = Duration::from_millis(5);
+
+impl Turns {
+    /// Has the turn's member pass an object on to another cell, unless it is too late for that.
+    pub fn plan_remote_handoff(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        remote_handoff: RemoteHandoff,
+        sessions: &SessionTable,
+    ) {
+        let turn = self.turns.get_mut(&number).expect("a turn that is in the queue is open");
+        let giver = sessions.id(turn.member_index);
+        match turn.stage {
+            TurnStage::Waiting => turn.remote_handoffs.push(remote_handoff),
+            TurnStage::Granted
+                if cx.settings.handoff && self.remote_handoffs.pre_grant(cx, giver, remote_handoff) =>
+            {
+                cx.reached("hub: an object is handed off remotely");
+                turn.pre_granted = Some(self.remote_handoffs.cancel_count());
+                turn.handoff_orders.push((remote_handoff.object, None));
+                let from = GrantId { turn: number, attempt: turn.attempt };
+                let to = GrantId { turn: remote_handoff.to.number, attempt: 0 };
+                cx.send_now(
+                    giver,
+                    ToMember::OrderHandoff {
+                        from,
+                        object: remote_handoff.object,
+                        member: remote_handoff.taker,
+                        to,
+                    },
+                );
+            }
+            _ => {}
+        }
+    }
+
+    pub fn note_arrival(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        object: ObjectId,
+        table: &ObjectTable,
+        sessions: &SessionTable,
+    ) {
+        let Some(turn) = self.turns.get_mut(&number) else { return };
+        turn.last_arrival = cx.now;
+        if turn.awaited.contains(&object) && table.has(object) {
+            turn.awaited.retain(|awaited| *awaited != object);
+            let grant = GrantId { turn: number, attempt: turn.attempt };
+            // If the turn is not over by now, its remote handoff may have been lost.
+            self.supply(cx, grant, object, table, sessions);
+            self.start_deadline(cx, number);
+            self.ready.push_back(number);
+        }
+    }
+
+    /// Lets the followers of a closed turn go on, of which the first `handed_off` have had their handoff sent.
+    pub fn hand_on(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        turn: &Turn,
+        handed_off: u32,
+        table: &ObjectTable,
+        sessions: &SessionTable,
+    ) {
+        for (index, &(object, to)) in turn.handoff_orders.iter().enumerate() {
+            let Some(to) = to else { continue };
+            if index >= handed_off as usize {
+                self.supply(cx, to, object, table, sessions);
+            } else if self
+                .turns
+                .get(&to.turn)
+                .is_some_and(|follower| follower.member_index != turn.member_index)
+            {
+                self.handoffs.push_back((cx.now + HANDOFF_GRACE, to, object));
+            }
+        }
+        for &follower in &turn.followers {
+            self.get(follower).after.retain(|&mut (_, ahead)| ahead != number);
+            self.start_deadline(cx, follower);
+            self.ready.push_back(follower);
+        }
+    }
+
+    /// Returns when it next needs a call.
+    pub fn supply_late(&mut self, cx: &mut Context, table: &ObjectTable, sessions: &SessionTable) -> Time {
+        while let Some(&(due, to, object)) = self.handoffs.front() {
+            if due > cx.now && self.turns.contains_key(&to.turn) {
+                return due;
+            }
+            self.handoffs.pop_front();
+            self.supply(cx, to, object, table, sessions);
+        }
+        Time::NEVER
+    }
+
+    fn supply(
+        &self,
+        cx: &mut Context,
+        to: GrantId,
+        object: ObjectId,
+        table: &ObjectTable,
+        sessions: &SessionTable,
+    ) {
+        if let Some(turn) = self.turns.get(&to.turn).and_then(|turn| self.granted(to, turn.member_index)) {
+            let member = sessions.id(turn.member_index);
+            cx.counters.object_hops += u64::from(member != cx.me);
+            cx.send_if(
+                turn.hot,
+                member,
+                ToMember::Handoff { to, object, value: table.value(object).clone() },
+            );
+        }
+    }
+
+    pub(super) fn drop_turn(&mut self, cx: &mut Context, number: u64, sessions: &mut SessionTable) {
+        let was_pre_granted = self.void(cx, number, sessions);
+        self.get(number).stage = TurnStage::Dropped;
+        self.ready.push_back(number);
+        if was_pre_granted && !cx.planted(Bug::SkipCancel) {
+            self.cancel(cx, self.remote_handoffs.cancel_count() + 1, sessions);
+        }
+    }
+
+    /// Some turn has fallen, here or elsewhere, and any remote handoff may be of its making.
+    pub fn cancel(&mut self, cx: &mut Context, cancel_count: CancelCount, sessions: &mut SessionTable) {
+        if !self.remote_handoffs.enter(cx, cancel_count) {
+            return;
+        }
+        let waiting = self.turns.iter().filter(|(_, turn)| !turn.awaited.is_empty());
+        for number in Vec::from_iter(waiting.map(|(&number, _)| number)) {
+            cx.reached("hub: a remote handoff is cancelled");
+            self.void(cx, number, sessions);
+            // One that was not yet granted must take no remote handoff either.
+            self.get(number).attempt += 1;
+        }
+    }
+
+    /// Voids the turn's grant, and all that it may have fed. Returns whether other hubs count on any of them.
+    fn void(&mut self, cx: &mut Context, number: u64, sessions: &mut SessionTable) -> bool {
+        let (mut void, mut was_pre_granted, cancel_count) =
+            (vec![number], false, self.remote_handoffs.cancel_count());
+        while let Some(next) = void.pop() {
+            self.stop_deadline(next);
+            let turn = self.get(next);
+            if turn.is_out() {
+                (turn.stage, turn.attempt) = (TurnStage::Waiting, turn.attempt + 1);
+                turn.handoff_orders.clear();
+                was_pre_granted |= turn.pre_granted.take() == Some(cancel_count);
+                void.extend(&turn.followers);
+                let (member_index, bytes) = (turn.member_index, turn.bytes);
+                self.take_back(cx, member_index, bytes, sessions);
+                if next != number {
+                    cx.reached("hub: a handed-off turn falls with the one before");
+                }
+            }
+        }
+        was_pre_granted
+    }
+}

@@ -1,0 +1,481 @@
+//! Each request of this cell, from its arrival until its turn is over.
+
+mod handoffs;
+
+use super::flow_control::ByteWindow;
+use super::object_table::{Ahead, ObjectTable};
+use super::remote_handoffs::{CancelCount, RemoteHandoff, RemoteHandoffs};
+use super::sessions::SessionTable;
+use crate::admission::Throttle;
+use crate::context::Context;
+use crate::table::Map;
+use crate::types::client::{FREE_CONFIRMATIONS, Failure, MAX_READ_BYTES, Mode};
+use crate::types::inspect::{HotObject, Waiter};
+use crate::types::messages::{
+    Allowance, Claim, Grant, GrantId, Level, Record, Report, ToMember, TurnRequest,
+};
+use crate::types::{Epoch, MemberIndex, ObjectId, Time, Value};
+use smallvec::SmallVec;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+pub(super) struct Turns {
+    remote_handoffs: RemoteHandoffs,
+    turns: Map<u64, Turn>,
+    /// Turns that may be able to take their next step.
+    ready: VecDeque<u64>,
+    /// By member: the objects that are out with it, and the turns that wait for some to come back.
+    windows: Map<MemberIndex, ByteWindow<u64>>,
+    deadlines: BTreeSet<(Time, u64)>,
+    /// Handoffs to make up for, if their turn is still open by then.
+    handoffs: VecDeque<(Time, GrantId, ObjectId)>,
+    /// Turns whose deadline stands still until an epoch is durable.
+    confirming: VecDeque<(Epoch, u64)>,
+}
+
+pub(super) struct Turn {
+    pub member_index: MemberIndex,
+    pub request: TurnRequest,
+    pub counted_by: Option<Level>,
+    stage: TurnStage,
+    /// How many wait queues it is not yet cleared on. `None` until it is admitted.
+    uncleared: Option<usize>,
+    /// Unfinished turns whose writes it must see.
+    after: SmallVec<[(ObjectId, u64); 1]>,
+    /// Objects that are pre-granted, and have yet to come.
+    awaited: SmallVec<[ObjectId; 1]>,
+    /// Turns that have this one in `after`.
+    followers: SmallVec<[u64; 1]>,
+    /// The `OrderHandoff` orders given under the current grant, in order. A remote handoff has no grant in this cell.
+    handoff_orders: SmallVec<[(ObjectId, Option<GrantId>); 1]>,
+    /// To be ordered once it is granted.
+    remote_handoffs: Vec<RemoteHandoff>,
+    /// When another hub was last told to count on the current grant.
+    pre_granted: Option<CancelCount>,
+    attempt: u32,
+    /// The size of its objects, as of the current grant.
+    bytes: usize,
+    deadline: Option<Time>,
+    /// What was left until the deadline when its clock was last stopped, under the current grant.
+    time_left: Option<Duration>,
+    confirmations: u32,
+    hot: bool,
+    opened: Time,
+    pub admitted: Time,
+    pub granted: Time,
+    /// What its member's link adds to its deadline.
+    slowness_us: u32,
+    last_arrival: Time,
+}
+
+enum TurnStage {
+    Waiting,
+    Granted,
+    /// Held until the turns ahead are accepted.
+    Reported(Report),
+    /// It runs empty. It must still wait for its objects and their copies, or the next writer never gets them.
+    Dropped,
+}
+
+pub(super) enum Next {
+    Wait,
+    Grant,
+    Confirm,
+    Finish,
+}
+
+impl Turn {
+    pub fn mode_of(&self, object: ObjectId) -> Option<Mode> {
+        let wants = &self.request.wants;
+        wants.binary_search_by_key(&object, |want| want.object).ok().map(|index| wants[index].mode)
+    }
+
+    fn is_first(&self) -> bool {
+        self.after.is_empty() && self.awaited.is_empty()
+    }
+
+    /// What its member's link added to its deadline.
+    pub fn slowness(&self) -> Duration {
+        Duration::from_micros(self.slowness_us.into())
+    }
+
+    fn is_awaited(&self, number: u64, table: &ObjectTable) -> bool {
+        self.hot || self.request.wants.iter().any(|want| table.is_awaited_after(want.object, number))
+    }
+
+    fn is_out(&self) -> bool {
+        matches!(self.stage, TurnStage::Granted | TurnStage::Reported(_))
+    }
+
+    /// A handoff can cost a retry, so only a first try risks one.
+    fn takes_handoffs(&self) -> bool {
+        self.attempt == 0 && self.request.retries == 0
+    }
+}
+
+impl Turns {
+    pub fn new(remote_handoffs: RemoteHandoffs) -> Turns {
+        Turns {
+            remote_handoffs,
+            turns: Map::default(),
+            ready: VecDeque::new(),
+            windows: Map::default(),
+            deadlines: BTreeSet::new(),
+            handoffs: VecDeque::new(),
+            confirming: VecDeque::new(),
+        }
+    }
+
+    pub fn open(&mut self, now: Time, number: u64, member_index: MemberIndex, request: TurnRequest) {
+        let turn = Turn {
+            member_index,
+            request,
+            counted_by: None,
+            stage: TurnStage::Waiting,
+            uncleared: None,
+            after: SmallVec::new(),
+            awaited: SmallVec::new(),
+            followers: SmallVec::new(),
+            handoff_orders: SmallVec::new(),
+            remote_handoffs: Vec::new(),
+            pre_granted: None,
+            attempt: 0,
+            bytes: 0,
+            deadline: None,
+            time_left: None,
+            confirmations: 0,
+            hot: false,
+            opened: now,
+            admitted: Time(0),
+            granted: Time(0),
+            slowness_us: 0,
+            last_arrival: Time(0),
+        };
+        self.turns.insert(number, turn);
+    }
+
+    /// Returns false if the claims are not those of a request that awaits admission.
+    pub fn admit(&mut self, now: Time, number: u64, claims: &[Claim], counted_by: Option<Level>) -> bool {
+        let Some(turn) = self.turns.get_mut(&number).filter(|turn| turn.uncleared.is_none()) else {
+            return false;
+        };
+        let wanted = turn.request.wants.iter().map(|want| (want.object, want.mode));
+        if !wanted.eq(claims.iter().map(|claim| (claim.object, claim.mode))) {
+            return false;
+        }
+        (turn.uncleared, turn.counted_by, turn.admitted) = (Some(claims.len()), counted_by, now);
+        turn.hot = claims.iter().any(|claim| claim.hot);
+        if claims.is_empty() {
+            self.ready.push_back(number);
+        }
+        true
+    }
+
+    /// The request will never be admitted. Its member keeps a place for it until it hears so.
+    pub fn withdraw(&mut self, cx: &mut Context, number: u64, sessions: &mut SessionTable) {
+        if self.turns.get(&number).is_some_and(|turn| turn.uncleared.is_none())
+            && let Some(Turn { stage, member_index, request, .. }) = self.turns.remove(&number)
+        {
+            sessions.close_turn(member_index);
+            if matches!(stage, TurnStage::Waiting) {
+                cx.send(sessions.id(member_index), ToMember::Withdrawn(request.ask));
+            }
+        }
+    }
+
+    pub fn clear(&mut self, number: u64, object: ObjectId, after: Option<Ahead>) {
+        let turn = self.turns.get_mut(&number).expect("a turn that is in the queue is open");
+        turn.uncleared = turn.uncleared.map(|wait_queues| wait_queues - 1);
+        if turn.uncleared == Some(0) {
+            self.ready.push_back(number);
+        }
+        match after {
+            Some(Ahead::Turn(ahead)) => {
+                turn.after.push((object, ahead));
+                self.get(ahead).followers.push(number);
+            }
+            Some(Ahead::Afar(cancel_count)) => {
+                turn.awaited.push(object);
+                turn.attempt += u32::from(cancel_count != self.remote_handoffs.cancel_count());
+            }
+            None => {}
+        }
+    }
+
+    pub fn next_ready(&mut self) -> Option<u64> {
+        self.ready.pop_front()
+    }
+
+    /// Those of its record, if that has come.
+    pub fn writes(&self, number: u64) -> &[(ObjectId, Value)] {
+        match &self.turns[&number].stage {
+            TurnStage::Reported(Report { record: Some(record), .. }) => &record.writes,
+            _ => &[],
+        }
+    }
+
+    pub fn next_step(&self, cx: &Context, number: u64) -> Next {
+        let Some(turn) = self.turns.get(&number).filter(|turn| turn.uncleared == Some(0)) else {
+            return Next::Wait;
+        };
+        match &turn.stage {
+            TurnStage::Waiting => {
+                let can_hand_off = |&(_, ahead): &(ObjectId, u64)| {
+                    let ahead = &self.turns[&ahead];
+                    ahead.is_out() && (cx.settings.handoff || ahead.member_index == turn.member_index)
+                };
+                let is_ready =
+                    turn.is_first() || turn.takes_handoffs() && turn.after.iter().all(can_hand_off);
+                if is_ready { Next::Grant } else { Next::Wait }
+            }
+            _ if !turn.is_first() => Next::Wait,
+            TurnStage::Granted => Next::Wait,
+            TurnStage::Reported(Report { record: Some(record), .. }) if record.confirms => Next::Confirm,
+            TurnStage::Reported(_) | TurnStage::Dropped => Next::Finish,
+        }
+    }
+
+    /// Lets a slow member's turn run empty, if it is ready and others wait for it. Returns its request, to be made anew.
+    pub fn give_way(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        table: &ObjectTable,
+        sessions: &mut SessionTable,
+        throttle: &Throttle,
+    ) -> Option<(MemberIndex, TurnRequest)> {
+        let turn = self
+            .turns
+            .get(&number)
+            .filter(|turn| sessions.is_slow(turn.member_index) && turn.attempt == 0)?;
+        if !throttle.must_give_way(cx, &turn.request, turn.admitted) || !turn.is_awaited(number, table) {
+            return None;
+        }
+        cx.reached("hub: a slow member's turn gives way");
+        let age_us = turn.request.age_us.saturating_add(cx.now.0 - turn.opened.0);
+        let again = (turn.member_index, TurnRequest { age_us, ..turn.request.clone() });
+        self.drop_turn(cx, number, sessions);
+        Some(again)
+    }
+
+    /// Grants a turn that is ready, if its objects fit on the link to its member.
+    pub fn offer(&mut self, cx: &mut Context, number: u64, table: &ObjectTable, sessions: &mut SessionTable) {
+        let turn = self.turns.get_mut(&number).expect("a turn that is ready is open");
+        turn.request.wants.iter().for_each(|want| table.prefetch(want.object));
+        turn.request.wants.iter().for_each(|want| table.prefetch_value(want.object));
+        turn.bytes = turn.request.wants.iter().map(|want| table.size(want.object)).sum();
+        let window = self.windows.entry(turn.member_index).or_default();
+        if turn.bytes > MAX_READ_BYTES {
+            cx.send(sessions.id(turn.member_index), ToMember::Refused(turn.request.ask, Failure::TooLarge));
+            self.drop_turn(cx, number, sessions);
+        } else if window.has_room(cx) || turn.bytes <= cx.settings.limits.light_bytes() {
+            window.fill(turn.bytes);
+            self.grant(cx, number, table, sessions);
+        } else {
+            cx.reached("hub: a turn waits for room on its member's link");
+            window.waiting.push_back(number);
+        }
+    }
+
+    /// A grant is over, one way or another.
+    fn take_back(
+        &mut self,
+        cx: &Context,
+        member_index: MemberIndex,
+        bytes: usize,
+        sessions: &mut SessionTable,
+    ) {
+        sessions.end_turn(member_index);
+        let window = self.windows.entry(member_index).or_default();
+        window.release(bytes);
+        if window.has_room(cx) {
+            self.ready.extend(window.waiting.drain(..));
+        }
+    }
+
+    fn grant(&mut self, cx: &mut Context, number: u64, table: &ObjectTable, sessions: &mut SessionTable) {
+        let turn = self.turns.get_mut(&number).expect("a turn that is granted is open");
+        (turn.stage, turn.granted, turn.time_left) = (TurnStage::Granted, cx.now, None);
+        turn.hot |= (turn.request.wants.iter())
+            .any(|want| want.mode == Mode::Write && table.is_awaited_after(want.object, number));
+        turn.slowness_us = sessions.slowness(cx, turn.member_index).as_micros() as u32;
+        sessions.lend_turn(cx.now, turn.member_index);
+        let (id, member) = (GrantId { turn: number, attempt: turn.attempt }, sessions.id(turn.member_index));
+        let at_hand = (turn.request.wants.iter()).filter(|want| {
+            turn.after.iter().all(|ahead| ahead.0 != want.object) && !turn.awaited.contains(&want.object)
+        });
+        let arrived = turn.last_arrival.max(turn.admitted);
+        let grant = Grant {
+            ask: turn.request.ask,
+            id,
+            objects: at_hand.map(|want| (want.object, table.value(want.object).clone())).collect(),
+            hot: turn.hot,
+            travel_us: arrived.0 - turn.admitted.0,
+            wait_queue_us: cx.now.0.saturating_sub(arrived.0),
+        };
+        cx.counters.object_hops += if member == cx.me { 0 } else { grant.objects.len() as u64 };
+        cx.send_if(turn.hot, member, ToMember::Grant(Box::new(grant)));
+        self.ready.extend(&turn.followers);
+        let (after, remote_handoffs, hot) =
+            (turn.after.clone(), std::mem::take(&mut turn.remote_handoffs), turn.hot);
+        for &(object, ahead_number) in &after {
+            let ahead = self.get(ahead_number);
+            ahead.handoff_orders.push((object, Some(id)));
+            let from = GrantId { turn: ahead_number, attempt: ahead.attempt };
+            cx.send_if(
+                hot,
+                sessions.id(ahead.member_index),
+                ToMember::OrderHandoff { from, object, member, to: id },
+            );
+        }
+        remote_handoffs
+            .into_iter()
+            .for_each(|remote_handoff| self.plan_remote_handoff(cx, number, remote_handoff, sessions));
+        self.start_deadline(cx, number);
+    }
+
+    /// Time spent waiting for objects does not count, so the clock starts only when nobody is ahead.
+    fn start_deadline(&mut self, cx: &Context, number: u64) {
+        let Some(turn) = self.turns.get_mut(&number) else { return };
+        if matches!(turn.stage, TurnStage::Granted) && turn.is_first() && turn.deadline.is_none() {
+            let timing = &cx.settings.timing;
+            let allowed = match turn.request.allowance {
+                Allowance::Short => timing.turn_deadline,
+                Allowance::Long => timing.turn_deadline * 5,
+                // A body may wait for a thread for as long as it may run.
+                Allowance::Full => timing.body_limit * 2 + timing.turn_deadline * 10,
+            };
+            let deadline = cx.now + turn.time_left.unwrap_or(allowed + turn.slowness());
+            self.deadlines.insert((*turn.deadline.insert(deadline), number));
+        }
+    }
+
+    fn stop_deadline(&mut self, number: u64) {
+        if let Some(deadline) = self.get(number).deadline.take() {
+            self.deadlines.remove(&(deadline, number));
+        }
+    }
+
+    /// The turn, if this grant is its current one and has not been reported on.
+    pub fn granted(&self, grant: GrantId, member_index: MemberIndex) -> Option<&Turn> {
+        let turn = self.turns.get(&grant.turn)?;
+        (matches!(turn.stage, TurnStage::Granted)
+            && turn.attempt == grant.attempt
+            && turn.member_index == member_index)
+            .then_some(turn)
+    }
+
+    pub fn hold_report(&mut self, now: Time, number: u64, report: Report) {
+        let turn = self.get(number);
+        let left = turn.deadline.map(|deadline| deadline - now);
+        (turn.stage, turn.time_left) = (TurnStage::Reported(report), left.or(turn.time_left));
+        self.stop_deadline(number);
+        self.ready.push_back(number);
+    }
+
+    /// Takes a record that keeps its turn, for the hub to accept in `epoch`.
+    pub fn confirm(&mut self, cx: &Context, number: u64, epoch: Epoch) -> (MemberIndex, Record) {
+        let turn = self.get(number);
+        let TurnStage::Reported(Report { record: Some(record), .. }) =
+            std::mem::replace(&mut turn.stage, TurnStage::Granted)
+        else {
+            unreachable!("a turn that confirms has a record");
+        };
+        turn.confirmations += 1;
+        let member_index = turn.member_index;
+        match turn.confirmations <= FREE_CONFIRMATIONS {
+            true => {
+                turn.time_left =
+                    turn.time_left.map(|left| left + cx.settings.timing.widest_rtt + turn.slowness());
+                self.confirming.push_back((epoch, number));
+            }
+            false => self.start_deadline(cx, number),
+        }
+        (member_index, record)
+    }
+
+    pub fn resume_confirmed(&mut self, cx: &Context, watermark: Epoch) {
+        while let Some((_, number)) = self.confirming.pop_front_if(|(epoch, _)| *epoch <= watermark) {
+            self.start_deadline(cx, number);
+        }
+    }
+
+    pub fn close(
+        &mut self,
+        cx: &Context,
+        number: u64,
+        sessions: &mut SessionTable,
+    ) -> (Turn, Option<Report>) {
+        let mut turn = self.turns.remove(&number).expect("a turn that ends is open");
+        sessions.close_turn(turn.member_index);
+        match std::mem::replace(&mut turn.stage, TurnStage::Dropped) {
+            TurnStage::Reported(report) => {
+                self.take_back(cx, turn.member_index, turn.bytes, sessions);
+                (turn, Some(report))
+            }
+            _ => (turn, None),
+        }
+    }
+
+    /// A member that has been probed is left for the session table to judge: it may be silent, not slow.
+    /// While its link is busy the grant or the report may still be on its way, and to start again would only add to that.
+    /// The member itself ends a body that overruns its limit.
+    pub fn revoke_overdue(&mut self, cx: &mut Context, sessions: &mut SessionTable) {
+        let overdue: Vec<u64> =
+            self.deadlines.range(..=(cx.now, u64::MAX)).map(|&(_, number)| number).collect();
+        for number in overdue {
+            let turn = &self.turns[&number];
+            let timing = &cx.settings.timing;
+            let is_under_way =
+                cx.now < cx.outbox.flow.busy_at(sessions.id(turn.member_index)) + timing.turn_deadline;
+            if !sessions.is_probed(turn.member_index) && !is_under_way {
+                cx.counters.revocations += 1;
+                cx.send_now(sessions.id(turn.member_index), ToMember::Revoked(turn.request.ask));
+                self.drop_turn(cx, number, sessions);
+            }
+        }
+    }
+
+    pub fn drop_all_of(&mut self, cx: &mut Context, member_index: MemberIndex, sessions: &mut SessionTable) {
+        let own: Vec<u64> = self
+            .turns
+            .iter()
+            .filter(|(_, turn)| turn.member_index == member_index)
+            .map(|(&number, _)| number)
+            .collect();
+        for number in own {
+            self.drop_turn(cx, number, sessions);
+        }
+    }
+
+    fn get(&mut self, number: u64) -> &mut Turn {
+        self.turns.get_mut(&number).expect("a turn that is referred to is open")
+    }
+}
+
+/// Looking, without touching.
+impl Turns {
+    pub fn waiter(
+        &self,
+        now: Time,
+        number: u64,
+        object: ObjectId,
+        sessions: &SessionTable,
+    ) -> Option<Waiter> {
+        let turn = self.turns.get(&number)?;
+        let running = turn.is_out() && turn.is_first();
+        Some(Waiter {
+            node: sessions.id(turn.member_index),
+            mode: turn.mode_of(object)?,
+            running,
+            waited: now - turn.admitted,
+        })
+    }
+
+    pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
+        self.turns.values().filter(|turn| turn.uncleared.is_some()).flat_map(move |turn| {
+            let wants = turn.request.wants.iter();
+            wants.map(move |want| HotObject::awaited(want.object, want.mode, now - turn.admitted))
+        })
+    }
+}

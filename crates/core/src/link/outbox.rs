@@ -1,0 +1,254 @@
+//! Packets: batching messages per link, pacing the links, bounding their bytes, and noticing gaps.
+//!
+//! Invariant: parts see a peer's messages of the current view in order, and are told of a gap before
+//! anything that follows it. This holds whatever the driver loses, so long as it does not reorder.
+//!
+//! Invariant: whatever the parts send, no packet on the data lane is longer than `Limits::frame_bytes`, and no more
+//! than `Limits::queue_bytes` of them are on their way over one link. The rest waits here.
+
+use super::flow::Flow;
+use super::send_queue::SendQueue;
+use crate::table::Map;
+use crate::types::inspect::Counters;
+use crate::types::membership::Generation;
+use crate::types::messages::{ControlMessage, Message, MessagePart};
+use crate::types::packet::{Body, Packet};
+use crate::types::planted::Bug;
+use crate::types::settings::{HEADER_BYTES, Settings};
+use crate::types::{Effect, Incarnation, NodeId, Time, ViewId, wire};
+use std::cmp::Ordering;
+use std::time::Duration;
+
+#[derive(Default)]
+struct Outgoing {
+    messages: SendQueue,
+    count: u64,
+    /// That of the most pressing message.
+    interval_us: u64,
+    used: bool,
+    sent: u64,
+    last_sent: Time,
+}
+
+pub(crate) struct Outbox {
+    me: NodeId,
+    incarnation: Incarnation,
+    generation: Generation,
+    view: ViewId,
+    outgoing: Map<NodeId, Outgoing>,
+    /// Peers with unsent messages, in the order in which they got their first.
+    waiting: Vec<NodeId>,
+    /// Peers that have been sent more than probes since [`Outbox::take_used`].
+    used: Vec<NodeId>,
+    to_self: Vec<Message>,
+    expected: Map<NodeId, (Incarnation, u64)>,
+    /// The newest of each peer that has been heard in this view.
+    generations: Map<NodeId, Generation>,
+    /// The start of each peer's long message, until its last part comes.
+    begun: Map<NodeId, Option<Vec<u8>>>,
+    packet_bytes: usize,
+    pub flow: Flow,
+}
+
+impl Outbox {
+    pub fn new(settings: &Settings, incarnation: Incarnation) -> Outbox {
+        let never_splits = settings.has_planted(Bug::NeverSplit);
+        Outbox {
+            me: settings.id,
+            incarnation,
+            generation: Generation::default(),
+            view: ViewId(0),
+            outgoing: Map::default(),
+            waiting: Vec::new(),
+            used: Vec::new(),
+            to_self: Vec::new(),
+            expected: Map::default(),
+            generations: Map::default(),
+            begun: Map::default(),
+            packet_bytes: if never_splits { usize::MAX } else { settings.limits.packet_bytes() },
+            flow: Flow::new(incarnation, &settings.limits),
+        }
+    }
+
+    /// Drops all that belongs to the older view.
+    pub fn enter(&mut self, view: ViewId, generation: Generation) {
+        (self.view, self.generation) = (view, generation);
+        self.generations.clear();
+        (self.outgoing, self.waiting, self.used, self.to_self, self.expected, self.begun) =
+            Default::default();
+    }
+
+    /// The driver has lost what it had for that peer. What waits here goes too, and shows as part of the same gap.
+    pub fn link_broken(&mut self, peer: NodeId) {
+        self.flow.link_broken(peer);
+        if let Some(link) = self.outgoing.get_mut(&peer).filter(|link| link.messages.has_backlog()) {
+            (link.messages, link.count, link.sent) = (SendQueue::default(), 0, link.sent + 1);
+            self.waiting.retain(|&waiting| waiting != peer);
+        }
+    }
+
+    pub fn view(&self) -> ViewId {
+        self.view
+    }
+
+    pub fn control(&self, message: ControlMessage) -> Packet {
+        self.packet(Body::Control(message))
+    }
+
+    pub fn packet(&self, body: Body) -> Packet {
+        Packet { sender: self.incarnation, generation: self.generation, body }
+    }
+
+    /// Notes a peer's generation, and says whether a later one has been heard. From then on the earlier process
+    /// must count for nothing: the later has been told what was done in its name, and relies on that being all.
+    pub fn is_replaced(&mut self, from: NodeId, generation: Generation) -> bool {
+        let newest = self.generations.entry(from).or_default();
+        *newest = generation.max(*newest);
+        generation < *newest
+    }
+
+    pub fn push(&mut self, to: NodeId, message: Message, interval: Duration) {
+        if to == self.me {
+            return self.to_self.push(message);
+        }
+        let link = self.outgoing.entry(to).or_default();
+        if link.messages.is_empty() {
+            self.waiting.push(to);
+            link.interval_us = u64::MAX;
+        }
+        if !link.used && !matches!(message, Message::Probe(_)) {
+            link.used = true;
+            self.used.push(to);
+        }
+        link.messages.push(message, self.packet_bytes);
+        link.count += 1;
+        link.interval_us = link.interval_us.min(interval.as_micros() as u64);
+    }
+
+    /// Sends a packet outside the link's order, or drops it if the link has no room.
+    pub fn send_aside(&mut self, now: Time, to: NodeId, packet: Packet, effects: &mut Vec<Effect>) {
+        let bytes = wire::size(&packet);
+        if self.flow.has_room(to) {
+            effects.push(Effect::Send(to, packet));
+            self.flow.count(now, to, bytes, false, effects);
+        }
+    }
+
+    /// Whether anything has been sent to that peer in this view.
+    pub fn has_link(&self, to: NodeId) -> bool {
+        to == self.me || self.outgoing.contains_key(&to)
+    }
+
+    pub fn has_used(&self) -> bool {
+        !self.used.is_empty()
+    }
+
+    pub fn take_used(&mut self) -> Vec<NodeId> {
+        for peer in &self.used {
+            self.outgoing.get_mut(peer).expect("a used link exists").used = false;
+        }
+        std::mem::take(&mut self.used)
+    }
+
+    /// Swaps what this node has sent itself for an empty list, and returns whether there was anything.
+    pub fn take_to_self(&mut self, messages: &mut Vec<Message>) -> bool {
+        std::mem::swap(&mut self.to_self, messages);
+        !messages.is_empty()
+    }
+
+    /// The number of the packet that the peer owes next.
+    pub fn expected_from(&self, from: NodeId) -> u64 {
+        self.expected.get(&from).map_or(0, |&(_, number)| number)
+    }
+
+    /// Where a packet stands to the one that its sender owes next. `None` if no other has come from that process.
+    pub fn compare(&self, from: NodeId, sender: Incarnation, number: u64) -> Option<Ordering> {
+        self.expected.get(&from).filter(|(of, _)| *of == sender).map(|(_, expected)| number.cmp(expected))
+    }
+
+    /// Notes a packet of the current view, and says whether it directly follows the last from that peer.
+    pub fn follows(&mut self, from: NodeId, sender: Incarnation, number: u64) -> bool {
+        let expected = self.expected.insert(from, (sender, number.wrapping_add(1)));
+        let follows = expected.unwrap_or((sender, 0)) == (sender, number);
+        if !follows {
+            self.begun.remove(&from);
+        }
+        follows
+    }
+
+    /// Returns the encoded message, if this was its last part.
+    pub fn join(&mut self, from: NodeId, part: MessagePart) -> Option<Vec<u8>> {
+        part.join(self.begun.entry(from).or_default())
+    }
+
+    /// Sends what is due, and returns when the rest will be.
+    ///
+    /// Backlogs get only so much work at a call, in turn, so that the node soon gets back to its heartbeats.
+    pub fn flush(
+        &mut self,
+        now: Time,
+        settings: &Settings,
+        counters: &mut Counters,
+        effects: &mut Vec<Effect>,
+    ) -> Time {
+        if self.waiting.is_empty() {
+            return Time::NEVER;
+        }
+        let (mut wake, mut work) = (Time::NEVER, 0);
+        let (most_work, soon) = (settings.limits.window_bytes / 4, now + Duration::from_micros(1));
+        let mut served = Vec::new();
+        self.waiting.retain(|&to| {
+            let link = self.outgoing.get_mut(&to).expect("a waiting peer has a link");
+            let has_backlog = link.messages.has_backlog();
+            let due = match has_backlog {
+                false => link.due(),
+                true if work < most_work => now,
+                true => soon,
+            };
+            if now < due {
+                wake = wake.min(due);
+                return true;
+            }
+            while self.flow.has_room(to) {
+                if has_backlog {
+                    work += link.messages.refill(self.packet_bytes);
+                }
+                let messages = link.messages.take();
+                let bytes = messages.bytes() + HEADER_BYTES;
+                counters.packets_sent += 1;
+                counters.messages_sent += std::mem::take(&mut link.count);
+                let body = Body::Data { view: self.view, number: link.sent, messages: messages.into() };
+                effects.push(Effect::Send(
+                    to,
+                    Packet { sender: self.incarnation, generation: self.generation, body },
+                ));
+                (link.sent, link.last_sent) = (link.sent + 1, now);
+                self.flow.count(now, to, bytes, link.messages.has_backlog(), effects);
+                if link.messages.is_empty() {
+                    return false;
+                }
+                if work >= most_work {
+                    wake = wake.min(soon);
+                    served.push(to);
+                    return false;
+                }
+            }
+            *counters.rare.entry("link: a link waits for credit").or_default() += 1;
+            wake = wake.min(self.flow.remind(now, to, settings.timing.suspect_after, effects));
+            served.push(to);
+            false
+        });
+        self.waiting.append(&mut served);
+        wake
+    }
+}
+
+impl Outgoing {
+    /// A link that has been quiet sends at once. Busy ones share a grid of times, so one wake-up serves all.
+    fn due(&self) -> Time {
+        match self.interval_us {
+            0 => Time(0),
+            interval => Time(((self.last_sent.0 + interval / 2) / interval + 1) * interval),
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Going round a link that stands still.
+//!
+//! Every epoch waits for every link between hubs, and there are hundreds. One lost segment stops a TCP connection
+//! for 200 ms, and so would stop every commit. So a role holder that misses a busy peer asks it, by way of a
+//! third node, for copies of its packets, which come back the same way. `journal/detours.md` has the measurements.
+//!
+//! Invariant: a copy is opened only if it is the very packet that its link owes next, and the original is then
+//! dropped. So parts see what they would have seen anyway, only sooner, and any reroute may be lost.
+
+use crate::context::Context;
+use crate::types::batch::Batch;
+use crate::types::membership::Member;
+use crate::types::packet::{Body, Reroute, RerouteKind};
+use crate::types::view::View;
+use crate::types::{NodeId, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// After this many packets in quick succession, a peer's silence means something.
+const BUSY: u32 = 8;
+/// A peer that has had nothing to copy this often has simply fallen quiet.
+const FRUITLESS_ASKS: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct Reroutes {
+    heard: BTreeMap<NodeId, Pulse>,
+    sent: BTreeMap<NodeId, Trail>,
+    next_look: Time,
+}
+
+/// How a peer's packets have been coming over its own link.
+#[derive(Default)]
+struct Pulse {
+    last: Time,
+    streak: u32,
+    /// When it was last asked, and by which way.
+    asked: Option<(Time, NodeId)>,
+    /// Since a copy last came.
+    asks: u32,
+}
+
+/// What a peer has been sent lately.
+#[derive(Default)]
+struct Trail {
+    packets: VecDeque<(Time, u64, Arc<Batch>)>,
+    /// By which way it wants copies, and until when.
+    copying: Option<(NodeId, Time)>,
+}
+
+/// How long a busy link may be silent. `None` if this node takes no reroutes in this view.
+pub(crate) fn timeout(cx: &Context, view: &View) -> Option<Duration> {
+    cx.settings.timing.reroute_after.filter(|_| view.cells.len() >= 3 && view.holders.contains_key(&cx.me))
+}
+
+impl Reroutes {
+    pub fn note_heard(&mut self, now: Time, timeout: Duration, from: NodeId) {
+        let pulse = self.heard.entry(from).or_default();
+        let streak = if now - pulse.last < timeout { pulse.streak.saturating_add(1) } else { 1 };
+        *pulse = Pulse { last: now, streak, ..Pulse::default() };
+    }
+
+    pub fn note_copy(&mut self, from: NodeId) {
+        self.heard.entry(from).or_default().asks = 0;
+    }
+
+    pub fn note_sent(&mut self, cx: &mut Context, to: NodeId, number: u64, messages: &Arc<Batch>) {
+        let trail = self.sent.entry(to).or_default();
+        trail.packets.push_back((cx.now, number, messages.clone()));
+        if let Some((via, _)) = trail.copying {
+            send(cx, via, to, RerouteKind::Copy { number, messages: messages.clone() });
+        }
+    }
+
+    pub fn answer(&mut self, cx: &mut Context, timeout: Duration, asker: NodeId, via: NodeId, first: u64) {
+        // A link usually stands still both ways, and this way has just been shown to work.
+        if let Some(pulse) = self.heard.get_mut(&asker)
+            && (1..FRUITLESS_ASKS).contains(&pulse.asks)
+            && pulse.asked.is_some_and(|(_, tried)| tried != via)
+        {
+            pulse.ask(cx, via, asker);
+        }
+        let others = self.sent.iter().filter(|&(&peer, trail)| peer != asker && trail.copying.is_some());
+        let has_room = is_few(others.count() + 1, self.sent.len());
+        let Some(trail) = self.sent.get_mut(&asker).filter(|_| has_room) else { return };
+        let Some(start) = trail.packets.iter().position(|&(_, number, _)| number == first) else { return };
+        let until = cx.now + timeout * 2;
+        if trail.copying.replace((via, until)).is_none_or(|(former, _)| former != via) {
+            cx.reached("link: packets are rerouted");
+            for (_, number, messages) in trail.packets.range(start..) {
+                send(cx, via, asker, RerouteKind::Copy { number: *number, messages: messages.clone() });
+            }
+        }
+    }
+
+    /// Returns when it next needs a call. An idle node needs none.
+    pub fn tick(&mut self, cx: &mut Context, timeout: Duration, view: &View) -> Time {
+        if cx.now >= self.next_look {
+            self.next_look = cx.now + timeout / 5;
+            self.forget(cx, timeout);
+            self.ask_the_silent(cx, timeout, view);
+        }
+        if self.heard.is_empty() && self.sent.is_empty() { Time::NEVER } else { self.next_look }
+    }
+
+    /// A packet is kept for as long as the last ask for it may take to come.
+    fn forget(&mut self, cx: &Context, timeout: Duration) {
+        let memory = timeout * (FRUITLESS_ASKS / 2 + 1) + cx.settings.timing.widest_rtt * 2;
+        self.sent.retain(|_, trail| {
+            while trail.packets.pop_front_if(|(sent, ..)| cx.now - *sent > memory).is_some() {}
+            trail.copying.take_if(|(_, until)| *until <= cx.now);
+            !trail.packets.is_empty()
+        });
+        self.heard.retain(|_, pulse| {
+            cx.now - pulse.last < timeout || (pulse.streak >= BUSY && pulse.asks < FRUITLESS_ASKS)
+        });
+    }
+
+    fn ask_the_silent(&mut self, cx: &mut Context, timeout: Duration, view: &View) {
+        let now = cx.now;
+        let is_silent = |pulse: &Pulse| now - pulse.last >= timeout;
+        let silent =
+            Vec::from_iter(self.heard.iter().filter(|(_, pulse)| is_silent(pulse)).map(|(&peer, _)| peer));
+        if !is_few(silent.len(), self.heard.len()) {
+            return self.heard.retain(|_, pulse| !is_silent(pulse));
+        }
+        // A way is given time for a round trip before another is tried.
+        let tries_a_way = 1 + (cx.settings.timing.widest_rtt * 2).div_duration_f32(timeout) as u32;
+        for (&peer, pulse) in self.heard.iter_mut().filter(|(_, pulse)| is_silent(pulse)) {
+            let via = match pulse.asked {
+                Some((asked, _)) if now - asked < timeout / 2 => continue,
+                Some((_, via)) if pulse.asks < tries_a_way => via,
+                _ => pick_a_way(cx, view, peer, &silent),
+            };
+            pulse.ask(cx, via, peer);
+        }
+    }
+}
+
+impl Pulse {
+    fn ask(&mut self, cx: &mut Context, via: NodeId, peer: NodeId) {
+        (self.asked, self.asks) = (Some((cx.now, via)), self.asks + 1);
+        send(cx, via, peer, RerouteKind::Ask { number: cx.outbox.expected_from(peer) });
+    }
+}
+
+/// If nearly all of a node's links stand still, the trouble is with the node, and copies would only add to it.
+fn is_few(stalled: usize, links: usize) -> bool {
+    stalled <= (links * 3).div_ceil(4)
+}
+
+/// Any other hub will do. Best is one that is heard, in the same site as either end.
+fn pick_a_way(cx: &mut Context, view: &View, peer: NodeId, silent: &[NodeId]) -> NodeId {
+    let site = |id| Member::find(&view.members, id).map(|member| member.site);
+    let ends = [cx.me, peer];
+    let hubs = view.cells.iter().map(|cell| cell.hub).filter(|hub| !ends.contains(hub));
+    let (best, rest): (Vec<_>, Vec<_>) =
+        hubs.partition(|hub| !silent.contains(hub) && ends.map(site).contains(&site(*hub)));
+    cx.rng.choice(if best.is_empty() { rest } else { best }).expect("there are three hubs")
+}
+
+fn send(cx: &mut Context, via: NodeId, to: NodeId, kind: RerouteKind) {
+    let body = Body::Reroute { view: cx.outbox.view(), reroute: Reroute { from: cx.me, to, kind } };
+    cx.outbox.send_aside(cx.now, via, cx.outbox.packet(body), &mut cx.effects);
+}

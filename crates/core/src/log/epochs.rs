@@ -1,0 +1,192 @@
+//! Stamps. A hub stamps each record that it accepts with its open epoch.
+//!
+//! A hub closes an epoch when something waits and the pace allows, or as soon as it hears that another has.
+//! Closing tells every hub, over the same ordered links that carry objects.
+//!
+//! Invariant: an object written in epoch r reaches another hub only after that hub has closed all epochs
+//! before r. So nobody reads from a later epoch than its own, and any prefix of epochs is a consistent state.
+//!
+//! Invariant: an epoch's bytes are bounded, however many hubs there are. Each hub has a share of it, and one record
+//! may overstep that. Records that are larger than a whole share go only in their hub's *own* epochs, which the hubs
+//! have in rotation; and only once those of its earlier own epoch are durable.
+
+use super::{Log, epoch_allowance};
+use crate::context::Context;
+use crate::types::messages::{LogMessage, Outcome, Write};
+use crate::types::planted::Bug;
+use crate::types::view::View;
+use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time, Value};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// What a write costs beyond its value, roughly.
+const WRITE_BYTES: usize = 16;
+
+pub(crate) struct Epochs {
+    view: Arc<View>,
+    cell: CellId,
+    /// By shard: the cell whose hub is its home.
+    homes: Vec<usize>,
+    open: Epoch,
+    /// The open epoch's, by the cell of their home.
+    writes: Vec<Vec<Write>>,
+    bytes: usize,
+    /// This hub's share. An epoch this large closes ahead of the pace. If it cannot, records wait until it has.
+    full_bytes: usize,
+    /// An own epoch takes large records until it has this many bytes.
+    own_bytes: usize,
+    /// The last epoch that took a large record.
+    last_large: Epoch,
+    watermark: Epoch,
+    /// Members with a record in the open epoch, and their outcomes as of the last. These are copies, because a
+    /// member index may pass to another incarnation before the epoch closes.
+    member_indexes: Vec<(MemberIndex, Outcome)>,
+    /// Something other than a record waits for the open epoch.
+    wanted: bool,
+    next_close: Time,
+    /// Oldest first: what to tell a member once that epoch is durable.
+    undurable: VecDeque<(Epoch, MemberIndex, Outcome)>,
+}
+
+impl Epochs {
+    pub fn new(cx: &Context, view: Arc<View>, cell: CellId, first: Epoch) -> Epochs {
+        let cell_of =
+            |home| view.cells.iter().position(|cell| cell.hub == home).expect("every home is a hub");
+        Epochs {
+            homes: view.shards.iter().map(|shard| cell_of(shard.home)).collect(),
+            writes: vec![Vec::new(); view.cells.len()],
+            full_bytes: epoch_allowance(&view).min(cx.settings.limits.window_bytes / 8),
+            own_bytes: cx.settings.limits.window_bytes / 2,
+            last_large: Epoch(0),
+            watermark: Epoch(0),
+            view,
+            cell,
+            open: first,
+            bytes: 0,
+            member_indexes: Vec::new(),
+            wanted: false,
+            next_close: Time(0),
+            undurable: VecDeque::new(),
+        }
+    }
+
+    pub fn open(&self) -> Epoch {
+        self.open
+    }
+
+    pub fn watermark(&self) -> Epoch {
+        self.watermark
+    }
+
+    pub fn open_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes >= self.full_bytes
+    }
+
+    /// Whether the open epoch takes these writes. If not, it sees to it that an epoch comes that will.
+    pub fn make_room(&mut self, writes: &[(ObjectId, Value)]) -> bool {
+        if writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>() <= self.full_bytes {
+            return !self.is_full();
+        }
+        if self.watermark < self.last_large && self.last_large < self.open {
+            return false;
+        }
+        self.wanted = true;
+        let is_own = self.open.0 % self.view.cells.len() as u64 == u64::from(self.cell);
+        let has_room = is_own && self.bytes < self.own_bytes;
+        if has_room {
+            self.last_large = self.open;
+        }
+        has_room
+    }
+
+    pub fn append(&mut self, object: ObjectId, version: u64, value: Value) {
+        self.bytes += value.len() + WRITE_BYTES;
+        self.writes[self.homes[self.view.shard_of(object)]].push(Write { object, version, value });
+    }
+
+    pub fn note_record(&mut self, member_index: MemberIndex, outcome: Outcome) {
+        match self.member_indexes.iter_mut().find(|(noted, _)| *noted == member_index) {
+            Some((_, noted)) => *noted = outcome,
+            None => self.member_indexes.push((member_index, outcome)),
+        }
+    }
+
+    /// Sees to it that the open epoch closes, and returns it.
+    pub fn want(&mut self) -> Epoch {
+        self.wanted = true;
+        self.open
+    }
+
+    pub fn witness(&mut self, cx: &mut Context, from: NodeId, epoch: Epoch) {
+        if epoch > self.open {
+            return cx.protocol_violation("a hub skipped an epoch");
+        }
+        if epoch == self.open {
+            self.close(cx);
+            // News from another site is old. Allowing for that brings all hubs into step, and an epoch is
+            // then durable one wide hop sooner.
+            let site = self.view.cells[usize::from(self.cell)].site;
+            if self.view.cells.iter().any(|cell| cell.hub == from && cell.site != site) {
+                let timing = &cx.settings.timing;
+                self.next_close =
+                    cx.now + (timing.epoch_interval - timing.widest_rtt.min(timing.epoch_interval) / 2);
+            }
+        }
+    }
+
+    /// Closes the open epoch if it is time, and returns when it will be.
+    pub fn tick(&mut self, cx: &mut Context, log: &Log) -> Time {
+        let waited_for = self.wanted || !self.member_indexes.is_empty() || log.wants_epoch();
+        let in_flight = self.open.0.saturating_sub(log.watermark().0 + 1);
+        // An epoch that the end of the view catches on its way must be rebuilt and logged again, while all wait.
+        if !waited_for || cx.view_is_ending || in_flight >= cx.settings.limits.epochs_in_flight {
+            return Time::NEVER;
+        }
+        if cx.now < self.next_close && !self.is_full() {
+            return self.next_close;
+        }
+        self.close(cx);
+        Time::NEVER
+    }
+
+    fn close(&mut self, cx: &mut Context) {
+        for (member_index, outcome) in std::mem::take(&mut self.member_indexes) {
+            self.append(
+                ObjectId::outcomes_of(
+                    self.view.cells[usize::from(self.cell)].members[usize::from(member_index.0)],
+                ),
+                0,
+                outcome.to_value(),
+            );
+            self.undurable.push_back((self.open, member_index, outcome));
+        }
+        for (cell, writes) in self.view.cells.iter().zip(&mut self.writes) {
+            writes.iter().for_each(|write| write.value.prefetch());
+            let writes = std::mem::replace(writes, Vec::with_capacity(writes.len()));
+            cx.send_now(cell.hub, LogMessage::Closed { epoch: self.open, writes });
+        }
+        (self.open, self.bytes, self.wanted) = (self.open.next(), 0, false);
+        self.next_close = cx.now + cx.settings.timing.epoch_interval;
+    }
+
+    /// A transaction, a read-only one too, is acknowledged when the watermark reaches its epoch. That covers
+    /// every write that it read, and stops a hub that is cut off.
+    pub fn acknowledge(
+        &mut self,
+        cx: &mut Context,
+        watermark: Epoch,
+        mut tell: impl FnMut(&mut Context, MemberIndex, Outcome),
+    ) {
+        self.watermark = watermark;
+        let watermark = if cx.planted(Bug::AcknowledgeBeforeDurable) { self.open } else { watermark };
+        while let Some((_, member_index, outcome)) =
+            self.undurable.pop_front_if(|(epoch, ..)| *epoch <= watermark)
+        {
+            tell(cx, member_index, outcome);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! What a hub has sent to one member of its cell, and whether that member keeps up.
+//!
+//! A member is sent only a window of fragment batches beyond its acknowledgements. One that falls further behind
+//! misses the epochs that became durable without it, so it holds up nobody and fills no queue.
+
+use crate::context::Context;
+use crate::log::store::QUEUE_BYTES;
+use crate::types::messages::ToLogServer;
+use crate::types::{Epoch, NodeId, Time};
+
+pub(super) struct MemberStream {
+    pub member: NodeId,
+    state: StreamState,
+    /// The next epoch to send.
+    pub next: Epoch,
+    /// The highest epoch sent in this view, to any incarnation.
+    pub sent: Epoch,
+    /// Epochs, with their sizes.
+    unacknowledged: Vec<(Epoch, usize)>,
+    /// Since when it has owed an answer, and its link has not been busy.
+    owes_since: Time,
+    pinged_at: Time,
+    /// The log start that would make it caught up.
+    pub needs: Option<Epoch>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum StreamState {
+    /// It has not said hello in this view. It will keep trying by itself.
+    Absent,
+    Answering,
+    Silent,
+    /// Messages were lost. It must say hello again, and may not know.
+    Broken,
+}
+
+impl MemberStream {
+    pub fn new(member: NodeId) -> MemberStream {
+        MemberStream {
+            member,
+            state: StreamState::Absent,
+            next: Epoch(0),
+            sent: Epoch(0),
+            unacknowledged: Vec::new(),
+            owes_since: Time(0),
+            pinged_at: Time(0),
+            needs: None,
+        }
+    }
+
+    pub fn is_answering(&self) -> bool {
+        self.state == StreamState::Answering
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.is_answering() && !self.unacknowledged.is_empty()
+    }
+
+    pub fn attach(&mut self) {
+        *self =
+            MemberStream { state: StreamState::Answering, sent: self.sent, ..MemberStream::new(self.member) };
+    }
+
+    /// Returns whether that is news.
+    pub fn break_off(&mut self) -> bool {
+        let attached = matches!(self.state, StreamState::Answering | StreamState::Silent);
+        if attached {
+            self.state = StreamState::Broken;
+        }
+        attached
+    }
+
+    pub fn has_room(&self, cx: &Context) -> bool {
+        self.is_answering()
+            && (self.unacknowledged.len() as u64) < cx.settings.limits.epochs_in_flight.max(1)
+            && self.unacknowledged.iter().map(|(_, bytes)| bytes).sum::<usize>() < QUEUE_BYTES / 2
+    }
+
+    pub fn note_sent(&mut self, now: Time, epoch: Epoch, bytes: usize) {
+        if self.unacknowledged.is_empty() {
+            self.owes_since = now;
+        }
+        self.unacknowledged.push((epoch, bytes));
+        (self.next, self.sent) = (epoch.next(), self.sent.max(epoch));
+    }
+
+    pub fn note_stored(&mut self, now: Time, epochs: &[Epoch]) {
+        self.unacknowledged.retain(|(epoch, _)| !epochs.contains(epoch));
+        self.owes_since = now;
+        if self.state == StreamState::Silent {
+            self.state = StreamState::Answering;
+        }
+    }
+
+    /// Pings if the member is overdue. A ping also shows either end any gap in the link.
+    pub fn check(&mut self, cx: &mut Context) {
+        let timeout = cx.settings.timing.suspect_after;
+        self.owes_since = self.owes_since.max(cx.outbox.flow.busy_at(self.member));
+        let overdue = match self.state {
+            StreamState::Absent => false,
+            StreamState::Answering => self.is_waiting() && cx.now >= self.owes_since + timeout / 2,
+            StreamState::Silent | StreamState::Broken => true,
+        };
+        if !overdue {
+            return;
+        }
+        if self.pinged_at <= self.owes_since || cx.now >= self.pinged_at + timeout {
+            if self.is_answering() && self.pinged_at > self.owes_since {
+                cx.reached("log: a member fell silent");
+                self.state = StreamState::Silent;
+            }
+            self.pinged_at = cx.now.max(Time(self.owes_since.0 + 1));
+            cx.send(self.member, ToLogServer::Ping { attached: self.state != StreamState::Broken });
+        }
+    }
+}

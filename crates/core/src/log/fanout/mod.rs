@@ -1,0 +1,364 @@
+//! A hub's part: batch all shards' fragments of an epoch into one message for each member of its cell,
+//! count their acknowledgements, and work out the watermark.
+
+mod member_stream;
+mod quorum;
+
+use super::objects::overlapping;
+use super::{block, code};
+use crate::context::Context;
+use crate::types::messages::{CellFragments, CellState, Complaint, ToFanout, ToLoader, ToLogServer, ToRoot};
+use crate::types::planted::Bug;
+use crate::types::recovery_point::Progress;
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, Time};
+use member_stream::MemberStream;
+use quorum::Quorum;
+use serde_bytes::ByteBuf;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(super) struct Fanout {
+    /// In the order of the cell's members.
+    streams: Vec<MemberStream>,
+    /// The epochs from `first` on. Each stays until it is both complete and durable.
+    slots: VecDeque<EpochSlot>,
+    /// `None` until recovery says where this view's log begins.
+    first: Option<Epoch>,
+    quorum: Quorum,
+    /// `None` until the view is live: epochs that recovery carries are no facts before then.
+    progress: Option<Progress>,
+    /// The size of all shards' tables together, once an epoch has told.
+    table_bytes: Option<u64>,
+    state: CellState,
+    told: CellState,
+    /// When to tell the aggregators what has changed.
+    tell_at: Time,
+    check_at: Time,
+    /// Since when the watermark has stood still with an epoch waiting.
+    stuck_since: Option<Time>,
+}
+
+struct EpochSlot {
+    /// By shard.
+    cell_fragments: Vec<Option<CellFragments>>,
+    missing: usize,
+    /// With k = 1, every member's fragment batch.
+    common: Option<Arc<ByteBuf>>,
+    /// By member.
+    stored: Vec<bool>,
+    count: u16,
+    told: u16,
+}
+
+impl Fanout {
+    pub fn new(cx: &Context, view: &View, cell: usize) -> Fanout {
+        // With k = 1, k + f is just half of an even cluster. That would be safe, but we promise a majority.
+        let need = (view.k + view.f()).max(view.members.len() / 2 + 1)
+            - usize::from(cx.planted(Bug::AcknowledgeOneShort));
+        Fanout {
+            streams: view.cells[cell].members.iter().map(|&member| MemberStream::new(member)).collect(),
+            slots: VecDeque::new(),
+            first: None,
+            quorum: Quorum::new(view, &view.cells[cell], need),
+            progress: None,
+            table_bytes: None,
+            state: CellState::default(),
+            told: CellState::default(),
+            tell_at: Time::NEVER,
+            check_at: Time::NEVER,
+            stuck_since: None,
+        }
+    }
+
+    /// This view's log follows on epoch `durable`.
+    pub fn open(&mut self, durable: Epoch) {
+        (self.first, self.quorum.durable) = (Some(durable.next()), durable);
+    }
+
+    pub fn go_live(&mut self, progress: Progress) {
+        self.progress = Some(progress);
+    }
+
+    pub fn durable(&self) -> Epoch {
+        self.quorum.durable
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        self.progress.map(|progress| Progress { durable: self.quorum.durable, ..progress })
+    }
+
+    pub fn table_bytes(&self) -> Option<u64> {
+        self.table_bytes
+    }
+
+    /// All cells as one.
+    pub fn cluster(&self) -> CellState {
+        self.quorum.cluster
+    }
+
+    /// Whether a member of this cell waits for the log to be trimmed, which takes epochs.
+    pub fn has_needy_member(&self) -> bool {
+        self.state.needs.is_some()
+    }
+
+    pub fn set_full(&mut self, cx: &Context, full: bool) {
+        if std::mem::replace(&mut self.state.full, full) != full {
+            self.tell_at = cx.now;
+        }
+    }
+
+    /// How many members answer and how many must, if too few do.
+    pub fn shortfall(&self) -> Option<(usize, usize)> {
+        let answering = usize::from(self.quorum.cluster.answering);
+        (self.stuck_since.is_some() && answering < self.quorum.need).then_some((answering, self.quorum.need))
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, view: &View, from: NodeId, message: ToFanout) {
+        let stream = self.streams.binary_search_by_key(&from, |stream| stream.member).ok();
+        let durable = self.quorum.durable;
+        match (message, stream) {
+            (ToFanout::CellFragments(cell_fragments), _) => {
+                self.add_cell_fragments(cx, view, from, cell_fragments)
+            }
+            (ToFanout::Counts(counts, state), _) => self.quorum.take_counts(cx, view, from, &counts, state),
+            (ToFanout::Sum(durable, cluster), _) => self.quorum.take_sum(from, durable, cluster),
+            (ToFanout::Hello(to), stream) => {
+                // A member that this view removes has no feed, but reports and supplies fragments.
+                let sent = stream.map_or(Epoch(0), |stream| self.streams[stream].sent);
+                cx.send_now(from, ToLogServer::HelloReply { to, sent });
+                if let Some(stream) = stream {
+                    self.streams[stream].attach();
+                    self.send_batches(cx, view, stream);
+                    self.review_cell(cx);
+                }
+            }
+            (ToFanout::Stored(epochs), Some(stream)) => self.count(cx, view, stream, &epochs),
+            (ToFanout::Needs(needs), Some(stream)) => {
+                self.streams[stream].needs = needs;
+                self.review_cell(cx);
+            }
+            (ToFanout::Stored(_) | ToFanout::Needs(_), None) => {}
+            (ToFanout::Report(report), _) => cx.send(view.root, ToRoot::Report(from, report)),
+            (ToFanout::Fetch(members, fetch), _) if from == view.root => {
+                members.into_iter().for_each(|member| cx.send_now(member, ToLogServer::Fetch(fetch.clone())));
+            }
+            (ToFanout::Fetch(..), _) => {}
+            (ToFanout::Fetched { first, shards }, _) => pass_to_homes(cx, view, from, first, shards),
+        }
+        if self.quorum.durable > durable {
+            self.stuck_since = None;
+            self.retire();
+        }
+    }
+
+    pub fn link_broken(&mut self, cx: &Context, peer: NodeId) {
+        if self.streams.iter_mut().any(|stream| stream.member == peer && stream.break_off()) {
+            self.review_cell(cx);
+            self.plan_check(cx);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, view: &View) -> Time {
+        if cx.now >= self.check_at {
+            self.check(cx, view);
+        }
+        if cx.now >= self.tell_at {
+            self.tell(cx);
+        }
+        self.check_at.min(self.tell_at)
+    }
+
+    fn add_cell_fragments(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        from: NodeId,
+        cell_fragments: CellFragments,
+    ) {
+        let (shard, block_len) = (usize::from(cell_fragments.shard), cell_fragments.block_len as usize);
+        let copies = if code::is_replicated(block_len, view.k) { 1 } else { self.streams.len() };
+        let sound = view.shards.get(shard).is_some_and(|shard| shard.home == from)
+            && cell_fragments.fragments.len() == copies * code::fragment_len(block_len, view.k);
+        let Some(index) =
+            self.index_of(cell_fragments.epoch).filter(|&index| sound && index <= self.slots.len())
+        else {
+            return;
+        };
+        if index == self.slots.len() {
+            let (shards, stored) = (view.shards.len(), vec![false; self.streams.len()]);
+            self.slots.push_back(EpochSlot {
+                cell_fragments: vec![None; shards],
+                missing: shards,
+                common: None,
+                stored,
+                count: 0,
+                told: 0,
+            });
+        }
+        let slot = &mut self.slots[index];
+        slot.missing -= usize::from(slot.cell_fragments[shard].replace(cell_fragments).is_none());
+        if slot.missing == 0 {
+            self.table_bytes = slot
+                .cell_fragments
+                .iter()
+                .flatten()
+                .map(|cell_fragments| cell_fragments.table_bytes)
+                .reduce(u64::saturating_add);
+            (0..self.streams.len()).for_each(|stream| self.send_batches(cx, view, stream));
+            self.plan_check(cx);
+            self.retire();
+        }
+    }
+
+    fn send_batches(&mut self, cx: &mut Context, view: &View, member: usize) {
+        let (Some(first), progress) = (self.first, self.progress()) else { return };
+        let stream = &mut self.streams[member];
+        while stream.has_room(cx) {
+            let epoch = stream.next.max(first);
+            let slot = self.slots.get_mut((epoch.0 - first.0) as usize);
+            let Some(batch) = slot.and_then(|slot| slot.batch(member, view.k)) else { return };
+            stream.note_sent(cx.now, epoch, batch.len());
+            cx.send_now(stream.member, ToLogServer::Store { epoch, batch, progress: progress.map(Box::new) });
+        }
+    }
+
+    /// An acknowledgement stands even if its sender is then wiped: the next incarnation is not caught up until it
+    /// holds the epoch again or the epoch is trimmed, and so counts among the f that the epoch can lose.
+    fn count(&mut self, cx: &mut Context, view: &View, member: usize, epochs: &[Epoch]) {
+        let was_answering = self.streams[member].is_answering();
+        self.streams[member].note_stored(cx.now, epochs);
+        if !was_answering {
+            self.review_cell(cx);
+        }
+        let (quota, everyone) = (self.quorum.quota(self.state.answering), self.state.answering);
+        for &epoch in epochs.iter().filter(|&&epoch| epoch > self.quorum.durable) {
+            let Some(slot) = self.index_of(epoch).and_then(|index| self.slots.get_mut(index)) else {
+                continue;
+            };
+            if !std::mem::replace(&mut slot.stored[member], true) {
+                slot.count += 1;
+                // Telling wakes other hubs, and a cell's answers come close together, so try to tell only once.
+                let wait = match slot.count {
+                    count if count >= everyone => Duration::ZERO,
+                    count if count >= quota && slot.told < quota => linger(cx) / 4,
+                    _ => linger(cx),
+                };
+                self.tell_at = self.tell_at.min(cx.now + wait);
+            }
+        }
+        self.send_batches(cx, view, member);
+        self.plan_check(cx);
+    }
+
+    fn tell(&mut self, cx: &mut Context) {
+        self.tell_at = Time::NEVER;
+        let epochs = (self.first.unwrap_or_default().0..).map(Epoch).zip(&mut self.slots);
+        let news = epochs.filter(|(epoch, slot)| *epoch > self.quorum.durable && slot.count > slot.told);
+        let counts = news.map(|(epoch, slot)| {
+            slot.told = slot.count;
+            (epoch, slot.count)
+        });
+        let counts: Vec<_> = counts.collect();
+        if !counts.is_empty() || self.told != self.state {
+            self.told = self.state;
+            self.quorum.tell(cx, &counts, self.state);
+        }
+    }
+
+    fn retire(&mut self) {
+        while let Some(first) = self.first.filter(|&first| first <= self.quorum.durable)
+            && let Some(slot) = self.slots.front().filter(|slot| slot.missing == 0)
+        {
+            let log_start = slot
+                .cell_fragments
+                .iter()
+                .flatten()
+                .map(|cell_fragments| cell_fragments.log_start)
+                .min()
+                .unwrap_or_default();
+            self.progress
+                .iter_mut()
+                .for_each(|progress| progress.log_start = progress.log_start.max(log_start));
+            self.slots.pop_front();
+            self.first = Some(first.next());
+        }
+    }
+
+    fn review_cell(&mut self, cx: &Context) {
+        let answering = || self.streams.iter().filter(|stream| stream.is_answering());
+        let needs = || answering().filter_map(|stream| stream.needs);
+        let (answering, needy) = (answering().count() as u16, needs().count() as u16);
+        let state = CellState { answering, needy, needs: needs().max(), ..self.state };
+        if std::mem::replace(&mut self.state, state) != state {
+            self.tell_at = self.tell_at.min(cx.now + linger(cx));
+        }
+    }
+
+    fn plan_check(&mut self, cx: &Context) {
+        self.check_at = self.check_at.min(cx.now + cx.settings.timing.suspect_after / 4);
+    }
+
+    /// Looks for silent members, and for a log that stands still. An idle hub sets no timer.
+    fn check(&mut self, cx: &mut Context, view: &View) {
+        self.check_at = Time::NEVER;
+        self.streams.iter_mut().for_each(|stream| stream.check(cx));
+        self.review_cell(cx);
+        if !self.slots.is_empty() || self.streams.iter().any(MemberStream::is_waiting) {
+            self.plan_check(cx);
+        }
+        if self.slots.front().is_none_or(|slot| slot.missing > 0) {
+            return;
+        }
+        // While links are busy, the fragment batches may still be on their way.
+        let stuck = cx.now - cx.outbox.flow.any_busy_at().max(*self.stuck_since.get_or_insert(cx.now));
+        let timeout = cx.settings.timing.suspect_after;
+        // Members that answer and do not store have slow disks. Only a smaller k could do without them.
+        if (self.shortfall().is_some() && stuck >= timeout) || (view.k > 1 && stuck >= timeout * 10) {
+            cx.reached("log: too few members store");
+            cx.complaints.push(Complaint::Stalled);
+            self.stuck_since = Some(cx.now);
+        }
+    }
+
+    fn index_of(&self, epoch: Epoch) -> Option<usize> {
+        epoch.0.checked_sub(self.first?.0).map(|index| index as usize)
+    }
+}
+
+impl EpochSlot {
+    fn batch(&mut self, member: usize, k: usize) -> Option<Arc<ByteBuf>> {
+        if self.missing > 0 || self.common.is_some() {
+            return self.common.clone();
+        }
+        let fragments = self.cell_fragments.iter().flatten().map(|cell_fragments| {
+            let (block_len, len) =
+                (cell_fragments.block_len as usize, code::fragment_len(cell_fragments.block_len as usize, k));
+            let start = if code::is_replicated(block_len, k) { 0 } else { member * len };
+            (block_len, &cell_fragments.fragments[start..][..len])
+        });
+        let mut batch = Vec::with_capacity(fragments.clone().map(|(_, fragment)| 5 + fragment.len()).sum());
+        fragments.for_each(|(block_len, fragment)| block::pack(&mut batch, block_len, fragment));
+        let batch = Arc::new(ByteBuf::from(batch));
+        self.common = (k == 1).then(|| batch.clone());
+        Some(batch)
+    }
+}
+
+/// How long news that is unlikely to decide an epoch may wait for more.
+fn linger(cx: &Context) -> Duration {
+    (cx.settings.timing.epoch_interval / 3).max(Duration::from_micros(250))
+}
+
+/// Bundling in reverse: one member's fragments go to the homes that are loading each old shard.
+fn pass_to_homes(cx: &mut Context, view: &View, member: NodeId, first: Epoch, shards: Vec<(usize, ByteBuf)>) {
+    let old_shards = view.previous.as_ref().map_or(0, |recovery_point| recovery_point.history.shards);
+    for (shard, batch) in shards.into_iter().filter(|&(shard, _)| shard < old_shards) {
+        let new_shards = &view.shards[overlapping(shard, old_shards, view.shards.len())];
+        let message = ToLoader::Fragments { member, shard: shard as u16, first, batch };
+        for (new_shard, message) in new_shards.iter().zip(std::iter::repeat_n(message, new_shards.len())) {
+            cx.send(new_shard.home, message);
+        }
+    }
+}

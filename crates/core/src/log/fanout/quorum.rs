@@ -1,0 +1,111 @@
+//! The watermark. Every hub says how many of its cell have synced each epoch, and *aggregators* add up.
+//!
+//! Among a few hubs each is its own aggregator. Among many that would take a packet from each to each, so a site has one,
+//! which passes the sum on.
+//!
+//! A hub counts its own cell only as it has told the aggregators, and tells them all alike, so what one finds durable all will.
+
+use crate::context::Context;
+use crate::types::messages::{CellState, ToFanout};
+use crate::types::view::{Cell, View};
+use crate::types::{Epoch, NodeId};
+use std::collections::BTreeMap;
+
+const FEW_HUBS: usize = 9;
+
+pub(super) struct Quorum {
+    /// k + f.
+    pub need: usize,
+    /// Every epoch through this one has that many acknowledgements.
+    pub durable: Epoch,
+    /// For later epochs, by cell. Only an aggregator has these, and the cells' states.
+    counts: BTreeMap<Epoch, Vec<u16>>,
+    cells: Vec<CellState>,
+    /// All cells as one.
+    pub cluster: CellState,
+    aggregators: Vec<NodeId>,
+    own_aggregator: NodeId,
+    /// The other hubs whose aggregator this one is.
+    listeners: Vec<NodeId>,
+}
+
+impl Quorum {
+    pub fn new(view: &View, own: &Cell, need: usize) -> Quorum {
+        let aggregator_of = |cell: &Cell| {
+            let first_in_site = view.cells.iter().find(|other| other.site == cell.site);
+            first_in_site.filter(|_| view.cells.len() > FEW_HUBS).unwrap_or(cell).hub
+        };
+        let hubs = |chosen: &dyn Fn(&Cell) -> bool| {
+            view.cells.iter().filter(|cell| chosen(cell)).map(|cell| cell.hub).collect()
+        };
+        Quorum {
+            need,
+            durable: Epoch(0),
+            counts: BTreeMap::new(),
+            cells: vec![CellState::default(); view.cells.len()],
+            cluster: CellState::default(),
+            aggregators: hubs(&|cell| aggregator_of(cell) == cell.hub),
+            own_aggregator: aggregator_of(own),
+            listeners: hubs(&|cell| aggregator_of(cell) == own.hub && cell.hub != own.hub),
+        }
+    }
+
+    pub fn tell(&self, cx: &mut Context, counts: &[(Epoch, u16)], state: CellState) {
+        for &aggregator in &self.aggregators {
+            cx.send_now(aggregator, ToFanout::Counts(counts.to_vec(), state));
+        }
+    }
+
+    /// As an aggregator.
+    pub fn take_counts(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        from: NodeId,
+        counts: &[(Epoch, u16)],
+        state: CellState,
+    ) {
+        let Some(cell) = view.cells.iter().position(|cell| cell.hub == from) else { return };
+        let before = (self.durable, self.cluster);
+        self.add(cell, counts, state);
+        if (self.durable, self.cluster) == before {
+            return;
+        }
+        for &hub in &self.listeners {
+            cx.send_now(hub, ToFanout::Sum(self.durable, self.cluster));
+        }
+    }
+
+    /// An aggregator may not yet know where this view's log begins, and so be behind.
+    pub fn take_sum(&mut self, from: NodeId, durable: Epoch, cluster: CellState) {
+        if from == self.own_aggregator {
+            (self.durable, self.cluster) = (self.durable.max(durable), cluster);
+        }
+    }
+
+    fn add(&mut self, cell: usize, counts: &[(Epoch, u16)], state: CellState) {
+        if std::mem::replace(&mut self.cells[cell], state) != state {
+            self.cluster = self.cells.iter().fold(CellState::default(), |all, cell| CellState {
+                answering: all.answering.saturating_add(cell.answering),
+                needy: all.needy.saturating_add(cell.needy),
+                needs: all.needs.max(cell.needs),
+                full: all.full || cell.full,
+            });
+        }
+        for &(epoch, count) in counts.iter().filter(|&&(epoch, _)| epoch > self.durable) {
+            self.counts.entry(epoch).or_insert_with(|| vec![0; self.cells.len()])[cell] = count;
+        }
+        while let Some(entry) = self.counts.first_entry()
+            && *entry.key() == self.durable.next()
+            && entry.get().iter().map(|&count| usize::from(count)).sum::<usize>() >= self.need
+        {
+            self.durable = entry.remove_entry().0;
+        }
+    }
+
+    /// A cell's share of the acknowledgements: if every cell reaches its own, the epoch is durable.
+    pub fn quota(&self, answering: u16) -> u16 {
+        let everywhere = usize::from(self.cluster.answering).max(self.need).max(1);
+        (self.need * usize::from(answering)).div_ceil(everywhere) as u16
+    }
+}

@@ -1,0 +1,203 @@
+//! The rolling checkpoint, which keeps the log short.
+//!
+//! A *checkpoint* walks a shard's table and logs again, as ordinary writes, every object that was last logged
+//! before some target epoch. After that the shard needs nothing before the target. The target is near the
+//! log's old end, where most objects have been overwritten since, so a checkpoint adds few bytes.
+
+use crate::context::Context;
+use crate::log::batch_bytes;
+use crate::log::block::{Block, weight};
+use crate::log::objects::PARTS;
+use crate::log::replica::Replica;
+use crate::log::store::FragmentStore;
+use crate::table::Set;
+use crate::types::disk::ALIGN;
+use crate::types::messages::CellState;
+use crate::types::recovery_point::ENDLESS;
+use crate::types::view::View;
+use crate::types::{Epoch, ObjectId};
+
+/// How large the log may grow, as a multiple of the objects in it. `journal/ledger.md` has the trade-off.
+const LOG_GROWTH: f64 = 3.0;
+/// How many objects that need no logging a checkpoint looks at in one epoch, about.
+const SKIPS_PER_EPOCH: usize = 8192;
+/// What all disks together are given in an epoch that only a hurried checkpoint fills, at most.
+const HURRIED_EPOCH_BYTES: usize = 12 << 20;
+/// Within that, a hurried checkpoint takes no more epochs than this, however large the table.
+const HURRIED_EPOCHS: u64 = 1024;
+
+/// One shard's.
+pub(super) struct Checkpointer {
+    /// The blocks from this epoch on rebuild the shard.
+    pub log_start: Epoch,
+    checkpoint: Option<Checkpoint>,
+}
+
+struct Checkpoint {
+    target: Epoch,
+    next_part: usize,
+    /// What is left of the part before that.
+    due: Vec<ObjectId>,
+    /// Bytes that it may still log. One large object can overdraw it.
+    credit: isize,
+}
+
+/// How far the log should be trimmed, and how fast.
+#[derive(Default)]
+pub(super) struct TrimTarget {
+    target: Epoch,
+    /// The log's log start when `target` was chosen. All homes see it move together, and so choose together.
+    chosen_at: Option<Epoch>,
+    /// By what fraction the log is over its budget.
+    excess: f64,
+    /// The log start that would make all members caught up.
+    needed: Epoch,
+    /// Whether so many are not caught up that a few more failures would stop the cluster.
+    urgent: bool,
+}
+
+impl Checkpointer {
+    pub fn new(log_start: Epoch) -> Checkpointer {
+        Checkpointer { log_start, checkpoint: None }
+    }
+
+    /// Logs every object, for a new log id.
+    pub fn rewriting(log_start: Epoch) -> Checkpointer {
+        Checkpointer { log_start, checkpoint: Some(Checkpoint::to(ENDLESS)) }
+    }
+
+    /// Adds a slice of the table to a block of writes.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        trim: &TrimTarget,
+        replica: &Replica,
+        block: &mut Block,
+    ) {
+        // Waiting blocks must lie beyond the target, since the checkpoint leaves their objects out.
+        let targets =
+            [trim.target, trim.needed].into_iter().filter(|&target| target <= replica.through.next());
+        if let Some(target) = targets.max().filter(|&target| target > self.log_start) {
+            self.checkpoint.get_or_insert_with(|| Checkpoint::to(target));
+        }
+        let Some(checkpoint) = &mut self.checkpoint else { return };
+        let written = block.iter().map(|(_, value)| weight(value)).sum();
+        if checkpoint.step(
+            replica,
+            trim.allowance(cx, view, written, self.log_start, replica.objects.bytes()),
+            block,
+        ) {
+            cx.reached("log: a checkpoint finished");
+            self.log_start = checkpoint.target;
+            self.checkpoint = None;
+        }
+    }
+
+    /// The next `bytes` of a rewrite, or a little more.
+    pub fn rewrite(&mut self, replica: &Replica, bytes: usize) -> Block {
+        let mut block = Block::new();
+        self.checkpoint.take_if(|checkpoint| checkpoint.step(replica, bytes, &mut block));
+        block
+    }
+}
+
+impl Checkpoint {
+    fn to(target: Epoch) -> Checkpoint {
+        Checkpoint { target, next_part: 0, due: Vec::new(), credit: 0 }
+    }
+
+    /// Returns whether the checkpoint is over.
+    fn step(&mut self, replica: &Replica, allowance: usize, block: &mut Block) -> bool {
+        self.credit = self.credit.min(0).saturating_add_unsigned(allowance);
+        // The table's value of an object with a write on its way is old, and must not follow it into the log.
+        let mut written: Option<Set<ObjectId>> = None;
+        let mut skipped = 0;
+        loop {
+            let Some(&object) = self.due.last() else {
+                if self.next_part == PARTS || skipped > SKIPS_PER_EPOCH {
+                    return self.next_part == PARTS;
+                }
+                let part = replica.objects.part(self.next_part);
+                self.due
+                    .extend(part.iter().filter(|(_, entry)| entry.logged < self.target).map(|(id, _)| id));
+                skipped += part.len() - self.due.len();
+                self.next_part += 1;
+                continue;
+            };
+            if self.credit <= 0 {
+                return false;
+            }
+            self.due.pop();
+            replica.objects.prefetch_ahead(|steps| self.due.iter().nth_back(steps).copied());
+            let written = written.get_or_insert_with(|| replica.pending_with(block));
+            let entry = replica.objects.get(object);
+            if let Some(entry) =
+                entry.filter(|entry| entry.logged < self.target && !written.contains(&object))
+            {
+                self.credit -= weight(&entry.value) as isize;
+                block.push((object, entry.value.clone()));
+            }
+        }
+    }
+}
+
+impl TrimTarget {
+    /// A home is a member too, and all members store about the same, so its own disk is the measure.
+    pub fn update(
+        &mut self,
+        cx: &Context,
+        view: &View,
+        store: &FragmentStore,
+        table_bytes: u64,
+        cluster: CellState,
+    ) {
+        let budget = budget(cx, view, table_bytes);
+        self.excess = store.log_bytes() as f64 / budget - 1.0;
+        self.needed = cluster.needs.unwrap_or_default();
+        self.urgent = 4 * usize::from(cluster.needy) >= view.f();
+        let log_start = Some(store.synced_progress().log_start);
+        if self.excess > 0.0 && self.chosen_at != log_start {
+            self.chosen_at = log_start;
+            self.target = store.log_start_to_free(((self.excess + 0.125) * budget) as u64);
+        }
+    }
+
+    /// How many bytes a checkpoint may add to a block of `written`.
+    fn allowance(
+        &self,
+        cx: &Context,
+        view: &View,
+        written: usize,
+        log_start: Epoch,
+        table_bytes: u64,
+    ) -> usize {
+        // However empty an epoch, it takes a page on every disk.
+        let cost = written.max(ALIGN * view.k / view.shards.len());
+        let steady = (cost as f64 * (0.125 + 2.0 * self.excess.clamp(0.0, 1.0))) as usize;
+        // A large epoch is doubled at most. That is still twice the pace that holds the log at its budget.
+        let steady = steady.min(cost.max(cx.settings.limits.window_bytes / 2 / view.shards.len()));
+        // A checkpoint for the sake of a few members must not show in transactions' latency.
+        let fill = hurried_bytes(cx, view, table_bytes) / if self.urgent { 1 } else { 4 };
+        let hurried = fill.saturating_sub(written).max(written / 4);
+        if self.needed > log_start { steady.max(hurried) } else { steady }.max(1)
+    }
+}
+
+/// How large one member's log may grow.
+fn budget(cx: &Context, view: &View, table_bytes: u64) -> f64 {
+    LOG_GROWTH * table_bytes as f64 / view.k as f64 + 2.0 * cx.settings.limits.segment_bytes as f64
+}
+
+/// Whether the log is so far over its budget, as after a mass deletion, that trimming is worth epochs of its
+/// own. A log that has just been trimmed is far below this, so an idle cluster does come to rest.
+pub(in crate::log) fn is_bloated(cx: &Context, view: &View, store: &FragmentStore, table_bytes: u64) -> bool {
+    store.log_bytes() as f64 > 2.0 * budget(cx, view, table_bytes) + (32 * ALIGN) as f64
+}
+
+/// What a shard of this size logs in an epoch when nothing else waits.
+pub(super) fn hurried_bytes(cx: &Context, view: &View, table_bytes: u64) -> usize {
+    let per_shard = |per_member: usize| (per_member * view.k).div_ceil(view.shards.len());
+    let wanted = per_shard(batch_bytes(cx)).max((table_bytes / HURRIED_EPOCHS) as usize);
+    wanted.min(per_shard(HURRIED_EPOCH_BYTES / view.members.len()))
+}

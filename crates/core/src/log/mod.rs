@@ -1,0 +1,272 @@
+//! The log: every epoch, erasure-coded over all members.
+//!
+//! ```text
+//! hubs ─Closed─► home ─CellFragments─► hubs ─Store─► members ─Stored─► hubs ─Counts─► hubs
+//!                  └─Block─► standby
+//! ```
+//!
+//! With N members and f = ⌊(N-1)/2⌋, a [`home`] codes each epoch's block of its shard into N fragments, any k
+//! of which rebuild it. Each [`fanout`] batches its members' fragments, each member's [`server`] syncs its
+//! fragment batch, and the epoch is durable once k + f have: lose any f, and k remain. Checkpoints are ordinary writes
+//! in the same log. Every view begins with [`recovery`], which decides what counts of the views before.
+
+mod block;
+mod code;
+mod epochs;
+mod fanout;
+mod home;
+mod objects;
+mod recovery;
+mod replica;
+mod scan;
+mod server;
+mod standby;
+mod store;
+mod writer;
+
+pub(crate) use epochs::Epochs;
+pub(crate) use scan::Asker;
+
+use crate::context::Context;
+use crate::types::disk::{File, OpId};
+use crate::types::inspect::{Holdings, LogStatus};
+use crate::types::messages::LogMessage;
+use crate::types::recovery_point::{RecoveryPoint, ViewTag};
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, ObjectId, Time, Value};
+use recovery::RecoveryCoordinator;
+use replica::Replicas;
+use scan::Scans;
+use server::LogServer;
+use standby::Standby;
+use std::sync::Arc;
+use writer::LogWriter;
+
+/// What all disks together should be given in one epoch, at most, and what one should.
+const CLUSTER_EPOCH_BYTES: usize = 128 << 20;
+const MEMBER_EPOCH_BYTES: usize = 2 << 20;
+
+pub(crate) struct Log {
+    server: LogServer,
+    replicas: Replicas,
+    roles: Option<LogRoles>,
+}
+
+/// All that ends with the view.
+struct LogRoles {
+    view: Arc<View>,
+    live: bool,
+    /// On the root, until it has a recovery point.
+    coordinator: Option<Box<RecoveryCoordinator>>,
+    /// On a hub.
+    writer: Option<Box<LogWriter>>,
+    standby: Standby,
+    scans: Scans,
+}
+
+impl Log {
+    pub fn new(cx: &mut Context, files: &[(File, u64)]) -> Log {
+        Log { server: LogServer::new(cx, files), replicas: Replicas::default(), roles: None }
+    }
+
+    /// Seals older views and starts recovery, which ends in [`Log::take_recovery_point`] on one node.
+    pub fn enter(&mut self, cx: &mut Context, view: &Arc<View>) {
+        if let Some(progress) = self.roles.take().and_then(|old| old.writer?.fanout.progress()) {
+            self.server.note(progress);
+        }
+        let (live, durable) = view
+            .previous
+            .as_ref()
+            .map(|recovery_point| (recovery_point.history.tag(), recovery_point.progress().durable))
+            .unwrap_or_default();
+        self.replicas.settle(cx, live, durable);
+        self.server.enter(cx, view);
+        let cell = view.cells.iter().position(|cell| cell.hub == cx.me);
+        self.roles = Some(LogRoles {
+            view: view.clone(),
+            live: false,
+            coordinator: (view.root == cx.me).then(Box::default),
+            writer: cell.map(|cell| Box::new(LogWriter::new(cx, view, cell))),
+            standby: Standby::default(),
+            scans: Scans::default(),
+        });
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.server.is_caught_up()
+    }
+
+    /// Whether, since the last call, the hub has welcomed this node, or said that recovery is making headway.
+    /// A recovery that waits, refuses or is stuck says nothing.
+    pub fn take_word_from_hub(&mut self) -> bool {
+        self.server.take_word_from_hub()
+    }
+
+    pub fn take_recovery_point(&mut self) -> Option<RecoveryPoint> {
+        let roles = self.roles.as_mut()?;
+        let recovery_point = roles.coordinator.as_ref()?.recovery_point(&roles.view)?;
+        roles.coordinator = None;
+        Some(recovery_point)
+    }
+
+    /// From here on, a home can [`Log::read`] its shards. Its messages may arrive before this call.
+    /// Returns false if the recovery point is not one that this view's recovery could have made.
+    pub fn go_live(&mut self, cx: &mut Context, recovery_point: &RecoveryPoint) -> bool {
+        let Some(roles) = self.roles.as_mut().filter(|roles| roles.could_have_made(recovery_point)) else {
+            return false;
+        };
+        roles.live = true;
+        self.server.go_live(recovery_point);
+        let (me, shards) = (cx.me, &roles.view.shards);
+        self.replicas.retain(cx, |shard, count, _| {
+            count == shards.len() && (shards[shard].home == me || shards[shard].standby == Some(me))
+        });
+        if let Some(writer) = &mut roles.writer {
+            writer.go_live(cx, &roles.view, &mut self.replicas, recovery_point);
+        }
+        true
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: LogMessage) {
+        let Some(LogRoles { view, coordinator, writer, standby, scans, .. }) = &mut self.roles else {
+            return;
+        };
+        let replicas = &mut self.replicas;
+        match (message, writer) {
+            (LogMessage::Member(message), _) => self.server.receive(cx, from, message),
+            (LogMessage::Standby(message), _) => standby.receive(cx, view, replicas, from, message),
+            (LogMessage::Root(message), _) => {
+                if let Some(coordinator) = coordinator {
+                    coordinator.receive(cx, view, from, message);
+                }
+            }
+            (LogMessage::Scan(message), writer) => {
+                let closed = writer.as_ref().and_then(|writer| Some(writer.epochs()?.closed));
+                scans.receive(cx, view, replicas, closed, from, message);
+            }
+            (LogMessage::Copy(request), _) => {
+                let copied = replicas.copy(cx, view.shards.len(), &request);
+                cx.send_now(from, copied);
+            }
+            (LogMessage::Copied(copied), _)
+                if view.shards.get(copied.shard).is_some_and(|shard| shard.home != cx.me) =>
+            {
+                standby.copied(cx, view, replicas, *copied);
+            }
+            (message, Some(writer)) => writer.receive(cx, view, replicas, from, message),
+            (_, None) => {}
+        }
+    }
+
+    /// Messages to or from `peer` may have been lost. If both hold roles, the node ends the view itself.
+    pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
+        let Some(roles) = &mut self.roles else { return };
+        self.server.link_broken(cx, peer);
+        if let Some(writer) = &mut roles.writer {
+            writer.fanout.link_broken(cx, peer);
+        }
+        roles.scans.hub.end(cx, &roles.view, |_, snapshot| snapshot.asker == peer);
+    }
+
+    pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: Vec<u8>) {
+        self.server.disk_done(cx, op, &data);
+    }
+
+    /// Called after every batch of inputs, so it must be cheap. Returns when it next needs a call.
+    pub fn tick(&mut self, cx: &mut Context) -> Time {
+        let mut wake = self.server.tick(cx, &self.replicas);
+        let Some(LogRoles { view, live, coordinator, writer, standby, scans }) = &mut self.roles else {
+            return wake;
+        };
+        if let Some(coordinator) = coordinator {
+            wake = wake.min(coordinator.tick(cx, view));
+        }
+        if let Some(writer) = writer {
+            wake = wake.min(writer.tick(cx, view, &mut self.replicas, self.server.store()));
+        }
+        if *live {
+            wake = wake.min(standby.tick(cx, view));
+        }
+        if let Some(epochs) = writer.as_ref().and_then(|writer| writer.epochs()) {
+            wake = wake.min(scans.tick(cx, view, &self.replicas, epochs.closed));
+        }
+        wake
+    }
+
+    /// On a hub: every epoch through this one is durable, and applied to this node's shards.
+    pub fn watermark(&self) -> Epoch {
+        self.writer().and_then(LogWriter::epochs).map_or(Epoch(0), |epochs| epochs.durable)
+    }
+
+    /// On a hub: whether the log wants another epoch for its own upkeep, though no transaction does.
+    pub fn wants_epoch(&self) -> bool {
+        let Some((roles, writer)) = self.roles.as_ref().zip(self.writer()) else { return false };
+        writer.wants_epoch() || writer.epochs().is_some_and(|epochs| roles.scans.hub.wanted > epochs.closed)
+    }
+
+    /// On a hub: whether some home is over `Settings::memory_limit`.
+    pub fn memory_full(&self) -> bool {
+        self.writer().is_some_and(|writer| writer.fanout.cluster().full)
+    }
+
+    /// On a home: the object as of the watermark.
+    pub fn read(&self, object: ObjectId) -> Value {
+        let view = &self.roles.as_ref().filter(|roles| roles.live).expect("reads wait for a live view").view;
+        let replica = self.replicas.get(view.shard_of(object), view.shards.len());
+        replica.expect("only an object's home reads it").read(object)
+    }
+
+    pub fn status(&self) -> LogStatus {
+        let store = self.server.store();
+        let tables = self.roles.as_ref().zip(self.writer());
+        let (objects, object_bytes) =
+            tables.map(|(roles, writer)| writer.size(&roles.view, &self.replicas)).unwrap_or_default();
+        LogStatus {
+            caught_up: self.server.is_caught_up(),
+            watermark: self.watermark().max(store.progress().durable),
+            k: self.roles.as_ref().map_or(0, |roles| roles.view.k),
+            disk_bytes: store.disk_bytes(),
+            scrubbed_bytes: store.scrubbed_bytes(),
+            damaged_batches: store.damaged_batches(),
+            objects,
+            object_bytes,
+            trouble: self.roles.as_ref().and_then(LogRoles::trouble),
+        }
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        self.server.holdings()
+    }
+
+    fn writer(&self) -> Option<&LogWriter> {
+        self.roles.as_ref()?.writer.as_deref()
+    }
+}
+
+impl LogRoles {
+    fn could_have_made(&self, recovery_point: &RecoveryPoint) -> bool {
+        let ready = self.writer.as_ref().is_none_or(|writer| writer.is_ready());
+        ready && ViewTag::of(&self.view) == recovery_point.history.tag()
+    }
+
+    fn trouble(&self) -> Option<String> {
+        let recovery = self.coordinator.as_ref().and_then(|coordinator| coordinator.trouble());
+        recovery.or_else(|| self.writer.as_ref()?.trouble(&self.view))
+    }
+}
+
+/// How many bytes of writes one hub should put in one epoch. With a bare majority every member stores
+/// everything, and this is the throttle.
+pub(crate) fn epoch_allowance(view: &View) -> usize {
+    (CLUSTER_EPOCH_BYTES / view.members.len()).min(MEMBER_EPOCH_BYTES) * view.k / view.cells.len()
+}
+
+/// The hub that a node deals with. One that this view removes is in no cell, but may hold needed fragments.
+fn hub_of(view: &View, member: NodeId) -> NodeId {
+    view.cells[view.cell_of(member).unwrap_or(usize::from(member.0) % view.cells.len())].hub
+}
+
+/// How much one member reads, writes or sends in one step of bulk work.
+fn batch_bytes(cx: &Context) -> usize {
+    (cx.settings.limits.segment_bytes as usize / 8).max(1)
+}

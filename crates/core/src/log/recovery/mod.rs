@@ -1,0 +1,130 @@
+//! Recovery, which opens every view. The root leads it.
+//!
+//! 1. Each node seals older views and reports what it holds.
+//! 2. [`reports`]: with enough reports, the root knows every epoch that can have been durable.
+//! 3. [`loader`]: each home brings its tables up to the last epoch *known* durable, from its own, from
+//!    another node's, or from fragments. It also rebuilds the *tail*: the epochs that only may have been.
+//! 4. The homes *carry* the tail into the new view, by logging it again under the new k. If the membership
+//!    changes, they log their whole tables as well.
+//! 5. Once that is durable, the root proposes the cut.
+//!
+//! Nothing old is changed or dropped until a recovery point commits, so a recovery that fails leaves no trace.
+//! `journal/recovery.md` has the argument for safety.
+
+mod fetcher;
+mod headway;
+mod loader;
+mod reports;
+mod stream;
+mod supplier;
+
+pub(super) use headway::Headway;
+pub(super) use loader::Loader;
+pub(super) use supplier::Supplier;
+
+use crate::context::Context;
+use crate::types::messages::{Plan, ToLoader, ToRoot};
+use crate::types::recovery_point::{History, RecoveryPoint, ViewSpan, ViewTag};
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, Time};
+use fetcher::Fetcher;
+use reports::Reports;
+use std::collections::BTreeMap;
+
+/// The root's part.
+#[derive(Default)]
+pub(super) struct RecoveryCoordinator {
+    reports: Reports,
+    plan: Option<Plan>,
+    fetcher: Fetcher,
+    /// What each hub last said.
+    hubs: BTreeMap<NodeId, LoadStage>,
+    /// The last carried epoch, once all homes have loaded.
+    carried: Option<Epoch>,
+}
+
+enum LoadStage {
+    Loading(Vec<(usize, Epoch)>),
+    Loaded { rewrite_epochs: u64 },
+    Ready,
+}
+
+impl RecoveryCoordinator {
+    pub fn receive(&mut self, cx: &Context, view: &View, from: NodeId, message: ToRoot) {
+        if !view.cells.iter().any(|cell| cell.hub == from) {
+            return;
+        }
+        let stage = match message {
+            ToRoot::Report(member, report) if self.plan.is_none() => {
+                return self.reports.add(member, *report);
+            }
+            ToRoot::Report(..) => return,
+            ToRoot::Headway => return self.fetcher.note_headway(cx),
+            ToRoot::Loading(wants) => LoadStage::Loading(wants),
+            ToRoot::Loaded { rewrite_epochs } => LoadStage::Loaded { rewrite_epochs },
+            ToRoot::Ready => LoadStage::Ready,
+        };
+        self.hubs.insert(from, stage);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, view: &View) -> Time {
+        let Some(plan) = &self.plan else {
+            self.plan = self.reports.plan(cx, view);
+            if let Some(plan) = &self.plan {
+                tell_hubs(cx, view, ToLoader::Plan(Box::new(plan.clone())));
+            }
+            return self.reports.wake();
+        };
+        if self.hubs.len() < view.cells.len() || self.carried.is_some() {
+            return Time::NEVER;
+        }
+        let (mut wants, mut longest_rewrite) = (Vec::new(), 0);
+        for stage in self.hubs.values() {
+            match stage {
+                LoadStage::Loading(more) => wants.extend(more),
+                LoadStage::Loaded { rewrite_epochs } => {
+                    longest_rewrite = longest_rewrite.max(*rewrite_epochs)
+                }
+                LoadStage::Ready => {}
+            }
+        }
+        if !wants.is_empty() {
+            return self.fetcher.tick(cx, view, plan, &self.reports, &wants);
+        }
+        // At least one epoch, so that a new log id always begins with something durable.
+        let carried =
+            Epoch(plan.last.0.saturating_add(if plan.rewrite { longest_rewrite.max(1) } else { 0 }));
+        self.carried = Some(carried);
+        tell_hubs(cx, view, ToLoader::Carry(carried));
+        Time::NEVER
+    }
+
+    /// Once every hub has seen the carried epochs become durable.
+    pub fn recovery_point(&self, view: &View) -> Option<RecoveryPoint> {
+        let (plan, carried) = (self.plan.as_ref()?, self.carried?);
+        if !self.hubs.values().all(|stage| matches!(stage, LoadStage::Ready)) {
+            return None;
+        }
+        let view_span = ViewSpan { tag: ViewTag::of(view), first: plan.durable.next(), k: view.k };
+        let mut history = match &view.previous {
+            Some(previous) if !plan.rewrite => previous.history.continued(plan.log_start, view_span),
+            _ => History {
+                log_id: view_span.tag,
+                shards: view.shards.len(),
+                log_start: view_span.first,
+                view_spans: vec![view_span],
+                unheard: view.members.iter().map(|member| member.id).collect(),
+            },
+        };
+        history.unheard.retain(|&member| !self.reports.has_heard(member));
+        Some(RecoveryPoint { members: view.members.clone(), first_epoch: carried.next(), history })
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        self.reports.trouble().map(str::to_owned)
+    }
+}
+
+fn tell_hubs(cx: &mut Context, view: &View, message: ToLoader) {
+    view.cells.iter().for_each(|cell| cx.send_now(cell.hub, message.clone()));
+}

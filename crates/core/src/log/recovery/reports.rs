@@ -1,0 +1,241 @@
+//! From the members' reports to a plan.
+//!
+//! A durable epoch was synced by k + f members. If at most f members are missing or not caught up, k of those
+//! have reported it. So every epoch that fewer than k report was never durable, and having sealed, those
+//! members see to it that it never will be.
+
+use crate::context::Context;
+use crate::types::membership::Member;
+use crate::types::messages::{Complaint, Plan, RecoveryReport};
+use crate::types::planted::Bug;
+use crate::types::recovery_point::{RecoveryPoint, Span, before};
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, Time};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Reports {
+    reports: BTreeMap<NodeId, RecoveryReport>,
+    /// Whether there is anything to think over again.
+    changed: bool,
+    /// How long it waits for more reports than it needs, and whether that time has come.
+    grace: Option<(Time, bool)>,
+    /// When to complain, if too few have reported and no more do.
+    complain_at: Option<Time>,
+    trouble: Option<String>,
+}
+
+const FORCE: &str = "or force a start, which may lose acknowledged writes";
+
+impl Reports {
+    pub fn add(&mut self, member: NodeId, report: RecoveryReport) {
+        if self.reports.insert(member, report).is_none() {
+            self.complain_at = None;
+        }
+        self.changed = true;
+    }
+
+    pub fn has_heard(&self, member: NodeId) -> bool {
+        self.reports.contains_key(&member)
+    }
+
+    pub fn runs_of(&self, member: NodeId) -> &[Span] {
+        self.reports.get(&member).map_or(&[], |report| &report.runs)
+    }
+
+    pub fn trouble(&self) -> Option<&str> {
+        self.trouble.as_deref()
+    }
+
+    pub fn wake(&self) -> Time {
+        let grace = self.grace.filter(|&(_, over)| !over).map(|(until, _)| until);
+        grace.into_iter().chain(self.complain_at).min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn plan(&mut self, cx: &mut Context, view: &View) -> Option<Plan> {
+        if let Some((_, over @ false)) = self.grace.as_mut().filter(|(until, _)| cx.now >= *until) {
+            (*over, self.changed) = (true, true);
+        }
+        if self.complain_at.is_some_and(|at| cx.now >= at) {
+            self.complain(cx, view);
+        }
+        // Role holders have the newest tables and watermarks. If one is dead, the view is over anyway.
+        let changed = std::mem::take(&mut self.changed);
+        if !changed || !view.holders.keys().all(|holder| self.reports.contains_key(holder)) {
+            return None;
+        }
+        let verdict = self.judge(cx, view);
+        let missing = self.missing(&view.members);
+        if verdict.is_err() && missing > 0 && !view.forced {
+            // To end the view costs more than to change its leader.
+            let waits = if missing > view.f() { 5 } else { 2 };
+            self.complain_at.get_or_insert(cx.now + cx.settings.timing.suspect_after * waits);
+        }
+        self.trouble = verdict.as_ref().err().filter(|_| !view.forced).cloned();
+        let timing = &cx.settings.timing;
+        let (plan, grace) = match (verdict, &view.previous) {
+            (Ok(plan), None) => return Some(plan),
+            (Ok(plan), _) if plan.sources.iter().all(Option::is_some) => return Some(plan),
+            // A straggler's table would save a rebuild.
+            (Ok(plan), _) => (plan, timing.widest_rtt * 2 + timing.suspect_after / 8),
+            (Err(_), _) if !view.forced => return None,
+            (Err(_), None) => (founding(), timing.suspect_after * 2),
+            (Err(_), Some(previous)) => {
+                let (plan, gaps) = self.read_log(view, previous);
+                (Plan { rewrite: true, losses: Some(gaps), ..plan }, timing.suspect_after * 2)
+            }
+        };
+        let (_, over) = *self.grace.get_or_insert((cx.now + grace, false));
+        let everyone =
+            view.previous.as_ref().is_none_or(|recovery_point| self.missing(&recovery_point.members) == 0);
+        if plan.losses.is_some() {
+            cx.reached("log: a forced start");
+        }
+        (over || everyone).then_some(plan)
+    }
+
+    fn complain(&mut self, cx: &mut Context, view: &View) {
+        self.complain_at = Some(Time::NEVER);
+        // A majority agreed on this view. If it does not report, other hubs may be within its reach.
+        if self.missing(&view.members) > view.f() {
+            cx.reached("log: a majority cannot reach its hubs");
+            cx.complaints.push(Complaint::Stalled);
+        } else {
+            cx.reached("log: a recovery waits for absentees");
+            cx.complaints.push(Complaint::Absentees);
+        }
+    }
+
+    /// A plan that certainly loses nothing, or why there is none.
+    fn judge(&self, cx: &mut Context, view: &View) -> Result<Plan, String> {
+        let last_live = view
+            .previous
+            .as_ref()
+            .map(|recovery_point| recovery_point.history.tag().view)
+            .unwrap_or_default();
+        if let Some((member, _)) = self.reports.iter().find(|(_, report)| report.progress.view > last_live) {
+            return Err(format!(
+                "node {member} holds writes from a later view than the cluster remembers, so too many disks \
+                 are gone or old; bring them back, {FORCE}"
+            ));
+        }
+        if !cx.planted(Bug::SkipSeal) {
+            let (missing, members) = (self.missing(&view.members), view.members.len());
+            if missing > view.f() {
+                return Err(format!("{missing} of {members} members have not reported; start them"));
+            }
+            view.previous.iter().try_for_each(|previous| self.check_quorum(cx, &previous.members))?;
+        }
+        let Some(previous) = &view.previous else { return Ok(founding()) };
+        match self.read_log(view, previous) {
+            (plan, gaps) if gaps.is_empty() => Ok(plan),
+            (_, gaps) => Err(format!(
+                "too many disks are gone or damaged: epochs {} to {} of the log cannot be rebuilt; bring the \
+                 disks back, restore a backup, {FORCE}",
+                gaps[0].first.0, gaps[0].last.0
+            )),
+        }
+    }
+
+    fn check_quorum(&self, cx: &mut Context, members: &[Member]) -> Result<(), String> {
+        let (n, f, missing) = (members.len(), (members.len() - 1) / 2, self.missing(members));
+        let doubtful = self.reports_of(members).filter(|(_, report)| !report.caught_up).count();
+        let wiped = self.reports_of(members).filter(|(_, report)| report.wiped).count();
+        if missing + doubtful <= f {
+            Ok(())
+        } else if wiped > f {
+            Err(format!(
+                "{wiped} of {n} members have lost their disks, and the cluster survives {f}; bring the disks \
+                 back, restore a backup, {FORCE}"
+            ))
+        } else if missing > 0 {
+            let absent = members.iter().filter(|member| !self.reports.contains_key(&member.id));
+            let names: Vec<String> = absent.take(8).map(|member| member.id.to_string()).collect();
+            Err(format!(
+                "waiting for {missing} of {n} members (node {}{}): {doubtful} others have restarted and cannot \
+                 vouch for their disks; start the missing ones, {FORCE}",
+                names.join(", "),
+                if missing > names.len() { ", ..." } else { "" },
+            ))
+        } else {
+            // Nobody can vouch for a disk, but if at most f are bad, the others are among these reports.
+            cx.reached("log: recovery point on all members' reports");
+            Ok(())
+        }
+    }
+
+    /// The plan, and the needed epochs of which too few fragments were reported.
+    fn read_log(&self, view: &View, previous: &RecoveryPoint) -> (Plan, Vec<Span>) {
+        let history = &previous.history;
+        let mut progress = previous.progress();
+        let mut tables: Vec<Option<(Epoch, NodeId)>> = vec![None; history.shards];
+        for (&member, report) in &self.reports {
+            if report.progress.log_id == history.log_id {
+                progress.merge(report.progress);
+            }
+            for &(shard, through) in report.tables.iter().filter(|&&(shard, _)| shard < history.shards) {
+                // Of equals, a role holder: its link cannot fail without the view ending.
+                let rank = |(through, member)| (through, view.holders.contains_key(&member));
+                if tables[shard].is_none_or(|best| rank(best) < rank((through, member))) {
+                    tables[shard] = Some((through, member));
+                }
+                progress.durable = progress.durable.max(through);
+            }
+        }
+        let (log_start, durable) = (progress.log_start, progress.durable);
+        let (mut next, mut gaps) = (log_start, Vec::new());
+        for span in self.rebuildable(previous).into_iter().filter(|span| span.last >= log_start) {
+            if span.first > next.max(durable.next()) {
+                break;
+            }
+            gaps.extend((span.first > next).then(|| Span { first: next, last: before(span.first) }));
+            next = span.last.next();
+        }
+        gaps.extend((next <= durable).then_some(Span { first: next, last: durable }));
+        let sources =
+            tables.iter().map(|table| table.filter(|table| table.0.next() >= log_start).map(|table| table.1));
+        let ids = |members: &[Member]| members.iter().map(|member| member.id).collect::<Vec<_>>();
+        let rewrite = view.shards.len() != history.shards || ids(&view.members) != ids(&previous.members);
+        let last = before(next).max(durable);
+        (Plan { log_start, durable, last, sources: sources.collect(), rewrite, losses: None }, gaps)
+    }
+
+    /// The epochs of which k fragments were reported, in order.
+    fn rebuildable(&self, previous: &RecoveryPoint) -> Vec<Span> {
+        let mut changes: BTreeMap<Epoch, isize> =
+            previous.history.view_spans.iter().map(|view_span| (view_span.first, 0)).collect();
+        for run in self.reports_of(&previous.members).flat_map(|(_, report)| &report.runs) {
+            *changes.entry(run.first).or_default() += 1;
+            *changes.entry(Epoch(run.last.0.saturating_add(1))).or_default() -= 1;
+        }
+        let mut holders = 0;
+        let steps = changes.iter().zip(changes.keys().skip(1)).filter_map(|((&first, change), &end)| {
+            holders += change;
+            let k = previous.history.view_span_of(first)?.k;
+            (holders >= k as isize).then_some(Span { first, last: before(end) })
+        });
+        steps.collect()
+    }
+
+    fn reports_of<'a>(
+        &'a self,
+        members: &'a [Member],
+    ) -> impl Iterator<Item = (&'a NodeId, &'a RecoveryReport)> {
+        members.iter().filter_map(|member| self.reports.get_key_value(&member.id))
+    }
+
+    fn missing(&self, members: &[Member]) -> usize {
+        members.len() - self.reports_of(members).count()
+    }
+}
+
+fn founding() -> Plan {
+    Plan {
+        log_start: Epoch(1),
+        durable: Epoch(0),
+        last: Epoch(0),
+        sources: Vec::new(),
+        rewrite: false,
+        losses: None,
+    }
+}

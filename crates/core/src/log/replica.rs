@@ -1,0 +1,224 @@
+//! The tables that a node holds as a home or a standby. They outlast views, which makes recovery quick.
+//!
+//! Invariant: a complete table is its shard's state as of an epoch that is known to be durable, so it is good
+//! in any later view of its log id. Blocks beyond that wait beside it, and can be dropped.
+
+use super::batch_bytes;
+use super::block::Block;
+use super::objects::{PageSize, ShardObjects, StoredObject, range_of};
+use crate::context::Context;
+use crate::table::Set;
+use crate::types::messages::{Copied, CopyRequest};
+use crate::types::recovery_point::{History, ViewTag};
+use crate::types::{Effect, Epoch, NodeId, ObjectId, Value};
+use std::collections::{BTreeMap, VecDeque};
+
+/// By shard and number of shards: while that number changes, a node may hold tables of both kinds.
+#[derive(Default)]
+pub(super) struct Replicas(BTreeMap<(usize, usize), Replica>);
+
+pub(super) struct Replica {
+    pub objects: ShardObjects,
+    pub log_id: ViewTag,
+    pub through: Epoch,
+    pub state: ReplicaState,
+    /// The blocks of the epochs that follow `through`.
+    pending: VecDeque<Block>,
+    /// The view that they come from, and its log id.
+    source: (ViewTag, ViewTag),
+    snapshots: BTreeMap<SnapshotId, Snapshot>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ReplicaState {
+    Complete,
+    /// From another node's table. If the view ends, that work is lost.
+    Copying,
+    /// From the log alone. It is complete once it has replayed this epoch, in whichever view.
+    Rebuilding(Epoch),
+}
+
+/// The hub that asked for it, and that hub's number for it.
+pub(super) type SnapshotId = (NodeId, u32);
+
+struct Snapshot {
+    epoch: Epoch,
+    /// The values as of `epoch`, of objects that have been written since.
+    before: ShardObjects,
+}
+
+impl Replicas {
+    pub fn get(&self, shard: usize, shards: usize) -> Option<&Replica> {
+        self.0.get(&(shard, shards))
+    }
+
+    pub fn get_mut(&mut self, shard: usize, shards: usize) -> Option<&mut Replica> {
+        self.0.get_mut(&(shard, shards))
+    }
+
+    /// One that this node's role guarantees.
+    pub fn own(&mut self, shard: usize, shards: usize) -> &mut Replica {
+        self.get_mut(shard, shards).expect("a shard's table is set up before its first block")
+    }
+
+    /// Replaces the table with an empty, incomplete one.
+    pub fn reset(&mut self, cx: &mut Context, shard: usize, shards: usize, log_id: ViewTag, through: Epoch) {
+        let replica = Replica {
+            objects: ShardObjects::new(shards),
+            log_id,
+            through,
+            state: ReplicaState::Copying,
+            pending: VecDeque::new(),
+            source: Default::default(),
+            snapshots: BTreeMap::new(),
+        };
+        discard(cx, self.0.insert((shard, shards), replica));
+    }
+
+    pub fn retain(&mut self, cx: &mut Context, keep: impl Fn(usize, usize, &Replica) -> bool) {
+        for ((shard, shards), replica) in std::mem::take(&mut self.0) {
+            if keep(shard, shards, &replica) {
+                self.0.insert((shard, shards), replica);
+            } else {
+                discard(cx, Some(replica));
+            }
+        }
+    }
+
+    /// At a new view. Blocks of the last live one, `live`, may yet turn out durable; those through `durable` are.
+    pub fn settle(&mut self, cx: &mut Context, live: ViewTag, durable: Epoch) {
+        self.retain(cx, |_, _, replica| replica.state != ReplicaState::Copying);
+        for replica in self.0.values_mut() {
+            std::mem::take(&mut replica.snapshots).into_values().for_each(|old| discard(cx, Some(old)));
+            if replica.source.0 != live {
+                replica.pending.clear();
+            }
+            replica.apply(durable);
+        }
+    }
+
+    pub fn tables_of(&self, history: &History) -> Vec<(usize, Epoch)> {
+        let usable = self.0.iter().filter(|&(&(_, shards), replica)| {
+            shards == history.shards && replica.is_complete() && replica.log_id == history.log_id
+        });
+        usable.map(|(&(shard, _), replica)| (shard, replica.through)).collect()
+    }
+
+    /// One page of a table, for the holder of one of `shards`.
+    pub fn copy(&mut self, cx: &Context, shards: usize, request: &CopyRequest) -> Copied {
+        let mut copied = Copied { shard: request.shard, through: None, objects: Vec::new(), next: None };
+        let (source, source_shards) = request.source;
+        let replica = self.get_mut(source, source_shards);
+        let Some(replica) = replica.filter(|replica| replica.is_complete() && request.shard < shards) else {
+            return copied;
+        };
+        replica.apply(request.durable);
+        let (have, want) = (range_of(source, source_shards), range_of(request.shard, shards));
+        let range = request.from.max(*have.start()).max(*want.start())..=*have.end().min(want.end());
+        let size = PageSize { objects: 4096, bytes: 2 * batch_bytes(cx) };
+        let (page, next) = replica.objects.page(range, size);
+        copied.objects =
+            page.into_iter().map(|(id, entry)| (id, entry.logged, entry.value.clone())).collect();
+        (copied.through, copied.next) = (Some(replica.through), next);
+        copied
+    }
+}
+
+impl Replica {
+    pub fn is_complete(&self) -> bool {
+        self.state == ReplicaState::Complete
+    }
+
+    pub fn read(&self, object: ObjectId) -> Value {
+        self.objects.get(object).map(|entry| entry.value.clone()).unwrap_or_default()
+    }
+
+    /// Drops the waiting blocks. Those to come are of view `tag`, in `log_id`.
+    pub fn follow(&mut self, tag: ViewTag, log_id: ViewTag) {
+        self.pending.clear();
+        self.source = (tag, log_id);
+    }
+
+    pub fn push(&mut self, block: Block) {
+        self.pending.push_back(block);
+    }
+
+    /// The objects that are written by the waiting blocks, or by `next`.
+    pub fn pending_with(&self, next: &Block) -> Set<ObjectId> {
+        let blocks = self.pending.iter().chain([next]);
+        let mut objects = Set::default();
+        objects.reserve(blocks.clone().map(Vec::len).sum());
+        objects.extend(blocks.flatten().map(|&(object, _)| object));
+        objects
+    }
+
+    /// Applies the waiting blocks through an epoch that is known to be durable.
+    pub fn apply(&mut self, durable: Epoch) {
+        while self.through < durable
+            && let Some(block) = self.pending.pop_front()
+        {
+            self.log_id = self.source.1;
+            self.replay(self.through.next(), block);
+        }
+    }
+
+    pub fn replay(&mut self, epoch: Epoch, block: Block) {
+        self.through = epoch;
+        let mut writes = block.into_iter();
+        while let Some((object, value)) = writes.next() {
+            self.objects.prefetch_ahead(|steps| writes.as_slice().get(steps).map(|&(object, _)| object));
+            let old = self.objects.write(object, StoredObject { value, logged: epoch });
+            for snapshot in self.snapshots.values_mut() {
+                if snapshot.epoch < epoch && snapshot.before.get(object).is_none() {
+                    snapshot
+                        .before
+                        .insert(object, StoredObject { value: old.clone(), logged: snapshot.epoch });
+                }
+            }
+        }
+    }
+
+    pub fn fill(&mut self, copied: Vec<(ObjectId, Epoch, Value)>) {
+        for (object, logged, value) in copied {
+            self.objects.write(object, StoredObject { value, logged });
+        }
+    }
+
+    /// Keeps the state as of `epoch`, unless the table is past it.
+    pub fn begin_snapshot(&mut self, id: SnapshotId, epoch: Epoch, shards: usize) {
+        if self.through <= epoch {
+            self.snapshots.insert(id, Snapshot { epoch, before: ShardObjects::new(shards) });
+        }
+    }
+
+    pub fn end_snapshot(&mut self, cx: &mut Context, id: SnapshotId) {
+        discard(cx, self.snapshots.remove(&id));
+    }
+
+    /// A page of the table or of a snapshot, and where the next begins. `None` if there is no such snapshot.
+    pub fn page(
+        &self,
+        range: std::ops::RangeInclusive<ObjectId>,
+        size: PageSize,
+        snapshot: Option<SnapshotId>,
+    ) -> Option<(Block, Option<ObjectId>)> {
+        let (mut page, mut next) = self.objects.page(range.clone(), size);
+        if let Some(id) = snapshot {
+            let (mut older, next_older) = self.snapshots.get(&id)?.before.page(range, size);
+            next = next.into_iter().chain(next_older).min();
+            // The sort is stable, so of two values for one object the older comes first, and stays.
+            older.append(&mut page);
+            older.sort_by_key(|&(object, _)| object);
+            older.dedup_by_key(|&mut (object, _)| object);
+            older.retain(|&(object, entry)| !entry.value.is_empty() && next.is_none_or(|next| object < next));
+            next = older.get(size.objects.max(1)).map(|&(object, _)| object).or(next);
+            older.truncate(size.objects.max(1));
+            page = older;
+        }
+        Some((page.into_iter().map(|(object, entry)| (object, entry.value.clone())).collect(), next))
+    }
+}
+
+fn discard<T: Send + 'static>(cx: &mut Context, garbage: Option<T>) {
+    cx.effects.extend(garbage.map(|garbage| Effect::Discard(Box::new(garbage))));
+}

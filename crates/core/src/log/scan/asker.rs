@@ -1,0 +1,67 @@
+//! The node that wants a page. Its questions wait as its transactions do: they outlast views, are put again in
+//! each new session with a hub, and fail only when the node takes itself for cut off.
+
+use super::snapshot_of;
+use crate::context::Context;
+use crate::types::messages::{Answer, Question, Scanning};
+use crate::types::scan::{Scan, ScanFailure, ScanId};
+use crate::types::{Effect, NodeId, Time};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(crate) struct Asker {
+    begun: u64,
+    /// With when each was first asked.
+    open: BTreeMap<ScanId, (Time, Question)>,
+    /// The hub that has the open questions, and the number of the member's session with it.
+    session: Option<(NodeId, u32)>,
+}
+
+impl Asker {
+    pub fn ask(&mut self, cx: &mut Context, scan: Scan, max_objects: usize) -> ScanId {
+        // Counted from the incarnation, so that an answer meant for an earlier one matches nothing.
+        self.begun += 1;
+        let id = ScanId((cx.incarnation.0 >> 1) + self.begun);
+        let question = Question { id, scan, max_objects };
+        self.send(cx, Scanning::Ask(question.clone()));
+        self.open.insert(id, (cx.now, question));
+        id
+    }
+
+    pub fn end_snapshot(&self, cx: &mut Context, cursor: u64) {
+        self.send(cx, Scanning::Release(snapshot_of(cursor)));
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    /// Any lost message ends the session, so this is the only resending that is needed.
+    pub fn follow(&mut self, cx: &mut Context, session: Option<(NodeId, u32)>) {
+        if std::mem::replace(&mut self.session, session) != session {
+            self.open.values().for_each(|(_, question)| self.send(cx, Scanning::Ask(question.clone())));
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, Answer { id, snapshot_id, page }: Answer) {
+        if self.open.remove(&id).is_some() {
+            cx.effects.push(Effect::Page(id, page.ok_or(ScanFailure::SnapshotLost)));
+        } else if let Some(snapshot_id) = snapshot_id.filter(|_| page.is_some()) {
+            // The question was given up, or was put twice and began two snapshots.
+            self.send(cx, Scanning::Release(snapshot_id));
+        }
+    }
+
+    /// On those that have waited the whole time.
+    pub fn give_up(&mut self, cx: &mut Context) {
+        let (now, limit) = (cx.now, cx.settings.timing.give_up_after);
+        let old = self.open.extract_if(.., |_, (asked, _)| now - *asked >= limit);
+        cx.effects.extend(old.map(|(id, _)| Effect::Page(id, Err(ScanFailure::Unavailable))));
+    }
+
+    fn send(&self, cx: &mut Context, message: Scanning) {
+        if let Some((hub, _)) = self.session {
+            cx.send_now(hub, message);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! A home's part: it fills a page from its table, once the page's epoch is durable.
+
+use crate::context::Context;
+use crate::log::objects::{PageSize, range_of};
+use crate::log::replica::{Replica, Replicas};
+use crate::types::ObjectId;
+use crate::types::messages::{Read, Scanning};
+use crate::types::scan::Page;
+use crate::types::view::View;
+
+const PAGE_BYTES: usize = 1 << 20;
+
+/// Those that wait for their epoch. Each hub limits its own.
+#[derive(Default)]
+pub(super) struct Reads(Vec<Read>);
+
+impl Reads {
+    pub fn enqueue(&mut self, read: Read) {
+        self.0.push(read);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, view: &View, replicas: &Replicas) {
+        for read in std::mem::take(&mut self.0) {
+            match replicas.get(view.shard_of(read.from), view.shards.len()) {
+                Some(replica) if replica.through >= read.after => fill(cx, view, replica, read),
+                _ => self.0.push(read),
+            }
+        }
+    }
+}
+
+/// A page with room left goes on to the next shard, so that few objects cost one epoch however many shards there are.
+fn fill(cx: &mut Context, view: &View, replica: &Replica, mut read: Read) {
+    let end = *range_of(view.shard_of(read.from), view.shards.len()).end();
+    let snapshot = read.snapshot_id.map(|snapshot_id| (read.hub, snapshot_id));
+    let Some((objects, next)) = replica.page(read.from..=end, room(&read), snapshot) else {
+        return cx.send_now(read.hub, Scanning::Found(Box::new(read), None));
+    };
+    read.found.extend(objects.into_iter().filter(|(object, _)| !object.is_internal()));
+    let (next_shard, room) = (end.0.checked_add(1).map(ObjectId), room(&read));
+    if let (None, Some(from), 1.., 1..) = (next, next_shard, room.objects, room.bytes) {
+        return cx.send_now(view.home_of(from), Scanning::Read(Box::new(Read { from, ..read })));
+    }
+    let page =
+        Page { objects: std::mem::take(&mut read.found), cursor: next.or(next_shard).map(|next| next.0) };
+    cx.send_now(read.hub, Scanning::Found(Box::new(read), Some(Box::new(page))));
+}
+
+fn room(read: &Read) -> PageSize {
+    PageSize {
+        objects: read.max_objects.saturating_sub(read.found.len()),
+        bytes: PAGE_BYTES.saturating_sub(read.found.iter().map(|(_, value)| value.len()).sum()),
+    }
+}

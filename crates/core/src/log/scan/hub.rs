@@ -1,0 +1,136 @@
+//! A hub's part: it chooses each page's epoch, and keeps its cell's snapshots. What is over a limit waits here.
+
+use super::{snapshot_cursor, snapshot_of};
+use crate::context::Context;
+use crate::types::messages::{Answer, Question, Read, Scanning};
+use crate::types::planted::Bug;
+use crate::types::scan::{Page, Scan};
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, ObjectId, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// Snapshots of one cell at once, and its pages on their way, at most.
+const MAX_SNAPSHOTS: usize = 16;
+const MAX_READS: usize = 16;
+/// A snapshot that is left alone for this long is dropped.
+const SNAPSHOT_IDLE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(in crate::log) struct Walks {
+    snapshots: BTreeMap<u32, OpenSnapshot>,
+    /// Questions that would begin a snapshot, oldest first.
+    starts: VecDeque<(NodeId, Question)>,
+    /// All others, each with the epoch that was open when it came.
+    pages: VecDeque<(NodeId, Question, Epoch)>,
+    reads: usize,
+    /// The last epoch that a page waits for.
+    pub wanted: Epoch,
+}
+
+pub(in crate::log) struct OpenSnapshot {
+    pub asker: NodeId,
+    epoch: Epoch,
+    next: ObjectId,
+    pages: u32,
+    expires: Time,
+}
+
+impl Walks {
+    pub(super) fn enqueue(&mut self, asker: NodeId, question: Question, closed: Epoch) {
+        match question.scan {
+            Scan::Snapshot => self.starts.push_back((asker, question)),
+            _ => self.pages.push_back((asker, question, closed.next())),
+        }
+    }
+
+    pub(super) fn tick(&mut self, cx: &mut Context, view: &View, closed: Epoch) -> Time {
+        let now = cx.now;
+        self.end(cx, view, |_, snapshot| snapshot.expires <= now);
+        while self.snapshots.len() < MAX_SNAPSHOTS
+            && let Some((asker, question)) = self.starts.pop_front()
+        {
+            let cursor = self.begin(cx, view, asker, closed.next());
+            let question = Question { scan: Scan::SnapshotFrom { cursor }, ..question };
+            self.pages.push_back((asker, question, closed.next()));
+        }
+        while self.reads < MAX_READS
+            && let Some((asker, question, open)) = self.pages.pop_front()
+        {
+            self.read(cx, view, asker, question, open);
+        }
+        self.snapshots.values().map(|snapshot| snapshot.expires).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Returns the new snapshot's first cursor.
+    fn begin(&mut self, cx: &mut Context, view: &View, asker: NodeId, epoch: Epoch) -> u64 {
+        // Random, so that a cursor from another view finds nothing.
+        let mut ids = std::iter::repeat_with(|| cx.rng.u32(..));
+        let snapshot_id =
+            ids.find(|snapshot_id| !self.snapshots.contains_key(snapshot_id)).expect("the draws have no end");
+        let expires = cx.now + SNAPSHOT_IDLE;
+        self.snapshots
+            .insert(snapshot_id, OpenSnapshot { asker, epoch, next: ObjectId(0), pages: 0, expires });
+        view.cells.iter().for_each(|cell| cx.send(cell.hub, Scanning::BeginSnapshot(snapshot_id, epoch)));
+        snapshot_cursor(snapshot_id, 0)
+    }
+
+    fn read(&mut self, cx: &mut Context, view: &View, asker: NodeId, question: Question, open: Epoch) {
+        let Question { id, scan, max_objects } = question;
+        let place = match scan {
+            Scan::Live { cursor } if cx.planted(Bug::ScanWithoutEpoch) => {
+                Some((ObjectId(cursor), Epoch(0), None))
+            }
+            Scan::Live { cursor } => Some((ObjectId(cursor), open, None)),
+            Scan::SnapshotFrom { cursor } => (self.snapshots.get(&snapshot_of(cursor)))
+                .filter(|snapshot| cursor == snapshot_cursor(snapshot_of(cursor), snapshot.pages))
+                .map(|snapshot| (snapshot.next, snapshot.epoch, Some(snapshot_of(cursor)))),
+            Scan::Snapshot => unreachable!("a snapshot is begun before it is read"),
+        };
+        let Some((from, after, snapshot_id)) = place else {
+            return cx.send_now(asker, Answer { id, snapshot_id: None, page: None });
+        };
+        (self.reads, self.wanted) = (self.reads + 1, self.wanted.max(after));
+        let read = Read {
+            asker,
+            id,
+            hub: cx.me,
+            start: from,
+            from,
+            max_objects,
+            after,
+            snapshot_id,
+            found: Vec::new(),
+        };
+        cx.send_now(view.home_of(from), Scanning::Read(Box::new(read)));
+    }
+
+    pub(super) fn answer(&mut self, cx: &mut Context, view: &View, read: &Read, page: Option<Box<Page>>) {
+        self.reads = self.reads.saturating_sub(1);
+        let page = page.and_then(|page| self.turn_page(cx, view, read, *page));
+        cx.send_now(read.asker, Answer { id: read.id, snapshot_id: read.snapshot_id, page });
+    }
+
+    /// Gives a snapshot's page the snapshot's cursor, in place of the next id.
+    fn turn_page(&mut self, cx: &mut Context, view: &View, read: &Read, mut page: Page) -> Option<Page> {
+        let Some(snapshot_id) = read.snapshot_id else { return Some(page) };
+        let snapshot = self.snapshots.get_mut(&snapshot_id).filter(|snapshot| snapshot.next == read.start)?;
+        match &mut page.cursor {
+            Some(cursor) => {
+                (snapshot.next, snapshot.pages) = (ObjectId(*cursor), snapshot.pages.wrapping_add(1));
+                snapshot.expires = cx.now + SNAPSHOT_IDLE;
+                *cursor = snapshot_cursor(snapshot_id, snapshot.pages);
+            }
+            None => self.end(cx, view, |number, _| number == snapshot_id),
+        }
+        Some(page)
+    }
+
+    pub fn end(&mut self, cx: &mut Context, view: &View, is_over: impl Fn(u32, &OpenSnapshot) -> bool) {
+        for (snapshot_id, _) in
+            self.snapshots.extract_if(.., |&snapshot_id, snapshot| is_over(snapshot_id, snapshot))
+        {
+            view.cells.iter().for_each(|cell| cx.send(cell.hub, Scanning::EndSnapshot(snapshot_id)));
+        }
+    }
+}

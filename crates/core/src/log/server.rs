@@ -1,0 +1,328 @@
+//! Every member's part: keep one fragment of each block, and say truthfully what it holds.
+//!
+//! A restarted node cannot tell whether its disk is old, so it assumes that an earlier incarnation
+//! acknowledged every epoch that it could have been sent: all up to its *acknowledgement bound*. It is *caught up* once it
+//! holds each of those that the log still needs. Until then it counts as one of the f that may fail.
+//! The same goes for a node that finds a fragment rotten.
+
+use super::recovery::Supplier;
+use super::replica::Replicas;
+use super::store::FragmentStore;
+use super::{batch_bytes, hub_of};
+use crate::context::Context;
+use crate::types::disk::{File, OpId};
+use crate::types::inspect::Holdings;
+use crate::types::messages::{RecoveryReport, ToFanout, ToLogServer};
+use crate::types::recovery_point::{
+    Coverage, ENDLESS, History, LogPosition, Progress, RecoveryPoint, ViewTag,
+};
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, Time};
+use smallvec::{SmallVec, smallvec};
+use std::time::Duration;
+
+pub(super) struct LogServer {
+    store: FragmentStore,
+    ack_bound: Option<LogPosition>,
+    caught_up: bool,
+    /// Whether it started on a disk that had files, of whichever part.
+    found_files: bool,
+    /// From the newest recovery point that it has heard of.
+    recovery_point: Option<RecoveryPoint>,
+    /// Whether the store has yet to hear of that recovery point. It cannot while it is loading.
+    recovery_point_is_news: bool,
+    /// When the audit may read its next segment. `None` until there is reason for one.
+    audit_at: Option<Time>,
+    /// A large fragment batch is written at the next poll. Making it has kept a hub from its heartbeats for long enough.
+    write_at: Time,
+    link: Option<HubLink>,
+    supplier: Supplier,
+}
+
+/// Its dealings with its hub, in the current view.
+struct HubLink {
+    tag: ViewTag,
+    hub: NodeId,
+    live: bool,
+    greeted: bool,
+    /// When to say hello or report again.
+    repeat_at: Time,
+    /// What the hub was last told that this member needs.
+    needs: Option<Epoch>,
+    heard_from_hub: bool,
+}
+
+impl LogServer {
+    pub fn new(cx: &mut Context, files: &[(File, u64)]) -> LogServer {
+        let (store, supplier) = (FragmentStore::new(cx, files), Supplier::default());
+        LogServer {
+            store,
+            ack_bound: None,
+            caught_up: false,
+            found_files: !files.is_empty(),
+            recovery_point: None,
+            recovery_point_is_news: false,
+            audit_at: None,
+            write_at: Time(0),
+            link: None,
+            supplier,
+        }
+    }
+
+    pub fn store(&self) -> &FragmentStore {
+        &self.store
+    }
+
+    pub fn take_word_from_hub(&mut self) -> bool {
+        self.link.as_mut().is_some_and(|link| std::mem::take(&mut link.heard_from_hub))
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up
+    }
+
+    /// This is the seal: from here on it acknowledges nothing of an older view. That need not be on disk,
+    /// because a later incarnation is admitted to no older view.
+    pub fn enter(&mut self, cx: &mut Context, view: &View) {
+        self.store.clear_queue();
+        self.supplier = Supplier::default();
+        let last_live = view.previous.as_ref().map(|recovery_point| recovery_point.history.tag());
+        if let Some(failed) = self.link.take().map(|link| link.tag).filter(|&tag| Some(tag) > last_live) {
+            cx.reached("log: a view never went live");
+            self.store.retain(cx, |tag, _| tag != failed);
+        }
+        self.ack_bound.get_or_insert(LogPosition { view: view.id, epoch: ENDLESS });
+        (self.recovery_point, self.recovery_point_is_news) = (view.previous.clone(), true);
+        let (tag, hub) = (ViewTag::of(view), hub_of(view, cx.me));
+        self.link = Some(HubLink {
+            tag,
+            hub,
+            live: false,
+            greeted: false,
+            repeat_at: cx.now,
+            needs: None,
+            heard_from_hub: false,
+        });
+    }
+
+    pub fn go_live(&mut self, recovery_point: &RecoveryPoint) {
+        if let Some(link) = &mut self.link {
+            link.live = true;
+            (self.recovery_point, self.recovery_point_is_news) = (Some(recovery_point.clone()), true);
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ToLogServer) {
+        let Some(link) = self.link.as_mut().filter(|link| link.hub == from) else { return };
+        match message {
+            ToLogServer::HelloReply { to, sent } if to == cx.incarnation && self.store.is_loaded() => {
+                (link.greeted, link.repeat_at, link.needs) = (true, cx.now, None);
+                link.heard_from_hub = true;
+                let ack_bound =
+                    self.ack_bound.as_mut().expect("entering a view sets the acknowledgement bound");
+                if ack_bound.view == link.tag.view {
+                    ack_bound.epoch = ack_bound.epoch.min(sent);
+                }
+                // One that died while joining has no log, yet has lost none.
+                let unheard = self
+                    .recovery_point
+                    .as_ref()
+                    .is_some_and(|recovery_point| recovery_point.history.unheard.contains(&cx.me));
+                self.store.mark_born(if unheard && self.found_files {
+                    LogPosition::default()
+                } else {
+                    *ack_bound
+                });
+                self.check_caught_up(cx);
+            }
+            ToLogServer::Store { epoch, batch, progress } if link.greeted => {
+                progress.into_iter().for_each(|progress| self.store.progress_mut().merge(*progress));
+                if batch.len() > cx.settings.limits.packet_bytes() && self.write_at < cx.now {
+                    self.write_at = cx.now + Duration::from_micros(1);
+                }
+                if self.store.holds(link.tag, epoch) {
+                    cx.send_now(from, ToFanout::Stored(smallvec![epoch]));
+                } else if !self.store.push(link.tag, epoch, batch) {
+                    cx.reached("log: a member's queue overflowed");
+                    self.link_broken(cx, from);
+                }
+            }
+            ToLogServer::Ping { attached: true } if link.greeted => {
+                cx.send_now(from, ToFanout::Stored(smallvec![]))
+            }
+            ToLogServer::Ping { .. } => (link.greeted, link.repeat_at) = (false, cx.now),
+            ToLogServer::Recovering => link.heard_from_hub = true,
+            ToLogServer::Fetch(fetch) => self.supplier.push(*fetch),
+            ToLogServer::HelloReply { .. } | ToLogServer::Store { .. } => {}
+        }
+    }
+
+    pub fn link_broken(&mut self, cx: &Context, peer: NodeId) {
+        if let Some(link) = self.link.as_mut().filter(|link| link.hub == peer && link.greeted) {
+            (link.greeted, link.repeat_at) = (false, cx.now);
+        }
+    }
+
+    pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: &[u8]) {
+        let stored = self.store.disk_done(cx, op, data);
+        let Some(link) = &self.link else { return };
+        let epochs: SmallVec<_> = stored.iter().filter(|key| key.0 == link.tag).map(|key| key.1).collect();
+        if !epochs.is_empty() {
+            cx.send_now(link.hub, ToFanout::Stored(epochs));
+        }
+        let history = self.recovery_point.as_ref().map(|recovery_point| &recovery_point.history);
+        if let Some(damaged) = history.and_then(|history| self.supplier.disk_done(cx, history, op, data)) {
+            cx.reached("log: a fragment rotted on disk");
+            self.store.forget_damaged(cx, &[damaged].into());
+            self.distrust_disk(cx);
+        }
+        if self.store.scrub_done(cx, op, data) {
+            cx.reached("log: the scrub found damage");
+            self.distrust_disk(cx);
+        }
+        self.check_caught_up(cx);
+    }
+
+    /// It has lost something that it acknowledged, so it starts over as if restarted. It says hello again to
+    /// learn its acknowledgement bound, and then tells its hub what it lacks.
+    fn distrust_disk(&mut self, cx: &Context) {
+        let link = self.link.as_mut().expect("fragments are read back only in a view");
+        (self.caught_up, self.ack_bound) = (false, Some(LogPosition { view: link.tag.view, epoch: ENDLESS }));
+        (link.greeted, link.repeat_at, self.audit_at) = (false, cx.now, Some(cx.now));
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, replicas: &Replicas) -> Time {
+        if !self.store.is_loaded() {
+            return Time::NEVER;
+        }
+        if std::mem::take(&mut self.recovery_point_is_news) {
+            self.adopt_recovery_point(cx);
+        }
+        if cx.now < self.write_at {
+            return self.write_at;
+        }
+        self.store.flush(cx);
+        if let Some((link, recovery_point)) = self.link.as_ref().zip(self.recovery_point.as_ref()) {
+            self.supplier.tick(cx, link.hub, &recovery_point.history, &self.store);
+        }
+        self.audit(cx).min(self.scrub(cx)).min(self.store.shrink(cx)).min(self.speak(cx, replicas))
+    }
+
+    /// Recovery and mending have more urgent uses for the disk.
+    fn scrub(&mut self, cx: &mut Context) -> Time {
+        let at_ease = self.caught_up && self.link.as_ref().is_some_and(|link| link.live);
+        if at_ease { self.store.scrub(cx) } else { Time::NEVER }
+    }
+
+    /// In a live view the audit takes its time. Otherwise recovery may be waiting for it.
+    fn audit(&mut self, cx: &mut Context) -> Time {
+        let Some(due) = self.audit_at.filter(|_| !self.store.is_audited()) else { return Time::NEVER };
+        if cx.now < due && self.link.as_ref().is_some_and(|link| link.live) {
+            return due;
+        }
+        if self.store.audit(cx) {
+            self.audit_at = Some(cx.now + audit_pause(cx, &self.store));
+        }
+        Time::NEVER
+    }
+
+    /// Says hello until it is welcomed, and then reports until the view is live.
+    fn speak(&mut self, cx: &mut Context, replicas: &Replicas) -> Time {
+        let Some(link) = &self.link else { return Time::NEVER };
+        // Only a marked disk reports, so that a quorum of disks can always be told from wiped ones.
+        if link.greeted && (link.live || self.store.born().is_none()) {
+            return Time::NEVER;
+        }
+        if cx.now < link.repeat_at {
+            return link.repeat_at;
+        }
+        match link.greeted {
+            true => cx.send_now(link.hub, ToFanout::Report(Box::new(self.report(cx, replicas)))),
+            false => cx.send_now(link.hub, ToFanout::Hello(cx.incarnation)),
+        }
+        let repeat_at = cx.now + cx.settings.timing.suspect_after;
+        self.link.iter_mut().for_each(|link| link.repeat_at = repeat_at);
+        repeat_at
+    }
+
+    /// What a hub learned as such goes into its report like anything else.
+    pub fn note(&mut self, progress: Progress) {
+        self.store.progress_mut().merge(progress);
+    }
+
+    fn adopt_recovery_point(&mut self, cx: &mut Context) {
+        let (Some(recovery_point), Some(link)) = (&self.recovery_point, &self.link) else { return };
+        let progress = self.store.progress_mut();
+        if link.live && progress.log_id != recovery_point.history.log_id {
+            *progress = recovery_point.progress();
+        }
+        progress.merge(recovery_point.progress());
+        // Before the view is live nothing is dropped: the root may yet refuse, and the operator need it all.
+        if link.live {
+            let history = &recovery_point.history;
+            let counts =
+                |tag, epoch| history.view_span_of(epoch).is_some_and(|view_span| view_span.tag == tag);
+            self.store.retain(cx, |tag, epoch| epoch >= history.log_start && counts(tag, epoch));
+        }
+        self.check_caught_up(cx);
+    }
+
+    fn check_caught_up(&mut self, cx: &mut Context) {
+        let Some(ack_bound) = self.ack_bound.filter(|_| !self.caught_up && self.store.is_loaded()) else {
+            return;
+        };
+        let coverage = self.coverage(ack_bound);
+        let covered = coverage == Coverage::Complete && self.store.born().is_some();
+        self.caught_up = covered && self.store.is_audited();
+        if covered && self.audit_at.is_none() {
+            self.audit_at = Some(cx.now + audit_pause(cx, &self.store));
+        }
+        let needs = if let Coverage::Lacks(epoch) = coverage { Some(epoch.next()) } else { None };
+        if let Some(link) = self.link.as_mut().filter(|link| link.greeted && link.needs != needs) {
+            link.needs = needs;
+            cx.send(link.hub, ToFanout::Needs(needs));
+        }
+    }
+
+    fn coverage(&self, ack_bound: LogPosition) -> Coverage {
+        let Some(RecoveryPoint { history, .. }) = &self.recovery_point else { return Coverage::Unknown };
+        history.coverage(self.log_start(history), ack_bound, |tag, epoch| self.store.holds(tag, epoch))
+    }
+
+    fn log_start(&self, history: &History) -> Epoch {
+        let progress = self.store.synced_progress();
+        if progress.log_id == history.log_id {
+            history.log_start.max(progress.log_start)
+        } else {
+            history.log_start
+        }
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        let Some(RecoveryPoint { history, .. }) = &self.recovery_point else { return Holdings::default() };
+        let epochs = self.store.runs(history, 0).into_iter().flat_map(|run| run.first.0..=run.last.0);
+        let epochs = epochs.map(Epoch).filter_map(|epoch| Some((epoch, history.view_span_of(epoch)?.k)));
+        Holdings { log_start: self.log_start(history), epochs: epochs.collect() }
+    }
+
+    fn report(&self, cx: &Context, replicas: &Replicas) -> RecoveryReport {
+        let history = self.recovery_point.as_ref().map(|recovery_point| &recovery_point.history);
+        let wiped =
+            !self.caught_up && self.store.born().is_none_or(|born| self.coverage(born) != Coverage::Complete);
+        let run_bytes = batch_bytes(cx) as u64;
+        RecoveryReport {
+            caught_up: self.caught_up,
+            wiped,
+            progress: self.store.progress(),
+            runs: history.map(|history| self.store.runs(history, run_bytes)).unwrap_or_default(),
+            tables: history.map(|history| replicas.tables_of(history)).unwrap_or_default(),
+        }
+    }
+}
+
+/// The pace of epochs reflects how many nodes share the disk. Random, because they may all have restarted.
+/// The more is left, the faster it goes, since until it ends the node counts as one of the f that may fail.
+fn audit_pause(cx: &mut Context, store: &FragmentStore) -> Duration {
+    let longest = Duration::from_secs(10) / store.unaudited_segments().max(1) as u32;
+    (cx.settings.timing.epoch_interval * cx.rng.u32(..100)).min(longest)
+}

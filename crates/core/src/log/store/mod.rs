@@ -1,0 +1,371 @@
+//! A member's fragments on disk: one synced write for whatever fragment batches are waiting, and an index in memory.
+//!
+//! Invariant: once it is audited, the index lists only fragment batches that this process synced or read back intact.
+//! What rots after that is found by the [`scrub`], or by whoever fetches it.
+
+mod record;
+mod scrub;
+mod segments;
+mod startup;
+
+use crate::context::Context;
+use crate::types::disk::{ALIGN, File, Op, OpId};
+use crate::types::planted::Bug;
+use crate::types::recovery_point::{History, LogPosition, Progress, Span, ViewTag};
+use crate::types::{Effect, Epoch, Time};
+use record::{Key, Label, Listing, OtherVersion, RecordEntry, VERSION};
+use scrub::Scrub;
+use segments::Segments;
+use serde_bytes::ByteBuf;
+use startup::StartupScan;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// A hub sends no more while half of this is unacknowledged, so only repeats can fill the queue.
+pub(super) const QUEUE_BYTES: usize = 8 << 20;
+
+#[derive(Default)]
+pub(super) struct FragmentStore {
+    segments: Segments,
+    index: BTreeMap<Key, DiskPlace>,
+    /// The sum of the index's weights.
+    log_bytes: u64,
+    /// The label for the next record.
+    label: Label,
+    /// The newest label on disk, and its segment.
+    synced: Option<(Label, u32)>,
+    queue: Vec<(Key, Arc<ByteBuf>)>,
+    writing: Option<Writing>,
+    /// What has been written to the current segment.
+    listing: Option<Listing>,
+    /// Until the start's reading is over, with each segment's length.
+    startup: Option<(StartupScan, Vec<(u32, u64)>)>,
+    /// Segments that were indexed from a listing, with their fragment batches; and the one being read to check it.
+    unaudited: BTreeMap<u32, Vec<Key>>,
+    auditing: Option<(OpId, u32)>,
+    scrub: Scrub,
+    /// Fragment batches that were found damaged since the start.
+    damaged: u64,
+}
+
+#[derive(Clone, Copy)]
+struct DiskPlace {
+    segment: u32,
+    /// Those of the whole record.
+    offset: u64,
+    len: u32,
+    /// This fragment batch's share of `len`.
+    weight: u32,
+}
+
+struct Writing {
+    op: OpId,
+    label: Label,
+    segment: u32,
+    entry: RecordEntry,
+}
+
+impl FragmentStore {
+    pub fn new(cx: &mut Context, files: &[(File, u64)]) -> FragmentStore {
+        let lens = files.iter().filter_map(|&(file, len)| match file {
+            File::Segment(segment) => Some((segment, len)),
+            File::Views(_) => None,
+        });
+        let lens: Vec<_> = lens.collect();
+        FragmentStore {
+            startup: (!lens.is_empty()).then(|| (StartupScan::new(cx, lens.clone()), lens)),
+            ..FragmentStore::default()
+        }
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.startup.is_none()
+    }
+
+    pub fn unaudited_segments(&self) -> usize {
+        self.unaudited.len()
+    }
+
+    pub fn is_audited(&self) -> bool {
+        self.unaudited.is_empty()
+    }
+
+    /// Reads back one segment that was indexed from its listing. Returns false if it is busy with one.
+    pub fn audit(&mut self, cx: &mut Context) -> bool {
+        let Some(&segment) = self.unaudited.keys().next().filter(|_| self.auditing.is_none()) else {
+            return false;
+        };
+        let len = self.segments.len_in_use(segment).unwrap_or(0) as usize;
+        let read = Op::Read { offset: 0, len: len.next_multiple_of(ALIGN) };
+        self.auditing = Some((cx.disk(File::Segment(segment), read), segment));
+        true
+    }
+
+    pub fn holds(&self, tag: ViewTag, epoch: Epoch) -> bool {
+        self.index.contains_key(&(tag, epoch))
+    }
+
+    /// Where the log stood when this disk was found empty, once that is on the disk.
+    pub fn born(&self) -> Option<LogPosition> {
+        self.synced.and_then(|(label, _)| label.born)
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.label.progress
+    }
+
+    /// The part of [`FragmentStore::progress`] that would survive a crash.
+    pub fn synced_progress(&self) -> Progress {
+        self.synced.map(|(label, _)| label.progress).unwrap_or_default()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.segments.bytes()
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.log_bytes
+    }
+
+    pub fn scrubbed_bytes(&self) -> u64 {
+        self.scrub.bytes_read
+    }
+
+    pub fn damaged_batches(&self) -> u64 {
+        self.damaged
+    }
+
+    /// The log start that would free this many bytes.
+    pub fn log_start_to_free(&self, bytes: u64) -> Epoch {
+        let mut freed = 0;
+        let trimmed = self.index.iter().take_while(|(_, place)| {
+            freed += u64::from(place.weight);
+            freed - u64::from(place.weight) < bytes
+        });
+        trimmed.map(|(&(_, epoch), _)| epoch.next()).max().unwrap_or_default()
+    }
+
+    /// The epochs of `history` that are here, in runs of about `run_bytes` at most.
+    pub fn runs(&self, history: &History, run_bytes: u64) -> Vec<Span> {
+        let mut runs: Vec<Span> = Vec::new();
+        for (view_span, span) in history.spans(history.log_start) {
+            let mut bytes = u64::MAX;
+            for (&(_, epoch), place) in
+                self.index.range((view_span.tag, span.first)..=(view_span.tag, span.last))
+            {
+                bytes = bytes.saturating_add(place.weight.into());
+                match runs.last_mut() {
+                    Some(run) if run.last.next() == epoch && bytes <= run_bytes => run.last = epoch,
+                    _ => {
+                        runs.push(Span { first: epoch, last: epoch });
+                        bytes = place.weight.into();
+                    }
+                }
+            }
+        }
+        runs
+    }
+
+    /// Marks an empty disk. It does nothing to one that has been marked.
+    pub fn mark_born(&mut self, ack_bound: LogPosition) {
+        self.label.born.get_or_insert(ack_bound);
+    }
+
+    /// Goes to disk with the next fragment batch, and then trims the log.
+    pub fn progress_mut(&mut self) -> &mut Progress {
+        &mut self.label.progress
+    }
+
+    /// Queues a fragment batch, unless it is on its way already. Returns false if there is no room.
+    pub fn push(&mut self, tag: ViewTag, epoch: Epoch, batch: Arc<ByteBuf>) -> bool {
+        let key = (tag, epoch);
+        let writing = self.writing.as_ref().is_some_and(|writing| writing.entry.keys.contains(&key));
+        if writing || self.queue.iter().any(|(queued, _)| *queued == key) {
+            return true;
+        }
+        let room = self.queue.iter().map(|(_, batch)| batch.len()).sum::<usize>() < QUEUE_BYTES;
+        if room {
+            self.queue.push((key, batch));
+        }
+        room
+    }
+
+    /// Drops the fragment batches that have not been written yet.
+    pub fn clear_queue(&mut self) {
+        self.queue.clear();
+    }
+
+    /// Writes all that is waiting, unless a write is under way.
+    pub fn flush(&mut self, cx: &mut Context) {
+        let newborn = self.label.born.is_some() && self.born().is_none();
+        if self.writing.is_some() || !self.is_loaded() || (self.queue.is_empty() && !newborn) {
+            return;
+        }
+        // The serial number before this one is kept for a segment's opening record.
+        self.label.serial += 2;
+        let mut data = record::write(cx.settings.disk_salt, self.label, None, &self.queue);
+        let len = data.len();
+        if !self.segments.has_room(cx, len as u64) {
+            let opening = Label { serial: self.label.serial - 1, ..self.label };
+            let (segment, serial) = (self.segments.open(cx, opening.serial), opening.serial);
+            let previous = self.listing.replace(Listing { segment, serial, records: Vec::new() });
+            data = [record::write(cx.settings.disk_salt, opening, previous, &[]), data].concat();
+        }
+        let (segment, offset) = self.segments.append(data.len() as u64);
+        let keys = self.queue.drain(..).map(|(key, _)| key).collect();
+        let entry = RecordEntry { offset: offset + (data.len() - len) as u64, len: len as u32, keys };
+        let sync = !cx.planted(Bug::SkipSync);
+        let op = cx.disk(File::Segment(segment), Op::Write { offset, data, sync });
+        self.writing = Some(Writing { op, label: self.label, segment, entry });
+        self.segments.prepare(cx);
+    }
+
+    /// Returns the fragment batches that the operation made durable.
+    pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: &[u8]) -> Vec<Key> {
+        self.load(cx, op, data);
+        if let Some((_, segment)) = self.auditing.take_if(|&mut (auditing, _)| auditing == op) {
+            self.finish_audit(cx, segment, data);
+        }
+        let Some(Writing { label, segment, entry, .. }) = self.writing.take_if(|writing| writing.op == op)
+        else {
+            return Vec::new();
+        };
+        self.insert(segment, &entry);
+        let keys = entry.keys.clone();
+        self.listing.as_mut().expect("a segment is open").records.push(entry);
+        let trims = label.progress.log_start != self.synced_progress().log_start;
+        self.note_synced(label, segment);
+        if trims {
+            self.trim(cx);
+        }
+        keys
+    }
+
+    /// Gives back the space that the log no longer needs. Returns when to call again.
+    pub fn shrink(&mut self, cx: &mut Context) -> Time {
+        self.segments.tick(cx)
+    }
+
+    pub fn forget_damaged(&mut self, cx: &mut Context, damaged: &BTreeSet<Key>) {
+        self.damaged += damaged.len() as u64;
+        self.retain(cx, |tag, epoch| !damaged.contains(&(tag, epoch)));
+    }
+
+    pub fn retain(&mut self, cx: &mut Context, keep: impl Fn(ViewTag, Epoch) -> bool) {
+        self.index.retain(|&(tag, epoch), place| {
+            let kept = keep(tag, epoch);
+            if !kept {
+                self.segments.release(place.segment);
+                self.log_bytes -= u64::from(place.weight);
+            }
+            kept
+        });
+        self.unaudited.retain(|&segment, _| self.segments.len_in_use(segment).is_some());
+        self.segments.shed(cx);
+    }
+
+    /// Reads the first of these epochs, and as many of the rest as lie right behind it.
+    pub fn read(&self, cx: &mut Context, tag: ViewTag, epochs: Span) -> Option<OpId> {
+        let first = self.index.get(&(tag, epochs.first))?;
+        let mut end = first.end();
+        for (_, place) in self.index.range((tag, epochs.first)..=(tag, epochs.last)) {
+            if place.segment != first.segment || !(first.offset..=end).contains(&place.offset) {
+                break;
+            }
+            end = end.max(place.end());
+        }
+        let read = Op::Read { offset: first.offset, len: (end - first.offset) as usize };
+        Some(cx.disk(File::Segment(first.segment), read))
+    }
+
+    /// The intact fragment batches in what a [`FragmentStore::read`] returned.
+    pub fn batches_in<'a>(cx: &Context, pages: &'a [u8]) -> BTreeMap<Key, &'a [u8]> {
+        let records = record::read_all(cx.settings.disk_salt, pages);
+        records.into_iter().flatten().flat_map(|record| record.batches).collect()
+    }
+
+    /// Only a log start that is on the disk may trim: a node must be able to explain what it no longer holds.
+    fn trim(&mut self, cx: &mut Context) {
+        let Progress { view, log_start, .. } = self.synced_progress();
+        self.retain(cx, |tag, epoch| epoch >= log_start || tag.view > view);
+    }
+
+    fn load(&mut self, cx: &mut Context, op: OpId, pages: &[u8]) {
+        let Some((startup, _)) = &mut self.startup else { return };
+        if let Err(OtherVersion(version)) = startup.disk_done(cx, op, pages) {
+            let ours = VERSION;
+            return cx.effects.push(Effect::Stop(format!(
+                "the data directory has log format {version}, and this program reads format {ours}; run the \
+                 release that wrote it"
+            )));
+        }
+        let Some((StartupScan { serials, findings, .. }, lens)) =
+            self.startup.take_if(|(startup, _)| startup.is_done())
+        else {
+            return;
+        };
+        for (segment, len) in lens {
+            self.segments.found(segment, len, serials.get(&segment).copied().unwrap_or(0));
+        }
+        for Listing { segment, records, .. } in findings.listings {
+            records.iter().for_each(|entry| self.insert(segment, entry));
+            if findings.unaudited.contains(&segment) {
+                self.unaudited.insert(segment, records.into_iter().flat_map(|entry| entry.keys).collect());
+            }
+        }
+        if let Some((label, segment)) = findings.label {
+            self.label = label;
+            self.note_synced(label, segment);
+        }
+        // Serial numbers must not repeat, even if the newest records were lost.
+        self.label.serial = serials.into_values().fold(self.label.serial, u64::max);
+        self.trim(cx);
+    }
+
+    fn finish_audit(&mut self, cx: &mut Context, segment: u32, pages: &[u8]) {
+        let listed = self.unaudited.remove(&segment).unwrap_or_default();
+        if self.forget_missing(cx, segment, listed, pages) {
+            cx.reached("log: an audit found damage");
+        }
+    }
+
+    /// Forgets the `expected` fragment batches that are not intact in these pages, and returns whether there were any.
+    /// One that was trimmed during the read does not count: its place may have been reused.
+    fn forget_missing(&mut self, cx: &mut Context, segment: u32, expected: Vec<Key>, pages: &[u8]) -> bool {
+        let found = FragmentStore::batches_in(cx, pages);
+        let here = |key: &Key| self.index.get(key).is_some_and(|place| place.segment == segment);
+        let lost =
+            BTreeSet::from_iter(expected.into_iter().filter(|key| here(key) && !found.contains_key(key)));
+        if !lost.is_empty() {
+            self.forget_damaged(cx, &lost);
+        }
+        !lost.is_empty()
+    }
+
+    fn insert(&mut self, segment: u32, entry: &RecordEntry) {
+        for &key in &entry.keys {
+            let weight = entry.len / entry.keys.len() as u32;
+            self.segments.retain(segment);
+            self.log_bytes += u64::from(weight);
+            if let Some(old) =
+                self.index.insert(key, DiskPlace { segment, offset: entry.offset, len: entry.len, weight })
+            {
+                self.segments.release(old.segment);
+                self.log_bytes -= u64::from(old.weight);
+            }
+        }
+    }
+
+    fn note_synced(&mut self, label: Label, segment: u32) {
+        self.segments.retain(segment);
+        if let Some((_, old)) = self.synced.replace((label, segment)) {
+            self.segments.release(old);
+        }
+    }
+}
+
+impl DiskPlace {
+    fn end(&self) -> u64 {
+        self.offset + u64::from(self.len)
+    }
+}

@@ -1,0 +1,159 @@
+//! The files that hold records: which to write next, and which to reuse or remove.
+//!
+//! Overwriting a file is about twice as fast as growing one, so segments are allocated ahead and recycled.
+//! Removing one can hold up the whole disk while its blocks are discarded, so a surplus goes slowly.
+
+use crate::context::Context;
+use crate::types::Time;
+use crate::types::disk::{ALIGN, File, Op};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Default)]
+pub(super) struct Segments {
+    files: BTreeMap<u32, Segment>,
+    /// Where the next record goes. A restarted node begins a new segment rather than look for the old end.
+    end: Option<(u32, u64)>,
+    /// How full the current segment gets before the next is made ready. All members fill theirs in step, so
+    /// this is random: those that share a disk would otherwise all write their zeros at the same moment.
+    prepare_at: Option<u64>,
+    /// When the next surplus segment is due to go.
+    remove_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Segment {
+    len: u64,
+    /// The serial number of its first record.
+    serial: u64,
+    /// Needed fragment batches in it, and one more if it has the newest label. Without any, it is free.
+    uses: usize,
+}
+
+impl Segments {
+    pub fn found(&mut self, segment: u32, len: u64, serial: u64) {
+        self.files.insert(segment, Segment { len, serial, uses: 0 });
+    }
+
+    pub fn retain(&mut self, segment: u32) {
+        self.file(segment).uses += 1;
+    }
+
+    pub fn release(&mut self, segment: u32) {
+        self.file(segment).uses -= 1;
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files.values().map(|file| file.len).sum()
+    }
+
+    /// Its length, if anything in it is needed.
+    pub fn len_in_use(&self, segment: u32) -> Option<u64> {
+        self.files.get(&segment).filter(|file| file.uses > 0).map(|file| file.len)
+    }
+
+    pub fn has_room(&self, cx: &Context, len: u64) -> bool {
+        self.end.is_some_and(|(_, offset)| offset + len <= cx.settings.limits.segment_bytes)
+    }
+
+    /// Moves on to a free segment, whose first record will have this serial number.
+    pub fn open(&mut self, cx: &mut Context, serial: u64) -> u32 {
+        let segment = self.next();
+        self.file(segment).serial = serial;
+        self.end = Some((segment, 0));
+        self.prepare_at = Some(cx.rng.u64(..=cx.settings.limits.segment_bytes * 7 / 8));
+        segment
+    }
+
+    /// Takes the next bytes of the current segment. A very large record makes the file grow.
+    pub fn append(&mut self, len: u64) -> (u32, u64) {
+        let (segment, offset) = self.end.expect("a segment is open");
+        self.end = Some((segment, offset + len));
+        let file = self.file(segment);
+        file.len = file.len.max(offset + len);
+        (segment, offset)
+    }
+
+    /// Allocates ahead. Call it after a write, so that the write does not wait for it.
+    pub fn prepare(&mut self, cx: &mut Context) {
+        let Some((segment, offset)) = self.end else { return };
+        self.allocate(cx, segment);
+        if self.prepare_at.take_if(|&mut at| offset > at).is_some() {
+            let next = self.next();
+            self.allocate(cx, next);
+        }
+    }
+
+    /// Call it when segments may have become free. Oversized ones go at once, and a surplus by [`Segments::tick`].
+    pub fn shed(&mut self, cx: &mut Context) {
+        for segment in self.free() {
+            if self.file(segment).len > 2 * cx.settings.limits.segment_bytes {
+                self.remove(cx, segment);
+            }
+        }
+        if self.remove_at.is_none() && self.surplus().is_some() {
+            self.remove_at = Some(cx.now + removal_pause(cx));
+        }
+    }
+
+    /// Removes one segment, if it is time and the log has not grown back into it. Returns when to call again.
+    pub fn tick(&mut self, cx: &mut Context) -> Time {
+        if self.remove_at.take_if(|&mut at| at <= cx.now).is_some()
+            && let Some(segment) = self.surplus()
+        {
+            self.remove(cx, segment);
+            self.shed(cx);
+        }
+        self.remove_at.unwrap_or(Time::NEVER)
+    }
+
+    /// The oldest free segment, if more are free than the log is likely to fill again soon.
+    fn surplus(&self) -> Option<u32> {
+        let free = self.free();
+        let spare = ((self.files.len() - free.len()) / 2).max(3);
+        (free.len() > spare).then(|| free[0])
+    }
+
+    fn remove(&mut self, cx: &mut Context, segment: u32) {
+        self.files.remove(&segment);
+        cx.disk(File::Segment(segment), Op::Remove);
+    }
+
+    fn allocate(&mut self, cx: &mut Context, segment: u32) {
+        let (file, len) = (self.file(segment), cx.settings.limits.segment_bytes);
+        if file.len < len {
+            file.len = len;
+            cx.disk(File::Segment(segment), Op::Allocate { len });
+        }
+    }
+
+    /// Oldest first. They are reused in that order, so that each keeps its listing in the next.
+    fn free(&self) -> Vec<u32> {
+        let current = self.end.map(|(segment, _)| segment);
+        let mut free: Vec<u32> = self.files.keys().copied().collect();
+        free.retain(|&segment| self.files[&segment].uses == 0 && Some(segment) != current);
+        free.sort_by_key(|segment| self.files[segment].serial);
+        free
+    }
+
+    fn next(&mut self) -> u32 {
+        self.free().first().copied().unwrap_or_else(|| self.create())
+    }
+
+    fn create(&mut self) -> u32 {
+        let segment = (0..).find(|segment| !self.files.contains_key(segment)).expect("some number is free");
+        self.found(segment, 0, 0);
+        segment
+    }
+
+    fn file(&mut self, segment: u32) -> &mut Segment {
+        self.files.get_mut(&segment).expect("a segment in use is not removed")
+    }
+}
+
+/// Space is given back at about half a page an epoch, since the pace of epochs reflects how many nodes share the disk.
+/// Random, because they all trim in the same epoch.
+fn removal_pause(cx: &mut Context) -> Duration {
+    let pages = cx.settings.limits.segment_bytes as f64 / ALIGN as f64;
+    cx.settings.timing.epoch_interval.mul_f64(4.0 * pages * cx.rng.f64())
+}

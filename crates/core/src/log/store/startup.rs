@@ -1,0 +1,100 @@
+//! Learning at a start what the disk holds, without reading all of it.
+//!
+//! Each segment opens with a list of what the one before it holds. So it is enough to read the first pages
+//! of each, and the whole of those that nothing lists: usually just the newest. What is only listed may have
+//! rotted, so it counts toward being caught up only after an audit.
+
+use super::record;
+use super::record::{DiskRecord, Label, Listing, OtherVersion};
+use crate::context::Context;
+use crate::types::disk::{ALIGN, File, Op, OpId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// An opening record that is longer than this only costs two segments their shortcut.
+const OPENING_BYTES: usize = 8 * ALIGN;
+
+#[derive(Default)]
+pub(super) struct StartupScan {
+    reading: Option<(OpId, StartupStep)>,
+    /// Segments and their lengths: those not looked at yet, and those that may have to be read whole.
+    unopened: Vec<(u32, u64)>,
+    opened: Vec<(u32, u64)>,
+    /// The serial number of each segment's opening record.
+    pub serials: BTreeMap<u32, u64>,
+    /// By segment and serial number, since a listing may be of a segment's earlier use.
+    listings: BTreeMap<(u32, u64), Listing>,
+    pub findings: Findings,
+}
+
+#[derive(Default)]
+pub(super) struct Findings {
+    pub listings: Vec<Listing>,
+    /// The segments whose listings were taken on trust.
+    pub unaudited: BTreeSet<u32>,
+    /// The newest label, and its segment.
+    pub label: Option<(Label, u32)>,
+}
+
+enum StartupStep {
+    Opening(u32, u64),
+    Whole(u32),
+}
+
+impl StartupScan {
+    pub fn new(cx: &mut Context, segments: Vec<(u32, u64)>) -> StartupScan {
+        let mut startup = StartupScan { unopened: segments, ..StartupScan::default() };
+        startup.read_next(cx);
+        startup
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.reading.is_none()
+    }
+
+    pub fn disk_done(&mut self, cx: &mut Context, op: OpId, pages: &[u8]) -> Result<(), OtherVersion> {
+        if self.reading.as_ref().is_none_or(|(reading, _)| *reading != op) {
+            return Ok(());
+        }
+        let records = record::read_all(cx.settings.disk_salt, pages)?;
+        match self.reading.take().expect("it was reading").1 {
+            // Allocated, and never used.
+            StartupStep::Opening(..) if pages.iter().all(|&byte| byte == 0) => {}
+            StartupStep::Opening(segment, len) => {
+                self.opened.push((segment, len));
+                if let Some(opening) = records.into_iter().next().filter(|record| record.offset == 0) {
+                    self.serials.insert(segment, opening.label.serial);
+                    self.listings.extend(opening.previous.map(|list| ((list.segment, list.serial), list)));
+                }
+            }
+            StartupStep::Whole(segment) => {
+                let newest = records.iter().map(|record| (record.label, segment)).chain(self.findings.label);
+                self.findings.label = newest.max_by_key(|(label, _)| label.serial);
+                let records = records.iter().map(DiskRecord::entry).collect();
+                self.findings.listings.push(Listing { segment, serial: 0, records });
+            }
+        }
+        self.read_next(cx);
+        Ok(())
+    }
+
+    fn read_next(&mut self, cx: &mut Context) {
+        let mut read = |segment, len| cx.disk(File::Segment(segment), Op::Read { offset: 0, len });
+        if let Some((segment, len)) = self.unopened.pop() {
+            self.reading = Some((read(segment, OPENING_BYTES), StartupStep::Opening(segment, len)));
+            return;
+        }
+        while let Some((segment, len)) = self.opened.pop() {
+            let listing =
+                self.serials.get(&segment).and_then(|&serial| self.listings.remove(&(segment, serial)));
+            let Some(listing) = listing else {
+                self.reading = Some((
+                    read(segment, (len as usize).next_multiple_of(ALIGN)),
+                    StartupStep::Whole(segment),
+                ));
+                return;
+            };
+            self.findings.listings.push(listing);
+            self.findings.unaudited.insert(segment);
+        }
+    }
+}

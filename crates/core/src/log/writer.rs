@@ -1,0 +1,206 @@
+//! All that a hub node does for the log in one view: load its shards, carry the tail, then log epochs.
+
+use super::batch_bytes;
+use super::fanout::Fanout;
+use super::home::{Home, checkpoint};
+use super::recovery::{Headway, Loader};
+use super::replica::Replicas;
+use super::store::FragmentStore;
+use crate::context::Context;
+use crate::types::messages::{LogMessage, ToFanout, ToLoader, ToRoot};
+use crate::types::recovery_point::{RecoveryPoint, before};
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, Time};
+
+/// From this many members on, storing everything everywhere is worth a warning.
+const THROTTLED_FROM: usize = 16;
+
+pub(super) struct LogWriter {
+    pub fanout: Fanout,
+    home: Home,
+    phase: Phase,
+    headway: Headway,
+    /// The size of its tables as of the watermark.
+    bytes: u64,
+    /// The last epoch halved them. Only another epoch can tell all homes, and so let the log shrink.
+    shrunk: bool,
+    bloated: bool,
+}
+
+/// How far a hub of a live view has come.
+#[derive(Clone, Copy)]
+pub(super) struct EpochProgress {
+    pub durable: Epoch,
+    pub closed: Epoch,
+}
+
+enum Phase {
+    Reporting,
+    Loading(Box<Loader>),
+    /// Through this epoch.
+    Carrying(Epoch),
+    Ready,
+    /// This hub has closed the epochs through this one.
+    Live(Epoch),
+}
+
+impl LogWriter {
+    pub fn new(cx: &Context, view: &View, cell: usize) -> LogWriter {
+        LogWriter {
+            fanout: Fanout::new(cx, view, cell),
+            home: Home::new(cx, view),
+            phase: Phase::Reporting,
+            headway: Headway::default(),
+            bytes: 0,
+            shrunk: false,
+            bloated: false,
+        }
+    }
+
+    /// A recovery point is proposed only once every hub is.
+    pub fn is_ready(&self) -> bool {
+        matches!(self.phase, Phase::Ready)
+    }
+
+    pub fn go_live(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        replicas: &mut Replicas,
+        recovery_point: &RecoveryPoint,
+    ) {
+        self.phase = Phase::Live(before(recovery_point.first_epoch));
+        self.fanout.go_live(recovery_point.progress());
+        self.apply(cx, view, replicas);
+    }
+
+    pub fn epochs(&self) -> Option<EpochProgress> {
+        let Phase::Live(closed) = self.phase else { return None };
+        Some(EpochProgress { durable: self.fanout.durable(), closed })
+    }
+
+    /// Trimming takes epochs. One at a time is enough, and leaves room for transactions.
+    pub fn wants_epoch(&self) -> bool {
+        (self.shrunk || self.bloated || self.fanout.has_needy_member())
+            && self.epochs().is_some_and(|epochs| epochs.durable >= epochs.closed)
+    }
+
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        replicas: &mut Replicas,
+        from: NodeId,
+        message: LogMessage,
+    ) {
+        match (message, &mut self.phase) {
+            (LogMessage::Closed { epoch, writes }, phase)
+                if view.cells.iter().any(|cell| cell.hub == from) =>
+            {
+                if from == cx.me {
+                    *phase = Phase::Live(epoch);
+                }
+                self.home.closed(epoch, writes);
+            }
+            (LogMessage::Hub(ToFanout::Report(_)), Phase::Loading(_) | Phase::Carrying(_) | Phase::Ready) => {
+                self.headway.reassure(cx, from);
+            }
+            (LogMessage::Loader(ToLoader::Headway), _) => self.headway.hear(cx.now),
+            (LogMessage::Hub(message), _) => {
+                let durable = self.fanout.durable();
+                self.fanout.receive(cx, view, from, message);
+                if self.fanout.durable() > durable {
+                    match self.phase {
+                        Phase::Live(_) => self.apply(cx, view, replicas),
+                        _ => self.headway.make(cx.now),
+                    }
+                }
+            }
+            (LogMessage::Loader(ToLoader::Plan(plan)), Phase::Reporting) if from == view.root => {
+                self.fanout.open(plan.durable);
+                self.headway = Headway::begin(cx.now);
+                self.phase = Loader::new(cx, view, replicas, *plan)
+                    .map_or(Phase::Reporting, |l| Phase::Loading(l.into()));
+            }
+            (LogMessage::Copied(copied), Phase::Loading(loader)) => {
+                self.headway.make(cx.now);
+                loader.copied(cx, view, replicas, from, *copied)
+            }
+            (
+                LogMessage::Loader(ToLoader::Fragments { member, shard, first, batch }),
+                Phase::Loading(loader),
+            ) => {
+                self.headway.make(cx.now);
+                loader.add_fragments(view, member, shard.into(), first, &batch);
+            }
+            (LogMessage::Loader(ToLoader::Carry(last)), Phase::Loading(loader))
+                if from == view.root && loader.is_done() =>
+            {
+                let tails = std::mem::take(&mut loader.tails);
+                self.home.open(cx, view, replicas, &loader.plan, tails, last);
+                self.phase = Phase::Carrying(last);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        replicas: &mut Replicas,
+        store: &FragmentStore,
+    ) -> Time {
+        let mut wake = Time::NEVER;
+        if !matches!(self.phase, Phase::Reporting | Phase::Live(_)) {
+            self.headway.tell(cx, view);
+        }
+        match &mut self.phase {
+            Phase::Reporting | Phase::Ready => {}
+            Phase::Loading(loader) => wake = loader.tick(cx, view, replicas),
+            Phase::Carrying(last) => {
+                wake = self.home.carry(cx, view, replicas, self.fanout.durable());
+                if self.fanout.durable() >= *last && self.home.has_carried() {
+                    cx.send_now(view.root, ToRoot::Ready);
+                    self.phase = Phase::Ready;
+                }
+            }
+            Phase::Live(_) => {
+                self.home.log_epochs(cx, view, replicas, store, &self.fanout);
+                self.bloated = self
+                    .fanout
+                    .table_bytes()
+                    .is_some_and(|bytes| checkpoint::is_bloated(cx, view, store, bytes));
+            }
+        }
+        wake.min(self.fanout.tick(cx, view))
+    }
+
+    /// The objects that it is home to, and their bytes.
+    pub fn size(&self, view: &View, replicas: &Replicas) -> (u64, u64) {
+        let tables = self.home.shards().filter_map(|shard| replicas.get(shard, view.shards.len()));
+        tables.fold((0, 0), |(len, bytes), table| (len + table.objects.len(), bytes + table.objects.bytes()))
+    }
+
+    pub fn trouble(&self, view: &View) -> Option<String> {
+        if let Some((answering, need)) = self.fanout.shortfall() {
+            return Some(format!(
+                "only {answering} members answer, and {need} must store each write; start the others"
+            ));
+        }
+        (view.k == 1 && view.members.len() >= THROTTLED_FROM).then(|| {
+            "every member stores every write, as it must with a bare majority, so writes are throttled; start \
+             the missing members, or remove them"
+                .to_owned()
+        })
+    }
+
+    fn apply(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) {
+        self.home
+            .shards()
+            .for_each(|shard| replicas.own(shard, view.shards.len()).apply(self.fanout.durable()));
+        let (_, bytes) = self.size(view, replicas);
+        (self.shrunk, self.bytes) = (bytes + batch_bytes(cx) as u64 <= self.bytes / 2, bytes);
+        self.fanout.set_full(cx, cx.settings.memory_limit.is_some_and(|limit| bytes > limit));
+    }
+}

@@ -1,0 +1,414 @@
+//! A member: runs this node's transactions, on objects that its hub grants or that it keeps.
+//!
+//! | part | owns |
+//! |---|---|
+//! | [`txn`] | one transaction: what it wants, what it holds, and how far its body has got |
+//! | [`running`] | (no state) the loop that takes a transaction from request to record |
+//! | [`timing`] | (no state) bodies that run too long, or wait too long for a thread |
+//! | [`session`] | the link to the hub, and the records whose fate is not yet known |
+//! | [`cache`] | the objects that it may use without asking |
+//! | [`read_ahead`] | which discovery has followed which |
+//! | [`tour_backlog`] | how far the tour has fallen behind |
+//! | [`lease`] | when to take itself for cut off, and give up |
+//!
+//! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
+//! hub, or after a view change the log, has said that its record never will be.
+
+mod cache;
+mod lease;
+mod read_ahead;
+mod running;
+mod session;
+mod timing;
+mod tour_backlog;
+mod txn;
+
+use crate::admission::{Budget, Place, Places, Term};
+use crate::context::Context;
+use crate::table::{Map, Set};
+use crate::types::client::{Call, Failure, MAX_OBJECTS, Mode, Trace, TxnId, Want, Wants};
+use crate::types::messages::{
+    Allowance, Ask, Grant, GrantId, OWN_BUSINESS, Outcome, Report, ToHub, ToMember, TurnRequest,
+};
+use crate::types::planted::Bug;
+use crate::types::{Effect, NodeId, ObjectId, Time, Value};
+use cache::Cache;
+use lease::Lease;
+use read_ahead::ReadAhead;
+use session::{Session, SessionStage};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tour_backlog::TourBacklog;
+use txn::{Hold, Txn};
+
+#[derive(Default)]
+pub(crate) struct LocalMember {
+    txns: Map<TxnId, Box<Txn>>,
+    last_txn: u64,
+    session: Session,
+    cached: Cache,
+    read_ahead: ReadAhead,
+    budget: Budget,
+    places: Places,
+    /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or such
+    /// requests could pile up there without bound.
+    orphans: Map<TxnId, (Ask, Place)>,
+    pub lease: Lease,
+    /// A scan tries that lease as an open transaction does.
+    pub scans_wait: bool,
+    /// Whose grant each of the hub's turns is.
+    grants: Map<u64, TxnId>,
+    /// Handoffs that came before their grant, or after its end. The hub makes up for any that are dropped.
+    stray_handoffs: Map<GrantId, Vec<(ObjectId, Value)>>,
+    /// Transactions that wait out a random delay.
+    sleepers: BTreeSet<(Time, TxnId)>,
+    memory_full: bool,
+    tour_backlog: TourBacklog,
+    /// `None` while there is nothing to watch.
+    last_check: Option<Time>,
+}
+
+impl LocalMember {
+    pub fn submit(
+        &mut self,
+        cx: &mut Context,
+        declared: Wants,
+        within: Option<Duration>,
+    ) -> Result<TxnId, Failure> {
+        let declared = txn::tidy(declared);
+        if declared.len() > MAX_OBJECTS {
+            return Err(Failure::TooLarge);
+        }
+        if within == Some(Duration::ZERO) {
+            return Err(Failure::DeadlineMissed);
+        }
+        self.last_txn += 1;
+        let id = TxnId(self.last_txn);
+        let term = Term { submitted: cx.now, deadline: within.map_or(Time::NEVER, |span| cx.now + span) };
+        if let Some(place) = self.places.arrive(cx, id, term, declared) {
+            self.open(cx, id, term, place);
+        }
+        Ok(id)
+    }
+
+    /// Ends those of these transactions that still wait for room, as if their deadlines had passed.
+    pub fn withdraw(&mut self, cx: &mut Context, unwanted: &[TxnId]) {
+        let unwanted = Set::from_iter(unwanted.iter().copied());
+        self.fail_waiting(cx, Failure::DeadlineMissed, |id, _| unwanted.contains(&id));
+    }
+
+    fn open(&mut self, cx: &mut Context, id: TxnId, term: Term, place: Place) {
+        self.txns.insert(id, Box::new(Txn::new(cx, id, term, place)));
+        if term.deadline <= cx.now {
+            self.fail(cx, id, Failure::DeadlineMissed)
+        } else {
+            self.proceed(cx, id)
+        }
+    }
+
+    pub fn ignore_memory_limit(&mut self, id: TxnId) {
+        if let Some(txn) = self.txns.get_mut(&id) {
+            txn.ignores_memory_limit = true;
+        }
+    }
+
+    /// A new view: there is no hub until it is live.
+    pub fn leave_view(&mut self) {
+        self.session.leave_view();
+        self.lose_session();
+    }
+
+    pub fn join(&mut self, cx: &Context, hub: NodeId) {
+        self.session.join(cx, hub);
+    }
+
+    pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
+        if self.session.hub() == Some(peer) && self.session.restart(cx) {
+            self.lose_session();
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ToMember) {
+        if let ToMember::Handoff { to, object, value } = message {
+            return self.supply(cx, to, object, value);
+        }
+        if self.session.hub() != Some(from) {
+            return;
+        }
+        if let ToMember::Attached { attempt, accepted, durable } = message {
+            return self.attached(cx, attempt, &accepted, &durable);
+        }
+        if self.session.stage() == SessionStage::Attaching {
+            return;
+        }
+        match message {
+            ToMember::Fenced => self.link_broken(cx, from),
+            ToMember::Grant(grant) if grant.ask.txn == OWN_BUSINESS => self.settle_from_log(cx, &grant),
+            ToMember::Grant(grant) => self.take_grant(cx, *grant),
+            ToMember::OrderHandoff { from, object, member, to } => {
+                if let Some(turn) = self.turn_of(from).and_then(|id| self.txns.get_mut(&id)?.hold.turn_mut())
+                {
+                    turn.handoff_orders.push((object, member, to));
+                    // Opening a link takes longer than the handoff saves, so do it while the object is on its way.
+                    if !cx.outbox.has_link(member) {
+                        cx.send_now(member, ToMember::Ping);
+                    }
+                }
+            }
+            ToMember::Revoked(ask) if self.is_current(ask) => self.revoked(cx, ask.txn),
+            ToMember::Refused(ask, failure) if self.is_current(ask) => {
+                self.refused(cx, ask.txn, failure);
+                self.forget(ask);
+            }
+            ToMember::Cache(object, mode, value) => {
+                self.cached.insert(cx, &self.session, object, mode, value)
+            }
+            ToMember::Recall(object) => self.cached.give_back(cx, &self.session, object),
+            ToMember::Committed(outcome) => {
+                self.lease.note_progress();
+                self.acknowledge(cx, &outcome);
+            }
+            ToMember::MemoryFull(full) => self.memory_full = full,
+            ToMember::Ping => self.session.send(cx, true, ToHub::Pong),
+            ToMember::RttProbe { started_us } => self.session.send(cx, true, ToHub::RttProbe { started_us }),
+            ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => self.forget(ask),
+            ToMember::Revoked(_) | ToMember::Handoff { .. } | ToMember::Attached { .. } => {}
+        }
+    }
+
+    /// Returns when it next needs a call.
+    pub fn tick(&mut self, cx: &mut Context) -> Time {
+        while let Some(&(_, id)) = self.sleepers.first().filter(|(due, _)| *due <= cx.now) {
+            self.sleepers.pop_first();
+            self.wake(cx, id);
+        }
+        while let Some(id) = self.budget.next(&cx.settings.limits) {
+            self.wake(cx, id);
+        }
+        let check_timeouts = self.check_timeouts(cx);
+        while let Some((id, term, place)) = self.places.next(cx) {
+            self.open(cx, id, term, place);
+        }
+        let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
+        sleepers.min(self.session.tick(cx)).min(check_timeouts)
+    }
+
+    fn wake(&mut self, cx: &mut Context, id: TxnId) {
+        let Some(txn) = self.txns.get_mut(&id) else { return self.budget.release(id) };
+        txn.hold = Hold::Nothing;
+        self.proceed(cx, id);
+    }
+
+    /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake anyway.
+    fn check_timeouts(&mut self, cx: &mut Context) -> Time {
+        if self.places.is_idle() && !self.scans_wait && !self.lease.has_run_out() {
+            self.last_check = None;
+            self.lease.note_progress();
+            return Time::NEVER;
+        }
+        let interval = cx.settings.timing.turn_deadline / 2;
+        let last = *self.last_check.get_or_insert(cx.now);
+        if cx.now - last < interval / 2 {
+            return last + interval;
+        }
+        self.last_check = Some(cx.now);
+        // Time for which this node was paused counts against nobody.
+        let elapsed = (cx.now - last).min(interval * 2);
+        self.stray_handoffs.clear();
+        let now = cx.now;
+        self.fail_open(cx, Failure::DeadlineMissed, |txn| txn.is_overdue(now));
+        self.fail_waiting(cx, Failure::DeadlineMissed, |_, term| term.deadline <= now);
+        self.time_bodies(cx);
+        self.stop_slow_borrowers(cx);
+        if self.lease.wait(elapsed, cx.settings.timing.give_up_after) {
+            self.session.test_cluster(cx);
+        }
+        if self.lease.has_run_out() {
+            // Each gets the whole time: it may have been submitted just as the fault ended.
+            let limit = cx.settings.timing.give_up_after;
+            self.fail_open(cx, Failure::Unavailable, |txn| now - txn.term.submitted >= limit);
+            self.fail_waiting(cx, Failure::Unavailable, |_, term| now - term.submitted >= limit);
+        }
+        cx.now + interval
+    }
+
+    fn lose_session(&mut self) {
+        self.cached = Cache::default();
+        self.grants.clear();
+        self.stray_handoffs.clear();
+        self.orphans.drain().for_each(|(_, (_, place))| self.places.leave(&place));
+        for txn in self.txns.values_mut() {
+            if !matches!(txn.hold, Hold::Reported | Hold::Asleep) {
+                txn.hold = Hold::Nothing;
+                self.session.void(txn.record.take());
+            }
+        }
+    }
+
+    fn attached(&mut self, cx: &mut Context, attempt: u32, accepted: &Outcome, durable: &Outcome) {
+        if !self.session.confirm(cx, attempt, accepted.incarnation) {
+            return;
+        }
+        if self.lease.has_run_out() {
+            self.lease.note_progress();
+        }
+        if self.session.stage() == SessionStage::Serving {
+            self.acknowledge(cx, durable);
+            return self.resume_after(cx, accepted);
+        }
+        // The hub that had this member's records is gone. What became of them is in the log.
+        let request = TurnRequest {
+            ask: Ask { txn: OWN_BUSINESS, number: attempt },
+            wants: vec![Want { object: ObjectId::outcomes_of(cx.me), mode: Mode::Read }],
+            retries: 1,
+            allowance: Allowance::Full,
+            uses_token: false,
+            reserved: false,
+            age_us: 0,
+            deadline_ms: None,
+        };
+        self.session.send(cx, true, ToHub::Request(Box::new(request)));
+    }
+
+    fn settle_from_log(&mut self, cx: &mut Context, grant: &Grant) {
+        self.hand_back(cx, grant.id);
+        if let (SessionStage::Settling, [(_, logged)]) = (self.session.stage(), &grant.objects[..]) {
+            cx.reached("member: records are settled from the log");
+            let forgetful = cx.planted(Bug::RerunWithoutSettling);
+            let outcome = if forgetful { Outcome::default() } else { Outcome::from_value(logged) };
+            self.session.settled(cx);
+            self.acknowledge(cx, &outcome);
+            self.resume_after(cx, &outcome);
+        }
+    }
+
+    /// Starts everything again, but for the records in `accepted`.
+    fn resume_after(&mut self, cx: &mut Context, accepted: &Outcome) {
+        for id in self.session.take_records(cx, accepted, false) {
+            let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
+            (txn.record, txn.hold) = (None, Hold::Nothing);
+        }
+        for id in self.open_txns() {
+            self.proceed(cx, id);
+        }
+    }
+
+    fn acknowledge(&mut self, cx: &mut Context, durable: &Outcome) {
+        for id in self.session.take_records(cx, durable, true) {
+            let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
+            txn.record = None;
+            if matches!(txn.hold, Hold::Reported) {
+                let place = self.finish(cx, id, Ok(()));
+                self.places.leave(&place);
+            } else {
+                txn.resume_confirmed(cx);
+            }
+        }
+    }
+
+    /// Fails every open transaction whose time `is_up`. One that may have written is in doubt.
+    fn fail_open(&mut self, cx: &mut Context, failure: Failure, is_up: impl Fn(&Txn) -> bool) {
+        let mut ids = Vec::from_iter(self.txns.values().filter(|txn| is_up(txn)).map(|txn| txn.id));
+        ids.sort_unstable();
+        for id in ids {
+            self.fail(cx, id, if self.txns[&id].may_have_written() { Failure::Unknown } else { failure });
+        }
+    }
+
+    fn fail_waiting(
+        &mut self,
+        cx: &mut Context,
+        failure: Failure,
+        unwanted: impl Fn(TxnId, Term) -> bool + Copy,
+    ) {
+        for (id, term) in self.places.remove_all(unwanted) {
+            cx.counters.failed += 1;
+            let trace = Trace { directory: cx.now - term.submitted, ..Trace::default() };
+            cx.effects.push(Effect::Client(Call::Done(id, Err(failure), trace)));
+        }
+    }
+
+    fn fail(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
+        let unanswered = self.txns[&id].unanswered();
+        self.let_go(cx, id);
+        self.txn(id).abandon_run(cx);
+        self.release_token(cx, id);
+        let place = self.finish(cx, id, Err(failure));
+        match unanswered {
+            Some(ask) => _ = self.orphans.insert(id, (ask, place)),
+            None => self.places.leave(&place),
+        }
+    }
+
+    /// Gives back the priority token, or its place in the queue for that.
+    fn release_token(&mut self, cx: &mut Context, id: TxnId) {
+        if self.txn(id).uses_token && self.session.stage() == SessionStage::Serving {
+            self.session.send(cx, false, ToHub::ReleaseToken(id));
+        }
+    }
+
+    /// The hub has replied to a request that nobody waits for.
+    fn forget(&mut self, ask: Ask) {
+        if self.orphans.get(&ask.txn).is_some_and(|(orphan, _)| *orphan == ask) {
+            self.orphans.remove(&ask.txn).inspect(|(_, place)| self.places.leave(place));
+        }
+    }
+
+    fn finish(&mut self, cx: &mut Context, id: TxnId, result: Result<(), Failure>) -> Place {
+        let mut txn = self.txns.remove(&id).expect("a transaction ends once");
+        self.budget.release(id);
+        *(if result.is_ok() { &mut cx.counters.committed } else { &mut cx.counters.failed }) += 1;
+        cx.effects.push(Effect::Client(Call::Done(id, result, txn.close_trace(cx.now))));
+        txn.place
+    }
+
+    /// Ends a turn that no transaction has a use for.
+    fn hand_back(&self, cx: &mut Context, grant: GrantId) {
+        self.session.send(
+            cx,
+            false,
+            ToHub::Report(Box::new(Report { grant: Some(grant), ..Report::default() })),
+        );
+    }
+
+    fn is_current(&self, ask: Ask) -> bool {
+        self.txns.get(&ask.txn).is_some_and(|txn| txn.has_asked(ask))
+    }
+
+    fn turn_of(&self, grant: GrantId) -> Option<TxnId> {
+        let id = *self.grants.get(&grant.turn)?;
+        matches!(&self.txns.get(&id)?.hold, Hold::Turn(turn) if turn.id == grant).then_some(id)
+    }
+
+    /// Oldest first.
+    fn open_txns(&self) -> Vec<TxnId> {
+        let mut ids: Vec<TxnId> = self.txns.keys().copied().collect();
+        ids.sort_unstable();
+        ids
+    }
+}
+
+/// Looking, without touching.
+impl LocalMember {
+    pub fn is_serving(&self) -> bool {
+        self.session.stage() == SessionStage::Serving && !self.lease.has_run_out()
+    }
+
+    /// Its hub, and a number that changes whenever a message between the two may have been lost.
+    pub fn session(&self) -> Option<(NodeId, u32)> {
+        self.session.id()
+    }
+
+    /// With those that wait for room.
+    pub fn open_count(&self) -> usize {
+        self.txns.len() + self.places.waiting()
+    }
+
+    pub fn tour_backlog(&self) -> f64 {
+        self.tour_backlog.get()
+    }
+
+    pub fn objects_cached(&self) -> usize {
+        self.cached.len()
+    }
+}

@@ -1,0 +1,71 @@
+//! Fetching ahead for a body that discovers the same objects as others did, in the same order.
+//!
+//! Each discovery takes a turn on all the objects so far, so walking a list of n costs n trips and n² / 2 claims.
+//! But many bodies walk the same list. So the member notes which discovery followed which, and once that has twice
+//! foretold a body's next, it asks for those that came after too.
+//!
+//! These are only further objects in an ordinary turn. A wrong guess costs a needless fetch, and never a retry.
+
+use crate::table::Map;
+use crate::types::ObjectId;
+use crate::types::client::Want;
+
+/// How many guesses in a row must have been right.
+const PROOF: u8 = 2;
+/// It fetches at most so many objects for each that the run has read.
+const FACTOR: usize = 8;
+/// A walk of so many objects is long.
+const LONG: usize = 8;
+/// Beyond so many, all are forgotten.
+const MOST_NOTED: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct ReadAhead {
+    successors: Map<ObjectId, Want>,
+}
+
+/// One transaction's discoveries.
+#[derive(Default)]
+pub(super) struct Walk {
+    latest: Option<ObjectId>,
+    right_guesses: u8,
+    /// What was fetched ahead of `latest`, in order.
+    ahead: Vec<Want>,
+    has_stopped_guessing: bool,
+    /// It has been on the heels of others for a long way.
+    pub trails: bool,
+}
+
+impl ReadAhead {
+    /// A body that has `read` those objects, which are sorted, discovers another.
+    pub fn note(&mut self, walk: &mut Walk, read: &[ObjectId], want: Want) {
+        let used = walk.ahead.drain(..).take_while(|guess| read.binary_search(&guess.object).is_ok());
+        let before = used.last().map(|guess| guess.object).or(walk.latest);
+        walk.latest = Some(want.object);
+        if self.successors.len() >= MOST_NOTED {
+            self.successors.clear();
+        }
+        let was_foretold = before.is_some_and(|before| self.successors.insert(before, want) == Some(want));
+        walk.right_guesses = if was_foretold { PROOF.min(walk.right_guesses + 1) } else { 0 };
+        walk.trails |= walk.right_guesses == PROOF && read.len() >= LONG;
+    }
+
+    /// What else to ask for, along with the latest discovery. It may name an object twice.
+    pub fn guess<'a>(&self, walk: &'a mut Walk, read: usize, room: usize) -> &'a [Want] {
+        if walk.right_guesses == PROOF && !walk.has_stopped_guessing && walk.ahead.is_empty() {
+            let after = |object| self.successors.get(&object).copied();
+            let path = std::iter::successors(walk.latest.and_then(after), |want| after(want.object));
+            walk.ahead.extend(path.take(room.min(read * FACTOR)));
+            return &walk.ahead;
+        }
+        &[]
+    }
+}
+
+impl Walk {
+    /// For good. Returns whether anything had been fetched ahead.
+    pub fn stop_guessing(&mut self) -> bool {
+        self.has_stopped_guessing = true;
+        !std::mem::take(&mut self.ahead).is_empty()
+    }
+}

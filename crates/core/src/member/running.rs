@@ -1,0 +1,349 @@
+//! The loop that takes a transaction from its request to its record.
+//!
+//! A declared transaction goes round once: ask, run, report. A body that discovers an object hands its turn
+//! back and asks for the larger set, so it never holds one object while it waits for another.
+//!
+//! The bound on retries: a turn is revoked twice at most, and a handoff is risked only on a first try. A wait
+//! for the budget may cost one more. Every other retry is of a body that strayed, or was held up on its thread,
+//! and retry [`TOKEN_FROM`] runs under the priority token.
+//! `journal/discovery.md` has the whole argument.
+
+use super::LocalMember;
+use super::session::SessionStage;
+use super::txn::{HeldTurn, Hold, Run, RunState, TOKEN_FROM, Txn, UNHURRIED_FROM, value_in};
+use crate::admission::BudgetVerdict;
+use crate::context::Context;
+use crate::directory::AfterConflict;
+use crate::directory::scheduler::rivals;
+use crate::types::client::{
+    Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want,
+};
+use crate::types::messages::{Grant, GrantId, Record, Report, ToHub, ToMember};
+use crate::types::{ObjectId, Value};
+use std::time::Duration;
+
+impl LocalMember {
+    pub fn body_stepped(&mut self, cx: &mut Context, run_id: RunId, step: Step) {
+        let id = run_id.txn;
+        let Some(txn) = self.txns.get_mut(&id) else { return };
+        let running = |run: &&mut Run| run.id == run_id && matches!(run.state, RunState::Running);
+        let Some(run) = txn.run.as_mut().filter(running) else { return };
+        run.book_time(cx);
+        let written = |writes: &[(ObjectId, Value)]| {
+            writes.iter().map(|&(object, _)| Want { object, mode: Mode::Write }).collect()
+        };
+        (run.read, run.needed, run.state) = match step {
+            Step::Need { read, wants } => {
+                if let [want] = wants[..] {
+                    self.read_ahead.note(&mut txn.walk, &read, want);
+                }
+                (read, wants, RunState::NeedsObjects)
+            }
+            Step::Confirm { read, writes } => (read, written(&writes), RunState::NeedsConfirmation(writes)),
+            Step::Finished { read, writes } => (read, written(&writes), RunState::Finished(writes)),
+        };
+        let ran = txn.lap(cx.now);
+        txn.trace.body += ran;
+        txn.term.deadline = txn.term.deadline + ran;
+        if !txn.run.iter().flat_map(|run| &run.needed).all(|&want| txn.has(want)) {
+            cx.reached("member: a body asks for more objects");
+            self.let_go(cx, id);
+            let txn = self.txn(id);
+            txn.want_what_its_run_needs();
+            if txn.wants.len() > MAX_OBJECTS {
+                return self.fail(cx, id, Failure::TooLarge);
+            }
+        }
+        self.proceed(cx, id);
+    }
+
+    /// Takes the transaction's next step, if it can take one.
+    pub(super) fn proceed(&mut self, cx: &mut Context, id: TxnId) {
+        let Some(txn) = self.txns.get_mut(&id) else { return };
+        let state = txn.run.as_ref().map(|run| &run.state);
+        if matches!(txn.hold, Hold::Nothing) {
+            if self.session.stage() == SessionStage::Serving
+                && !txn.run.as_ref().is_some_and(Run::is_with_driver)
+            {
+                self.acquire(cx, id);
+            }
+            return;
+        }
+        let Some(objects) = txn.objects() else { return };
+        if !txn.has_run() && txn.term.deadline <= cx.now {
+            return self.fail(cx, id, Failure::DeadlineMissed);
+        }
+        match state {
+            _ if txn.run.as_ref().is_some_and(|run| !run.agrees_with(objects)) => self.conflict(cx, id),
+            None | Some(RunState::NeedsObjects) => self.run_body(cx, id),
+            Some(RunState::Queued | RunState::Overdue | RunState::Running) => {}
+            Some(RunState::NeedsConfirmation(_)) if txn.record.is_some() => {}
+            Some(RunState::NeedsConfirmation(_) | RunState::Finished(_)) => self.commit(cx, id),
+        }
+    }
+
+    fn acquire(&mut self, cx: &mut Context, id: TxnId) {
+        let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
+        // Cached objects can be taken from a slow body, however often that has happened.
+        if txn.trace.retries < UNHURRIED_FROM
+            && let Some(objects) = self.cached.borrow(id, &txn.wants)
+        {
+            txn.use_cached(objects);
+            return self.proceed(cx, id);
+        }
+        txn.read_ahead(cx, &self.read_ahead);
+        // The hub would only have to recall them.
+        self.cached.give_back_conflicting(cx, &self.session, &txn.wants);
+        self.session.send(cx, false, ToHub::Request(Box::new(txn.ask(cx.now))));
+    }
+
+    fn run_body(&mut self, cx: &mut Context, id: TxnId) {
+        let txn = self.txn(id);
+        txn.run_body(cx);
+        if txn.optimistic && matches!(txn.hold, Hold::Turn(_)) {
+            self.let_go(cx, id);
+        }
+    }
+
+    /// Something that the run has read has changed since.
+    fn conflict(&mut self, cx: &mut Context, id: TxnId) {
+        let txn = self.txn(id);
+        txn.abandon_run(cx);
+        txn.count_retry(cx);
+        txn.conflicts += 1;
+        if txn.optimistic {
+            match rivals::after_conflict(
+                cx.settings.scheduler,
+                &cx.settings.timing,
+                txn.conflicts,
+                &mut cx.rng,
+            ) {
+                AfterConflict::RetryNow => self.run_body(cx, id),
+                AfterConflict::Prevail => {
+                    txn.optimistic = false;
+                    self.run_body(cx, id);
+                }
+                AfterConflict::Wait(delay) => self.sleep(cx, id, delay),
+            }
+        } else if !txn.strayed || txn.uses_token || txn.trace.retries < TOKEN_FROM {
+            self.run_body(cx, id);
+        } else {
+            cx.reached("member: a body resorts to the priority token");
+            txn.uses_token = true;
+            self.let_go(cx, id);
+            self.proceed(cx, id);
+        }
+    }
+
+    fn sleep(&mut self, cx: &mut Context, id: TxnId, delay: Duration) {
+        self.let_go(cx, id);
+        self.sleepers.insert((cx.now + delay, id));
+        let txn = self.txn(id);
+        txn.hold = Hold::Asleep;
+        txn.want_all_as(Mode::Read);
+    }
+
+    /// Makes a record that keeps the turn.
+    fn confirm(&mut self, cx: &mut Context, id: TxnId) {
+        let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
+        let record = self.session.record(Some(id), txn.take_early_writes(), true);
+        if matches!(txn.hold, Hold::Cached(_)) {
+            self.cached.write(&record.writes);
+        }
+        txn.record = Some(record.number);
+        let turn = txn.hold.turn_mut();
+        let (grant, held_us) = turn.map_or((None, 0), |turn| (Some(turn.id), cx.now.0 - turn.since.0));
+        self.session.send(
+            cx,
+            true,
+            ToHub::Report(Box::new(Report { grant, held_us, record: Some(record), ..Report::default() })),
+        );
+    }
+
+    fn commit(&mut self, cx: &mut Context, id: TxnId) {
+        let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
+        let state = txn.run.as_ref().map(|run| &run.state);
+        let (Some(RunState::Finished(writes) | RunState::NeedsConfirmation(writes)), Some(objects)) =
+            (state, txn.objects())
+        else {
+            unreachable!("only a run that has stopped, with its objects in hand, commits");
+        };
+        let bytes: usize = writes.iter().map(|(_, value)| value.len()).sum();
+        if bytes > MAX_WRITE_BYTES || writes.iter().any(|(_, value)| value.len() > MAX_OBJECT_BYTES) {
+            return self.fail(cx, id, Failure::TooLarge);
+        }
+        let replaced =
+            writes.iter().filter_map(|&(object, _)| value_in(objects, object)).map(|value| value.len());
+        if self.memory_full && !txn.ignores_memory_limit && bytes > replaced.sum() {
+            return self.fail(cx, id, Failure::OutOfMemory);
+        }
+        // Those who have a share may be waiting for the priority token, so its holder must not wait for them.
+        if !txn.uses_token
+            && let BudgetVerdict::Wait { keeps_run } = self.budget.ask(&cx.settings.limits, id, bytes)
+        {
+            return self.wait_for_budget(cx, id, keeps_run);
+        }
+        if matches!(state, Some(RunState::NeedsConfirmation(_))) {
+            return self.confirm(cx, id);
+        }
+        let record = self.session.record(Some(id), writes.clone(), false);
+        txn.record = Some(record.number);
+        let uses_token = txn.uses_token;
+        match std::mem::replace(&mut txn.hold, Hold::Reported) {
+            Hold::Turn(turn) => self.end_turn(cx, turn, Some(record)),
+            Hold::Cached(objects) => {
+                cx.counters.local_commits += 1;
+                self.cached.write(&record.writes);
+                let report = Report { record: Some(record), ..Report::default() };
+                self.session.send(cx, false, ToHub::Report(Box::new(report)));
+                self.cached.release(cx, &self.session, &objects);
+            }
+            _ => unreachable!("objects are in hand"),
+        }
+        if uses_token {
+            self.session.send(cx, false, ToHub::ReleaseToken(id));
+        }
+    }
+
+    fn wait_for_budget(&mut self, cx: &mut Context, id: TxnId, keeps_run: bool) {
+        cx.reached("member: a record waits for the budget");
+        self.let_go(cx, id);
+        let txn = self.txn(id);
+        txn.hold = Hold::Asleep;
+        if !keeps_run {
+            cx.reached("member: a run is dropped to save memory");
+            txn.abandon_run(cx);
+            txn.count_retry(cx);
+            txn.uses_token = txn.strayed && !txn.optimistic && txn.trace.retries >= TOKEN_FROM;
+        }
+    }
+
+    /// Gives up whatever it holds, having changed nothing.
+    pub(super) fn let_go(&mut self, cx: &mut Context, id: TxnId) {
+        let txn = self.txns.get_mut(&id).expect("a transaction that lets go is open");
+        self.session.void(txn.record.take());
+        match std::mem::replace(&mut txn.hold, Hold::Nothing) {
+            Hold::Turn(turn) => self.end_turn(cx, turn, None),
+            Hold::Cached(objects) => self.cached.release(cx, &self.session, &objects),
+            Hold::Nothing | Hold::Asleep | Hold::Asked | Hold::Reported => {}
+        }
+    }
+
+    fn end_turn(&mut self, cx: &mut Context, turn: HeldTurn, record: Option<Record>) {
+        self.grants.remove(&turn.id.turn);
+        let writes = record.as_ref().map_or(&[][..], |record| &record.writes);
+        let handoffs: Vec<_> = (turn.handoff_orders.iter())
+            .map_while(|&(object, member, to)| {
+                let written = writes.iter().find(|(written, _)| *written == object).map(|(_, value)| value);
+                Some((member, to, object, written.or(value_in(&turn.objects, object))?.clone()))
+            })
+            .collect();
+        let report = Report {
+            grant: Some(turn.id),
+            handed_off: handoffs.len() as u32,
+            held_us: cx.now.0 - turn.since.0,
+            body_us: (cx.now.0 - turn.supplied.0).try_into().unwrap_or(u32::MAX),
+            record,
+        };
+        // While the object stays with this member, the hub can do nothing with the news.
+        let stays = !handoffs.is_empty() && handoffs.iter().all(|&(member, ..)| member == cx.me);
+        for (member, to, object, value) in handoffs {
+            if member != cx.me {
+                cx.counters.handoffs += 1;
+                cx.counters.object_hops += 1;
+            }
+            cx.send_now(member, ToMember::Handoff { to, object, value });
+        }
+        self.session.send(cx, turn.hot && !stays, ToHub::Report(Box::new(report)));
+    }
+
+    pub(super) fn take_grant(&mut self, cx: &mut Context, grant: Grant) {
+        let id = grant.ask.txn;
+        if !self.is_current(grant.ask) {
+            self.forget(grant.ask);
+            return self.hand_back(cx, grant.id);
+        }
+        let txn = self.txns.get_mut(&id).expect("a current request is of an open transaction");
+        self.session.void(txn.record.take());
+        let waited = txn.lap(cx.now);
+        let travel = Duration::from_micros(grant.travel_us).min(waited);
+        let wait_queue = Duration::from_micros(grant.wait_queue_us).min(waited - travel);
+        txn.trace.contended |= grant.hot;
+        txn.trace.travel += travel;
+        txn.trace.wait_queue += wait_queue;
+        txn.trace.directory += waited - travel - wait_queue;
+        txn.hold = Hold::Turn(HeldTurn {
+            id: grant.id,
+            objects: grant.objects,
+            handoff_orders: Vec::new(),
+            hot: grant.hot,
+            since: cx.now,
+            supplied: cx.now,
+        });
+        let is_handed_off = txn.objects().is_none();
+        if is_handed_off {
+            cx.request_priority_boost();
+        }
+        self.tour_backlog.note_grant(&cx.settings.timing, waited, is_handed_off);
+        self.grants.insert(grant.id.turn, id);
+        self.proceed(cx, id);
+        for (object, value) in self.stray_handoffs.remove(&grant.id).unwrap_or_default() {
+            self.supply(cx, grant.id, object, value);
+        }
+    }
+
+    pub(super) fn supply(&mut self, cx: &mut Context, to: GrantId, object: ObjectId, value: Value) {
+        let Some(id) = self.turn_of(to) else {
+            if !self.txns.is_empty() {
+                self.stray_handoffs.entry(to).or_default().push((object, value));
+            }
+            return;
+        };
+        let txn = self.txn(id);
+        let wanted = txn.has(Want { object, mode: Mode::Read });
+        let HeldTurn { objects, supplied, .. } = txn.hold.turn_mut().expect("it has this turn");
+        if let (true, Err(place)) = (wanted, objects.binary_search_by_key(&object, |(id, _)| *id)) {
+            objects.insert(place, (object, value));
+            *supplied = cx.now;
+            let waited = txn.lap(cx.now);
+            txn.trace.wait_queue += waited;
+            self.proceed(cx, id);
+        }
+    }
+
+    pub(super) fn refused(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
+        if failure != Failure::TooLarge || !self.txn(id).walk.stop_guessing() {
+            return self.fail(cx, id, failure);
+        }
+        cx.reached("member: what was fetched ahead is too large");
+        self.let_go(cx, id);
+        self.txn(id).want_what_its_run_needs();
+        self.proceed(cx, id);
+    }
+
+    /// The body is left to run: if nothing has changed when the transaction next has a turn, it has lost nothing.
+    pub(super) fn revoked(&mut self, cx: &mut Context, id: TxnId) {
+        cx.reached("member: a turn is revoked");
+        let txn = self.txns.get_mut(&id).expect("a current request is of an open transaction");
+        self.session.void(txn.record.take());
+        if let Hold::Turn(turn) = std::mem::replace(&mut txn.hold, Hold::Nothing) {
+            self.grants.remove(&turn.id.turn);
+        }
+        txn.count_revocation(cx);
+        self.proceed(cx, id);
+    }
+
+    /// Takes recalled objects from bodies that are slow.
+    pub(super) fn stop_slow_borrowers(&mut self, cx: &mut Context) {
+        for id in self.cached.overdue_borrowers(cx) {
+            cx.reached("member: a slow body loses cached objects");
+            self.let_go(cx, id);
+            self.txn(id).count_revocation(cx);
+            self.proceed(cx, id);
+        }
+    }
+
+    pub(super) fn txn(&mut self, id: TxnId) -> &mut Txn {
+        self.txns.get_mut(&id).expect("the transaction is open")
+    }
+}

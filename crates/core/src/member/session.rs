@@ -1,0 +1,153 @@
+//! A member's link to its hub, and the records whose fate it does not yet know.
+//!
+//! Invariant: no record is made until those of earlier sessions are settled. So all unsettled records are of
+//! one view, and the outcome that the log holds for this member is never overwritten while it is needed.
+
+use crate::context::Context;
+use crate::types::client::TxnId;
+use crate::types::messages::{Outcome, Record, ToHub};
+use crate::types::{Incarnation, NodeId, ObjectId, Time, Value, ViewId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const FIRST_RETRY: Duration = Duration::from_millis(20);
+const LONGEST_RETRY: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(super) struct Session {
+    hub: Option<NodeId>,
+    stage: SessionStage,
+    attempt: u32,
+    attempted: Time,
+    /// When to send `Attach` next, and how long to wait after that. Each attempt voids the one before.
+    retry: Option<(Time, Duration)>,
+    last_record: u64,
+    unsettled: BTreeMap<u64, TxnId>,
+    /// The view in which those were made.
+    recorded_in: ViewId,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum SessionStage {
+    #[default]
+    Attaching,
+    /// It has records of an earlier view, and has asked the log about them.
+    Settling,
+    Serving,
+}
+
+impl Session {
+    pub fn hub(&self) -> Option<NodeId> {
+        self.hub
+    }
+
+    pub fn id(&self) -> Option<(NodeId, u32)> {
+        self.hub.filter(|_| self.stage != SessionStage::Attaching).map(|hub| (hub, self.attempt))
+    }
+
+    pub fn stage(&self) -> SessionStage {
+        self.stage
+    }
+
+    pub fn send(&self, cx: &mut Context, urgent: bool, message: ToHub) {
+        if let Some(hub) = self.hub {
+            cx.send_if(urgent, hub, message);
+        }
+    }
+
+    pub fn leave_view(&mut self) {
+        (self.hub, self.stage, self.retry) = (None, SessionStage::Attaching, None);
+    }
+
+    pub fn join(&mut self, cx: &Context, hub: NodeId) {
+        self.hub = Some(hub);
+        self.retry = Some((cx.now, cx.settings.timing.longest_round_trip()));
+    }
+
+    /// Attaches anew. Returns whether there was a session to lose.
+    pub fn restart(&mut self, cx: &Context) -> bool {
+        let was_attached = self.stage != SessionStage::Attaching;
+        if was_attached {
+            self.stage = SessionStage::Attaching;
+            self.retry = Some((cx.now + FIRST_RETRY, cx.settings.timing.longest_round_trip()));
+        } else if let Some((due, _)) = &mut self.retry {
+            // The last attempt may be lost, and the next would be seconds away.
+            *due = (*due).min(cx.now + cx.settings.timing.turn_deadline);
+        }
+        was_attached
+    }
+
+    /// Returns when it next needs a call.
+    pub fn tick(&mut self, cx: &mut Context) -> Time {
+        if let Some((_, wait)) = self.retry.filter(|&(due, _)| due <= cx.now) {
+            (self.attempt, self.attempted) = (self.attempt + 1, cx.now);
+            self.send(cx, true, ToHub::Attach { incarnation: cx.incarnation, attempt: self.attempt });
+            self.retry = Some((cx.now + wait, (wait * 3 / 2).min(LONGEST_RETRY)));
+        }
+        self.retry.map_or(Time::NEVER, |(due, _)| due)
+    }
+
+    /// Takes the hub's answer, if it is to the latest attempt.
+    pub fn confirm(&mut self, cx: &mut Context, attempt: u32, incarnation: Incarnation) -> bool {
+        if self.stage != SessionStage::Attaching || (attempt, incarnation) != (self.attempt, cx.incarnation) {
+            return false;
+        }
+        self.retry = None;
+        self.report_slowness(cx);
+        if self.unsettled.is_empty() || self.recorded_in == cx.outbox.view() {
+            self.settled(cx);
+        } else {
+            self.stage = SessionStage::Settling;
+        }
+        true
+    }
+
+    /// Otherwise the hub would find out only by fencing this member, and by taking its turns away.
+    fn report_slowness(&self, cx: &mut Context) {
+        let round_trip = (cx.now - self.attempted).min(cx.settings.timing.longest_round_trip());
+        if round_trip > cx.settings.timing.turn_deadline {
+            cx.reached("member: the link to its hub is slow");
+            self.send(cx, false, ToHub::Slow { round_trip_us: round_trip.as_micros() as u32 });
+        }
+    }
+
+    pub fn settled(&mut self, cx: &Context) {
+        (self.stage, self.recorded_in) = (SessionStage::Serving, cx.outbox.view());
+    }
+
+    pub fn record(&mut self, txn: Option<TxnId>, writes: Vec<(ObjectId, Value)>, confirms: bool) -> Record {
+        assert!(self.stage == SessionStage::Serving, "earlier records are settled before another is made");
+        self.last_record += 1;
+        self.unsettled.extend(txn.map(|txn| (self.last_record, txn)));
+        let settled_below = self.unsettled.first_key_value().map_or(self.last_record, |(&number, _)| number);
+        Record { number: self.last_record, settled_below, writes, confirms }
+    }
+
+    /// Forgets a record that the hub has refused, or whose fate no longer matters.
+    pub fn void(&mut self, record: Option<u64>) {
+        if let Some(number) = record {
+            self.unsettled.remove(&number);
+        }
+    }
+
+    /// Settles the records that `outcome` covers, or else those that it does not.
+    pub fn take_records(&mut self, cx: &Context, outcome: &Outcome, covered: bool) -> Vec<TxnId> {
+        let through = if covered { outcome.through } else { u64::MAX };
+        let taken = self
+            .unsettled
+            .extract_if(..=through, |&number, _| outcome.covers(cx.incarnation, number) == covered);
+        taken.map(|(_, txn)| txn).collect()
+    }
+
+    /// Open transactions may just be waiting in a long wait queue, so it is an empty record, which waits for nothing but
+    /// the log, that tests the cluster.
+    pub fn test_cluster(&mut self, cx: &mut Context) {
+        if self.stage == SessionStage::Serving {
+            let record = self.record(None, Vec::new(), false);
+            self.send(cx, true, ToHub::Test(Box::new(record)));
+        } else if self.stage == SessionStage::Settling {
+            // If the link has lost something, the hub sees the gap.
+            self.send(cx, true, ToHub::Pong);
+        }
+    }
+}

@@ -1,0 +1,398 @@
+//! One transaction at its member: what it wants, what it holds, and how far its body has got.
+//!
+//! A run outlives the turn that it began in. Whenever the transaction has its objects again, what the run
+//! has read is compared with them, by value: if nothing has changed it goes on, or commits, and otherwise
+//! it starts over. That one rule serves discovery, revocation, fencing and view changes alike.
+
+use super::read_ahead::{ReadAhead, Walk};
+use crate::admission::{Place, Term};
+use crate::context::Context;
+use crate::directory::scheduler::rivals;
+use crate::types::client::{
+    Call, FREE_CONFIRMATIONS, MAX_OBJECTS, MAX_RETRIES, Mode, Objects, RunId, Thread, Trace, TxnId, Want,
+    Wants,
+};
+use crate::types::messages::{Allowance, Ask, GrantId, TurnRequest};
+use crate::types::planted::Bug;
+use crate::types::{Effect, NodeId, ObjectId, Time, Value};
+use std::cmp::Reverse;
+use std::time::Duration;
+
+/// After this many conflicts, the root reserves what a straying body has read. Sooner, and reservations get in the way.
+const RESERVED_FROM: u32 = 2;
+/// From this retry on, no turn is revoked.
+pub(super) const UNHURRIED_FROM: u8 = 5;
+/// This retry runs under the priority token, where it cannot fail. Two more are slack, for a view that ends
+/// long after its cause: a link to a restarted node is found broken only when it is next used.
+pub(super) const TOKEN_FROM: u8 = MAX_RETRIES - 2;
+
+pub(super) struct Txn {
+    pub id: TxnId,
+    pub place: Place,
+    /// What it has asked for, or will. Sorted, each object once.
+    pub wants: Wants,
+    pub hold: Hold,
+    pub run: Option<Run>,
+    /// The number of its unsettled record.
+    pub record: Option<u64>,
+    asks: u32,
+    runs: u32,
+    revocations: u8,
+    pub conflicts: u32,
+    /// A revocation has already been counted as the retry that is to come.
+    retry_counted: bool,
+    /// Whether it has ever wanted more than it had asked for.
+    pub strayed: bool,
+    pub walk: Walk,
+    pub uses_token: bool,
+    pub ignores_memory_limit: bool,
+    /// Under a rival scheduler, it runs outside its turns.
+    pub optimistic: bool,
+    /// The time that its body runs is added to its deadline.
+    pub term: Term,
+    pub trace: Trace,
+    last_lap: Time,
+}
+
+pub(super) enum Hold {
+    Nothing,
+    /// It waits out a delay, or for a share of the budget, before it asks again.
+    Asleep,
+    Asked,
+    Turn(HeldTurn),
+    /// It uses cached objects, which these are.
+    Cached(Objects),
+    /// Its last record is with the hub.
+    Reported,
+}
+
+pub(super) struct HeldTurn {
+    pub id: GrantId,
+    /// Sorted. Fewer than it wants, while handoffs are on their way.
+    pub objects: Objects,
+    /// Objects to hand on at its end, to whom, and for which grant.
+    pub handoff_orders: Vec<(ObjectId, NodeId, GrantId)>,
+    pub hot: bool,
+    /// When its grant came, and when its latest object did.
+    pub since: Time,
+    pub supplied: Time,
+}
+
+pub(super) struct Run {
+    pub id: RunId,
+    /// What the body was last handed.
+    given: Objects,
+    /// Which of those it has looked at, as of its last step.
+    pub read: Vec<ObjectId>,
+    /// What that step asked for, or wrote.
+    pub needed: Wants,
+    pub state: RunState,
+    pub has_begun: bool,
+    /// For how long it has run.
+    pub spent: Duration,
+    /// For how long it has waited for a thread, since it was last handed objects.
+    pub queued: Duration,
+    /// `None` from a `Run` or `Resume` until the next timeout check: the driver may not have heard of it yet.
+    timed_until: Option<Time>,
+    confirmations: u32,
+}
+
+pub(super) enum RunState {
+    /// It waits for a thread.
+    Queued,
+    /// It has waited so long for its first thread that it has given up its objects.
+    Overdue,
+    Running,
+    NeedsObjects,
+    /// With the writes that are yet to be recorded.
+    NeedsConfirmation(Vec<(ObjectId, Value)>),
+    Finished(Vec<(ObjectId, Value)>),
+}
+
+impl Hold {
+    pub fn turn_mut(&mut self) -> Option<&mut HeldTurn> {
+        if let Hold::Turn(turn) = self { Some(turn) } else { None }
+    }
+}
+
+impl Txn {
+    pub fn new(cx: &Context, id: TxnId, term: Term, place: Place) -> Txn {
+        let declared = &place.declared;
+        let only_reads = !declared.is_empty() && declared.iter().all(|want| want.mode == Mode::Read);
+        let mut txn = Txn {
+            id,
+            wants: declared.clone(),
+            place,
+            hold: Hold::Nothing,
+            run: None,
+            record: None,
+            asks: 0,
+            runs: 0,
+            revocations: 0,
+            conflicts: 0,
+            retry_counted: false,
+            strayed: false,
+            walk: Walk::default(),
+            uses_token: false,
+            ignores_memory_limit: false,
+            optimistic: rivals::is_optimistic(cx.settings.scheduler) && !only_reads,
+            term,
+            trace: Trace::default(),
+            last_lap: term.submitted,
+        };
+        if txn.optimistic {
+            txn.want_all_as(Mode::Read);
+        }
+        txn
+    }
+
+    pub fn want_all_as(&mut self, mode: Mode) {
+        self.wants.iter_mut().for_each(|want| want.mode = mode);
+    }
+
+    pub fn has(&self, want: Want) -> bool {
+        let place = self.wants.binary_search_by_key(&want.object, |want| want.object);
+        place.is_ok_and(|place| self.wants[place].mode >= want.mode)
+    }
+
+    /// From now on it wants what it declared, and what its run has read or needs. The rest is of an older run.
+    pub fn want_what_its_run_needs(&mut self) {
+        let more = self.run.iter().flat_map(|run| run.needed.iter().copied());
+        let read = self.run.iter().flat_map(|run| &run.read).map(|&object| {
+            let write = Want { object, mode: Mode::Write };
+            if self.has(write) { write } else { Want { object, mode: Mode::Read } }
+        });
+        self.wants = tidy(self.place.declared.iter().copied().chain(read).chain(more).collect());
+        self.strayed = true;
+    }
+
+    /// Adds to what it wants whatever its body is likely to discover next.
+    pub fn read_ahead(&mut self, cx: &mut Context, read_ahead: &ReadAhead) {
+        let Some(Run { state: RunState::NeedsObjects, read, .. }) = &self.run else { return };
+        let guesses = read_ahead.guess(&mut self.walk, read.len(), MAX_OBJECTS - self.wants.len());
+        if !guesses.is_empty() {
+            cx.reached("member: objects are fetched ahead");
+            self.wants = tidy(self.wants.iter().chain(guesses).copied().collect());
+        }
+    }
+
+    pub fn ask(&mut self, now: Time) -> TurnRequest {
+        self.asks += 1;
+        self.hold = Hold::Asked;
+        let allowance = match self.revocations {
+            _ if self.trace.retries >= UNHURRIED_FROM => Allowance::Full,
+            0 => Allowance::Short,
+            1 => Allowance::Long,
+            _ => Allowance::Full,
+        };
+        let allowed = self.term.deadline - self.term.submitted;
+        TurnRequest {
+            ask: Ask { txn: self.id, number: self.asks },
+            wants: self.wants.to_vec(),
+            retries: self.trace.retries,
+            allowance,
+            uses_token: self.uses_token,
+            reserved: self.needs_reservations() && !self.optimistic && !self.uses_token,
+            age_us: now.0.saturating_sub(self.term.submitted.0),
+            // One that is under way is not to be passed over for a newcomer.
+            deadline_ms: allowed.as_micros().div_ceil(1000).try_into().ok().filter(|_| self.asks == 1),
+        }
+    }
+
+    /// Writers who walk one list would take each step in turn, none ever far enough ahead for the rest to read ahead.
+    /// Under guards they go one after the other.
+    fn needs_reservations(&self) -> bool {
+        let writes = || self.wants.iter().any(|want| want.mode == Mode::Write);
+        self.strayed && self.conflicts >= RESERVED_FROM || self.walk.trails && writes()
+    }
+
+    /// No earlier request stands from here on. A late word about one must not void a record made on kept
+    /// objects, which the hub accepts whatever became of that turn.
+    pub fn use_cached(&mut self, objects: Objects) {
+        self.asks += 1;
+        self.hold = Hold::Cached(objects);
+    }
+
+    pub fn has_run(&self) -> bool {
+        self.runs > 0
+    }
+
+    /// Whether it is past its deadline, and waits for objects or for a thread.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        let is_running = matches!(self.run, Some(Run { state: RunState::Running, .. }));
+        let lacks_thread = self.run.as_ref().is_some_and(Run::lacks_thread);
+        let waits = lacks_thread || !is_running && self.record.is_none() && self.objects().is_none();
+        self.term.deadline <= now && waits
+    }
+
+    /// The request to which the hub has yet to reply, if any.
+    pub fn unanswered(&self) -> Option<Ask> {
+        matches!(self.hold, Hold::Asked).then_some(Ask { txn: self.id, number: self.asks })
+    }
+
+    /// Whether that request still stands.
+    pub fn has_asked(&self, ask: Ask) -> bool {
+        ask.number == self.asks && matches!(self.hold, Hold::Asked | Hold::Turn(_) | Hold::Reported)
+    }
+
+    /// All that it wants, if it has that in hand.
+    pub fn objects(&self) -> Option<&Objects> {
+        match &self.hold {
+            Hold::Turn(HeldTurn { objects, .. }) | Hold::Cached(objects)
+                if objects.len() == self.wants.len() =>
+            {
+                Some(objects)
+            }
+            _ => None,
+        }
+    }
+
+    /// Starts the body on the objects in hand, or lets a waiting one go on with them.
+    pub fn run_body(&mut self, cx: &mut Context) {
+        let given = self.objects().expect("a body runs only with its objects in hand").clone();
+        let call = match &mut self.run {
+            Some(run) => {
+                (run.given, run.queued) = (given.clone(), Duration::ZERO);
+                (run.state, run.timed_until) = (RunState::Queued, None);
+                Call::Resume(run.id, given)
+            }
+            None => {
+                self.runs += 1;
+                let id = RunId { txn: self.id, run: self.runs };
+                self.run = Some(Run {
+                    id,
+                    given: given.clone(),
+                    read: Vec::new(),
+                    needed: Wants::new(),
+                    state: RunState::Queued,
+                    has_begun: false,
+                    spent: Duration::ZERO,
+                    queued: Duration::ZERO,
+                    timed_until: None,
+                    confirmations: 0,
+                });
+                Call::Run(id, given, if self.uses_token { Thread::Own } else { Thread::Shared })
+            }
+        };
+        cx.effects.push(Effect::Client(call));
+    }
+
+    /// Takes the writes of a run that waits for a confirmation. From here on the run is judged as if it had read
+    /// them. So if their record is lost, it starts over, and they are never recorded twice.
+    pub fn take_early_writes(&mut self) -> Vec<(ObjectId, Value)> {
+        let (
+            Some(Run { state: RunState::NeedsConfirmation(writes), given, .. }),
+            Hold::Turn(HeldTurn { objects, .. }) | Hold::Cached(objects),
+        ) = (&mut self.run, &mut self.hold)
+        else {
+            unreachable!("only a waiting run with its objects in hand confirms");
+        };
+        for (object, value) in &*writes {
+            let place = objects.binary_search_by_key(object, |(id, _)| *id).expect("it holds what it writes");
+            objects[place].1 = value.clone();
+        }
+        given.clone_from(objects);
+        std::mem::take(writes)
+    }
+
+    /// What its run has read is now durable.
+    pub fn resume_confirmed(&mut self, cx: &mut Context) {
+        let waited = self.lap(cx.now);
+        self.trace.log += waited;
+        if let Some(run) = &mut self.run {
+            run.confirmations += 1;
+            if run.confirmations > FREE_CONFIRMATIONS {
+                run.spent += waited;
+            }
+        }
+        self.run_body(cx);
+    }
+
+    pub fn abandon_run(&mut self, cx: &mut Context) {
+        if let Some(run) = self.run.take() {
+            cx.effects.push(Effect::Client(Call::Abandon(run.id)));
+        }
+    }
+
+    pub fn count_revocation(&mut self, cx: &mut Context) {
+        self.revocations = self.revocations.saturating_add(1);
+        self.retry_counted = false;
+        self.count_retry(cx);
+        self.retry_counted = true;
+    }
+
+    pub fn count_retry(&mut self, cx: &mut Context) {
+        if !std::mem::take(&mut self.retry_counted) {
+            self.trace.retries = self.trace.retries.saturating_add(1);
+            cx.counters.retries += 1;
+        }
+    }
+
+    pub fn may_have_written(&self) -> bool {
+        let writes =
+            matches!(&self.run, Some(Run { state: RunState::Finished(writes), .. }) if !writes.is_empty());
+        writes && self.record.is_some()
+    }
+
+    /// The time since the last call, for the caller to book on one stage of the trace.
+    pub fn lap(&mut self, now: Time) -> Duration {
+        now - std::mem::replace(&mut self.last_lap, now)
+    }
+
+    pub fn close_trace(&mut self, now: Time) -> Trace {
+        let rest = self.lap(now);
+        *(if matches!(self.hold, Hold::Reported) {
+            &mut self.trace.log
+        } else {
+            &mut self.trace.directory
+        }) += rest;
+        self.trace
+    }
+}
+
+impl Run {
+    /// Between running and waiting for a thread.
+    pub fn switch(&mut self, cx: &Context, state: RunState) {
+        self.book_time(cx);
+        self.state = state;
+    }
+
+    fn lacks_thread(&self) -> bool {
+        matches!(self.state, RunState::Queued) && !self.has_begun && self.timed_until.is_some()
+    }
+
+    /// Whether the next word is the driver's.
+    pub fn is_with_driver(&self) -> bool {
+        matches!(self.state, RunState::Queued | RunState::Overdue | RunState::Running)
+    }
+
+    /// Books the time since the last call. A pause of the node's own counts for one turn's deadline at most.
+    pub fn book_time(&mut self, cx: &Context) {
+        let account = match self.state {
+            RunState::Queued if !cx.planted(Bug::WaitOnThreads) => &mut self.queued,
+            RunState::Queued | RunState::Running => &mut self.spent,
+            _ => return,
+        };
+        let elapsed = self.timed_until.replace(cx.now).map_or(Duration::ZERO, |last| cx.now - last);
+        *account += elapsed.min(cx.settings.timing.turn_deadline);
+    }
+
+    /// Whether all that it has seen, or may be seeing, is the same in `objects`.
+    pub fn agrees_with(&self, objects: &Objects) -> bool {
+        if self.is_with_driver() {
+            return self.given == *objects;
+        }
+        self.read.iter().all(|&object| value_in(&self.given, object) == value_in(objects, object))
+    }
+}
+
+pub(super) fn value_in(objects: &Objects, object: ObjectId) -> Option<&Value> {
+    objects.binary_search_by_key(&object, |(id, _)| *id).ok().map(|place| &objects[place].1)
+}
+
+/// Sorts, and leaves each object once, in its stronger mode.
+pub(super) fn tidy(mut wants: Wants) -> Wants {
+    wants.sort_unstable_by_key(|want| (want.object, Reverse(want.mode)));
+    wants.dedup_by_key(|want| want.object);
+    wants
+}

@@ -1,0 +1,140 @@
+//! What passes between a node and the transactions that it runs.
+//!
+//! The driver keeps the bodies; the node says when to run them:
+//!
+//! ```text
+//! submit ─► Run ─► Step::Finished ─► Done
+//!            │ ▲
+//!  Step::Need▼ │Resume              (a body that discovers its objects waits here)
+//! ```
+//!
+//! After a `Run` or a `Resume`, the driver says when a thread takes the body up ([`Node::body_begins`](crate::Node::body_begins)).
+//! Only from then until its next step is the body charged for its time.
+//!
+//! `Abandon` may come at any point after `Run`, and is followed by another `Run` or by `Done`.
+//! A committed transaction's result is that of its last run.
+
+use super::ids::{ObjectId, Value};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::time::Duration;
+
+/// Once failures stop, no transaction is retried more often than this. `journal/discovery.md` has the argument.
+pub const MAX_RETRIES: u8 = 8;
+/// So many bodies may be running or blocked at once on one node. One that waits for objects is neither.
+pub const MAX_BUSY_BODIES: usize = 32;
+/// How often a body may wait for a confirmation before those waits count against its turn and its time limit.
+/// One wait is the disks' doing, and many are the body's.
+pub const FREE_CONFIRMATIONS: u32 = 8;
+/// The most that one object may hold.
+pub const MAX_OBJECT_BYTES: usize = 1 << 20;
+/// The most objects that one transaction may use.
+pub const MAX_OBJECTS: usize = 10_000;
+/// The most that one transaction's objects may hold together, as it finds them.
+pub const MAX_READ_BYTES: usize = 64 << 20;
+/// The most that one transaction may write.
+pub const MAX_WRITE_BYTES: usize = 16 << 20;
+
+/// Unique within one incarnation of one node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnId(pub u64);
+
+/// One run of a body. Steps of an abandoned run are ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RunId {
+    pub txn: TxnId,
+    pub run: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mode {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Want {
+    pub object: ObjectId,
+    pub mode: Mode,
+}
+
+pub type Wants = SmallVec<[Want; 8]>;
+
+/// Objects and their values, sorted by id.
+pub type Objects = Vec<(ObjectId, Value)>;
+
+/// What the node asks of the driver, for one transaction.
+#[derive(Debug)]
+pub enum Call {
+    /// Start the body. It may read any of these objects; they are one consistent state.
+    Run(RunId, Objects, Thread),
+    /// Let a body go on after its `Need`. These objects replace those that it had: they include what it
+    /// asked for, and all that it has read so far, unchanged.
+    Resume(RunId, Objects),
+    /// This run's result will not be used. If it waits for objects, make it fail and return.
+    Abandon(RunId),
+    /// The end. Nothing further is said of this transaction.
+    Done(TxnId, Result<(), Failure>, Trace),
+}
+
+/// A run stays on the thread that began it, where a long body can hold it up until it has to start over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Thread {
+    Shared,
+    /// This run must not have to start over, so no other may use its thread. A cluster has one such at a time.
+    Own,
+}
+
+/// What a body did with its `Run` or `Resume`. `read` lists every object that the run has looked at so far, sorted.
+#[derive(Debug)]
+pub enum Step {
+    /// It cannot go on without further objects.
+    Need { read: Vec<ObjectId>, wants: Wants },
+    /// It is about to reveal what it has read, and keeps its turn meanwhile. `Resume` comes once all of that
+    /// is durable, and was still current at some moment after this step. `writes`, which are among `read`, are
+    /// committed with it, at most once, and stand whatever becomes of the transaction.
+    Confirm { read: Vec<ObjectId>, writes: Vec<(ObjectId, Value)> },
+    /// It returned. A body that failed or panicked finishes with no writes: its error reveals state, so it
+    /// commits like any reader. `writes` may name objects that it was not given, each once.
+    Finished { read: Vec<ObjectId>, writes: Vec<(ObjectId, Value)> },
+}
+
+/// Every failure but `Unknown` means that the transaction certainly changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("the transaction was still waiting at the deadline that its caller set")]
+    DeadlineMissed,
+    #[error(
+        "this node is stopping, or cannot reach a working majority of the cluster; try again, or try another node"
+    )]
+    Unavailable,
+    #[error("this node lost the majority before it learned whether the transaction committed")]
+    Unknown,
+    #[error("the transaction's body ran past the time limit")]
+    TimeLimit,
+    #[error(
+        "the transaction is over a size limit (1 MiB an object; 10,000 objects, 64 MiB read, 16 MiB written)"
+    )]
+    TooLarge,
+    #[error("the cluster is at its memory limit; delete something, or raise the limit")]
+    OutOfMemory,
+}
+
+/// Where a transaction's time went. The parts add up to the time from `submit` to `Done`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    /// Runs beyond the first, and turns given up.
+    pub retries: u8,
+    /// Whether the scheduler saw other writers in the queue for one of its objects.
+    pub contended: bool,
+    /// From the request until the hub had it in the queue: the way up and down the tree, and any parking.
+    pub directory: Duration,
+    /// Behind other transactions at the hub.
+    pub wait_queue: Duration,
+    /// At the head of its wait queues, waiting for objects on their way.
+    pub travel: Duration,
+    /// Running, or waiting for a thread to run on.
+    pub body: Duration,
+    /// From its record until that was durable.
+    pub log: Duration,
+}

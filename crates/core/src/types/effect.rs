@@ -1,0 +1,22 @@
+//! What a node asks of its driver.
+
+use super::client::Call;
+use super::disk::{File, Op, OpId};
+use super::ids::NodeId;
+use super::packet::Packet;
+use super::scan::{Page, ScanFailure, ScanId};
+
+#[derive(Debug)]
+pub enum Effect {
+    /// Packets on one lane must not be reordered or duplicated. Whenever some may have been lost, or the
+    /// peer cannot be reached, call [`Node::link_broken`].
+    Send(NodeId, Packet),
+    Disk(OpId, File, Op),
+    Client(Call),
+    /// The answer to [`Node::scan`].
+    Page(ScanId, Result<Page, ScanFailure>),
+    /// Memory that would take long to free. Drop it on another thread.
+    Discard(Box<dyn std::any::Any + Send>),
+    /// The node cannot safely go on. Stop it, and tell the operator this.
+    Stop(String),
+}

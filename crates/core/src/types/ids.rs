@@ -1,0 +1,147 @@
+//! The small values that every part speaks in.
+
+use prefetch_index::prefetch_index;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, ops};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u16);
+
+/// One run of a node's process, drawn at random. It cannot be a counter: the disk may be old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Views are numbered upward from 1. Zero means "none yet".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ViewId(pub u64);
+
+/// The stamp of a transaction: all that hubs accept in one epoch becomes durable together, or not at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(#[serde(deserialize_with = "counter")] pub u64);
+
+impl Epoch {
+    pub fn next(self) -> Epoch {
+        Epoch(self.0 + 1)
+    }
+}
+
+/// Peers and disks may name no greater count, so that arithmetic on what they say cannot overflow.
+pub(crate) const LARGEST_COUNT: u64 = 1 << 60;
+
+pub(crate) fn counter<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let count = u64::deserialize(deserializer)?;
+    (count <= LARGEST_COUNT)
+        .then_some(count)
+        .ok_or_else(|| serde::de::Error::custom("a count is out of range"))
+}
+
+/// The protocol knows an object only by a keyed hash of its name. Names that collide share one object.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl ObjectId {
+    /// Ids whose low bits are all zero are Harbor's own. High bits choose the shard.
+    const USER_BITS: u64 = (1 << 48) - 1;
+
+    /// `hash` must be uniform over all 64 bits: shards and tables take their bits from it.
+    pub fn from_hash(hash: u64) -> ObjectId {
+        ObjectId(if hash & Self::USER_BITS == 0 { hash | 1 } else { hash })
+    }
+
+    /// The object in which hubs log which of a member's records they accepted.
+    pub(crate) fn outcomes_of(member: NodeId) -> ObjectId {
+        ObjectId(u64::from(member.0.reverse_bits()) << 48)
+    }
+
+    pub fn is_internal(self) -> bool {
+        self.0 & Self::USER_BITS == 0
+    }
+
+    /// Shards are equal ranges of ids, so those of two different counts overlap in a simple way.
+    pub fn shard(self, shards: usize) -> usize {
+        ((u128::from(self.0) * shards as u128) >> 64) as usize
+    }
+}
+
+/// An object's contents, opaque to the protocol. Empty means that the object does not exist.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Value(Option<Arc<[u8]>>);
+
+impl Value {
+    pub const ABSENT: Value = Value(None);
+
+    /// Starts to fetch a small value with its counts, and enough of a large one for the processor to go on by itself.
+    pub(crate) fn prefetch(&self) {
+        if let Some(bytes) = &self.0 {
+            let last = bytes.len() - 1;
+            for offset in
+                [size_of::<[usize; 2]>().wrapping_neg(), 48.min(last), 112.min(last), 176.min(last), last]
+            {
+                prefetch_index(bytes, offset);
+            }
+        }
+    }
+}
+
+impl From<&[u8]> for Value {
+    fn from(bytes: &[u8]) -> Value {
+        Value((!bytes.is_empty()).then(|| bytes.into()))
+    }
+}
+
+impl ops::Deref for Value {
+    type Target = [u8];
+    fn deref(&self) -> &[u8] {
+        self.0.as_deref().unwrap_or_default()
+    }
+}
+
+impl Serialize for Value {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Value {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Value, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Value::from)
+    }
+}
+
+/// Microseconds on this node's own clock. It means nothing to another node, and never decides safety.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time(pub u64);
+
+impl Time {
+    pub const NEVER: Time = Time(u64::MAX);
+}
+
+impl ops::Add<Duration> for Time {
+    type Output = Time;
+    fn add(self, span: Duration) -> Time {
+        Time(self.0.saturating_add(span.as_micros().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
+impl ops::Sub for Time {
+    type Output = Duration;
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Time) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A member's place in the session table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct MemberIndex(pub u16);
+
+/// An index into `View::cells`.
+pub(crate) type CellId = u16;

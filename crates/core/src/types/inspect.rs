@@ -1,0 +1,139 @@
+//! What a node tells an observer about itself. Nothing here affects the protocol.
+
+use super::client::Mode;
+use super::ids::{Epoch, NodeId, ObjectId, ViewId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Totals since the node started.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Counters {
+    pub committed: u64,
+    pub failed: u64,
+    pub retries: u64,
+    /// Commits that ran on cached objects, with no turn.
+    pub local_commits: u64,
+    pub packets_sent: u64,
+    /// Messages inside those packets.
+    pub messages_sent: u64,
+    /// From other nodes, and from its own parts.
+    pub messages_handled: u64,
+    /// Links crossed by objects on their way to a transaction, counted by the sender.
+    pub object_hops: u64,
+    pub handoffs: u64,
+    /// Packets that came by a reroute before they came by their own link.
+    pub rerouted: u64,
+    /// Requests that a site sent past a sliced root.
+    pub batched: u64,
+    pub parked: u64,
+    pub revocations: u64,
+    pub fencings: u64,
+    /// Messages that broke the protocol. Each is a bug, here or in the sender.
+    pub protocol_violations: u64,
+    /// Rare paths, by name.
+    pub rare: BTreeMap<&'static str, u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub id: NodeId,
+    /// Whether it is attached to a hub in a live view, and so can run transactions now.
+    pub serving: bool,
+    pub open_txns: usize,
+    /// Objects that it keeps as a member, and those that rest with it as a hub.
+    pub objects_held: usize,
+    pub views: ViewStatus,
+    pub log: LogStatus,
+}
+
+/// What one node knows of one object. The whole picture is the sum over the role holders.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// As a hub, it has the writable version.
+    pub exclusive: bool,
+    /// As a hub, it has a read-only copy.
+    pub shared: bool,
+    /// The member of its cell that keeps the object, or else the last that ran on it.
+    pub member: Option<NodeId>,
+    pub cached: bool,
+    pub wait_queue: Vec<Waiter>,
+    pub parked: Vec<Waiter>,
+    pub held_by_token: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waiter {
+    pub node: NodeId,
+    pub mode: Mode,
+    /// Whether its turn has come.
+    pub running: bool,
+    pub waited: Duration,
+}
+
+/// An object that transactions wait for at this node, in the queue or parked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotObject {
+    pub object: ObjectId,
+    pub waiting: usize,
+    /// Whether any of them would write it. Readers alone share it, and so are waiting for something else.
+    pub contended: bool,
+    pub longest_wait: Duration,
+}
+
+impl HotObject {
+    /// One transaction's wait for it.
+    pub fn awaited(object: ObjectId, mode: Mode, waited: Duration) -> HotObject {
+        HotObject { object, waiting: 1, contended: mode == Mode::Write, longest_wait: waited }
+    }
+
+    /// Adds the waits of other transactions for the same object.
+    pub fn add(&mut self, others: &HotObject) {
+        self.waiting += others.waiting;
+        self.contended |= others.contended;
+        self.longest_wait = self.longest_wait.max(others.longest_wait);
+    }
+
+    /// The greater, the hotter.
+    pub fn heat(&self) -> impl Ord + use<> {
+        (self.contended, self.waiting, self.longest_wait)
+    }
+}
+
+/// What one member has of the log.
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    /// As far as it knows, no epoch before this one is needed.
+    pub log_start: Epoch,
+    /// Each with the number of fragments that rebuild it.
+    pub epochs: BTreeMap<Epoch, usize>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogStatus {
+    /// Whether it holds every needed fragment that it may ever have acknowledged.
+    pub caught_up: bool,
+    pub watermark: Epoch,
+    pub k: usize,
+    pub disk_bytes: u64,
+    /// Since the start: how much the scrub has read back, and how many fragment batches were found damaged.
+    pub scrubbed_bytes: u64,
+    pub damaged_batches: u64,
+    /// What it holds as a home.
+    pub objects: u64,
+    pub object_bytes: u64,
+    /// In plain words, why recovery or the log is stuck or throttled, and what to do about it.
+    pub trouble: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ViewStatus {
+    pub view: ViewId,
+    pub live: bool,
+    pub admitted: bool,
+    pub leader: Option<NodeId>,
+    /// Members that are not heard from. Only the leader knows.
+    pub down: Vec<NodeId>,
+    /// In plain words, why this node has no live view, and what to do about it.
+    pub trouble: Option<String>,
+}

@@ -1,0 +1,37 @@
+//! The members of a cluster, and the commands that change them.
+
+use super::ids::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// One node's generations count from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub(crate) u64);
+
+/// An operator's word. It is passed on to the leader; watch [`ViewStatus`] for its effect, and repeat it if it has
+/// none. It is dropped if it would undo a command that its node had not yet seen carried out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    Add(Vec<Member>),
+    Remove(Vec<NodeId>),
+    /// Start with whoever is here, though members are missing. Acknowledged writes may be lost.
+    ForceStart,
+    /// This node is about to stop: give its roles and its leadership to others.
+    StepDown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub site: u16,
+    /// Numbered within its site.
+    pub rack: u16,
+    /// Where other nodes reach it. Only drivers read this.
+    pub address: String,
+}
+
+impl Member {
+    /// `members` is sorted by id, as a view's are.
+    pub(crate) fn find(members: &[Member], id: NodeId) -> Option<&Member> {
+        members.binary_search_by_key(&id, |member| member.id).ok().map(|at| &members[at])
+    }
+}

@@ -1,0 +1,195 @@
+//! What nodes say to each other on the control lane. Any of it may be lost, and is then said again.
+
+use super::consensus::{Position, RaftLog, RaftMessage, VoterId};
+use crate::types::ids::{Incarnation, NodeId, ViewId};
+use crate::types::membership::{Command, Generation, Member};
+use crate::types::recovery_point::RecoveryPoint;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ControlMessage {
+    /// A candidate adds its address: a voter that has missed its joining must still be able to answer.
+    Raft(RaftMessage, Option<Member>),
+
+    // From the leader.
+    Heartbeat(Heartbeat),
+    /// Take the voter id `to`, with this log; or, if you have the voter id, skip ahead to it.
+    InstallSnapshot {
+        from: VoterId,
+        to: VoterId,
+        term: u64,
+        log: Arc<RaftLog>,
+    },
+    /// As of this entry, you are no member.
+    Dismissed(Position),
+    /// Stand for election now, in my place. The successor may not hear the root, so it is told if that has complained.
+    TakeOver {
+        absentees_in: Option<ViewId>,
+    },
+    /// This view is assigned without regard to you: you, or your hub, reach too few. It is said only once. A node that
+    /// misses it holds its clients a little longer.
+    GivenUp(ViewId),
+    /// Call these nodes, and tell me which do not reply within `wait`.
+    ProbeConnectivity {
+        nonce: u64,
+        wait: Duration,
+        nodes: Arc<BTreeSet<NodeId>>,
+    },
+
+    /// Between the leader and a follower, by way of a third node.
+    IndirectHeartbeat(IndirectHeartbeat),
+
+    // Among followers.
+    /// To one who has refused a vote: your log is better, so stand yourself, and let me have it.
+    Nominate,
+    /// Says nothing. It opens a link that an election would need.
+    Hello,
+    /// With the nonce of a connectivity probe.
+    Call(u64),
+    Reply {
+        nonce: u64,
+        is_caught_up: bool,
+    },
+
+    // To the leader.
+    Ack(Ack),
+    /// The answer to a `Heartbeat` from a node with no voter id: please admit me to this one. With that beat's generation.
+    JoinRequest(VoterId, Generation),
+    /// Are you still there?
+    Ping,
+    /// Without its `members`, which are the view's.
+    RecoveryPoint(ViewId, RecoveryPoint),
+    Complaint(ViewId, Complaint),
+    /// With the nonce.
+    ProbeResult(u64, Reach),
+    Order(Order),
+
+    ColdStart(ColdMessage),
+}
+
+/// A command may be long on its way, and must not undo one that was given after it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub command: Command,
+    /// The last order that its node knew of when it took the command.
+    pub after: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub leader: Member,
+    pub from: VoterId,
+    /// The voter id that the leader knows the receiver by.
+    pub to: Option<VoterId>,
+    /// The newest of the receiver's id.
+    pub generation: Generation,
+    pub cluster_id: Option<Incarnation>,
+    /// The leader's era and term, and the last entry that it has applied.
+    pub at: Position,
+    pub commit: u64,
+    pub rank: SuccessionRank,
+    /// Whether a majority still answers the leader promptly. One that is cut off takes a while to give up.
+    pub backed: bool,
+    /// On the leader's clock. It comes back in the answer.
+    pub sent_us: u64,
+}
+
+/// "I am still here", for when the link between the two stands still. The follower sends it back the same way.
+/// It carries nothing of Raft's, so all that it can do is to put off a timeout.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct IndirectHeartbeat {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub term: u64,
+}
+
+/// What one node found in a connectivity probe.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub unheard: BTreeSet<NodeId>,
+    /// How many of those that replied are caught up.
+    pub caught_up: usize,
+}
+
+/// A follower's place in the line of succession.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SuccessionRank {
+    /// Watched nodes get fast heartbeats, and all come before those who do not.
+    pub is_watched: bool,
+    pub number: u16,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub voter_id: VoterId,
+    pub term: u64,
+    pub admitted: bool,
+    /// It is about to stop.
+    pub retiring: bool,
+    /// Of the heartbeat that this answers, if it answers one.
+    pub heartbeat_sent_us: Option<u64>,
+}
+
+/// Between nodes without a leader and the one that convenes a cold start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ColdMessage {
+    /// Who is there? Carries the asker's address.
+    Census(Member),
+    Present(Presence),
+    /// Why the cluster does not start, for the receiver's status.
+    Verdict(String),
+    Fetch,
+    Fetched(Arc<RaftLog>),
+    /// Leave your voter id, and draw one for this roll call alone.
+    RollCall {
+        nonce: u64,
+        coordinator: Member,
+        /// The newest of the receiver's id, in the best log.
+        generation: Generation,
+    },
+    Pledged {
+        nonce: u64,
+        presence: Presence,
+    },
+    /// Have you sat nowhere since? With `enrol`, first put it on your disk that you were here.
+    Confirm {
+        voter_id: VoterId,
+        enrol: bool,
+    },
+    Confirmed(VoterId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Presence {
+    pub member: Member,
+    pub incarnation: Incarnation,
+    /// The voter id that it has, or would take.
+    pub voter_id: VoterId,
+    pub position: Position,
+    pub cluster_id: Option<Incarnation>,
+    /// Its disk held no log.
+    pub blank: bool,
+    /// It may not found a cluster: it joined later, or has seen signs that there was one.
+    pub knows_of_a_cluster: bool,
+}
+
+/// Why the current view cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Complaint {
+    /// Messages between this role holder and another were lost, or that one has long been silent.
+    Link(NodeId),
+    /// The log gets nowhere, for instance because fewer than k + f members answer.
+    Stalled,
+    /// Recovery must wait for members that have not reported. Other hubs or another leader may reach them.
+    Absentees,
+}
+
+impl Complaint {
+    /// Any other, if it was made during a recovery, is void once the view is live.
+    pub fn outlasts_recovery(&self) -> bool {
+        matches!(self, Complaint::Link(_))
+    }
+}

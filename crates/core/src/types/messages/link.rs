@@ -1,0 +1,20 @@
+//! What the two ends of a link say about the link itself.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct MessagePart {
+    pub is_first: bool,
+    pub is_last: bool,
+    pub bytes: ByteBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ProbeMessage {
+    Probe,
+    /// `is_busy`: some link of the sender's is carrying large values.
+    Echo {
+        is_busy: bool,
+    },
+}

@@ -1,0 +1,267 @@
+//! What the log's parts say to each other. Everything is sent within one view, in order.
+
+use super::Message;
+use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, Value};
+use crate::types::recovery_point::{Progress, Span, ViewTag};
+use crate::types::scan::{Page, Scan, ScanId};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use smallvec::SmallVec;
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LogMessage {
+    /// The sender has closed `epoch`, and these are its writes for the receiver's shards. Every hub sends
+    /// this to every hub, itself included, for every epoch, in order.
+    Closed {
+        epoch: Epoch,
+        writes: Vec<Write>,
+    },
+    Hub(ToFanout),
+    Member(ToLogServer),
+    Standby(ToStandby),
+    Root(ToRoot),
+    Loader(ToLoader),
+    Scan(Scanning),
+    Page(Box<Answer>),
+    /// From a home or standby that lacks a shard's table, to a node that has it.
+    Copy(Box<CopyRequest>),
+    Copied(Box<Copied>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Write {
+    pub object: ObjectId,
+    /// Orders the writes to one object within one epoch. Across epochs it means nothing.
+    pub version: u64,
+    pub value: Value,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToFanout {
+    /// From a home.
+    CellFragments(CellFragments),
+    /// From a hub to the aggregators: how many of its cell have synced each of these epochs.
+    Counts(Vec<(Epoch, u16)>, CellState),
+    /// From an aggregator: the watermark, and all cells as one.
+    Sum(Epoch, CellState),
+    /// From a member that is new to the view, or may have missed something.
+    Hello(Incarnation),
+    /// From a member: these epochs are synced. With none, it answers a ping.
+    Stored(SmallVec<[Epoch; 2]>),
+    /// From a member: the log start that would make it caught up.
+    Needs(Option<Epoch>),
+    /// From a member, for the root.
+    Report(Box<RecoveryReport>),
+    /// From the root, for these members.
+    Fetch(Vec<NodeId>, Box<Fetch>),
+    /// From a member, for the homes: for each shard, a fragment batch of consecutive epochs.
+    Fetched { first: Epoch, shards: Vec<(usize, ByteBuf)> },
+}
+
+/// One cell's fragments of one block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CellFragments {
+    pub epoch: Epoch,
+    pub shard: u16,
+    pub block_len: u32,
+    /// Once this epoch is durable, the shard needs no epoch before this one.
+    pub log_start: Epoch,
+    /// The size of the shard's table.
+    pub table_bytes: u64,
+    /// In the order of the cell's members; one for all if the block is replicated.
+    pub fragments: ByteBuf,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CellState {
+    pub answering: u16,
+    /// How many of those wait to be caught up, and the log start that would make them all so.
+    pub needy: u16,
+    pub needs: Option<Epoch>,
+    /// Whether the hub, as a home, is over the memory limit.
+    pub full: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToLogServer {
+    /// Answers `Hello`. No earlier incarnation was sent an epoch of this view beyond `sent`.
+    HelloReply {
+        to: Incarnation,
+        sent: Epoch,
+    },
+    Store {
+        epoch: Epoch,
+        /// Shared, because with k = 1 it is the whole epoch, and the same for every member.
+        batch: Arc<ByteBuf>,
+        progress: Option<Box<Progress>>,
+    },
+    /// The hub has heard nothing for a while. If not `attached`, it waits for a new `Hello`.
+    Ping {
+        attached: bool,
+    },
+    Fetch(Box<Fetch>),
+    /// Answers a repeated `RecoveryReport`: enough members have reported, and recovery is making headway.
+    Recovering,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub epochs: Span,
+    /// As the previous recovery point numbers them, in order.
+    pub shards: Vec<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToStandby {
+    /// The blocks to come follow on a table of `log_id` as of `after`, and belong to `next_log_id`.
+    Follow { shard: u16, after: Epoch, log_id: Box<ViewTag>, next_log_id: Box<ViewTag> },
+    /// The shard's next block. The home has applied those through `applied`.
+    Block { shard: u16, block: ByteBuf, applied: Epoch },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToRoot {
+    Report(NodeId, Box<RecoveryReport>),
+    /// The next epoch that the sender lacks of each old shard that it is loading.
+    Loading(Vec<(usize, Epoch)>),
+    /// The sender has all that it needs. Rewriting its tables would take this many epochs.
+    Loaded {
+        rewrite_epochs: u64,
+    },
+    /// The sender has seen the last carried epoch become durable.
+    Ready,
+    /// The sender has lately seen the recovery get further.
+    Headway,
+}
+
+/// What a node holds once it has sealed all earlier views.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RecoveryReport {
+    /// It holds every needed epoch that it may ever have acknowledged.
+    pub caught_up: bool,
+    /// Its disk was found empty, and the log has not yet been trimmed past that time.
+    pub wiped: bool,
+    pub progress: Progress,
+    /// The epochs of the previous recovery point's history that it holds, in runs small enough to fetch at once.
+    pub runs: Vec<Span>,
+    /// The shards of which it has a table, each as of some epoch.
+    pub tables: Vec<(usize, Epoch)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToLoader {
+    Plan(Box<Plan>),
+    /// One member's fragments of an old shard's blocks, from `first` on.
+    Fragments {
+        member: NodeId,
+        shard: u16,
+        first: Epoch,
+        batch: ByteBuf,
+    },
+    /// Every home is loaded. Write the tail again, and any tables, in the epochs through this one.
+    Carry(Epoch),
+    /// From any hub: it has lately seen the recovery get further.
+    Headway,
+}
+
+/// What the root made of the reports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    pub log_start: Epoch,
+    /// Epochs through this one are known to be durable, and stay as they are.
+    pub durable: Epoch,
+    /// The last epoch that counts. Those after `durable` are the *tail*.
+    pub last: Epoch,
+    /// For each old shard, who has the best table.
+    pub sources: Vec<Option<NodeId>>,
+    /// Whether the whole state is written afresh, which starts a new log id.
+    pub rewrite: bool,
+    /// In a forced start that may lose something: the epochs known to be beyond rebuilding, if any.
+    pub losses: Option<Vec<Span>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CopyRequest {
+    /// The asker's shard, in this view.
+    pub shard: usize,
+    /// The table to copy from: which of how many shards.
+    pub source: (usize, usize),
+    pub from: ObjectId,
+    /// The source may first apply its blocks through this epoch.
+    pub durable: Epoch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Copied {
+    pub shard: usize,
+    /// The epoch as of which these objects are current. `None`: there is no such table here.
+    pub through: Option<Epoch>,
+    pub objects: Vec<(ObjectId, Epoch, Value)>,
+    pub next: Option<ObjectId>,
+}
+
+/// A scan goes from the asker to its hub, on to a home, and back the same way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Scanning {
+    Ask(Question),
+    /// From the asker to its hub: it has no more use for this snapshot.
+    Release(u32),
+    Read(Box<Read>),
+    /// `None` if the snapshot is gone.
+    Found(Box<Read>, Option<Box<Page>>),
+    /// From a hub to every home: keep the state as of this epoch, which the hub has not closed yet.
+    BeginSnapshot(u32, Epoch),
+    EndSnapshot(u32),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Question {
+    pub id: ScanId,
+    pub scan: Scan,
+    pub max_objects: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Read {
+    pub asker: NodeId,
+    pub id: ScanId,
+    pub hub: NodeId,
+    /// Where the page begins, and where this home's part of it does.
+    pub start: ObjectId,
+    pub from: ObjectId,
+    pub max_objects: usize,
+    /// A home answers once it has applied this epoch.
+    pub after: Epoch,
+    pub snapshot_id: Option<u32>,
+    /// By the homes of earlier shards.
+    pub found: Vec<(ObjectId, Value)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub id: ScanId,
+    pub snapshot_id: Option<u32>,
+    /// `None` if the snapshot is gone.
+    pub page: Option<Page>,
+}
+
+macro_rules! addressed {
+    ($($variant:ident($message:ty),)*) => {$(
+        impl From<$message> for Message {
+            fn from(message: $message) -> Self { LogMessage::$variant(message.into()).into() }
+        }
+    )*};
+}
+
+addressed! {
+    Hub(ToFanout),
+    Member(ToLogServer),
+    Standby(ToStandby),
+    Root(ToRoot),
+    Loader(ToLoader),
+    Scan(Scanning),
+    Page(Answer),
+    Copy(CopyRequest),
+    Copied(Copied),
+}

@@ -1,0 +1,59 @@
+//! Every message of the protocol, by the parts that exchange it.
+
+mod consensus;
+mod control;
+mod directory;
+mod link;
+mod log;
+mod outcome;
+mod root_shards;
+mod turns;
+
+pub(crate) use consensus::*;
+pub(crate) use control::*;
+pub(crate) use directory::*;
+pub(crate) use link::*;
+pub(crate) use log::*;
+pub(crate) use outcome::*;
+pub(crate) use root_shards::*;
+pub(crate) use turns::*;
+
+use super::settings::Timing;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+macro_rules! messages {
+    ($($part:ident($message:ty),)*) => {
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        pub(crate) enum Message { $($part($message),)* }
+        $(impl From<$message> for Message {
+            fn from(message: $message) -> Message { Message::$part(message) }
+        })*
+    };
+}
+
+messages! {
+    Directory(DirectoryMessage),
+    Hub(ToHub),
+    Member(ToMember),
+    Log(LogMessage),
+    Probe(ProbeMessage),
+    RootShards(RootShardMessage),
+    Part(MessagePart),
+}
+
+impl Message {
+    /// How often a busy link may carry a packet for this message's sake. What a node pays for is packets in all,
+    /// so the fewer links of a kind it has, the more often each may be used.
+    pub fn interval(&self, timing: &Timing) -> Duration {
+        match self {
+            Message::Directory(_) | Message::RootShards(_) => {
+                (timing.link_interval / 2).min(Duration::from_millis(1))
+            }
+            Message::Hub(ToHub::Move { .. }) => timing.transfer_interval,
+            // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
+            Message::Hub(_) => Duration::ZERO,
+            _ => timing.link_interval,
+        }
+    }
+}

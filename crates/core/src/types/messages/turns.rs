@@ -1,0 +1,217 @@
+//! Custody: what passes between a hub and its members, and between hubs.
+//!
+//! On its turn a member gets the objects in one `Grant`, runs the body, and sends one `Report` back. The hub
+//! stamps the record, updates its own copy, and passes the objects on without waiting for the disk.
+//!
+//! Invariant: a write counts only once its hub has accepted the record. Whatever else a member does, with
+//! objects that it keeps or handoffs, the hub can undo by refusing records. So the hub can always carry on from
+//! its own copies, and a member's failure is its hub's business alone.
+
+use super::directory::Destination;
+use super::outcome::Outcome;
+use crate::types::client::{Failure, Mode, Objects, TxnId, Want};
+use crate::types::ids::{CellId, Incarnation, NodeId, ObjectId, Value};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToHub {
+    /// Ends any earlier session. The member sends nothing more until this attempt is answered.
+    Attach {
+        incarnation: Incarnation,
+        attempt: u32,
+    },
+    Request(Box<TurnRequest>),
+    /// Ends a turn, or with no turn, reports a run on cached objects.
+    Report(Box<Report>),
+    /// Gives back a cached object. It follows every record that used the object.
+    Return(ObjectId),
+    /// An empty record, to see whether the cluster commits anything. It waits behind no other.
+    Test(Box<Record>),
+    ReleaseToken(TxnId),
+    Pong,
+    /// The answer to `Attach` took this long, which is longer than a turn may.
+    Slow {
+        round_trip_us: u32,
+    },
+    /// The answer to `RttProbe`.
+    RttProbe {
+        started_us: u64,
+    },
+    /// From another hub, or from a home.
+    Move {
+        object: ObjectId,
+        to: Destination,
+        transfer: ObjectTransfer,
+    },
+    /// From another hub: this object will be handed off to the member that has this turn, ahead of its `Move`.
+    PreGrant {
+        object: ObjectId,
+        turn: u64,
+        cancel_count: u64,
+    },
+    /// From another hub: no pre-grant of an earlier cancel count is to be trusted.
+    Cancel {
+        #[serde(deserialize_with = "crate::types::ids::counter")]
+        cancel_count: u64,
+    },
+    /// From another hub: so much more of what it was sent by `Move` has arrived.
+    Landed {
+        bytes: usize,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToMember {
+    /// `accepted` settles every record of earlier sessions in this view: what it does not cover never will be.
+    Attached {
+        attempt: u32,
+        accepted: Box<Outcome>,
+        durable: Box<Outcome>,
+    },
+    /// The session is over. Nothing is kept, and no request stands.
+    Fenced,
+    /// A second grant for one request voids the first, and any record made under it.
+    Grant(Box<Grant>),
+    /// When `from` ends, hand `object` straight to the member that has the next turn.
+    OrderHandoff {
+        from: GrantId,
+        object: ObjectId,
+        member: NodeId,
+        to: GrantId,
+    },
+    /// An object that a grant left out: handed-off by the member before, or else sent by the hub.
+    Handoff {
+        to: GrantId,
+        object: ObjectId,
+        value: Value,
+    },
+    /// The turn ran past its deadline. Any record made under it is void.
+    Revoked(Ask),
+    /// The request gets no turn: its deadline has passed, or its objects together are too large.
+    Refused(Ask, Failure),
+    /// The request is gone, since its transaction had ended.
+    Withdrawn(Ask),
+    Cache(ObjectId, Mode, Value),
+    Recall(ObjectId),
+    /// These records are durable.
+    Committed(Box<Outcome>),
+    MemoryFull(bool),
+    Ping,
+    /// To be sent straight back, so that the hub can time the link.
+    RttProbe {
+        started_us: u64,
+    },
+}
+
+/// Stands for the member itself, when it asks for its logged outcome.
+pub(crate) const OWN_BUSINESS: TxnId = TxnId(0);
+
+/// One of a transaction's requests for a turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub txn: TxnId,
+    pub number: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TurnRequest {
+    pub ask: Ask,
+    /// Sorted by object, each once.
+    pub wants: Vec<Want>,
+    pub retries: u8,
+    pub allowance: Allowance,
+    /// Whether it runs under the priority token.
+    pub uses_token: bool,
+    /// Whether it asks the root to hold younger writers back.
+    pub reserved: bool,
+    pub age_us: u64,
+    /// The age at which it is given up, if it has a deadline and this is its first request.
+    pub deadline_ms: Option<u32>,
+}
+
+impl TurnRequest {
+    /// If not, all of the member's transactions wait for it.
+    pub fn is_for_client(&self) -> bool {
+        self.ask.txn != OWN_BUSINESS
+    }
+}
+
+/// How long a turn may last. Each revocation earns the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Allowance {
+    Short,
+    Long,
+    /// Beyond the body's time limit, so that the body fails before the turn is revoked.
+    Full,
+}
+
+/// Unique within a hub and a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct GrantId {
+    pub turn: u64,
+    pub attempt: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub ask: Ask,
+    pub id: GrantId,
+    /// Sorted. Those of the request's objects that are missing here come by `Handoff`.
+    pub objects: Objects,
+    /// Others are waiting: report at once.
+    pub hot: bool,
+    pub travel_us: u64,
+    pub wait_queue_us: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub grant: Option<GrantId>,
+    /// How many `OrderHandoff` orders the member carried out. The hub makes up for the rest.
+    pub handed_off: u32,
+    /// Since the grant came. The rest of the time that the hub saw pass was spent on the link.
+    pub held_us: u64,
+    /// Since the last of its objects came.
+    pub body_us: u32,
+    /// `None` if the turn is just handed back.
+    pub record: Option<Record>,
+}
+
+impl Grant {
+    pub fn value_bytes(&self) -> usize {
+        self.objects.iter().map(|(_, value)| value.len()).sum()
+    }
+}
+
+impl Report {
+    pub fn value_bytes(&self) -> usize {
+        self.record.iter().flat_map(|record| &record.writes).map(|(_, value)| value.len()).sum()
+    }
+
+    pub fn written(&self) -> impl Iterator<Item = ObjectId> {
+        self.record.iter().flat_map(|record| &record.writes).map(|&(object, _)| object)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Record {
+    /// Rises through a member's incarnation, across sessions and views.
+    pub number: u64,
+    /// The member knows the fate of all its records below this one.
+    pub settled_below: u64,
+    pub writes: Vec<(ObjectId, Value)>,
+    /// The body goes on: it only wants to know when what it has read is durable. There are no writes.
+    pub confirms: bool,
+}
+
+/// An object, or a copy of it, as it leaves a hub.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ObjectTransfer {
+    pub value: Value,
+    /// Counts writes, so that a home can order those of one epoch.
+    pub version: u64,
+    /// For a copy, the cell that held it. `None` for the exclusive copy.
+    pub shared_by: Option<CellId>,
+    /// Cells that were lent a copy from this one.
+    pub lent: Box<[CellId]>,
+}

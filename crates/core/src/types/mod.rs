@@ -1,0 +1,20 @@
+//! The data that the parts share, and all that they say to each other. It depends on no other module.
+
+pub(crate) mod batch;
+pub mod client;
+pub mod disk;
+pub(crate) mod effect;
+pub mod ids;
+pub mod inspect;
+pub(crate) mod membership;
+pub(crate) mod messages;
+pub(crate) mod packet;
+pub mod planted;
+pub(crate) mod recovery_point;
+pub mod scan;
+pub mod settings;
+pub(crate) mod view;
+pub mod wire;
+
+pub use effect::Effect;
+pub(crate) use ids::*;

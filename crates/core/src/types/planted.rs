@@ -1,0 +1,41 @@
+//! Deliberate bugs. Each must be caught by the simulator, which shows that its checks can fail.
+//! Without the `planted-bugs` feature none can be switched on.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    // Log
+    AcknowledgeOneShort,
+    SkipSeal,
+    SkipSync,
+    ScanWithoutEpoch,
+    // Views
+    TrustRestartedNode,
+    ReadmitReplacedProcess,
+    HearReplacedProcess,
+    // Custody
+    AcceptFencedRecord,
+    AcceptRevokedRecord,
+    AcknowledgeBeforeDurable,
+    RerunWithoutSettling,
+    SkipCancel,
+    /// A body that waits for objects keeps its thread, and one that waits for a thread is charged for it.
+    WaitOnThreads,
+    RefuseHalf,
+    OverfillEpoch,
+    // Post
+    NeverSplit,
+    // Directory
+    WriteDespiteCopies,
+    MergeEarly,
+    // Redis
+    WatchWithoutConfirming,
+    KeepMarksUncommitted,
+    ForgetRefusedWatch,
+}
+
+impl Bug {
+    /// For code outside the core, which has no [`Settings`](crate::Settings) to ask.
+    pub fn is(self, planted: Option<Bug>) -> bool {
+        cfg!(feature = "planted-bugs") && planted == Some(self)
+    }
+}

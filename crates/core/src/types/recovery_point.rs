@@ -1,0 +1,175 @@
+//! Which fragments count: the log as a series of view spans, one for each view that went live.
+
+use super::ids::{Epoch, Incarnation, LARGEST_COUNT, NodeId, ViewId};
+use super::membership::Member;
+use serde::{Deserialize, Serialize};
+
+/// Which epochs of earlier views count, once and for all. `views` stores it and does not look inside.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecoveryPoint {
+    /// The membership under which everything through this recovery point is durable.
+    pub members: Vec<Member>,
+    /// The first epoch that hubs stamp in the view that this recovery point opens.
+    pub first_epoch: Epoch,
+    pub history: History,
+}
+
+/// Every epoch belongs to one view span. A fragment of that epoch under any other tag is dead.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// The view that last wrote the whole state afresh. Tables and progress of another log id mean nothing.
+    pub(crate) log_id: ViewTag,
+    pub(crate) shards: usize,
+    /// Replaying the log from this epoch rebuilds every shard.
+    pub(crate) log_start: Epoch,
+    /// Each ends where the next begins. The last is that of the view that the recovery point opens, and has no end yet.
+    pub(crate) view_spans: Vec<ViewSpan>,
+    /// Members that have not reported in this log id, and so may never have begun a log.
+    pub(crate) unheard: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ViewSpan {
+    pub tag: ViewTag,
+    pub first: Epoch,
+    pub k: usize,
+}
+
+/// Names a view on disk. The id alone would not do: a forced start can deal the same id twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ViewTag {
+    pub view: ViewId,
+    pub root: Incarnation,
+}
+
+/// Consecutive epochs, both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub first: Epoch,
+    pub last: Epoch,
+}
+
+/// Facts about the log, learned in a live view. They stay true for as long as the log id lasts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub view: ViewId,
+    pub log_id: ViewTag,
+    pub durable: Epoch,
+    pub log_start: Epoch,
+}
+
+/// A point in the log's past: all view spans before `view`, and that view's own epochs through `epoch`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub view: ViewId,
+    pub epoch: Epoch,
+}
+
+/// Whether a disk holds every needed epoch up to some acknowledgement bound.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Coverage {
+    Complete,
+    /// The newest epoch that it lacks.
+    Lacks(Epoch),
+    /// The acknowledgement bound takes in a view span whose end is not known yet.
+    Unknown,
+}
+
+pub(crate) const ENDLESS: Epoch = Epoch(LARGEST_COUNT);
+
+pub(crate) fn before(epoch: Epoch) -> Epoch {
+    Epoch(epoch.0.saturating_sub(1))
+}
+
+impl RecoveryPoint {
+    /// Whether a recovery point from a peer or a disk is safe to work with, as that of this many members.
+    pub(crate) fn fits(&self, members: usize) -> bool {
+        let History { shards, view_spans, .. } = &self.history;
+        (1..=members).contains(shards)
+            && !view_spans.is_empty()
+            && view_spans.iter().all(|view_span| (1..=members).contains(&view_span.k))
+    }
+
+    pub(crate) fn progress(&self) -> Progress {
+        let History { log_id, log_start, .. } = self.history;
+        Progress { view: self.history.tag().view, log_id, durable: before(self.first_epoch), log_start }
+    }
+}
+
+impl History {
+    #[cfg(test)]
+    pub(crate) fn begun_by(tag: ViewTag, shards: usize, k: usize) -> History {
+        let view_span = ViewSpan { tag, first: Epoch(1), k };
+        History {
+            log_id: view_span.tag,
+            shards,
+            log_start: view_span.first,
+            view_spans: vec![view_span],
+            ..History::default()
+        }
+    }
+
+    /// The view that the recovery point opens.
+    pub(crate) fn tag(&self) -> ViewTag {
+        self.view_spans.last().map_or(ViewTag::default(), |view_span| view_span.tag)
+    }
+
+    /// The view spans that have epochs at or after `from`, oldest first, each with those epochs.
+    pub(crate) fn spans(&self, from: Epoch) -> impl DoubleEndedIterator<Item = (ViewSpan, Span)> + '_ {
+        self.view_spans.iter().enumerate().filter_map(move |(index, &view_span)| {
+            let last = self.view_spans.get(index + 1).map_or(ENDLESS, |next| before(next.first));
+            let first = view_span.first.max(from);
+            (first <= last).then_some((view_span, Span { first, last }))
+        })
+    }
+
+    pub(crate) fn view_span_of(&self, epoch: Epoch) -> Option<ViewSpan> {
+        self.view_spans.iter().rev().find(|view_span| view_span.first <= epoch).copied()
+    }
+
+    /// This history, trimmed to `log_start`, with everything from `view_span.first` on replaced by `view_span`.
+    pub(crate) fn continued(&self, log_start: Epoch, view_span: ViewSpan) -> History {
+        let kept =
+            self.spans(log_start).filter(|(_, span)| span.first < view_span.first).map(|(kept, _)| kept);
+        History { log_start, view_spans: kept.chain([view_span]).collect(), ..self.clone() }
+    }
+
+    pub(crate) fn coverage(
+        &self,
+        log_start: Epoch,
+        to: LogPosition,
+        holds: impl Fn(ViewTag, Epoch) -> bool,
+    ) -> Coverage {
+        for (view_span, span) in
+            self.spans(log_start).rev().filter(|(view_span, _)| view_span.tag.view <= to.view)
+        {
+            let last = if view_span.tag.view == to.view { span.last.min(to.epoch) } else { span.last };
+            if last == ENDLESS {
+                return Coverage::Unknown;
+            }
+            if let Some(epoch) = (span.first.0..=last.0).rev().map(Epoch).find(|&r| !holds(view_span.tag, r))
+            {
+                return Coverage::Lacks(epoch);
+            }
+        }
+        Coverage::Complete
+    }
+}
+
+impl Span {
+    pub fn contains(self, epoch: Epoch) -> bool {
+        self.first <= epoch && epoch <= self.last
+    }
+}
+
+impl Progress {
+    pub fn merge(&mut self, other: Progress) {
+        if self.log_id == other.log_id {
+            self.view = self.view.max(other.view);
+            self.durable = self.durable.max(other.durable);
+            self.log_start = self.log_start.max(other.log_start);
+        } else if other.view > self.view {
+            *self = other;
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! A scan, as its caller sees it.
+
+use super::ids::{ObjectId, Value};
+use serde::{Deserialize, Serialize};
+
+/// A walk over all objects, page by page. Harbor's internal objects are left out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Scan {
+    /// Goes on from a cursor (0 at first) on any node, in any view. It returns every object that exists throughout.
+    Live { cursor: u64 },
+    /// Starts a walk over one consistent state.
+    Snapshot,
+    /// Goes on with a `Snapshot`, from the cursor of its last page.
+    SnapshotFrom { cursor: u64 },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    pub objects: Vec<(ObjectId, Value)>,
+    /// `None` at the end.
+    pub cursor: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScanFailure {
+    /// This node is cut off, and fails its transactions too.
+    Unavailable,
+    /// The snapshot ended with the view, with the link to the hub, or by lying idle. Take a new one.
+    SnapshotLost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ScanId(pub u64);

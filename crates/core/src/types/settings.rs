@@ -1,0 +1,229 @@
+//! What a node is told at its start. None of the durations affects safety.
+
+use super::ids::NodeId;
+use super::membership::Member;
+use super::planted::Bug;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub id: NodeId,
+    /// The cluster's first members; for a node that joins later, itself and some that are in already.
+    /// Once the cluster has a membership of its own, that wins.
+    pub members: Vec<Member>,
+    /// False for a node that joins later, and so must never take part in founding an empty cluster.
+    pub founder: bool,
+    /// For the log's checksums. It must stay the same for as long as the disk does, and be unknown to clients.
+    pub disk_salt: u32,
+    pub scheduler: Scheduler,
+    /// Members to a hub. By default, about the square root of their number.
+    pub cell_size: Option<usize>,
+    /// How many fragments rebuild a block, at most. By default, half to two thirds of the margin over a minority.
+    pub max_k: Option<usize>,
+    /// Among how many nodes the root's arrows are split. The sites' work is then split about as many ways. 0 for none.
+    pub root_shards: usize,
+    /// Whether members keep the objects that they reuse.
+    pub cache: bool,
+    /// Whether members hand a contended object straight to each other.
+    pub handoff: bool,
+    /// Whether the root guards a body that keeps losing. Without that, it has only the priority token.
+    pub reservations: bool,
+    /// Remove a member once it has been down this long.
+    pub evict_after: Option<Duration>,
+    /// Writes that add data are refused while any home's shards hold more than this many bytes.
+    pub memory_limit: Option<u64>,
+    /// Each node reads its whole log back once in this span, to find rot.
+    pub scrub_every: Duration,
+    pub timing: Timing,
+    pub limits: Limits,
+    #[cfg(feature = "planted-bugs")]
+    pub planted: Option<Bug>,
+}
+
+impl Settings {
+    #[cfg(feature = "planted-bugs")]
+    pub fn has_planted(&self, bug: Bug) -> bool {
+        self.planted == Some(bug)
+    }
+
+    #[cfg(not(feature = "planted-bugs"))]
+    pub fn has_planted(&self, _: Bug) -> bool {
+        false
+    }
+
+    pub fn new(id: NodeId, members: Vec<Member>) -> Settings {
+        Settings {
+            id,
+            members,
+            founder: true,
+            disk_salt: 0,
+            scheduler: Scheduler::Sweep,
+            cell_size: None,
+            max_k: None,
+            root_shards: 0,
+            cache: true,
+            handoff: true,
+            reservations: true,
+            evict_after: None,
+            memory_limit: None,
+            scrub_every: Duration::from_hours(24),
+            timing: Timing::default(),
+            limits: Limits::default(),
+            #[cfg(feature = "planted-bugs")]
+            planted: None,
+        }
+    }
+}
+
+/// Who gets each object next. All but `Sweep` are rivals, kept to be measured against.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Scheduler {
+    #[default]
+    Sweep,
+    Fifo,
+    Naive,
+    Backoff,
+    Window,
+}
+
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// A busy link carries one packet per this span, unless something urgent is in it.
+    pub link_interval: Duration,
+    /// The same for the links on which objects go from hub to hub: there are many, and they leave the machine.
+    pub transfer_interval: Duration,
+    /// A busy cluster closes one epoch, and so syncs each disk once, per this span.
+    pub epoch_interval: Duration,
+    /// How long a busy link between role holders may be silent before its packets are asked for by another way.
+    pub reroute_after: Option<Duration>,
+    /// The longest round trip expected between two nodes.
+    pub widest_rtt: Duration,
+    /// How long a first turn may last, and how long a member may leave its hub unanswered.
+    pub turn_deadline: Duration,
+    /// How long one run of a body may last, its waits for objects aside.
+    pub body_limit: Duration,
+    /// How long a role holder may be silent before it is replaced.
+    pub suspect_after: Duration,
+    /// How long a node without a working majority holds transactions before it fails them.
+    pub give_up_after: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Timing {
+        Timing {
+            link_interval: Duration::ZERO,
+            transfer_interval: Duration::ZERO,
+            epoch_interval: Duration::ZERO,
+            reroute_after: None,
+            widest_rtt: Duration::from_millis(4),
+            turn_deadline: Duration::from_millis(200),
+            body_limit: Duration::from_secs(5),
+            suspect_after: Duration::from_millis(400),
+            give_up_after: Duration::from_secs(8),
+        }
+    }
+}
+
+impl Timing {
+    /// The slowest link between a member and its hub that is waited for.
+    pub(crate) fn longest_round_trip(&self) -> Duration {
+        self.suspect_after * 3
+    }
+
+    /// Paces for a cluster of `nodes`, of which `neighbours` share this node's `cores` and its disk.
+    /// Every packet and every sync wakes a process, so the more crowded a machine, the more it must batch.
+    pub fn for_cluster(nodes: usize, neighbours: usize, cores: usize) -> Timing {
+        let crowding = (neighbours as f64 / cores as f64 - 1.0).max(0.0);
+        let link_interval = Duration::from_micros(450).mul_f64(crowding).min(Duration::from_micros(2500));
+        let for_the_disk = Duration::from_micros(53) * neighbours as u32;
+        let for_the_hubs = Duration::from_micros(10) * nodes as u32 + link_interval * 4;
+        let epoch_interval = for_the_disk.max(for_the_hubs);
+        // Packets that leave the machine cost more, and only their links ever stand still.
+        let (transfer_interval, reroute_after) = if neighbours < nodes {
+            (
+                (link_interval * 4).min(Duration::from_millis(6)),
+                Some(epoch_interval + Duration::from_millis(10)),
+            )
+        } else {
+            (link_interval * 4 / 3, None)
+        };
+        Timing { link_interval, transfer_interval, epoch_interval, reroute_after, ..Timing::default() }
+    }
+
+    /// For a machine that is short of processor time. Links cause most wake-ups, so they slow down most.
+    /// Each epoch holds hot objects up for a while, so under `tour_backlog`, from 0 to 1, there are fewer epochs too.
+    pub fn stretched(&self, factor: f64, tour_backlog: f64) -> Timing {
+        let link_interval = self.link_interval.mul_f64(factor);
+        let more = link_interval.saturating_sub(self.link_interval);
+        let between_epochs = more.mul_f64(2.0 + 3.0 * tour_backlog);
+        Timing {
+            link_interval,
+            transfer_interval: self.transfer_interval + more,
+            epoch_interval: self.epoch_interval + between_epochs,
+            reroute_after: self.reroute_after.map(|timeout| timeout + between_epochs),
+            ..self.clone()
+        }
+    }
+}
+
+/// Sizes of queues, caches and files. The simulator shrinks them, to make rare paths common.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Transactions that one node has open. Further ones wait for a place.
+    pub open_txns: usize,
+    /// Requests for which one hub is fetching objects. Further ones wait in its admission queue.
+    pub window: usize,
+    /// Objects that one member keeps.
+    pub cached_objects: usize,
+    /// Bytes of idle objects and copies that rest at one hub before some are sent home.
+    pub resting_bytes: usize,
+    /// Epochs that may be closed and not yet durable.
+    pub epochs_in_flight: u64,
+    /// The size of one file of fragments.
+    pub segment_bytes: u64,
+    /// How many bytes may be on their way at once, wherever large values flow. More wait.
+    pub window_bytes: usize,
+}
+
+impl Limits {
+    pub const USUAL_WINDOW_BYTES: usize = 16 << 20;
+
+    /// A driver must carry a packet of this size on the data lane, and will be given none that is longer.
+    pub const fn frame_bytes(window_bytes: usize) -> usize {
+        window_bytes / 8 + 2 * HEADER_BYTES
+    }
+
+    /// A driver must queue so much on one link. Only a peer that has stopped reading can make it more.
+    pub const fn queue_bytes(window_bytes: usize) -> usize {
+        4 * window_bytes
+    }
+
+    /// A packet is full at this size, and a longer message goes in parts.
+    pub(crate) fn packet_bytes(&self) -> usize {
+        self.window_bytes / 16
+    }
+
+    /// A turn or a record this light never waits for a window, so that large ones do not hold up small ones.
+    pub(crate) fn light_bytes(&self) -> usize {
+        self.window_bytes / 4096
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            open_txns: 8192,
+            window: 400,
+            cached_objects: 50_000,
+            resting_bytes: 256 << 20,
+            epochs_in_flight: 16,
+            segment_bytes: 2 << 20,
+            window_bytes: Limits::USUAL_WINDOW_BYTES,
+        }
+    }
+}
+
+/// What a packet costs beyond its messages, at most.
+pub(crate) const HEADER_BYTES: usize = 64;

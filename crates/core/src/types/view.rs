@@ -1,0 +1,143 @@
+//! A view: who the members are, and who plays which role.
+
+use super::ids::{Incarnation, NodeId, ObjectId, ViewId};
+use super::membership::Member;
+use super::recovery_point::{RecoveryPoint, ViewTag};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Immutable once assigned. Role holders are fixed incarnations: if one restarts, the view is over.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub id: ViewId,
+    /// Sorted by id. The new membership, if this view changes it; `previous` then has the old.
+    pub members: Vec<Member>,
+    /// In tree order: site by site, rack by rack. Every member is in exactly one, up or not.
+    pub cells: Vec<Cell>,
+    /// Who holds the sites' vertices of the directory: one for each site that has a cell, or with root shards maybe several.
+    pub sites: Vec<NodeId>,
+    pub root: NodeId,
+    /// Who holds the root's arrows, each for an equal range of objects. If none, the root does.
+    pub root_shards: Vec<NodeId>,
+    /// Their number depends on the membership alone. Every home is a hub; a hub may be home to several.
+    pub shards: Vec<Shard>,
+    /// The incarnation of every role holder.
+    pub holders: BTreeMap<NodeId, Incarnation>,
+    /// Any `k` fragments rebuild a block of this view.
+    pub k: usize,
+    /// The recovery point of the last view that went live. `None` only in a cluster that has never served.
+    pub previous: Option<RecoveryPoint>,
+    /// The operator has said to recover from whoever is here, whatever that may lose.
+    pub forced: bool,
+    pub reason: Reason,
+}
+
+/// Why a view was assigned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// The cluster was founded, or too many of its nodes had restarted.
+    ColdStart,
+    /// A role holder fell silent, restarted, or stepped down.
+    HolderLost,
+    /// Fewer than k + f members answered, or answered quickly.
+    TooFewForK,
+    /// Role holders lost touch with each other, or the log stood still.
+    Complaints,
+    Membership,
+    Forced,
+    /// After a calm spell: for a larger k, a cell that is back, or homes spread more evenly.
+    Improvement,
+    /// A role holder's links were much slower than most.
+    HolderSlow,
+    /// Whatever ended the last view, this one is assigned around links that were found dead.
+    DeadLinks,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cell {
+    pub hub: NodeId,
+    /// Counting only sites that have a cell.
+    pub site: usize,
+    /// An index into [`View::sites`].
+    pub vertex: usize,
+    /// Sorted by id, the hub among them.
+    pub members: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shard {
+    pub home: NodeId,
+    pub standby: Option<NodeId>,
+}
+
+impl View {
+    /// The largest minority: how many members may be lost.
+    pub fn f(&self) -> usize {
+        (self.members.len() - 1) / 2
+    }
+
+    /// An index into `cells`. It searches, so look once a view.
+    pub fn cell_of(&self, member: NodeId) -> Option<usize> {
+        self.cells.iter().position(|cell| cell.members.binary_search(&member).is_ok())
+    }
+
+    /// Every role that a view assigns, by the name that operators know it by, and whether this node has it.
+    pub fn roles_of(&self, node: NodeId) -> [(&'static str, bool); 6] {
+        [
+            ("hub", self.cells.iter().any(|cell| cell.hub == node)),
+            ("site", self.sites.contains(&node)),
+            ("root", self.root == node),
+            ("slice", self.root_shards.contains(&node)),
+            ("home", self.shards.iter().any(|shard| shard.home == node)),
+            ("deputy", self.shards.iter().any(|shard| shard.standby == Some(node))),
+        ]
+    }
+
+    pub fn shard_of(&self, object: ObjectId) -> usize {
+        object.shard(self.shards.len())
+    }
+
+    pub fn home_of(&self, object: ObjectId) -> NodeId {
+        self.shards[self.shard_of(object)].home
+    }
+}
+
+impl Reason {
+    /// The name of the counter of views assigned for this reason.
+    pub(crate) fn path(self) -> &'static str {
+        match self {
+            Reason::ColdStart => "views: assigned after a cold start",
+            Reason::HolderLost => "views: assigned for a lost role holder",
+            Reason::HolderSlow => "views: assigned for a slow role holder",
+            Reason::TooFewForK => "views: assigned to lower k",
+            Reason::Complaints => "views: assigned on complaints",
+            Reason::Membership => "views: assigned to change the membership",
+            Reason::Forced => "views: assigned by force",
+            Reason::Improvement => "views: assigned to improve",
+            Reason::DeadLinks => "views: assigned around dead links",
+        }
+    }
+}
+
+impl ViewTag {
+    pub fn of(view: &View) -> ViewTag {
+        ViewTag { view: view.id, root: view.holders.get(&view.root).copied().unwrap_or_default() }
+    }
+}
+
+/// A [`View`] without its members and its recovery point, which every node has already: a tenth of the bytes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Placement {
+    pub id: ViewId,
+    pub cells: Vec<Cell>,
+    pub sites: Vec<NodeId>,
+    pub root: NodeId,
+    pub root_shards: Vec<NodeId>,
+    pub shards: Vec<Shard>,
+    pub holders: BTreeMap<NodeId, Incarnation>,
+    pub k: usize,
+    pub forced: bool,
+    pub reason: Reason,
+    /// The homes are spread so unevenly that it is worth view changes to move them.
+    pub lopsided: bool,
+}

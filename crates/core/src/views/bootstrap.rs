@@ -1,0 +1,315 @@
+//! The cold start: founding a Raft group when there is none, or too few of its voter ids are left alive.
+//!
+//! The member with the lowest id convenes it, in three steps:
+//! 1. A *census* finds the most advanced log, and waits until all of that log's members are here. It disturbs
+//!    nothing, and refuses to go on if too many disks are blank.
+//! 2. A *roll call* has each leave its voter id and draw one that only the bootstrap coordinator knows.
+//! 3. Each *confirms* that it still has that voter id and no other.
+//!
+//! Between steps 2 and 3, then, there was a moment when no member sat in any group, and all logs were as
+//! reported. Every committed entry was on a majority of disks, of which only a minority can have been lost or
+//! put back, so the most advanced log has them all. It opens the next era.
+
+use super::context::ControlContext;
+use crate::types::membership::Member;
+use crate::types::messages::{ColdMessage, ControlMessage, Position, Presence, RaftLog, VoterId};
+use crate::types::{NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Every node without a leader has one, so that it can convene should it turn out to be the one.
+#[derive(Default)]
+pub(super) struct BootstrapCoordinator {
+    present: BTreeMap<NodeId, (Presence, Time)>,
+    best: Option<Best>,
+    attempt: Option<Attempt>,
+    /// Since when everybody has been here, and since when the operator has wanted a start without them.
+    complete_since: Option<Time>,
+    forced_since: Option<Time>,
+    news: bool,
+    next_decision: Time,
+    next_census: Time,
+    next_fetch: Time,
+    pub verdict: Option<String>,
+}
+
+/// The most advanced log so far, with every entry applied, as a new leader would commit them.
+struct Best {
+    log: RaftLog,
+    /// Each set of nodes that may have decided anything in it, the final members last.
+    electorates: Vec<BTreeSet<NodeId>>,
+    /// Those, and any who were just leaving: all who may still hold a voter id that counts.
+    needed: BTreeSet<NodeId>,
+}
+
+struct Attempt {
+    nonce: u64,
+    deadline: Time,
+    called: BTreeSet<NodeId>,
+    pledges: BTreeMap<NodeId, Presence>,
+    confirmed: BTreeSet<NodeId>,
+    forced: bool,
+}
+
+impl Best {
+    fn new(mut log: RaftLog, configured: &[Member]) -> Best {
+        let nodes =
+            |voter_ids: &[VoterId]| voter_ids.iter().map(|voter_id| voter_id.node()).collect::<BTreeSet<_>>();
+        log.apply_all_vouched_for();
+        let mut electorates = vec![nodes(&log.state.voter_config.voters)];
+        let mut needed = nodes(&log.state.voter_config.outgoing);
+        while log.apply_next() {
+            needed.extend(nodes(&log.state.voter_config.voters));
+        }
+        electorates.push(log.state.members().iter().map(|member| member.id).collect());
+        electorates.retain(|nodes| !nodes.is_empty());
+        needed.extend(electorates.iter().flatten());
+        // All the members of a small cluster may be a minority of what it grew into, and their disks put back to
+        // before it grew, or to when the others were only joining. Only the settings can tell.
+        needed
+            .extend(configured.iter().map(|member| member.id).filter(|&node| !log.state.has_seen_off(node)));
+        Best { log, electorates, needed }
+    }
+}
+
+impl BootstrapCoordinator {
+    pub fn address(&self, node: NodeId) -> Option<&Member> {
+        self.best.as_ref()?.log.state.address(node)
+    }
+
+    /// Whose task it is, as far as this node knows.
+    pub fn rightful(&self) -> Option<NodeId> {
+        Some(self.best.as_ref()?.log.state.members()[0].id)
+    }
+
+    pub fn receive(&mut self, cx: &mut ControlContext, from: NodeId, message: ColdMessage) {
+        match message {
+            ColdMessage::Present(presence) => {
+                self.news |= self.present.insert(from, (presence, cx.now)).is_none();
+                if let Some(verdict) = self.verdict.clone().filter(|_| self.rightful() == Some(cx.node.me)) {
+                    send(cx, from, ColdMessage::Verdict(verdict));
+                }
+            }
+            ColdMessage::Fetched(log) if log.is_valid() => self.consider(cx, &log),
+            ColdMessage::Pledged { nonce, presence } => self.hear_pledge(cx, from, nonce, presence),
+            ColdMessage::Confirmed(voter_id) => self.hear_confirmation(cx, from, voter_id),
+            _ => {}
+        }
+    }
+
+    fn consider(&mut self, cx: &ControlContext, log: &RaftLog) {
+        if self.attempt.is_none() && self.best.as_ref().is_none_or(|best| log.end() > best.log.end()) {
+            (self.best, self.news, self.next_census) =
+                (Some(Best::new(log.clone(), &cx.node.settings.members)), true, Time(0));
+        }
+    }
+
+    /// `own` is this node's log. `unprompted`: no leader is likely to call, so asking around is worth it.
+    pub fn tick(
+        &mut self,
+        cx: &mut ControlContext,
+        own: &RaftLog,
+        me: impl Fn(&ControlContext) -> Presence,
+        unprompted: bool,
+        force: bool,
+    ) -> Time {
+        if let Some(attempt) = &self.attempt {
+            if cx.now < attempt.deadline {
+                return attempt.deadline;
+            }
+            self.abandon(cx);
+        }
+        if !std::mem::take(&mut self.news) && cx.now < self.next_decision {
+            return self.next_decision;
+        }
+        self.next_decision = cx.now + cx.timeouts.grace;
+        self.consider(cx, own);
+        self.present.retain(|_, (_, heard)| cx.now - *heard < 4 * cx.timeouts.timeout);
+        self.present.insert(cx.node.me, (me(cx), cx.now));
+        // Nobody is asked during a fetch. Were that time counted, a forced start could leave the best disk out.
+        let fetching = self.fetch_better_log(cx);
+        self.forced_since = (force && !fetching).then(|| self.forced_since.unwrap_or(cx.now));
+        if !fetching {
+            self.decide(cx, unprompted || force || self.present.len() > 1);
+        }
+        self.next_decision
+    }
+
+    /// Returns whether there is one.
+    fn fetch_better_log(&mut self, cx: &mut ControlContext) -> bool {
+        let have = self.best.as_ref().map_or(Position::default(), |best| best.log.end());
+        let furthest = self.present.iter().max_by_key(|(_, (presence, _))| presence.position);
+        let Some((&node, _)) = furthest.filter(|(_, (presence, _))| presence.position > have) else {
+            return false;
+        };
+        if cx.now >= self.next_fetch {
+            self.next_fetch = cx.now + cx.timeouts.fast_heartbeat;
+            send(cx, node, ColdMessage::Fetch);
+        }
+        true
+    }
+
+    fn decide(&mut self, cx: &mut ControlContext, ask_around: bool) {
+        let Some(best) = &self.best else { return };
+        if !best.log.state.is_member(cx.node.me)
+            || self.rightful() != Some(cx.node.me) && self.forced_since.is_none()
+        {
+            return;
+        }
+        let here = best.needed.iter().filter_map(|node| Some((*node, self.present.get(node)?.0.clone())));
+        let here: BTreeMap<NodeId, Presence> = here.collect();
+        if ask_around && cx.now >= self.next_census {
+            self.next_census = cx.now + cx.timeouts.timeout;
+            let fresh = |node| {
+                self.present.get(node).is_some_and(|(_, heard)| cx.now - *heard < 2 * cx.timeouts.timeout)
+            };
+            let (me, unheard) = (cx.me(), best.needed.iter().filter(|node| !fresh(node)).collect::<Vec<_>>());
+            unheard.into_iter().for_each(|&node| send(cx, node, ColdMessage::Census(me.clone())));
+        }
+        let forced = self
+            .forced_since
+            .is_some_and(|since| cx.now - since >= 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat));
+        self.verdict = objection(best, &here, forced);
+        self.complete_since = self.verdict.is_none().then(|| self.complete_since.unwrap_or(cx.now));
+        let Some(since) = self.complete_since else { return };
+        // If enough voter ids seem to be alive, an ordinary election gets its chance first.
+        let alive = |voter_id: VoterId| {
+            here.get(&voter_id.node()).is_some_and(|presence| presence.voter_id == voter_id)
+        };
+        if !best.log.state.voter_config.has_majority(alive) || cx.now - since >= cx.timeouts.calm {
+            self.call_the_roll(cx, here.into_keys().collect(), forced);
+        }
+    }
+
+    fn call_the_roll(&mut self, cx: &mut ControlContext, called: BTreeSet<NodeId>, forced: bool) {
+        let (nonce, coordinator) = (cx.node.rng.u64(..), cx.me());
+        let generations = &self.best.as_ref().expect("a census has found a log").log.state.generations;
+        for &node in &called {
+            let (coordinator, generation) = (coordinator.clone(), generations.newest(node));
+            send(cx, node, ColdMessage::RollCall { nonce, coordinator, generation });
+        }
+        let deadline = cx.now + 3 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat;
+        let (pledges, confirmed) = Default::default();
+        self.attempt = Some(Attempt { nonce, deadline, called, pledges, confirmed, forced });
+    }
+
+    fn abandon(&mut self, cx: &mut ControlContext) {
+        cx.node.reached("views: a cold start was abandoned");
+        *self = BootstrapCoordinator {
+            best: self.best.take(),
+            forced_since: self.forced_since,
+            ..BootstrapCoordinator::default()
+        };
+    }
+
+    fn hear_pledge(&mut self, cx: &mut ControlContext, from: NodeId, nonce: u64, presence: Presence) {
+        let (Some(attempt), Some(best)) = (&mut self.attempt, &self.best) else { return };
+        if attempt.nonce != nonce || !attempt.called.contains(&from) || attempt.pledges.contains_key(&from) {
+            return;
+        }
+        attempt.pledges.insert(from, presence);
+        if attempt.pledges.len() < attempt.called.len() {
+            return;
+        }
+        // The census was only a guess. The pledges are what counts.
+        let outdone = attempt.pledges.values().any(|presence| presence.position > best.log.end());
+        if outdone || objection(best, &attempt.pledges, attempt.forced).is_some() {
+            return self.abandon(cx);
+        }
+        for (&node, presence) in &attempt.pledges {
+            send(
+                cx,
+                node,
+                ColdMessage::Confirm { voter_id: presence.voter_id, enrol: best.log.group_number == 0 },
+            );
+        }
+    }
+
+    fn hear_confirmation(&mut self, cx: &mut ControlContext, from: NodeId, voter_id: VoterId) {
+        let (Some(attempt), Some(best)) = (&mut self.attempt, &self.best) else { return };
+        let voter_id_of = |node: NodeId| attempt.pledges.get(&node).map(|presence| presence.voter_id);
+        if voter_id_of(from) != Some(voter_id)
+            || !attempt.confirmed.insert(from)
+            || attempt.confirmed != attempt.called
+        {
+            return;
+        }
+        cx.node.reached(if attempt.forced { "views: forced a cold start" } else { "views: cold start" });
+        let mut state = best.log.state.clone();
+        state.refound(voter_id_of, attempt.forced);
+        for (&node, presence) in
+            attempt.pledges.iter().filter(|(_, p)| state.voter_config.contains(p.voter_id))
+        {
+            state.generations.note_joined(node, presence.incarnation);
+        }
+        let log = Arc::new(RaftLog::begin(best.log.group_number + 1, state));
+        let from = voter_id_of(cx.node.me).expect("the bootstrap coordinator is a member");
+        for &to in
+            log.state.voter_config.voters.iter().filter(|voter_id| attempt.called.contains(&voter_id.node()))
+        {
+            cx.send(to.node(), ControlMessage::InstallSnapshot { from, to, term: 1, log: log.clone() });
+        }
+    }
+}
+
+/// Why the cluster must not start with those who are `here`, in words for the operator.
+fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, forced: bool) -> Option<String> {
+    let foreign = |presence: &Presence| {
+        presence.cluster_id.is_some() && presence.cluster_id != best.log.state.cluster_id
+    };
+    let foreigners: Vec<NodeId> = here.iter().filter(|(_, p)| foreign(p)).map(|(&node, _)| node).collect();
+    if !foreigners.is_empty() {
+        let nodes = list(&foreigners);
+        return Some(format!(
+            "the members' disks come from two different clusters ({nodes} against the rest); \
+             put the right disks back, or empty those of the cluster that you do not want"
+        ));
+    }
+    if forced {
+        return None;
+    }
+    let founded = best.log.group_number > 0 || here.values().any(|presence| presence.knows_of_a_cluster);
+    let missing: Vec<NodeId> = best.needed.iter().copied().filter(|node| !here.contains_key(node)).collect();
+    if !missing.is_empty() {
+        let nodes = list(&missing);
+        let restarted =
+            here.values().filter(|presence| !best.log.state.voter_config.contains(presence.voter_id)).count();
+        return Some(if !founded {
+            format!("a new cluster waits for all of its first members; start {nodes}")
+        } else if 2 * restarted >= best.log.state.members().len() {
+            format!(
+                "too many nodes have restarted to trust a majority, so the cluster waits for every member; \
+                 start {nodes}. Only if those are gone for good, force a start, which may lose acknowledged writes"
+            )
+        } else {
+            format!(
+                "no majority is within reach; mend the network, or start {nodes}. Force a start only if they \
+                 are gone for good: they may be serving beyond a partition"
+            )
+        });
+    }
+    best.electorates.iter().filter(|_| founded).find_map(|nodes| {
+        let blank: Vec<NodeId> =
+            nodes.iter().copied().filter(|node| here[node].blank || best.log.group_number == 0).collect();
+        (2 * blank.len() >= nodes.len()).then(|| {
+            format!(
+                "refusing to serve: {} of {} disks are empty or damaged ({}), so acknowledged writes may be \
+                 gone; put the disks back, restore a backup, or force a start with what is left",
+                blank.len(),
+                nodes.len(),
+                list(&blank)
+            )
+        })
+    })
+}
+
+fn list(nodes: &[NodeId]) -> String {
+    const SHOWN: usize = 8;
+    let shown: Vec<String> = nodes.iter().take(SHOWN).map(NodeId::to_string).collect();
+    let more = if nodes.len() > SHOWN { format!(" and {} more", nodes.len() - SHOWN) } else { String::new() };
+    format!("{} {}{more}", if nodes.len() == 1 { "node" } else { "nodes" }, shown.join(", "))
+}
+
+fn send(cx: &mut ControlContext, to: NodeId, message: ColdMessage) {
+    cx.send(to, ControlMessage::ColdStart(message));
+}

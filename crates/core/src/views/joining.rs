@@ -1,0 +1,312 @@
+//! A node's way into the Raft group, and out of it.
+//!
+//! ```text
+//!            Heartbeat, JoinRequest, InstallSnapshot; its voter id is settled, and its log saved
+//! outside ───────────────────────► seated ─────────────────────────────────────────► admitted
+//!    ▲      or a cold start's Welcome                                                    │
+//!    └──────────────── a restart, a roll call, or the news that its voter id is gone ────────┘
+//! ```
+//!
+//! A node is admitted by an entry that was made after it started. So it then knows of every view that an
+//! earlier incarnation of it can have entered, whatever its disk has forgotten.
+//!
+//! That makes it the newest [`Generation`] of its id. It may change voter ids after that, but once another process has
+//! had one under its id, it is *replaced*, and stops.
+
+use super::consensus::{Group, LARGEST, RaftStore, voters};
+use super::context::ControlContext;
+use super::follower::Follower;
+use crate::types::membership::{Generation, Member};
+use crate::types::messages::{
+    Ack, ColdMessage, ControlMessage, Heartbeat, Position, Presence, RaftLog, VoterId,
+};
+use crate::types::planted::Bug;
+use crate::types::{Effect, Incarnation, NodeId};
+use std::sync::Arc;
+
+pub(super) struct Joining {
+    place: GroupPlace,
+    pub admitted: bool,
+    /// From its first admission on.
+    pub generation: Option<Generation>,
+    /// It is about to stop.
+    pub retiring: bool,
+    /// It has fragments on its disk, or has heard from a leader, or was told that it joins later.
+    knows_of_a_cluster: bool,
+    /// Why the leader last heard from will not have this node, or this node not that leader.
+    pub refusal: Option<&'static str>,
+}
+
+enum GroupPlace {
+    Outside { log: Box<RaftLog>, voter_id: VoterId, pledge: Option<Pledge> },
+    Joined(Box<Group>),
+}
+
+/// The voter id was drawn for a cold start. It must not be offered to any other group.
+struct Pledge {
+    nonce: u64,
+    coordinator: NodeId,
+    /// The bootstrap coordinator waits for a confirmation, which waits for the disk.
+    asked: bool,
+}
+
+const REMOVED: &str = "this node is not a member of the cluster: it was removed; stop it, or add it again";
+const FOREIGN: &str = "this node's disk comes from another cluster than the leader's; \
+                       check `data_dir`, or empty it to let the node join";
+/// Why a process stops, if it finds that another has run under its id.
+pub const REPLACED: &str = "another process has run as this node since this one was admitted, so what this one \
+                            remembers is out of date; if the other is gone for good, start this one again";
+
+impl Joining {
+    pub fn new(cx: &mut ControlContext, log: RaftLog, knows_of_a_cluster: bool) -> Joining {
+        let place = GroupPlace::outside(cx, log);
+        Joining {
+            place,
+            admitted: false,
+            generation: None,
+            retiring: false,
+            knows_of_a_cluster,
+            refusal: None,
+        }
+    }
+
+    /// Takes up the log that was on the disk, but not the voter id that it names.
+    pub fn resume(&mut self, cx: &mut ControlContext, log: RaftLog) {
+        let old_voter_id = log
+            .state
+            .voter_config
+            .voter_id_of(cx.node.me)
+            .filter(|_| cx.node.planted(Bug::TrustRestartedNode));
+        self.place = match old_voter_id {
+            Some(voter_id) => GroupPlace::Joined(Box::new(Group::new(voter_id, log.end().term, log))),
+            None => GroupPlace::outside(cx, log),
+        };
+    }
+
+    pub fn log(&self) -> &RaftLog {
+        match &self.place {
+            GroupPlace::Outside { log, .. } => log,
+            GroupPlace::Joined(group) => group.log(),
+        }
+    }
+
+    pub fn group(&mut self) -> Option<&mut Group> {
+        match &mut self.place {
+            GroupPlace::Outside { .. } => None,
+            GroupPlace::Joined(group) => Some(group),
+        }
+    }
+
+    pub fn has_joined(&self) -> bool {
+        matches!(self.place, GroupPlace::Joined(_))
+    }
+
+    fn voter_id(&self) -> VoterId {
+        match &self.place {
+            GroupPlace::Outside { voter_id, .. } => *voter_id,
+            GroupPlace::Joined(group) => group.voter_id(),
+        }
+    }
+
+    /// Gives up the voter id for good, and draws another.
+    fn leave(&mut self, cx: &mut ControlContext) {
+        self.place = GroupPlace::outside(cx, self.log().clone());
+        self.admitted = false;
+    }
+
+    /// Stops the node, if `is_later` holds for its generation. A process that has none has done nothing yet.
+    fn stop_if_replaced(&mut self, cx: &mut ControlContext, is_later: impl Fn(Generation) -> bool) -> bool {
+        let replaced = self.generation.is_some_and(is_later) && !cx.node.planted(Bug::ReadmitReplacedProcess);
+        if replaced {
+            cx.node.reached("views: a process found that it was replaced");
+            cx.node.effects.push(Effect::Stop(REPLACED.into()));
+            self.leave(cx);
+        }
+        replaced
+    }
+
+    fn is_foreign(&self, cluster_id: Option<Incarnation>) -> bool {
+        self.log().state.cluster_id.zip(cluster_id).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+
+    /// Whether a leader that is `at` this point knows all that this node knows to be committed.
+    fn is_overtaken_by(&self, at: Position) -> bool {
+        (at.group_number, at.index) >= (self.log().group_number, self.log().applied)
+    }
+
+    pub fn hear_heartbeat(&mut self, cx: &mut ControlContext, follower: &mut Follower, heartbeat: Heartbeat) {
+        if self.is_foreign(heartbeat.cluster_id) {
+            self.refusal = Some(FOREIGN);
+            return;
+        }
+        if self.stop_if_replaced(cx, |own| heartbeat.generation > own) {
+            return;
+        }
+        let (is_mine, overtaken) =
+            (heartbeat.to == Some(self.voter_id()), self.is_overtaken_by(heartbeat.at));
+        match &mut self.place {
+            GroupPlace::Joined(group) if is_mine => {
+                if !group.hear_heartbeat(heartbeat.from, heartbeat.at.term, heartbeat.commit) {
+                    return;
+                }
+            }
+            GroupPlace::Outside { log, pledge, .. }
+                if is_mine || pledge.is_none() && log.group_number <= heartbeat.at.group_number => {}
+            _ if overtaken => {
+                cx.node.reached("views: gave up a voter id");
+                self.leave(cx);
+            }
+            _ => return,
+        }
+        (self.knows_of_a_cluster, self.refusal) = (true, None);
+        follower.hear_leader(cx, heartbeat.leader.id, heartbeat.rank);
+        match self.place {
+            GroupPlace::Outside { voter_id, .. } => {
+                cx.send(heartbeat.leader.id, ControlMessage::JoinRequest(voter_id, heartbeat.generation))
+            }
+            GroupPlace::Joined(_) => self.answer(cx, heartbeat.leader.id, Some(heartbeat.sent_us)),
+        }
+    }
+
+    pub fn answer(&self, cx: &mut ControlContext, leader: NodeId, heartbeat_sent_us: Option<u64>) {
+        if let Joining { place: GroupPlace::Joined(group), admitted, retiring, .. } = self {
+            let (voter_id, term, admitted, retiring) = (group.voter_id(), group.term(), *admitted, *retiring);
+            cx.send(
+                leader,
+                ControlMessage::Ack(Ack { voter_id, term, admitted, retiring, heartbeat_sent_us }),
+            );
+        }
+    }
+
+    /// Returns whether it took the log. It takes none that might lack a committed entry of its own: the copy
+    /// on its disk may be one that a cold start will need.
+    pub fn install_snapshot(
+        &mut self,
+        store: &mut RaftStore,
+        from: VoterId,
+        to: VoterId,
+        term: u64,
+        log: Arc<RaftLog>,
+    ) -> bool {
+        let sound =
+            log.is_valid() && log.state.voter_config.contains(to) && log.end().term <= term && term < LARGEST;
+        if !sound
+            || to != self.voter_id()
+            || log.end() < self.log().end()
+            || self.is_foreign(log.state.cluster_id)
+        {
+            return false;
+        }
+        match &mut self.place {
+            GroupPlace::Outside { .. } => {
+                self.place = GroupPlace::Joined(Box::new(Group::new(to, term, Arc::unwrap_or_clone(log))))
+            }
+            GroupPlace::Joined(group) if term >= group.term() && log.applied >= group.log().applied => {
+                group.skip_ahead(term, Arc::unwrap_or_clone(log));
+            }
+            GroupPlace::Joined(_) => return false,
+        }
+        store.save();
+        self.group().expect("it has just taken the voter id").acknowledge_log(from);
+        true
+    }
+
+    pub fn hear_dismissal(&mut self, cx: &mut ControlContext, at: Position) {
+        if self.is_overtaken_by(at) && self.log().group_number > 0 {
+            self.leave(cx);
+            self.refusal = Some(REMOVED);
+        }
+    }
+
+    /// Follows the log and the disk. Returns whether the node has just been admitted.
+    pub fn tick(&mut self, cx: &mut ControlContext, store: &RaftStore) -> bool {
+        // Safety rests on this check alone, which comes before any view of this log is entered. Those of heartbeats
+        // and roll calls only spare the other process.
+        let generations = &self.log().state.generations;
+        let trusted = cx.node.planted(Bug::TrustRestartedNode).then(|| generations.newest(cx.node.me));
+        let logged = generations.of(cx.node.me, cx.node.incarnation).or(trusted);
+        if self.has_joined() && self.stop_if_replaced(cx, |own| logged != Some(own)) {
+            return false;
+        }
+        match &mut self.place {
+            GroupPlace::Outside { voter_id, pledge: Some(pledge), .. }
+                if pledge.asked && store.is_saved() =>
+            {
+                pledge.asked = false;
+                cx.send(pledge.coordinator, ControlMessage::ColdStart(ColdMessage::Confirmed(*voter_id)));
+            }
+            GroupPlace::Outside { .. } => {}
+            GroupPlace::Joined(group) if !group.state().voter_config.contains(group.voter_id()) => {
+                self.refusal = (!group.state().expects(cx.node.me)).then_some(REMOVED);
+                self.leave(cx);
+            }
+            GroupPlace::Joined(group) if !self.admitted => {
+                let voter_config = &group.state().voter_config;
+                let settled =
+                    !voter_config.is_joint() || voters::has(&voter_config.outgoing, group.voter_id());
+                self.admitted = settled && logged.is_some() && store.is_saved();
+                if self.admitted {
+                    self.generation = logged;
+                }
+                return self.admitted;
+            }
+            GroupPlace::Joined(_) => {}
+        }
+        false
+    }
+}
+
+/// A member's side of a cold start.
+impl Joining {
+    pub fn presence(&self, cx: &ControlContext, store: &RaftStore) -> Presence {
+        Presence {
+            member: cx.me(),
+            incarnation: cx.node.incarnation,
+            voter_id: self.voter_id(),
+            position: self.log().end(),
+            cluster_id: self.log().state.cluster_id,
+            blank: store.is_blank(),
+            knows_of_a_cluster: self.knows_of_a_cluster,
+        }
+    }
+
+    pub fn pledge(
+        &mut self,
+        cx: &mut ControlContext,
+        store: &RaftStore,
+        nonce: u64,
+        coordinator: &Member,
+        newest: Generation,
+    ) {
+        if self.stop_if_replaced(cx, |own| newest > own) {
+            return;
+        }
+        if !matches!(&self.place, GroupPlace::Outside { pledge: Some(pledge), .. } if pledge.nonce == nonce) {
+            self.leave(cx);
+        }
+        if let GroupPlace::Outside { pledge, .. } = &mut self.place {
+            *pledge = Some(Pledge { nonce, coordinator: coordinator.id, asked: false });
+        }
+        let presence = self.presence(cx, store);
+        cx.send(coordinator.id, ControlMessage::ColdStart(ColdMessage::Pledged { nonce, presence }));
+    }
+
+    /// Enrolling every founder first means that a blank disk is, ever after, a lost one.
+    pub fn confirm(&mut self, store: &mut RaftStore, asked: VoterId, enrol: bool) {
+        if let GroupPlace::Outside { voter_id, pledge: Some(pledge), .. } = &mut self.place
+            && *voter_id == asked
+        {
+            pledge.asked = true;
+            if enrol && store.is_blank() {
+                store.save();
+            }
+        }
+    }
+}
+
+impl GroupPlace {
+    fn outside(cx: &mut ControlContext, log: RaftLog) -> GroupPlace {
+        let voter_id = VoterId::draw(cx.node.me, cx.node.incarnation.0 ^ cx.node.rng.u64(..));
+        GroupPlace::Outside { log: Box::new(log), voter_id, pledge: None }
+    }
+}

@@ -1,0 +1,358 @@
+//! The leader's failure detector. Silence counts from a question that went unanswered, so it tests the link
+//! both ways, and blames nobody for a heartbeat that the leader was late to send.
+//!
+//! The leader sees everybody through its own links, which may be the slow ones. So it judges each node against
+//! the *usual* delay, the median of all voters', and if that is long, it is the leader that lags.
+//!
+//! A link may also stand still for a second, with both its ends well. So the leader sends *indirect heartbeats* to a silent node by way of
+//! others, long before its time is up. That delays no verdict on a node that is really gone.
+
+use super::lag::Lag;
+use crate::types::membership::{Generation, Member};
+use crate::types::messages::{
+    Ack, ClusterState, ControlMessage, Heartbeat, IndirectHeartbeat, SuccessionRank, VoterId,
+};
+use crate::types::{Incarnation, NodeId, Time};
+use crate::views::consensus::Group;
+use crate::views::context::{ControlContext, Timeouts};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Followers without a role who are made watched nodes, to be first in line for the leadership.
+const SUCCESSORS: usize = 6;
+/// By how many ways a watched node is sent indirect heartbeats at each heartbeat. Others, who are many, are sent indirect heartbeats by one.
+const WAYS: usize = 3;
+
+#[derive(Default)]
+pub(super) struct FailureDetector {
+    /// Everybody who is a member, is about to be one, or still has a voter id. The leader too.
+    pub peers: BTreeMap<NodeId, Peer>,
+    /// Whether a majority answered promptly, at the last look.
+    pub backed: bool,
+    usual_delay: Duration,
+    next_fast_heartbeat: Time,
+    next_slow_heartbeat: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Peer {
+    /// Who it last said it was.
+    pub identity: Option<(Incarnation, VoterId)>,
+    pub standing: Standing,
+    /// If it is knocking: the generation that it knew to be the newest.
+    pub requested_after: Generation,
+    pub answered: Option<Time>,
+    /// The first question since its last answer, by whatever way.
+    asked: Option<Time>,
+    /// The first since its last answer over its own link.
+    link_asked: Option<Time>,
+    /// A link to it has broken since its last answer.
+    hinted: bool,
+    /// About its slowest answer of the last few hundred.
+    pub slowest: Duration,
+    /// That of the last heartbeat that it answered.
+    round_trip: Duration,
+    lag: Lag,
+    pub down_since: Option<Time>,
+    pub rank: SuccessionRank,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Standing {
+    #[default]
+    Unknown,
+    Requesting,
+    Joined,
+    Admitted,
+    Retiring,
+}
+
+impl Peer {
+    pub fn is_down(&self) -> bool {
+        self.down_since.is_some()
+    }
+
+    /// Whether it can be counted on to store fragments, as far as the leader knows.
+    pub fn is_up(&self) -> bool {
+        !self.is_down() && matches!(self.standing, Standing::Unknown | Standing::Admitted)
+    }
+
+    pub fn silent_for(&self, now: Time) -> Duration {
+        self.asked.map_or(Duration::ZERO, |asked| now - asked)
+    }
+
+    fn link_silent_for(&self, now: Time) -> Duration {
+        self.link_asked.map_or(Duration::ZERO, |asked| now - asked)
+    }
+
+    /// A link that stays silent is dead, and its other end is then left to time out.
+    fn may_be_stalled(&self, now: Time, timeouts: Timeouts) -> bool {
+        self.is_up()
+            && !self.hinted
+            && (timeouts.grace..timeouts.longest_stall).contains(&self.link_silent_for(now))
+    }
+
+    pub fn is_doubtful(&self, now: Time, timeout: Duration) -> bool {
+        self.hinted || self.silent_for(now) >= timeout / 2
+    }
+
+    /// Whether `voter_id` may still be alive.
+    pub fn may_hold(&self, voter_id: VoterId) -> bool {
+        self.identity.map_or(voter_id != VoterId::vacant(voter_id.node()), |(_, own)| own == voter_id)
+    }
+
+    /// Returns whether that is news.
+    pub fn hear(&mut self, now: Time, identity: (Incarnation, VoterId), standing: Standing) -> bool {
+        let news = self.is_down() || (self.identity, self.standing) != (Some(identity), standing);
+        let took = if self.is_down() { Duration::ZERO } else { self.silent_for(now) };
+        *self = Peer {
+            slowest: took.max(self.slowest - self.slowest / 128),
+            identity: Some(identity),
+            standing,
+            answered: Some(now),
+            rank: self.rank,
+            round_trip: self.round_trip,
+            lag: self.lag,
+            ..Peer::default()
+        };
+        news
+    }
+}
+
+impl Standing {
+    pub fn of(ack: &Ack) -> Standing {
+        match (ack.admitted, ack.retiring) {
+            (false, _) => Standing::Joined,
+            (true, false) => Standing::Admitted,
+            (true, true) => Standing::Retiring,
+        }
+    }
+}
+
+impl FailureDetector {
+    /// Follows a change of state, and greets whoever is new.
+    pub fn enrol(&mut self, cx: &mut ControlContext, group: &Group) {
+        let state = group.state();
+        let counts = |node: NodeId| state.expects(node) || state.voter_config.voter_id_of(node).is_some();
+        self.peers.retain(|&node, _| counts(node));
+        let new = |node: &NodeId| !self.peers.contains_key(node) && counts(*node);
+        let new: BTreeSet<NodeId> = state.everybody().map(|member| member.id).filter(new).collect();
+        self.peers.extend(new.iter().map(|&node| (node, Peer::default())));
+        self.rank(cx.node.me, state);
+        self.next_fast_heartbeat = self.next_fast_heartbeat.min(cx.now + cx.timeouts.fast_heartbeat);
+        self.heartbeat(cx, group, |node, _| new.contains(&node));
+    }
+
+    /// Members without a role, one from each cell if there are enough, and outside the leader's site first.
+    /// Their order does not otherwise depend on who leads, so that they keep the use of links they have opened.
+    fn successors(&self, me: NodeId, state: &ClusterState) -> Vec<NodeId> {
+        let site = |node: NodeId| state.address(node).map(|member| member.site);
+        let may_lead = |node: &NodeId| {
+            *node != me
+                && self.peers.get(node).is_some_and(Peer::is_up)
+                && state.is_member(*node)
+                && !state.leaving.contains(node)
+                && !holds_role(state, *node)
+        };
+        let cells: Vec<Vec<NodeId>> = match state.placement() {
+            Some(placement) => placement.cells.iter().map(|cell| cell.members.clone()).collect(),
+            None => vec![state.members().iter().map(|member| member.id).collect()],
+        };
+        let mut line = Vec::new();
+        for (index, cell) in cells.iter().enumerate() {
+            let free = cell.iter().copied().filter(may_lead).take(SUCCESSORS).enumerate();
+            line.extend(
+                free.map(|(nth, node)| (nth, site(node) == site(me), spread(index, cells.len()), node)),
+            );
+        }
+        line.sort_unstable();
+        line.into_iter().take(SUCCESSORS).map(|(.., node)| node).collect()
+    }
+
+    /// Successors come first, then the other watched nodes, then the rest. Neighbours in the line are far apart in
+    /// the cluster, so that no failure of a rack or a site takes many in a row.
+    fn rank(&mut self, me: NodeId, state: &ClusterState) {
+        let successors = self.successors(me, state);
+
+        let count = self.peers.len();
+        let mut line: Vec<_> =
+            self.peers.iter_mut().enumerate().filter(|(_, (node, _))| **node != me).collect();
+        let place = |node: NodeId| successors.iter().position(|&successor| successor == node);
+        line.sort_by_cached_key(|(index, (node, peer))| {
+            (
+                place(**node).unwrap_or(SUCCESSORS),
+                !peer.is_up(),
+                !state.is_member(**node),
+                spread(*index, count),
+            )
+        });
+        let mut numbers = [0u16; 2];
+        for (_, (&node, peer)) in line {
+            let is_watched = place(node).is_some() || holds_role(state, node);
+            let number = &mut numbers[usize::from(is_watched)];
+            peer.rank = SuccessionRank { is_watched, number: *number };
+            *number = number.saturating_add(1);
+        }
+    }
+
+    /// Returns whether the hint is news.
+    pub fn link_broken(&mut self, cx: &mut ControlContext, group: &Group, node: NodeId) -> bool {
+        let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.hinted) else { return false };
+        peer.hinted = true;
+        if !peer.is_down() {
+            self.heartbeat_one(cx, group, node);
+        }
+        true
+    }
+
+    /// Many heartbeats may be in flight, so each carries the time at which it was `sent`.
+    pub fn note_round_trip(&mut self, cx: &ControlContext, node: NodeId, sent: Time) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.round_trip = cx.now - sent;
+            peer.lag.note(cx.now, peer.round_trip.saturating_sub(self.usual_delay));
+        }
+    }
+
+    /// Marks those who have been silent for too long, and the leader if it lags.
+    pub fn sweep(&mut self, cx: &ControlContext, state: &ClusterState, timeout: Duration, grace: Duration) {
+        let voters = state.voter_config.voters.iter().filter_map(|voter_id| self.peers.get(&voter_id.node()));
+        let delays = voters.filter(|peer| !peer.is_down()).map(|p| p.round_trip.max(p.silent_for(cx.now)));
+        self.usual_delay = lower_median(delays.collect());
+        for peer in self.peers.values_mut() {
+            // One that has lately been slow is more likely busy than gone.
+            let allowed = if peer.hinted { grace } else { (3 * peer.slowest).clamp(timeout, 4 * timeout) };
+            if peer.silent_for(cx.now) >= allowed + self.usual_delay {
+                peer.down_since.get_or_insert(cx.now);
+            }
+        }
+        if let Some(me) = self.peers.get_mut(&cx.node.me) {
+            me.lag.note(cx.now, self.usual_delay);
+        }
+    }
+
+    pub fn count_up(&self, members: &[Member]) -> usize {
+        members.iter().filter(|member| self.peers.get(&member.id).is_some_and(Peer::is_up)).count()
+    }
+
+    pub fn lag_of(&self, node: NodeId) -> Lag {
+        self.peers.get(&node).map(|peer| peer.lag).unwrap_or_default()
+    }
+
+    /// Whether it is about as far away as most. One that is nearer may share the leader's slow link.
+    pub fn is_among_most(&self, peer: &Peer, timeouts: Timeouts) -> bool {
+        peer.round_trip.abs_diff(self.usual_delay) <= timeouts.lag
+    }
+
+    pub fn next_heartbeat(&self) -> Time {
+        self.next_fast_heartbeat
+    }
+
+    /// Sends the heartbeats that are due, and returns whether any were.
+    pub fn tick(&mut self, cx: &mut ControlContext, group: &Group) -> bool {
+        if cx.now < self.next_fast_heartbeat {
+            return false;
+        }
+        self.next_fast_heartbeat =
+            cx.now + if self.peers.len() > 1 { cx.timeouts.fast_heartbeat } else { cx.timeouts.calm };
+        let everybody = cx.now >= self.next_slow_heartbeat;
+        if everybody {
+            self.next_slow_heartbeat = cx.now + cx.timeouts.slow_heartbeat;
+            self.rank(cx.node.me, group.state());
+        }
+        self.heartbeat(cx, group, |_, peer| everybody || peer.rank.is_watched && !peer.is_down());
+        true
+    }
+
+    /// The ways are tried in the order of succession: the first have links open to everybody, and neighbours in
+    /// the line are far apart.
+    pub fn indirect_heartbeat(&self, cx: &mut ControlContext, term: u64) {
+        let (me, now, timeouts) = (cx.node.me, cx.now, cx.timeouts);
+        let wanted = |peer: &Peer| peer.asked.is_some() && peer.may_be_stalled(now, timeouts);
+        if cx.node.settings.timing.reroute_after.is_none() || !self.peers.values().any(wanted) {
+            return;
+        }
+        // By a slow way, no answer could come in time.
+        let is_quick = |peer: &Peer| peer.round_trip.max(peer.link_silent_for(now)) < timeouts.grace;
+        let is_a_way = |peer: &Peer| peer.rank.is_watched && peer.is_up() && is_quick(peer);
+        let mut ways =
+            Vec::from_iter(self.peers.iter().filter(|&(&node, peer)| node != me && is_a_way(peer)));
+        ways.sort_by_key(|(_, way)| way.rank.number);
+        for (&to, peer) in self.peers.iter().filter(|(_, peer)| wanted(peer)) {
+            let at_once = if peer.rank.is_watched { WAYS.min(ways.len()) } else { 1 };
+            let tries = (peer.link_silent_for(now) - timeouts.grace).div_duration_f32(timeouts.fast_heartbeat)
+                as usize;
+            for &(&way, _) in ways.iter().cycle().skip(tries * at_once).take(at_once) {
+                cx.send(way, ControlMessage::IndirectHeartbeat(IndirectHeartbeat { from: me, to, term }));
+            }
+        }
+    }
+
+    pub fn forget_indirect_heartbeats(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.asked = peer.link_asked);
+    }
+
+    pub fn hear_indirect_heartbeat(&mut self, cx: &mut ControlContext, from: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.may_be_stalled(cx.now, cx.timeouts))
+        {
+            cx.node.reached("views: a silent node answered by another way");
+            peer.asked = None;
+        }
+    }
+
+    pub fn heartbeat_one(&mut self, cx: &mut ControlContext, group: &Group, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            send_heartbeat(cx, group, node, peer, self.backed);
+        }
+    }
+
+    pub fn heartbeat(
+        &mut self,
+        cx: &mut ControlContext,
+        group: &Group,
+        chosen: impl Fn(NodeId, &Peer) -> bool,
+    ) {
+        for (&node, peer) in self.peers.iter_mut().filter(|(node, peer)| chosen(**node, peer)) {
+            send_heartbeat(cx, group, node, peer, self.backed);
+        }
+    }
+}
+
+fn lower_median(mut spans: Vec<Duration>) -> Duration {
+    match spans.len().checked_sub(1) {
+        Some(last) => *spans.select_nth_unstable(last / 2).1,
+        None => Duration::ZERO,
+    }
+}
+
+fn holds_role(state: &ClusterState, node: NodeId) -> bool {
+    state.placement().is_some_and(|placement| placement.holders.contains_key(&node))
+}
+
+fn send_heartbeat(cx: &mut ControlContext, group: &Group, node: NodeId, peer: &mut Peer, backed: bool) {
+    if node == cx.node.me {
+        return;
+    }
+    peer.asked.get_or_insert(cx.now);
+    peer.link_asked.get_or_insert(cx.now);
+    let state = group.state();
+    let to = state.voter_config.voter_id_of(node);
+    let heartbeat = Heartbeat {
+        leader: state.address(cx.node.me).cloned().unwrap_or_else(|| cx.me()),
+        from: group.voter_id(),
+        to,
+        generation: state.generations.newest(node),
+        cluster_id: state.cluster_id,
+        at: group.at(),
+        commit: to.map_or(0, |voter_id| group.commit_for(voter_id)),
+        rank: peer.rank,
+        backed,
+        sent_us: cx.now.0,
+    };
+    cx.send(node, ControlMessage::Heartbeat(heartbeat));
+}
+
+/// A sort key that puts the middle of `0..count` first, then the quarters, and so on, with 0 last.
+fn spread(index: usize, count: usize) -> u32 {
+    let place = ((index * count.next_power_of_two()).div_ceil(count)) as u32;
+    place.reverse_bits().wrapping_sub(1)
+}

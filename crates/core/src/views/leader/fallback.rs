@@ -1,0 +1,67 @@
+//! Views that keep failing for no reason that the `connectivity` shows: a link that carries calls and no data, say.
+//!
+//! The leader then retreats step by step. The last step, every role on itself, leaves no link between roles.
+
+use crate::types::NodeId;
+use crate::types::messages::Complaint;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// After this many failures in a row, each costs the most blamed node its roles. One may be a passing fault.
+const SHUN: u32 = 2;
+const LEADER_ALONE: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Fallback {
+    failures: u32,
+    stalls: u32,
+    shunned: BTreeSet<NodeId>,
+    /// How often a fallback has been called off. The fault may still be there, so each try waits longer.
+    returns: u32,
+}
+
+impl Fallback {
+    /// Notes a view that ended on these complaints alone. Nobody is blamed if they are `explained` by dead links.
+    pub fn fail(&mut self, complaints: &BTreeMap<NodeId, Vec<Complaint>>, explained: bool) {
+        self.failures += 1;
+        self.stalls += u32::from(complaints.values().flatten().any(|&c| c == Complaint::Stalled));
+        let mut blame: BTreeMap<NodeId, u32> = BTreeMap::new();
+        for (&from, complaint) in complaints.iter().flat_map(|(from, all)| all.iter().map(move |c| (from, c)))
+        {
+            if let Complaint::Link(peer) = *complaint {
+                *blame.entry(from).or_default() += 2;
+                *blame.entry(peer).or_default() += 3;
+            }
+        }
+        if self.is_on() && !explained {
+            self.shunned.extend(blame.into_iter().max_by_key(|&(_, blame)| blame).map(|(worst, _)| worst));
+        }
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.failures >= SHUN
+    }
+
+    pub fn allows(&self, node: NodeId, leader: NodeId) -> bool {
+        if self.failures >= LEADER_ALONE { node == leader } else { !self.shunned.contains(&node) }
+    }
+
+    /// Hubs that keep stalling may reach fewer members than the leader does.
+    pub fn max_k(&self, up: usize) -> Option<usize> {
+        (self.stalls >= SHUN).then(|| up >> (2 * self.stalls).min(16))
+    }
+
+    /// How long a view gets to find its feet before a complaint of a stall ends it.
+    pub fn time_to_recover(&self, timeout: Duration) -> Duration {
+        timeout * (1 << self.failures.min(3))
+    }
+
+    /// Forgets, once a view has served for long enough.
+    pub fn note_calm(&mut self, served: Duration, calm: Duration) {
+        if !self.is_on() && served >= calm {
+            *self = Fallback { returns: self.returns, ..Fallback::default() };
+        } else if self.is_on() && served >= calm * (2 << self.returns.min(6)) {
+            *self = Fallback { returns: self.returns + 1, ..Fallback::default() };
+        }
+    }
+}

@@ -1,0 +1,401 @@
+//! When to end a view, and whom to deal the next to.
+//!
+//! Most members are asked only now and then whether they are up. So at the first doubt about a view the leader
+//! takes a *poll* of everybody, and by the time the doubt is certain it knows who is left.
+
+use super::connectivity::ConnectivityMatrix;
+use super::detector::{FailureDetector, Peer, Standing};
+use super::fallback::Fallback;
+use crate::types::membership::Member;
+use crate::types::messages::{ClusterState, Complaint, ControlMessage};
+use crate::types::view::{Placement, Reason};
+use crate::types::{Incarnation, NodeId, Time, ViewId};
+use crate::views::consensus::{ClusterEntry, Group};
+use crate::views::context::{ControlContext, Timeouts};
+use crate::views::placement::{PlacementInput, assign};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Each view change adds half to the leader's timeout, this many times at most, or the backlog that one
+/// leaves would cause the next. Each calm spell takes one such step back.
+const BACKOFF_STEPS: u32 = 8;
+/// How many calm spells a standby is given to load its shard, before the shard may move to it.
+const WARM_UP: u32 = 8;
+const COMPLAINTS_A_NODE: usize = 8;
+
+#[derive(Default)]
+pub(super) struct ViewChanger {
+    view: ViewId,
+    entered: Time,
+    live_since: Option<Time>,
+    complaints: BTreeMap<NodeId, Vec<Complaint>>,
+    poll: Option<Time>,
+    /// Whether there was a reason to end the view, at the last look.
+    ending: bool,
+    backoff: u32,
+    backoff_since: Time,
+    pub connectivity: ConnectivityMatrix,
+    /// Whether a connectivity probe ended at the last look.
+    has_probed: bool,
+    fallback: Fallback,
+    /// Since when a better view has been possible, and when to look again.
+    improvable_since: Option<Time>,
+    next_look: Time,
+    /// Since when some of the joining nodes have been ready.
+    joiners_since: Option<Time>,
+}
+
+impl ViewChanger {
+    pub fn state_changed(&mut self, now: Time, state: &ClusterState) {
+        let view = state.placement().map_or(ViewId(0), |placement| placement.id);
+        if view != self.view {
+            (self.view, self.entered, self.live_since) = (view, now, None);
+            (self.poll, self.improvable_since) = (None, None);
+            self.complaints.clear();
+            (self.connectivity.absentees_since, self.connectivity.has_strays) = (None, false);
+        }
+        if state.is_live() && self.live_since.is_none() {
+            (self.live_since, self.connectivity.absentees_since) = (Some(now), None);
+            self.complaints.values_mut().for_each(|all| all.retain(Complaint::outlasts_recovery));
+            self.complaints.retain(|_, all| !all.is_empty());
+        }
+    }
+
+    pub fn complain(&mut self, now: Time, from: NodeId, view: ViewId, complaint: Complaint) {
+        if view != self.view {
+            return;
+        }
+        if complaint == Complaint::Absentees && self.live_since.is_none() {
+            self.connectivity.absentees_since.get_or_insert(now);
+        }
+        let all = self.complaints.entry(from).or_default();
+        if !all.contains(&complaint) && all.len() < COMPLAINTS_A_NODE {
+            all.push(complaint);
+        }
+    }
+
+    /// The view, if its recovery waits for absentees.
+    pub fn absentees_in(&self) -> Option<ViewId> {
+        self.connectivity.absentees_since.map(|_| self.view)
+    }
+
+    pub fn is_polling(&self) -> bool {
+        self.poll.is_some()
+    }
+
+    /// Whether the view is live, and nothing speaks against it.
+    pub fn is_content(&self) -> bool {
+        self.live_since.is_some() && !self.ending
+    }
+
+    /// In a recovery, role holders open their links and load their shards, and may be slow to answer.
+    pub fn timeout(&self, timeouts: Timeouts) -> Duration {
+        self.backed_off(timeouts.timeout)
+            .max(timeouts.timeout * if self.live_since.is_some() { 1 } else { 2 })
+    }
+
+    pub fn backed_off(&self, span: Duration) -> Duration {
+        span + span / 2 * self.backoff
+    }
+
+    /// Keeps the connectivity matrix up to date.
+    pub fn probe(&mut self, cx: &mut ControlContext, state: &ClusterState, detector: &FailureDetector) {
+        self.has_probed = self.connectivity.tick(cx, state, detector);
+        if self.has_probed {
+            self.next_look = cx.now;
+        }
+    }
+
+    /// Returns the next view, if it is time for one and the log can take it.
+    pub fn tick(
+        &mut self,
+        cx: &mut ControlContext,
+        group: &Group,
+        detector: &mut FailureDetector,
+    ) -> Option<ClusterEntry> {
+        let state = group.state();
+        self.note_calm(cx, state, detector);
+        let reason = self.reason(cx, state, detector);
+        self.ending = reason.is_some();
+        let timeout = self.backed_off(cx.timeouts.timeout);
+        let doubt = holders(state, detector).any(|(_, peer)| peer.is_doubtful(cx.now, timeout));
+        if reason.is_none() && !doubt {
+            self.poll = None;
+            return None;
+        }
+        // A new poll would make the connectivity probe stale before it had been used.
+        let may_renew = !self.connectivity.is_probing() && !self.has_probed;
+        if self.poll.is_none_or(|since| cx.now - since > 6 * timeout && may_renew) {
+            self.poll = Some(cx.now);
+            detector.heartbeat(cx, group, |_, peer| !peer.is_down());
+        }
+        let reason =
+            reason.filter(|&reason| group.is_idle() && self.poll_is_done(cx, reason, state, detector))?;
+        self.knows_the_links(cx, reason, state, detector).then(|| self.assign(cx, reason, state, detector))?
+    }
+
+    /// Takes a connectivity probe, if one is needed. Not before the poll is done: most complaints are about a node that has
+    /// died, and replacing that cannot wait.
+    fn knows_the_links(
+        &mut self,
+        cx: &mut ControlContext,
+        reason: Reason,
+        state: &ClusterState,
+        detector: &FailureDetector,
+    ) -> bool {
+        let since = match (reason, state.placement().map(|placement| placement.reason)) {
+            (Reason::Complaints | Reason::Improvement, _) => self.poll,
+            // Any connectivity probe will do, but a new leader has none.
+            (_, Some(Reason::DeadLinks)) => self.connectivity.absentees_since.or(Some(Time(0))),
+            _ => self.connectivity.absentees_since,
+        };
+        since.is_none_or(|since| self.connectivity.update(cx, state, detector, since))
+    }
+
+    fn note_calm(&mut self, cx: &ControlContext, state: &ClusterState, detector: &FailureDetector) {
+        if self.backoff > 0 && cx.now - self.backoff_since >= cx.timeouts.calm / 2 {
+            (self.backoff, self.backoff_since) = (self.backoff - 1, cx.now);
+        }
+        let (Some(since), Some(current)) = (self.live_since, state.placement()) else { return };
+        if cx.now < self.next_look {
+            return;
+        }
+        self.next_look = cx.now + cx.timeouts.calm / 8;
+        self.fallback.note_calm(cx.now - since, cx.timeouts.calm);
+        let better = self.draft(cx, state, state.view_members(), detector, Reason::Improvement);
+        let improvable = better.is_some_and(|better| {
+            better.improves_on(current) || current.lopsided && self.is_warm(cx.now, cx.timeouts)
+        });
+        self.improvable_since = improvable.then(|| self.improvable_since.unwrap_or(cx.now));
+    }
+
+    fn is_warm(&self, now: Time, timeouts: Timeouts) -> bool {
+        self.live_since.is_some_and(|since| now - since >= WARM_UP * timeouts.calm)
+    }
+
+    fn reason(
+        &mut self,
+        cx: &ControlContext,
+        state: &ClusterState,
+        detector: &FailureDetector,
+    ) -> Option<Reason> {
+        let Some(placement) = state.placement() else { return Some(Reason::ColdStart) };
+        let members = state.view_members();
+        let up = detector.count_up(members);
+        let lost = |(held_as, peer): (Incarnation, &Peer)| {
+            let restarted = peer.identity.is_some_and(|(incarnation, _)| incarnation != held_as);
+            peer.is_down() || restarted || peer.standing == Standing::Retiring && up > 0
+        };
+        let had_its_chance = cx.now - self.entered >= self.fallback.time_to_recover(cx.timeouts.timeout);
+        let ends_view = |complaint: &Complaint| match complaint {
+            Complaint::Link(_) => true,
+            Complaint::Stalled => had_its_chance,
+            Complaint::Absentees => false,
+        };
+        if holders(state, detector).any(lost) {
+            Some(Reason::HolderLost)
+        } else if placement.k > 1 && up < placement.k + (members.len() - 1) / 2 {
+            Some(Reason::TooFewForK)
+        } else if state.forced && !placement.forced {
+            Some(Reason::Forced)
+        } else if self.connectivity.has_strays {
+            Some(Reason::DeadLinks)
+        } else if self.complaints.values().flatten().any(ends_view) {
+            Some(Reason::Complaints)
+        } else if self.has_a_slow_holder(cx, placement, detector) {
+            Some(Reason::HolderSlow)
+        } else if placement.k > 1
+            && self.count_quick(cx, members, detector) < placement.k + (members.len() - 1) / 2
+        {
+            Some(Reason::TooFewForK)
+        } else if self.membership_is_due(cx, state, detector) {
+            Some(Reason::Membership)
+        } else {
+            self.improvable_since
+                .filter(|&since| cx.now - since >= cx.timeouts.calm)
+                .map(|_| Reason::Improvement)
+        }
+    }
+
+    fn has_a_slow_holder(
+        &self,
+        cx: &ControlContext,
+        placement: &Placement,
+        detector: &FailureDetector,
+    ) -> bool {
+        placement.holders.keys().any(|&holder| self.is_slow(cx, holder, detector))
+    }
+
+    /// If an epoch cannot be durable without a slow member, every commit is as slow.
+    fn count_quick(&self, cx: &ControlContext, members: &[Member], detector: &FailureDetector) -> usize {
+        let is_up = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::is_up);
+        members.iter().filter(|member| is_up(member) && !self.is_slow(cx, member.id, detector)).count()
+    }
+
+    /// A leader that lags itself leaves this to its successor. In a fallback or a partition, there may be no quicker node.
+    fn is_slow(&self, cx: &ControlContext, node: NodeId, detector: &FailureDetector) -> bool {
+        detector.lag_of(node).exceeds(cx.timeouts.lag, 2 * self.timeout(cx.timeouts))
+            && !detector.lag_of(cx.node.me).exceeds(cx.timeouts.lag, Duration::ZERO)
+            && !self.fallback.is_on()
+            && self.connectivity.is_clear()
+    }
+
+    /// Nodes that are added together should join in one view, so the first to be ready wait a little.
+    fn membership_is_due(
+        &mut self,
+        cx: &ControlContext,
+        state: &ClusterState,
+        detector: &FailureDetector,
+    ) -> bool {
+        if state.joining.is_empty() && state.leaving.is_empty() {
+            self.joiners_since = None;
+            return false;
+        }
+        let next = next_members(cx.node.me, state, detector);
+        let ready = state.joining.iter().filter(|&joiner| is_admitted(detector, joiner.id)).count();
+        self.joiners_since = (ready > 0).then(|| self.joiners_since.unwrap_or(cx.now));
+        let waited = self.joiners_since.is_none_or(|since| cx.now - since >= 2 * cx.timeouts.timeout);
+        // A removal may be just what a stuck recovery needs. Nothing else is worth interrupting one.
+        let may_interrupt =
+            state.is_live() || next.len() < state.view_members().len() && !state.has_recovery_point();
+        next != state.view_members() && may_interrupt && (waited || ready == state.joining.len())
+    }
+
+    /// Role holders are waited for until they answer or are down; the others, only for a while.
+    fn poll_is_done(
+        &self,
+        cx: &ControlContext,
+        reason: Reason,
+        state: &ClusterState,
+        detector: &FailureDetector,
+    ) -> bool {
+        let Some(since) = self.poll else { return false };
+        let timeout = self.backed_off(cx.timeouts.timeout);
+        let known = |peer: &Peer| peer.is_down() || peer.answered >= Some(since);
+        let (wait, joined_too) = match reason {
+            // After a cold start everybody is about to answer, and a view without them would be a poor one.
+            Reason::ColdStart => (4 * timeout, true),
+            Reason::Improvement | Reason::Membership => (timeout, false),
+            _ => (self.backed_off(cx.timeouts.grace), false),
+        };
+        let settled = |peer: &Peer| known(peer) && !(joined_too && peer.standing == Standing::Joined);
+        let answers = detector.peers.values().filter(|peer| peer.answered >= Some(since)).count();
+        let waited = cx.now - since >= wait && 2 * answers > state.voter_config.voters.len();
+        holders(state, detector)
+            .all(|(_, peer)| peer.is_down() || known(peer) && !peer.is_doubtful(cx.now, timeout))
+            && (waited || detector.peers.values().all(settled))
+    }
+
+    fn assign(
+        &mut self,
+        cx: &mut ControlContext,
+        reason: Reason,
+        state: &ClusterState,
+        detector: &FailureDetector,
+    ) -> Option<ClusterEntry> {
+        let served = self.live_since.map_or(Duration::ZERO, |since| cx.now - since);
+        if matches!(reason, Reason::Complaints | Reason::DeadLinks) && served < 2 * cx.timeouts.calm {
+            self.fallback.fail(&std::mem::take(&mut self.complaints), !self.connectivity.is_clear());
+        }
+        let members = next_members(cx.node.me, state, detector);
+        let placement = self.draft(cx, state, &members, detector, reason)?;
+        assert!(placement.fits(&members), "assigned an unsound view: {placement:?}");
+        cx.node.reached(placement.reason.path());
+        self.connectivity
+            .given_up(state)
+            .for_each(|node| cx.send(node, ControlMessage::GivenUp(placement.id)));
+        if self.fallback.is_on() {
+            cx.node.reached("views: assigned in fallback");
+        }
+        if matches!(reason, Reason::HolderLost | Reason::HolderSlow | Reason::TooFewForK | Reason::Complaints)
+        {
+            (self.backoff, self.backoff_since) = ((self.backoff + 1).min(BACKOFF_STEPS), cx.now);
+        }
+        let members = (members != state.members()).then_some(members);
+        Some(ClusterEntry::View { placement, members, assigner: cx.node.incarnation })
+    }
+
+    /// The view that could be assigned to those who answer: the poll, if there is one.
+    fn draft(
+        &self,
+        cx: &ControlContext,
+        state: &ClusterState,
+        members: &[Member],
+        detector: &FailureDetector,
+        reason: Reason,
+    ) -> Option<Placement> {
+        let answering = |standing: Standing| -> Vec<(&Member, Incarnation)> {
+            let incarnation = |node: NodeId| {
+                let peer = detector.peers.get(&node)?;
+                let fit = peer.standing == standing && !peer.is_down() && peer.answered >= self.poll;
+                Some(peer.identity.filter(|_| fit)?.0)
+            };
+            members.iter().filter_map(|member| Some((member, incarnation(member.id)?))).collect()
+        };
+        let up = answering(Standing::Admitted);
+        let fit = |node: NodeId| node == cx.node.me || self.connectivity.allows(node);
+        let mut allowed = up.clone();
+        allowed.retain(|(member, _)| fit(member.id) && self.fallback.allows(member.id, cx.node.me));
+        // Everybody waits for a role holder. A role is harder to get than to keep, or it would go to and fro.
+        let lags = |node: NodeId| detector.lag_of(node).exceeds(cx.timeouts.lag, cx.timeouts.grace);
+        let mut quick = allowed.clone();
+        quick.retain(|(member, _)| {
+            match state.placement().is_some_and(|placement| placement.holders.contains_key(&member.id)) {
+                true => !lags(member.id),
+                false => !detector.lag_of(member.id).exceeds(cx.timeouts.lag / 2, Duration::ZERO),
+            }
+        });
+        // Nor should an epoch have to wait for those who lag.
+        let storing =
+            self.connectivity.within_reach(up.iter().filter(|(member, _)| !lags(member.id)).count());
+        let eligible =
+            [quick, allowed, up, answering(Standing::Retiring)].into_iter().find(|l| !l.is_empty())?;
+        let settings = &cx.node.settings;
+        Some(assign(&PlacementInput {
+            id: state.next_view(),
+            members,
+            eligible: &eligible.into_iter().map(|(member, incarnation)| (member.id, incarnation)).collect(),
+            up: storing,
+            leader: cx.node.me,
+            last: state.last_placement(),
+            cell_size: settings.cell_size,
+            widest_rtt: settings.timing.widest_rtt,
+            root_shards: settings.root_shards,
+            max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),
+            rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.timeouts),
+            forced: state.forced,
+            reason: if self.connectivity.is_clear() { reason } else { Reason::DeadLinks },
+        }))
+    }
+}
+
+fn holders<'a>(
+    state: &'a ClusterState,
+    detector: &'a FailureDetector,
+) -> impl Iterator<Item = (Incarnation, &'a Peer)> {
+    let holders = state.placement().into_iter().flat_map(|placement| &placement.holders);
+    holders.filter_map(|(node, &incarnation)| Some((incarnation, detector.peers.get(node)?)))
+}
+
+fn is_admitted(detector: &FailureDetector, node: NodeId) -> bool {
+    detector.peers.get(&node).is_some_and(|peer| peer.standing == Standing::Admitted && !peer.is_down())
+}
+
+/// The membership that operators have asked for, as far as it can work now: a majority of it must be up, and
+/// the leader must stay in it. It changes only once the last change is complete.
+fn next_members(me: NodeId, state: &ClusterState, detector: &FailureDetector) -> Vec<Member> {
+    let mut next = state.members().to_vec();
+    next.extend(
+        state.joining.iter().filter(|m| !state.is_member(m.id) && is_admitted(detector, m.id)).cloned(),
+    );
+    if !state.leaving.contains(&me) {
+        next.retain(|member| !state.leaving.contains(&member.id));
+    }
+    next.sort_by_key(|member| member.id);
+    let up = next.iter().filter(|member| is_admitted(detector, member.id)).count();
+    if 2 * up > next.len() && (state.voters_are_the_members() || state.forced) {
+        next
+    } else {
+        state.members().to_vec()
+    }
+}

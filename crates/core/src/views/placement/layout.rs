@@ -1,0 +1,53 @@
+//! Groups: the cells that a cluster would have if every member were up. There is one shard for each.
+
+use crate::types::membership::Member;
+use std::time::Duration;
+
+/// A cluster this small is one group, unless its sites are [`FAR`] apart: more hubs would only add hops.
+const TINY: usize = 8;
+/// One hub serves this many members with ease, so no rack is split into much smaller groups.
+const USUAL_RACK: usize = 25;
+/// Every epoch costs packets between all pairs of hubs, so beyond this many groups each has just one.
+const FEW_GROUPS: usize = 3;
+/// Each turn keeps its objects for a round trip to its hub. Between sites this far apart that is too long for any group.
+const FAR: Duration = Duration::from_millis(100);
+
+/// In tree order. It depends on the membership and the settings alone.
+pub(super) fn groups(
+    members: &[Member],
+    cell_size: Option<usize>,
+    widest_rtt: Duration,
+) -> Vec<Vec<&Member>> {
+    let mut members: Vec<&Member> = members.iter().collect();
+    members.sort_by_key(|member| (member.site, member.rack, member.id));
+    let size = cell_size.map_or(members.len().isqrt().max(TINY), |size| size.max(1));
+    if members.len() <= size && (cell_size.is_some() || widest_rtt < FAR) {
+        return vec![members];
+    }
+    let mut groups: Vec<Vec<&Member>> = Vec::new();
+    for rack in members.chunk_by(|a, b| (a.site, a.rack) == (b.site, b.rack)) {
+        match groups.last_mut() {
+            Some(last) if last[0].site == rack[0].site && last.len() + rack.len() <= size => {
+                last.extend(rack)
+            }
+            _ => {
+                let usual = size.max(USUAL_RACK);
+                let nearest = ((rack.len() + usual / 2) / usual).max(1);
+                let parts = if cell_size.is_some() { rack.len().div_ceil(size) } else { nearest };
+                groups.extend(split_evenly(rack, parts).map(<[_]>::to_vec));
+            }
+        }
+    }
+    groups
+}
+
+/// Whether a hub for each group would leave most of the cluster's cores idle: a hub is one thread, and a few of
+/// them are full long before their members are. `journal/small-clusters.md` has the layouts that we tried.
+pub(super) fn lacks_hubs(groups: &[Vec<&Member>]) -> bool {
+    let members: usize = groups.iter().map(Vec::len).sum();
+    groups.len() <= FEW_GROUPS && members > TINY && members <= USUAL_RACK
+}
+
+pub(super) fn split_evenly<T>(items: &[T], parts: usize) -> impl Iterator<Item = &[T]> {
+    (0..parts).map(move |part| &items[items.len() * part / parts..items.len() * (part + 1) / parts])
+}

@@ -1,0 +1,357 @@
+//! Dealing out the roles of a view: a pure function of who is up and who had them before.
+//!
+//! Homes and standbys hold shards in memory, which take long to rebuild, so they are assigned first and move
+//! only when they must. Every home is a hub: when a standby takes over, its group is split between it and
+//! the hub that was there. The other roles hold nothing, and go to whoever has the least to do.
+//! In a small cluster every holder of a role is a hub as well.
+
+mod layout;
+mod loads;
+
+use crate::types::membership::Member;
+use crate::types::recovery_point::RecoveryPoint;
+use crate::types::view::{Cell, Placement, Reason, Shard, View};
+use crate::types::{Incarnation, NodeId, ViewId};
+use layout::{groups, lacks_hubs, split_evenly};
+use loads::Loads;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// All that a deal depends on.
+pub(super) struct PlacementInput<'a> {
+    pub id: ViewId,
+    pub members: &'a [Member],
+    /// The members who may be given roles: at least one.
+    pub eligible: &'a BTreeMap<NodeId, Incarnation>,
+    /// How many members can be counted on to store fragments.
+    pub up: usize,
+    pub leader: NodeId,
+    pub last: Option<&'a Placement>,
+    pub cell_size: Option<usize>,
+    pub widest_rtt: Duration,
+    pub root_shards: usize,
+    pub max_k: Option<usize>,
+    /// The last view has lasted long enough for its standbys to be warm, so shards may move to even the load.
+    pub rebalance: bool,
+    pub forced: bool,
+    pub reason: Reason,
+}
+
+pub(super) fn assign(table: &PlacementInput) -> Placement {
+    let groups = groups(table.members, table.cell_size, table.widest_rtt);
+    let mut assigner = Assigner::new(table, &groups);
+    let (homes, standbys) = assigner.inherit_shards();
+    let spares = assigner.inherit_vertices();
+    let hubs = assigner.choose_hubs(&homes);
+    let homes = house_the_homeless(homes, &hubs);
+    let mut cells = form_cells(&groups, &hubs);
+    let (sites, root) = assigner.choose_vertices(&mut cells, &spares);
+    let root_shards = assigner.choose_root_shards(root);
+    let loads = Loads::new(&assigner.players, &hubs.concat(), &homes);
+    let lopsided = loads.are_lopsided();
+    let shards = assigner.choose_standbys(&homes, standbys, loads);
+    let mut placement = Placement {
+        id: table.id,
+        cells: cells.into_iter().map(|(_, cell)| cell).collect(),
+        sites,
+        root,
+        root_shards,
+        shards,
+        holders: BTreeMap::new(),
+        k: choose_k(table),
+        forced: table.forced,
+        reason: table.reason,
+        lopsided,
+    };
+    placement.holders = placement.roles().map(|node| (node, table.eligible[&node])).collect();
+    if assigner.holders_are_hubs {
+        assigner.make_holders_hubs(&mut placement, &groups);
+    }
+    placement
+}
+
+/// Part of the margin over f goes to coding, and the rest is slack for members that fail or lag: a third of it,
+/// but in a small cluster half. Every byte is written N / k times, so k is worth much.
+fn choose_k(table: &PlacementInput) -> usize {
+    const AMPLE_SLACK: usize = 64;
+    let margin = table.up.saturating_sub((table.members.len() - 1) / 2);
+    let ideal = margin.saturating_sub(AMPLE_SLACK).clamp(margin / 2, margin * 2 / 3);
+    // A few members down are no reason to change it.
+    let last = table.last.map_or(0, |last| last.k);
+    let k = if last <= ideal + margin / 8 { last.max(ideal) } else { ideal };
+    k.min(table.max_k.unwrap_or(k)).max(1)
+}
+
+struct Assigner<'a> {
+    table: &'a PlacementInput<'a>,
+    players: BTreeMap<NodeId, Player>,
+    /// How many roles each group has. A group is often one machine, so roles are spread over them.
+    group_roles: Vec<usize>,
+    /// The loss of any holder ends the view, so making them all hubs makes no failure dearer.
+    holders_are_hubs: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Player {
+    id: NodeId,
+    site: u16,
+    group: usize,
+    roles: usize,
+}
+
+impl<'a> Assigner<'a> {
+    fn new(table: &'a PlacementInput, groups: &[Vec<&Member>]) -> Assigner<'a> {
+        let players = groups.iter().enumerate().flat_map(|(group, members)| {
+            let eligible = members.iter().filter(|member| table.eligible.contains_key(&member.id));
+            eligible.map(move |m| (m.id, Player { id: m.id, site: m.site, group, roles: 0 }))
+        });
+        let mut assigner = Assigner {
+            table,
+            players: players.collect(),
+            group_roles: vec![0; groups.len()],
+            holders_are_hubs: table.cell_size.is_none() && table.root_shards == 0 && lacks_hubs(groups),
+        };
+        assert!(!assigner.players.is_empty(), "some member must be eligible");
+        assigner.give(table.leader);
+        assigner
+    }
+
+    fn give(&mut self, node: NodeId) -> NodeId {
+        if let Some(player) = self.players.get_mut(&node) {
+            player.roles += 1;
+            self.group_roles[player.group] += 1;
+        }
+        node
+    }
+
+    fn pick(&mut self, suits: impl Fn(&Player) -> bool) -> Option<NodeId> {
+        let suitable = self.players.values().filter(|player| suits(player));
+        let best = suitable.min_by_key(|player| (player.roles, self.group_roles[player.group], player.id))?;
+        Some(self.give(best.id))
+    }
+
+    /// A site's vertex goes with its last cell, which is its largest: so plain members have no extra hop to it.
+    fn make_holders_hubs(&self, placement: &mut Placement, groups: &[Vec<&Member>]) {
+        let mut hubs = vec![Vec::new(); groups.len()];
+        placement.holders.keys().for_each(|&holder| hubs[self.players[&holder].group].push(holder));
+        hubs.iter_mut().for_each(|of_group| of_group.sort_by_key(|&hub| hub != placement.root));
+        placement.cells = form_cells(groups, &hubs).into_iter().map(|(_, cell)| cell).collect();
+        placement.cells.iter().for_each(|cell| placement.sites[cell.vertex] = cell.hub);
+    }
+
+    /// Whether a holder of the last view is eligible, and has not restarted since.
+    fn survives(&self, node: NodeId) -> bool {
+        let held_as = self.table.last.and_then(|last| last.holders.get(&node));
+        self.players.contains_key(&node) && held_as == self.table.eligible.get(&node)
+    }
+
+    /// Each shard's home and standby, as far as they survive. A standby whose home is gone takes its place.
+    fn inherit_shards(&mut self) -> (Vec<Option<NodeId>>, Vec<Option<NodeId>>) {
+        let count = self.group_roles.len();
+        let Some(last) = self.table.last.filter(|last| last.shards.len() == count) else {
+            return (vec![None; count], vec![None; count]);
+        };
+        let hubs: Vec<NodeId> = last.cells.iter().map(|cell| cell.hub).collect();
+        let homes: Vec<NodeId> = last.shards.iter().map(|shard| shard.home).collect();
+        let mut loads = Loads::new(&self.players, &hubs, &homes);
+        let mut inherit = |shard: &Shard| {
+            let mut survivors =
+                [Some(shard.home), shard.standby].into_iter().flatten().filter(|&n| self.survives(n));
+            match (survivors.next(), survivors.next()) {
+                (Some(home), Some(standby)) if self.table.rebalance && loads.shift(home, standby) => {
+                    (Some(standby), Some(home))
+                }
+                pair => pair,
+            }
+        };
+        let (homes, standbys): (Vec<_>, Vec<_>) = last.shards.iter().map(&mut inherit).unzip();
+        homes.iter().chain(&standbys).flatten().for_each(|&node| _ = self.give(node));
+        (homes, standbys)
+    }
+
+    /// The last view's root and site holders, if they are still free for it. The root comes first.
+    fn inherit_vertices(&mut self) -> Vec<Option<NodeId>> {
+        let Some(last) = self.table.last else { return vec![None] };
+        let keep = |&node: &NodeId| {
+            let free = self.survives(node) && self.players[&node].roles == 0;
+            (free && (self.holders_are_hubs || last.cells.iter().all(|cell| cell.hub != node)))
+                .then(|| self.give(node))
+        };
+        std::iter::once(&last.root).chain(&last.sites).map(keep).collect()
+    }
+
+    /// For each group: the homes in it, or else one node. None if it has no eligible member.
+    fn choose_hubs(&mut self, homes: &[Option<NodeId>]) -> Vec<Vec<NodeId>> {
+        let mut hubs = vec![Vec::new(); self.group_roles.len()];
+        for home in homes.iter().flatten() {
+            let of_group = &mut hubs[self.players[home].group];
+            if !of_group.contains(home) {
+                of_group.push(*home);
+            }
+        }
+        for cell in self.table.last.iter().flat_map(|last| &last.cells) {
+            if self.survives(cell.hub) && hubs[self.players[&cell.hub].group].is_empty() {
+                hubs[self.players[&cell.hub].group].push(self.give(cell.hub));
+            }
+        }
+        for (group, of_group) in hubs.iter_mut().enumerate() {
+            if of_group.is_empty() {
+                of_group.extend(self.pick(|player| player.group == group));
+            }
+            of_group.sort_unstable();
+        }
+        hubs
+    }
+
+    /// A vertex above a single cell has no work to take off that cell's hub, and would only add a hop.
+    fn choose_vertices(
+        &mut self,
+        cells: &mut [(u16, Cell)],
+        spares: &[Option<NodeId>],
+    ) -> (Vec<NodeId>, NodeId) {
+        let (mut sites, all) = (Vec::new(), cells.len());
+        for of_site in cells.chunk_by_mut(|a, b| a.0 == b.0) {
+            let (site, hub, count) = (of_site[0].0, of_site[0].1.hub, of_site.len());
+            // A site does almost as much as a whole root, so root shards would gain little without more of those too.
+            let vertices = (count * self.table.root_shards).div_ceil(all).clamp(1, count);
+            for (at, (_, cell)) in of_site.iter_mut().enumerate() {
+                cell.vertex = sites.len() + at * vertices / count;
+            }
+            for _ in 0..vertices {
+                let suits = |player: &Player| player.site == site && !sites.contains(&player.id);
+                let spare = spares[1..].iter().flatten().find(|node| suits(&self.players[node])).copied();
+                let holder = if count == 1 { None } else { spare.or_else(|| self.pick(suits)) };
+                sites.push(holder.unwrap_or(hub));
+            }
+        }
+        let one_cell = cells.len() == 1 && !self.holders_are_hubs;
+        let root = if one_cell { None } else { spares[0].or_else(|| self.pick(|_| true)) };
+        (sites, root.unwrap_or(cells[0].1.hub))
+    }
+
+    /// They stand in the root's site, so that their hop is a short one. A small site has fewer.
+    fn choose_root_shards(&mut self, root: NodeId) -> Vec<NodeId> {
+        let (site, mut root_shards) = (self.players[&root].site, Vec::new());
+        while root_shards.len() < self.table.root_shards
+            && let Some(root_shard) =
+                self.pick(|player| player.site == site && !root_shards.contains(&player.id))
+        {
+            root_shards.push(root_shard);
+        }
+        root_shards
+    }
+
+    /// A standby is as far from its home as can be. But a shard in a group with too many gets the hub of a
+    /// group with too few, so that a later view can hand the shard over warm.
+    fn choose_standbys(
+        &mut self,
+        homes: &[NodeId],
+        standbys: Vec<Option<NodeId>>,
+        mut loads: Loads,
+    ) -> Vec<Shard> {
+        let mut shards: Vec<Shard> =
+            homes.iter().zip(standbys).map(|(&home, standby)| Shard { home, standby }).collect();
+        let mut unpromised: Vec<&mut Shard> = shards.iter_mut().collect();
+        unpromised.retain(|shard| !shard.standby.is_some_and(|standby| loads.shift(shard.home, standby)));
+        for shard in unpromised.into_iter().filter(|shard| shard.standby.is_none() || self.table.rebalance) {
+            let home = self.players[&shard.home];
+            let lightest = loads.lightest_hub();
+            if loads.shift(home.id, lightest) {
+                shard.standby = Some(self.give(lightest));
+            } else if shard.standby.is_none_or(|standby| self.players[&standby].site == home.site) {
+                shard.standby = (self.pick(|player| player.site != home.site).or(shard.standby))
+                    .or_else(|| self.pick(|player| player.group != home.group))
+                    .or_else(|| self.pick(|player| player.id != home.id));
+            }
+        }
+        shards
+    }
+}
+
+/// A shard that lost both home and standby goes to a hub with the fewest, its own group's if possible.
+fn house_the_homeless(homes: Vec<Option<NodeId>>, hubs: &[Vec<NodeId>]) -> Vec<NodeId> {
+    let mut loads: BTreeMap<NodeId, usize> = hubs.iter().flatten().map(|&hub| (hub, 0)).collect();
+    homes.iter().flatten().for_each(|&home| *loads.entry(home).or_default() += 1);
+    let mut house = |shard: usize| {
+        let best = loads.iter_mut().min_by_key(|(hub, load)| (**load, !hubs[shard].contains(hub)));
+        let (&hub, load) = best.expect("there is a hub");
+        *load += 1;
+        hub
+    };
+    homes.iter().enumerate().map(|(shard, home)| home.unwrap_or_else(|| house(shard))).collect()
+}
+
+/// Each cell with its site. A group is split among its hubs; one with none joins a small cell nearby.
+fn form_cells(groups: &[Vec<&Member>], hubs: &[Vec<NodeId>]) -> Vec<(u16, Cell)> {
+    let mut cells: Vec<(u16, Cell)> = Vec::new();
+    for (group, hubs) in groups.iter().zip(hubs) {
+        let plain: Vec<NodeId> =
+            group.iter().map(|member| member.id).filter(|id| !hubs.contains(id)).collect();
+        for (&hub, share) in hubs.iter().zip(split_evenly(&plain, hubs.len())) {
+            let site = cells.last().map_or(0, |(site, cell)| cell.site + usize::from(*site != group[0].site));
+            cells.push((group[0].site, Cell { hub, site, vertex: site, members: [&[hub], share].concat() }));
+        }
+    }
+    for (group, _) in groups.iter().zip(hubs).filter(|(_, hubs)| hubs.is_empty()) {
+        let nearest =
+            cells.iter_mut().min_by_key(|(site, cell)| (*site != group[0].site, cell.members.len()));
+        nearest.expect("there is a hub").1.members.extend(group.iter().map(|member| member.id));
+    }
+    cells.iter_mut().for_each(|(_, cell)| cell.members.sort_unstable());
+    cells
+}
+
+impl Placement {
+    fn roles(&self) -> impl Iterator<Item = NodeId> {
+        let of_shards = self.shards.iter().flat_map(|shard| [Some(shard.home), shard.standby]).flatten();
+        let of_tree = self.sites.iter().chain([&self.root]).chain(&self.root_shards).copied();
+        self.cells.iter().map(|cell| cell.hub).chain(of_tree).chain(of_shards)
+    }
+
+    /// Whether it gains enough over `old` to be worth the stall of a view change.
+    pub fn improves_on(&self, old: &Placement) -> bool {
+        let standbys =
+            |placement: &Placement| placement.shards.iter().filter(|shard| shard.standby.is_some()).count();
+        self.k >= 2 * old.k || self.cells.len() > old.cells.len() || standbys(self) > standbys(old)
+    }
+
+    /// Whether it keeps all that [`View`] promises, for these members.
+    pub fn fits(&self, members: &[Member]) -> bool {
+        let mut in_cells: Vec<NodeId> = self.cells.iter().flat_map(|cell| cell.members.clone()).collect();
+        in_cells.sort_unstable();
+        let hubs: BTreeSet<NodeId> = self.cells.iter().map(|cell| cell.hub).collect();
+        let sound = |cell: &Cell| {
+            cell.members.is_sorted() && cell.members.contains(&cell.hub) && cell.vertex < self.sites.len()
+        };
+        members.is_sorted_by(|a, b| a.id < b.id)
+            && in_cells.iter().eq(members.iter().map(|member| &member.id))
+            && self.cells.iter().all(sound)
+            && [&self.sites, &self.root_shards]
+                .iter()
+                .all(|nodes| BTreeSet::from_iter(*nodes).len() == nodes.len())
+            && !self.shards.is_empty()
+            && self.shards.iter().all(|shard| hubs.contains(&shard.home))
+            && self.shards.iter().all(|shard| shard.standby != Some(shard.home))
+            && self
+                .roles()
+                .all(|node| self.holders.contains_key(&node) && in_cells.binary_search(&node).is_ok())
+            && (1..=members.len() / 2 + 1).contains(&self.k)
+    }
+
+    pub fn into_view(self, members: Vec<Member>, previous: Option<RecoveryPoint>) -> View {
+        let Placement {
+            id,
+            cells,
+            sites,
+            root,
+            root_shards,
+            shards,
+            holders,
+            k,
+            forced,
+            reason,
+            lopsided: _,
+        } = self;
+        View { id, members, cells, sites, root, root_shards, shards, holders, k, previous, forced, reason }
+    }
+}

@@ -1,0 +1,152 @@
+//! The log in a live view.
+
+use crate::*;
+use harbor_core::client::Failure;
+use harbor_sim::{Outcome, ms};
+
+#[test]
+fn a_lone_transaction_waits_for_one_sync_and_no_timer() {
+    for nodes in 1..=9 {
+        let setup = Setup::new(nodes);
+        let network = &setup.network;
+        let hop =
+            (network.rack_rtt / 2).mul_f64(1.0 + network.jitter) + network.per_packet + 2 * setup.loop_time;
+        // Request, grant, record, bundle, acknowledgement, outcome.
+        // Nine nodes have several hubs: add root, home and back for the object, and home, hubs and their counts.
+        let allowed = setup.disk.sync + if nodes < 9 { 6 } else { 12 } * hop;
+        let mut story = Story::with(setup);
+        story.commit(NodeId(0), txn().add("crane", 1));
+        story.run_for(ms(100));
+        let start = story.now();
+        story.commit(NodeId(nodes as u16 - 1), txn().add("berth", 1));
+        assert!(story.now() - start <= allowed, "{nodes} nodes took {:?}", story.now() - start);
+    }
+}
+
+#[test]
+fn an_idle_cluster_logs_nothing() {
+    let mut story = Story::with(small_log(three_cells()));
+    let hub = story.view().cells[0].hub;
+    fill(&mut story, hub, 400);
+    let member = story.plain_members()[0];
+    story.wipe(member);
+    story.start(member);
+    story.settle();
+    story.run_for(ms(200));
+    let watermark = status(&story, hub).watermark;
+    story.run_for(ms(20_000));
+    assert_eq!(status(&story, hub).watermark, watermark);
+}
+
+#[test]
+fn disks_stay_flat_however_long_it_runs() {
+    let mut story = Story::with(small_log(three_cells()));
+    let (hub, member) = story.hub_and_member();
+    fill(&mut story, hub, 1000);
+    let mut peaks = [0; 3];
+    for peak in &mut peaks {
+        for _ in 0..400 {
+            story.commit(hub, txn().add("berth", 1).padded_to(2000));
+            *peak = status(&story, member).disk_bytes.max(*peak);
+        }
+    }
+    assert!(peaks[2] <= peaks[0].max(peaks[1]) + 8 * ALIGN as u64, "{peaks:?}");
+    assert!(peaks[2] < 400 * ALIGN as u64 / 2, "{peaks:?}");
+    power_cycle(&mut story);
+    expect_filled(&mut story, 1000);
+}
+
+#[test]
+fn a_paused_member_is_sent_only_a_window_of_epochs() {
+    let mut story = Story::new(5);
+    let (hub, member) = story.hub_and_member();
+    let paused_at = status(&story, hub).watermark;
+    story.pause(member);
+    (0..200).for_each(|_| _ = story.commit(hub, txn().add("berth", 1).padded_to(50_000)));
+    story.resume(member);
+    story.run_for(ms(500));
+    // Each bundle brings the watermark, so this shows the last that was queued for it.
+    let window = harbor_core::settings::Limits::default().epochs_in_flight;
+    assert!(status(&story, member).watermark.0 <= paused_at.0 + window);
+    assert!(status(&story, hub).watermark.0 >= paused_at.0 + 200);
+    assert!(story.is_whole(member), "it never acknowledged what it missed");
+}
+
+#[test]
+fn a_restarted_member_that_missed_nothing_is_whole_without_a_pass() {
+    let mut story = Story::new(5);
+    let (hub, member) = story.hub_and_member();
+    fill(&mut story, hub, 100);
+    story.run_for(ms(50));
+    story.restart(member);
+    story.run_until("it is whole", |story| story.is_whole(member));
+    assert_eq!(story.reached("log: a checkpoint finished"), 0);
+}
+
+#[test]
+fn a_full_home_refuses_growth_until_something_is_deleted() {
+    let mut story = Story::with(three_cells().with(|settings| settings.memory_limit = Some(10_000)));
+    let (_, member) = story.hub_and_member();
+    story.commit(member, txn().set("ship", 1).padded_to(20_000));
+    story.run_for(ms(50));
+    let refused = story.submit(member, txn().set("berth", 1));
+    assert_eq!(story.wait_for(refused).outcome, Outcome::Failed(Failure::OutOfMemory));
+    story.commit(member, txn().set("ship", 0));
+    story.run_for(ms(50));
+    story.commit(member, txn().set("berth", 1));
+}
+
+#[test]
+fn deleting_everything_gives_the_disk_back() {
+    let mut story = Story::with(small_log(Setup::new(3)));
+    let (hub, member) = story.hub_and_member();
+    let ships: Vec<_> = (0..100).map(|number| format!("ship{number}")).collect();
+    ships.iter().for_each(|ship| _ = story.commit(hub, txn().set(ship, 1).padded_to(20_000)));
+    let full = status(&story, member).disk_bytes;
+    for some in ships.chunks(34) {
+        story.commit(hub, some.iter().fold(txn(), |txn, ship| txn.set(ship, 0)));
+    }
+    story.run_for(ms(1000));
+    assert!(status(&story, member).disk_bytes < full / 4);
+    // The hub takes a few more epochs, a second later, to send the deleted objects home.
+    story.run_for(ms(2000));
+    let watermark = status(&story, hub).watermark;
+    story.run_for(ms(1000));
+    assert_eq!(status(&story, hub).watermark, watermark);
+}
+
+#[test]
+fn a_restarted_member_vouches_for_nothing_that_it_has_not_read_back() {
+    let mut story = Story::with(small_log(Setup::new(3)));
+    let (hub, member) = story.hub_and_member();
+    fill(&mut story, hub, 1000);
+    story.run_for(ms(3000));
+    (0..8).for_each(|_| story.rot(member));
+    story.restart(member);
+    story.settle();
+    assert!(story.reached("log: an audit found damage") > 0);
+
+    story.wipe(hub);
+    power_cycle(&mut story);
+    expect_filled(&mut story, 1000);
+}
+
+/// Members that share a disk would otherwise stall it, by all removing many files in the same epoch.
+#[test]
+fn space_is_given_back_a_segment_at_a_time() {
+    let mut story =
+        Story::with(small_log(Setup::new(3)).with(|settings| settings.timing.epoch_interval = ms(5)));
+    let (hub, member) = story.hub_and_member();
+    let ships: Vec<_> = (0..100).map(|number| format!("ship{number}")).collect();
+    ships.iter().for_each(|ship| _ = story.commit(hub, txn().set(ship, 1).padded_to(20_000)));
+    let full = status(&story, member).disk_bytes;
+    story.submit(hub, ships.iter().fold(txn(), |txn, ship| txn.set(ship, 0)));
+    let mut sizes = vec![full];
+    for _ in 0..30_000 {
+        story.run_for(ms(1));
+        sizes.push(status(&story, member).disk_bytes);
+    }
+    let largest_step = sizes.windows(2).map(|pair| pair[0].saturating_sub(pair[1])).max().unwrap();
+    assert!(largest_step < full / 20, "{largest_step} of {full} bytes went at once");
+    assert!(sizes[sizes.len() - 1] < full / 4);
+}

@@ -1,0 +1,244 @@
+//! Views that begin with something missing.
+
+use crate::*;
+use harbor_core::client::Failure;
+use harbor_sim::{Outcome, ms};
+
+fn trouble(story: &Story) -> String {
+    let statuses = story.nodes().into_iter().filter_map(|node| story.node(node)).map(|node| node.status());
+    statuses.flat_map(|status| [status.log.trouble, status.views.trouble]).flatten().collect()
+}
+
+#[test]
+fn the_largest_minority_is_wiped_with_every_home_and_standby() {
+    let mut story = Story::with(small_log(three_cells()));
+    let view = story.view();
+    fill(&mut story, view.root, 500);
+    let mut doomed: Vec<_> =
+        view.shards.iter().flat_map(|shard| [Some(shard.home), shard.standby]).flatten().collect();
+    doomed.extend(story.plain_members().into_iter().take(view.f() - doomed.len()));
+    doomed.iter().for_each(|&node| story.wipe(node));
+    expect_filled(&mut story, 500);
+    assert_eq!(story.reached("log: a shard was rebuilt from fragments"), 3);
+}
+
+#[test]
+fn a_new_standby_warms_up_under_load_and_can_take_over() {
+    let mut story = Story::with(small_log(three_cells()));
+    let client = story.view().shards[1].home;
+    fill(&mut story, client, 1000);
+    for _ in 0..3 {
+        let home = story.view().shards[0].home;
+        assert_ne!(home, client);
+        story.kill(home);
+        (0..100).for_each(|_| _ = story.commit(client, txn().add("berth", 1)));
+        story.run_for(ms(1000));
+    }
+    assert_eq!(story.reached("log: a shard was rebuilt from fragments"), 0);
+    expect_filled(&mut story, 1000);
+    story.expect("berth", 300);
+}
+
+#[test]
+fn a_recovery_that_fails_at_any_step_leaves_no_trace() {
+    for step in ["Plan(", "Fetch(", "Carry("] {
+        let mut story = Story::with(three_cells());
+        let view = story.view();
+        let (client, hubs) =
+            (story.plain_members()[0], view.cells.iter().map(|cell| cell.hub).collect::<Vec<_>>());
+        fill(&mut story, client, 100);
+        story.run_for(ms(100));
+        // The epoch is on the disks, and no hub learns that it is durable.
+        hubs.iter().for_each(|&hub| story.hold_from(hubs[2], hub, "Counts"));
+        hubs.iter().for_each(|&hub| story.hold_from(hubs[1], hub, "Counts"));
+        let booking = story.submit(client, txn().add("berth", 1).padded_to(3000));
+        story.run_for(ms(30));
+        story.kill(hubs[2]);
+        story.run_until("there is a new view", |story| story.view().id > view.id);
+        let (root, hub) = (story.view().root, story.view().cells[0].hub);
+        story.heal();
+        story.hold_from(root, hub, step);
+        story.run_until(step, |story| story.is_holding(root, hub));
+        story.run_for(ms(30));
+        story.kill(root);
+        story.heal();
+        story.expect_commit(booking);
+        assert!(story.reached("log: a view never went live") > 0);
+        start_all(&mut story);
+        story.settle();
+        power_cycle(&mut story);
+        expect_filled(&mut story, 100);
+        story.expect("berth", 1);
+    }
+}
+
+#[test]
+fn the_data_follows_the_cluster_from_one_node_to_thirty_and_back_to_three() {
+    let mut story = Story::with(small_log(Setup::new(1)));
+    fill(&mut story, NodeId(0), 500);
+    grow(&mut story, 2);
+    grow(&mut story, 27);
+    assert!(story.view().shards.len() > 1);
+    expect_filled(&mut story, 500);
+    power_cycle(&mut story);
+
+    let leaving: Vec<_> = (0..27).map(NodeId).collect();
+    story.command(NodeId(29), Command::Remove(leaving.clone()));
+    await_members(&mut story, 3);
+    leaving.iter().for_each(|&node| story.wipe(node));
+    (27..30).map(NodeId).for_each(|node| story.restart(node));
+    expect_filled(&mut story, 500);
+}
+
+#[test]
+fn damaged_disks_of_a_minority_cost_nothing() {
+    for seed in 0..10 {
+        let mut story = Story::with(small_log(Setup::new(5).seed(seed)));
+        fill(&mut story, NodeId(0), 200);
+        cut_all_power(&mut story);
+        for _ in 0..5 {
+            story.corrupt(NodeId(0));
+            story.corrupt(NodeId(1));
+        }
+        start_all(&mut story);
+        expect_filled(&mut story, 200);
+    }
+}
+
+#[test]
+fn with_too_many_disks_gone_it_refuses_until_forced() {
+    let mut story = Story::new(3);
+    let (hub, others) = hub_and_others(&story);
+    fill(&mut story, hub, 40);
+    story.run_for(ms(50));
+    cut_all_power(&mut story);
+    others.iter().for_each(|&node| story.wipe(node));
+    start_all(&mut story);
+    assert!(!story.happens_within(ms(10_000), |story| story.is_serving(hub)));
+    assert!(trouble(&story).contains("disks"), "{}", story.describe());
+
+    story.command(hub, Command::ForceStart);
+    expect_filled(&mut story, 40);
+    power_cycle(&mut story);
+    expect_filled(&mut story, 40);
+}
+
+#[test]
+fn a_rebuild_that_a_new_view_interrupts_goes_on_where_it_was() {
+    let mut story = Story::with(small_log(three_cells()));
+    fill(&mut story, NodeId(0), 2000);
+    cut_all_power(&mut story);
+    start_all(&mut story);
+    let before = story.reached("log: a shard was rebuilt from fragments");
+    story.run_until("all are rebuilding", |story| {
+        story.reached("log: a shard was rebuilt from fragments") == before + 3
+    });
+    story.run_for(ms(25));
+    let view = story.view();
+    assert!(!story.is_serving(view.root));
+    story.break_link(view.root, view.shards[0].home, harbor_core::Lane::Data);
+    expect_filled(&mut story, 2000);
+    assert!(story.reached("log: a rebuild went on in a later view") > 0);
+}
+
+#[test]
+fn a_forced_start_keeps_what_it_can_of_a_log_with_holes() {
+    let mut story = Story::new(1);
+    (1..=30).for_each(|number| {
+        _ = story.commit(NodeId(0), txn().set(&format!("ship{number}"), 1).padded_to(3800))
+    });
+    (0..3).for_each(|_| story.rot(NodeId(0)));
+    story.restart(NodeId(0));
+    assert!(!story.happens_within(ms(5000), |story| story.is_serving(NodeId(0))));
+    assert!(trouble(&story).contains("cannot be rebuilt"), "{}", story.describe());
+
+    story.command(NodeId(0), Command::ForceStart);
+    story.settle();
+    power_cycle(&mut story);
+    let kept: i64 = (1..=30).map(|number| story.read_on(NodeId(0), &format!("ship{number}"))).sum();
+    assert!((27..30).contains(&kept), "{kept} of 30 are left");
+}
+
+#[test]
+fn fragments_that_rot_under_running_nodes_are_fetched_from_others() {
+    let mut story = Story::with(three_cells());
+    let view = story.view();
+    fill(&mut story, view.root, 400);
+    story.run_for(ms(100));
+    let (home, standby) = (view.shards[0].home, view.shards[0].standby.expect("the shard has a deputy"));
+    for node in story.nodes().into_iter().filter(|node| ![home, standby].contains(node)).take(3) {
+        (0..10).for_each(|_| story.rot(node));
+    }
+    story.kill(home);
+    story.kill(standby);
+    await_view_after(&mut story, view.id);
+    assert!(story.reached("log: a fragment rotted on disk") > 0);
+    expect_filled(&mut story, 400);
+}
+
+#[test]
+fn a_member_that_died_while_joining_is_not_counted_as_a_lost_disk() {
+    let mut story = Story::new(3);
+    fill(&mut story, NodeId(0), 40);
+    add(&mut story, 2);
+    story.run_until("they are being added", |story| story.view().members.len() == 5);
+    story.cut_power(NodeId(4));
+    await_members(&mut story, 5);
+
+    cut_all_power(&mut story);
+    story.wipe(NodeId(0));
+    story.wipe(NodeId(1));
+    start_all(&mut story);
+    expect_filled(&mut story, 40);
+}
+
+#[test]
+fn clients_are_not_held_for_ever_by_a_recovery_that_stands_still() {
+    let mut story = Story::new(3);
+    let hub = story.view().cells[0].hub;
+    let others: Vec<_> = story.nodes().into_iter().filter(|&node| node != hub).collect();
+    // An epoch that only may be durable, which the next view must carry.
+    others.iter().for_each(|&node| story.hold_from(node, hub, "Stored"));
+    story.submit(hub, txn().add("berth", 1));
+    story.run_until("the round is on the disks", |story| {
+        others.iter().all(|&node| story.is_holding(node, hub))
+    });
+    let view = story.view().id;
+    story.kill(hub);
+    story.run_until("both are in the next view", |story| {
+        others
+            .iter()
+            .all(|&node| story.node(node).and_then(|node| node.view()).is_some_and(|new| new.id > view))
+    });
+    story.set_disk_trouble(others[0], Some(harbor_sim::DiskTrouble::Slow(ms(600_000))));
+    let held = story.submit(others[1], txn().add("crane", 1));
+    assert!(story.happens_within(ms(12_000), |story| story.outcome(held).is_some()));
+    assert_eq!(story.outcome(held), Some(Outcome::Failed(Failure::Unavailable)));
+}
+
+#[test]
+fn clients_are_not_held_for_ever_by_views_that_all_fail() {
+    let mut story = Story::new(5);
+    let (nodes, end, mut held) = (story.nodes(), story.now() + ms(60_000), None);
+    while held.is_none_or(|held| story.outcome(held).is_none()) {
+        assert!(story.now() < end, "the client still waits in {:?}", story.view().id);
+        let view = story.view();
+        story.pause(view.root);
+        story.run_until("the view has ended", |story| story.view().id > view.id);
+        story.resume(view.root);
+        // Every member is welcomed to the next, and no report gets through.
+        story.heal();
+        story.run_for(std::time::Duration::from_micros(50));
+        let hub = story.view().root;
+        nodes
+            .iter()
+            .filter(|&&node| node != hub)
+            .for_each(|&node| story.hold_from(node, hub, "Report(RecoveryReport"));
+        story.run_for(ms(300));
+        held.get_or_insert_with(|| story.submit(nodes[0], txn().add("berth", 1)));
+    }
+    assert_eq!(story.outcome(held.unwrap()), Some(Outcome::Failed(Failure::Unavailable)));
+    story.heal();
+    story.settle();
+    story.expect("berth", 0);
+}

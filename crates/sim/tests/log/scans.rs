@@ -1,0 +1,114 @@
+//! Walking all objects while they change.
+
+use crate::*;
+use harbor_core::scan::{Page, Scan, ScanFailure, ScanId};
+use harbor_core::{ObjectId, Value};
+use harbor_sim::{ms, named};
+use std::collections::BTreeMap;
+
+fn page(story: &mut Story, node: NodeId, scan: Scan) -> Result<Page, ScanFailure> {
+    let id = story.scan(node, scan, 16);
+    answer(story, node, id)
+}
+
+fn answer(story: &mut Story, node: NodeId, id: ScanId) -> Result<Page, ScanFailure> {
+    let mut looks = (0..30_000).map(|_| {
+        story.run_for(ms(1));
+        story.take_page(node, id)
+    });
+    looks.find_map(|answer| answer).expect("a scan is answered")
+}
+
+fn expected(objects: i64) -> BTreeMap<ObjectId, i64> {
+    (0..objects).map(|number| (named(&format!("stack{number}")), number + 1)).collect()
+}
+
+fn number((object, value): (ObjectId, Value)) -> (ObjectId, i64) {
+    (object, i64::from_le_bytes(*value.first_chunk().expect("stories store numbers")))
+}
+
+#[test]
+fn a_snapshot_sees_none_of_what_happens_during_the_walk() {
+    let mut story = Story::with(three_cells());
+    let (hub, member) = story.hub_and_member();
+    fill(&mut story, hub, 300);
+    let (mut seen, mut scan) = (Vec::new(), Some(Scan::Snapshot));
+    for step in 0.. {
+        let Some(next) = scan else { break };
+        let page = page(&mut story, member, next).expect("nothing fails");
+        assert!(page.objects.len() <= 16);
+        seen.extend(page.objects.into_iter().map(number));
+        scan = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
+        let changes = (10 * step..10 * step + 10)
+            .fold(txn(), |txn, n| txn.set(&format!("stack{n}"), -(n % 2)).set(&format!("ship{n}"), 1));
+        story.commit(hub, changes);
+    }
+    assert_eq!(seen, expected(300).into_iter().collect::<Vec<_>>());
+}
+
+#[test]
+fn a_live_cursor_outlasts_a_change_in_the_number_of_shards() {
+    let mut story = Story::new(3);
+    fill(&mut story, NodeId(0), 300);
+    let (mut seen, mut cursor) = (BTreeMap::new(), Some(0));
+    while let Some(from) = cursor {
+        let node = *story.nodes().last().expect("there are nodes");
+        let page = page(&mut story, node, Scan::Live { cursor: from }).expect("the view is live");
+        seen.extend(page.objects.into_iter().map(number));
+        cursor = page.cursor;
+        if seen.len() > 100 && story.nodes().len() == 3 {
+            grow(&mut story, 20);
+        }
+    }
+    assert!(story.view().shards.len() > 1);
+    assert_eq!(seen, expected(300));
+}
+
+#[test]
+fn a_hub_that_is_cut_off_serves_no_page() {
+    for scan in [Scan::Live { cursor: 0 }, Scan::Snapshot] {
+        let mut story = Story::new(3);
+        let (hub, others) = hub_and_others(&story);
+        story.commit(hub, txn().set("berth", 1));
+        story.isolate(&[hub]);
+        story.commit(others[0], txn().set("berth", 2));
+        assert_eq!(page(&mut story, hub, scan), Err(ScanFailure::Unavailable));
+    }
+}
+
+#[test]
+fn a_page_waits_out_a_change_of_view_and_a_snapshot_says_that_it_is_lost() {
+    let mut story = Story::with(three_cells());
+    let (hub, member) = story.hub_and_member();
+    fill(&mut story, member, 100);
+    let cursor = page(&mut story, member, Scan::Snapshot).unwrap().cursor.unwrap();
+    let asked = [Scan::Live { cursor: 0 }, Scan::Snapshot, Scan::SnapshotFrom { cursor }];
+    let asked = asked.map(|scan| story.scan(member, scan, 16));
+    story.cut_power(hub);
+    let answers = asked.map(|id| answer(&mut story, member, id).map(|page| page.objects.len()));
+    assert_eq!(answers, [Ok(16), Ok(16), Err(ScanFailure::SnapshotLost)]);
+}
+
+#[test]
+fn a_snapshot_over_the_limit_waits_until_another_is_let_go() {
+    let mut story = Story::with(three_cells());
+    let (_, member) = story.hub_and_member();
+    fill(&mut story, member, 100);
+    let held = [(); 16].map(|()| page(&mut story, member, Scan::Snapshot).unwrap().cursor.unwrap());
+    let waiting = story.scan(member, Scan::Snapshot, 16);
+    story.run_for(ms(30_000));
+    assert_eq!(story.take_page(member, waiting), None);
+    story.end_snapshot(member, held[0]);
+    story.run_for(ms(1000));
+    assert!(story.take_page(member, waiting).is_some_and(|page| page.is_ok()));
+    assert!(page(&mut story, member, Scan::SnapshotFrom { cursor: held[1] }).is_ok());
+}
+
+#[test]
+fn few_objects_make_one_page_however_many_shards_hold_them() {
+    let mut story = Story::with(three_cells());
+    let (_, member) = story.hub_and_member();
+    fill(&mut story, member, 9);
+    let page = page(&mut story, member, Scan::Live { cursor: 0 }).unwrap();
+    assert_eq!((page.objects.into_iter().map(number).collect(), page.cursor), (expected(9), None));
+}

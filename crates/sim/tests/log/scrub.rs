@@ -1,0 +1,66 @@
+//! Rot under running nodes, which nobody has any other reason to read.
+
+use crate::*;
+use harbor_sim::ms;
+
+const PERIOD_MS: u64 = 2000;
+const OBJECTS: i64 = 400;
+
+fn scrubbed(setup: Setup) -> Story {
+    let mut story = Story::with(small_log(setup).with(|settings| settings.scrub_every = ms(PERIOD_MS)));
+    let root = story.view().root;
+    fill(&mut story, root, OBJECTS);
+    story.run_for(ms(3000));
+    story
+}
+
+fn spoil(story: &mut Story, node: NodeId) {
+    (0..10).for_each(|_| story.rot(node));
+}
+
+#[test]
+fn a_node_that_finds_rot_counts_as_lost_until_it_is_mended() {
+    let mut story = scrubbed(three_cells());
+    let (member, view) = (story.plain_members()[0], story.view().id);
+    spoil(&mut story, member);
+    assert!(story.happens_within(ms(2 * PERIOD_MS), |story| status(story, member).damaged_batches > 0));
+    assert!(!story.is_whole(member));
+    story.settle();
+    assert_eq!(story.view().id, view);
+}
+
+/// Without the scrub, every copy of some epoch would be gone before the power cut showed it.
+#[test]
+fn every_disk_may_rot_in_turn() {
+    for nodes in [1, 3, 5] {
+        let mut story = scrubbed(Setup::new(nodes));
+        for node in story.nodes().into_iter().cycle().take(10) {
+            spoil(&mut story, node);
+            story.run_for(ms(3 * PERIOD_MS));
+            story.settle();
+        }
+        power_cycle(&mut story);
+        expect_filled(&mut story, OBJECTS);
+    }
+}
+
+#[test]
+fn a_log_that_is_trimmed_and_recycled_under_the_scrub_is_not_taken_for_rotten() {
+    let mut story = Story::with(small_log(Setup::new(5)).with(|settings| settings.scrub_every = ms(1)));
+    let (hub, member) = story.hub_and_member();
+    (0..1000).for_each(|_| _ = story.commit(hub, txn().add("berth", 1).padded_to(2000)));
+    assert!(status(&story, member).scrubbed_bytes > 0 && story.reached("log: a checkpoint finished") > 0);
+    assert_eq!(story.reached("log: the scrub found damage"), 0);
+}
+
+#[test]
+fn the_scrub_reads_the_log_about_once_a_period_and_writes_nothing() {
+    let mut story = scrubbed(Setup::new(3));
+    let member = story.plain_members()[0];
+    let before = status(&story, member);
+    story.run_for(ms(10 * PERIOD_MS));
+    let after = status(&story, member);
+    let each_period = (after.scrubbed_bytes - before.scrubbed_bytes) / 10;
+    assert!((200 * OBJECTS as u64..=after.disk_bytes).contains(&each_period), "{each_period}");
+    assert_eq!(after.watermark, before.watermark);
+}

@@ -1,0 +1,73 @@
+//! A link between two role holders that stands still for a while, as TCP does after a loss.
+
+#[allow(dead_code, reason = "these stories need only the cluster")]
+mod cast;
+
+use harbor_core::{Lane, NodeId};
+use harbor_sim::{Story, ms, txn};
+use std::time::Duration;
+
+const STALL: Duration = Duration::from_millis(300);
+
+fn port(reroute_after: Option<Duration>) -> Story {
+    Story::with(cast::port().with(|settings| {
+        (settings.timing.epoch_interval, settings.timing.reroute_after) = (ms(5), reroute_after);
+    }))
+}
+
+/// The longest wait, if the link stands still both ways while all nodes add to a few counters.
+fn longest_wait(story: &mut Story, [a, b]: [NodeId; 2]) -> Duration {
+    let (nodes, view, mut tickets) = (story.nodes(), story.view().id, Vec::new());
+    let mut load = |story: &mut Story, span: Duration| {
+        for _ in 0..span.as_millis() {
+            let (node, name) = (nodes[tickets.len() * 7 % nodes.len()], tickets.len() % 97);
+            tickets.push(story.submit(node, txn().add(&format!("berth {name}"), 1)));
+            story.run_for(ms(1));
+        }
+    };
+    load(story, ms(200));
+    [(a, b), (b, a)].into_iter().for_each(|(from, to)| story.hold(from, to, Lane::Data));
+    load(story, STALL);
+    [(a, b), (b, a)].into_iter().for_each(|(from, to)| story.release(from, to));
+    load(story, ms(970 - 200) - STALL);
+    let waits = tickets.into_iter().map(|ticket| {
+        let ended = story.expect_commit(ticket);
+        ended.ended_at - ended.submitted_at
+    });
+    let longest = waits.max().expect("there were some");
+    // The originals came late, and must have been dropped.
+    (0..97).for_each(|name| story.expect(&format!("berth {name}"), 10));
+    assert_eq!(story.view().id, view);
+    longest
+}
+
+fn links(story: &Story) -> [[NodeId; 2]; 3] {
+    let view = story.view();
+    let far =
+        view.cells.iter().find(|cell| view.sites[cell.site] != view.root).expect("there are three sites");
+    let site = view.sites[far.site];
+    [[view.cells[0].hub, view.cells[5].hub], [view.root, site], [site, far.hub]]
+}
+
+#[test]
+fn a_link_that_stands_still_holds_up_nobody_for_long() {
+    for link in 0..3 {
+        let [with, without] = [Some(ms(25)), None].map(|reroute_after| {
+            let mut story = port(reroute_after);
+            let link = links(&story)[link];
+            longest_wait(&mut story, link)
+        });
+        assert!(with < STALL / 3 && without > STALL * 9 / 10, "link {link}: {with:?} against {without:?}");
+    }
+}
+
+#[test]
+fn a_cluster_that_falls_quiet_takes_no_reroute() {
+    let mut story = port(Some(ms(25)));
+    for (number, node) in story.nodes().into_iter().enumerate() {
+        story.submit(node, txn().add(&format!("berth {number}"), 1));
+        story.run_for(ms(2));
+    }
+    story.run_for(ms(1000));
+    assert_eq!(story.reached("link: packets are rerouted"), 0);
+}
