@@ -1,6 +1,6 @@
 //! What every part is handed with each input: the time, the settings, and a place to put its effects.
 
-use crate::link::Outbox;
+use crate::link::{LinkContext, Outbox};
 use crate::types::disk::{File, Op, OpId};
 use crate::types::inspect::Counters;
 use crate::types::messages::{Complaint, ControlMessage, Message};
@@ -9,8 +9,13 @@ use crate::types::settings::Settings;
 use crate::types::{Effect, Incarnation, NodeId, Time};
 use std::time::Duration;
 
-/// About as long as a tour admits ahead of its objects.
-const PRIORITY_BOOST: Duration = Duration::from_millis(20);
+/// An effect that the node carries out itself, by passing it on to the views.
+pub(crate) enum Notice {
+    /// The current view cannot go on.
+    Complaint(Complaint),
+    /// A peer has broken the protocol, so this node must sit out the rest of the view.
+    ProtocolViolation,
+}
 
 pub(crate) struct Context {
     /// Never goes back, or every timer would stand still for as long as the driver's clock had lost.
@@ -24,16 +29,7 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub effects: Vec<Effect>,
     pub outbox: Outbox,
-    /// Reasons why the current view cannot go on, for `views` to act on.
-    pub complaints: Vec<Complaint>,
-    /// Set once a role holder has missed a message, or had one that makes no sense. It then sits out the view.
-    pub halted: bool,
-    /// The next view has been proposed. It is a hint: that view may never be committed.
-    pub view_is_ending: bool,
-    /// This node holds all that it may have acknowledged, so a recovery can rely on its report.
-    pub is_caught_up: bool,
-    /// Until when a hot object is taken to be passing through this node.
-    pub boost_until: Time,
+    notices: Vec<Notice>,
     next_op: u64,
 }
 
@@ -48,11 +44,7 @@ impl Context {
             counters: Counters::default(),
             effects: Vec::new(),
             outbox: Outbox::new(&settings, incarnation),
-            complaints: Vec::new(),
-            halted: false,
-            view_is_ending: false,
-            is_caught_up: false,
-            boost_until: Time(0),
+            notices: Vec::new(),
             next_op: 0,
             settings,
         }
@@ -83,17 +75,26 @@ impl Context {
         self.outbox.push(to, message, interval);
     }
 
-    /// A hot object is near. It takes one step at a time, so a delay here delays all who wait for it anywhere.
-    pub fn request_priority_boost(&mut self) {
-        self.boost_until = self.now + PRIORITY_BOOST.max(self.settings.timing.link_interval * 8);
-    }
-
     /// A peer has broken the protocol. Roles hold nothing that a new view cannot rebuild, so end this one.
     pub fn protocol_violation(&mut self, what: &'static str) {
         self.counters.protocol_violations += 1;
         self.reached(what);
-        self.halted = true;
-        self.complaints.push(Complaint::Stalled);
+        self.notices.push(Notice::ProtocolViolation);
+    }
+
+    /// Asks for the current view to be ended.
+    pub fn complain(&mut self, complaint: Complaint) {
+        self.notices.push(Notice::Complaint(complaint));
+    }
+
+    /// Oldest first.
+    pub fn take_notices(&mut self) -> impl Iterator<Item = Notice> {
+        self.notices.drain(..)
+    }
+
+    pub fn for_links(&mut self) -> LinkContext<'_> {
+        let Context { now, me, settings, rng, counters, effects, outbox, .. } = self;
+        LinkContext { now: *now, me: *me, settings, rng, counters, effects, outbox }
     }
 
     /// Sends outside any view, over a link that no data can clog. The message may be lost.

@@ -1,31 +1,26 @@
 //! One node: routes each input to the part that owns it.
 
-use crate::context::Context;
+use crate::context::{Context, Notice};
 use crate::hub::Hub;
-use crate::link::{Probes, Reroutes, reroutes};
-use crate::log::{Asker, Log};
+use crate::link::{Links, Received, Undecodable};
+use crate::log::Log;
 use crate::member::LocalMember;
 use crate::roles::Roles;
-use crate::types::batch::Batch;
 use crate::types::client::{Failure, RunId, Step, TxnId, Wants};
 use crate::types::disk::{File, OpId, OpResult};
 use crate::types::inspect::{Counters, Holdings, HotObject, Sighting, Status};
 use crate::types::membership::{Command, Member};
 use crate::types::messages::{Complaint, LogMessage, Message, ProbeMessage};
-use crate::types::packet::{Body, Lane, Packet, Reroute, RerouteKind};
-use crate::types::planted::Bug;
+use crate::types::packet::{Lane, Packet};
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::scan::{Scan, ScanId};
 use crate::types::settings::{Settings, Timing};
 use crate::types::view::View;
 use crate::types::{Effect, Incarnation, NodeId, ObjectId, Time};
 use crate::views::{ViewEvent, Views};
-use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Any more are dropped, which shows as a gap.
-const EARLY_PACKETS: usize = 4096;
 const MESSAGES_BEFORE_LIVE: usize = 1 << 20;
 /// A role holder reads so many messages ahead, and has their objects fetched into the cache side by side.
 const READ_AHEAD: usize = 24;
@@ -38,13 +33,14 @@ pub struct Node {
     log: Log,
     view: Option<Arc<View>>,
     member: LocalMember,
-    scans: Asker,
+
     /// `None` until the view is live.
     roles: Option<Roles>,
-    probes: Probes,
-    reroutes: Reroutes,
-    /// From peers that entered a view before this node did.
-    early: Vec<(NodeId, Packet)>,
+    links: Links,
+    /// Set once a role holder has missed a message, or had one that makes no sense. It then sits out the view.
+    halted: bool,
+    /// Reasons why the current view cannot go on, on their way to the views.
+    complaints: Vec<Complaint>,
     /// From peers that learned before this node that the view is live.
     before_live: Vec<(NodeId, Message)>,
     /// Both are empty, and kept for their room.
@@ -71,11 +67,11 @@ impl Node {
             log,
             view: None,
             member: Default::default(),
-            scans: Default::default(),
+
             roles: None,
-            probes: Probes::default(),
-            reroutes: Reroutes::default(),
-            early: Vec::new(),
+            links: Links::default(),
+            halted: false,
+            complaints: Vec::new(),
             before_live: Vec::new(),
             to_self: Vec::new(),
             ahead: Vec::new(),
@@ -88,52 +84,20 @@ impl Node {
     }
 
     fn open(&mut self, from: NodeId, packet: Packet) {
-        let current = self.cx.outbox.view();
-        match packet.body {
-            Body::Control(message) => self.views.receive(&mut self.cx, from, packet.sender, message),
-            Body::Data { view, .. } if view > current => {
-                if self.early.len() < EARLY_PACKETS {
-                    self.early.push((from, packet));
+        match self.links.receive(&mut self.cx.for_links(), from, packet) {
+            Some(Received::Control(sender, message)) => {
+                self.views.receive(&mut self.cx, from, sender, message)
+            }
+            Some(Received::Data { from, after_gap, mut messages }) => {
+                if after_gap {
+                    self.lose_messages(from);
+                }
+                self.deliver_all(from, &mut messages);
+                if messages.is_garbled {
+                    self.drop_undecodable(from);
                 }
             }
-            Body::Data { view, number, messages } if view == current && self.view.is_some() => {
-                let heard_anyway =
-                    self.cx.planted(Bug::HearReplacedProcess) || self.cx.planted(Bug::ReadmitReplacedProcess);
-                if self.cx.outbox.is_replaced(from, packet.generation) && !heard_anyway {
-                    return self.cx.reached("a packet came from a process that has been replaced");
-                }
-                if let Some(timeout) = self.reroute_timeout(from) {
-                    self.reroutes.note_heard(self.cx.now, timeout, from);
-                }
-                // A copy may have come first.
-                if self.cx.outbox.compare(from, packet.sender, number) != Some(Ordering::Less) {
-                    self.unpack(from, packet.sender, number, messages);
-                }
-            }
-            Body::Reroute { view, ref reroute } if view == current && reroute.to != self.cx.me => {
-                if reroute.from == from && self.reroute_timeout(reroute.to).is_some() {
-                    self.cx.outbox.send_aside(self.cx.now, reroute.to, packet, &mut self.cx.effects);
-                }
-            }
-            Body::Reroute { view, reroute } if view == current => {
-                self.end_reroute(from, packet.sender, reroute)
-            }
-            Body::Flow(signal) => {
-                self.cx.outbox.flow.receive(self.cx.now, from, packet.sender, signal, &mut self.cx.effects)
-            }
-            Body::Data { .. } | Body::Reroute { .. } => {}
-        }
-    }
-
-    fn unpack(&mut self, from: NodeId, sender: Incarnation, number: u64, messages: Arc<Batch>) {
-        if !self.cx.outbox.follows(from, sender, number) {
-            self.lose_messages(from);
-        }
-        let mut reader = Arc::unwrap_or_clone(messages).read();
-        self.deliver_all(from, &mut reader);
-        if reader.is_garbled {
-            self.cx.counters.protocol_violations += 1;
-            self.lose_messages(from);
+            None => {}
         }
     }
 
@@ -150,26 +114,6 @@ impl Node {
         }
         self.ahead = ahead;
         messages.for_each(|message| self.deliver(from, message));
-    }
-
-    fn end_reroute(&mut self, via: NodeId, sender: Incarnation, Reroute { from, kind, .. }: Reroute) {
-        let Some(timeout) = self.reroute_timeout(from) else { return };
-        match kind {
-            RerouteKind::Ask { number } => self.reroutes.answer(&mut self.cx, timeout, from, via, number),
-            RerouteKind::Copy { number, messages } => {
-                if self.cx.outbox.compare(from, sender, number) == Some(Ordering::Equal) {
-                    self.cx.counters.rerouted += 1;
-                    self.reroutes.note_copy(from);
-                    self.unpack(from, sender, number, messages);
-                }
-            }
-        }
-    }
-
-    /// `None` unless the link to that peer may take a reroute.
-    fn reroute_timeout(&self, peer: NodeId) -> Option<Duration> {
-        let view = self.view.as_ref()?;
-        reroutes::timeout(&self.cx, view).filter(|_| peer != self.cx.me && view.holders.contains_key(&peer))
     }
 
     /// A connection closed, could not be made, or was dropped because its queue overflowed.
@@ -230,13 +174,13 @@ impl Node {
     /// Answered by [`Effect::Page`], with all that was acknowledged anywhere before this call.
     pub fn scan(&mut self, now: Time, scan: Scan, max_objects: usize) -> ScanId {
         self.cx.advance(now);
-        self.scans.ask(&mut self.cx, scan, max_objects)
+        self.member.scan(&mut self.cx, scan, max_objects)
     }
 
     /// Frees a snapshot before its last page.
     pub fn end_snapshot(&mut self, now: Time, cursor: u64) {
         self.cx.advance(now);
-        self.scans.end_snapshot(&mut self.cx, cursor);
+        self.member.end_snapshot(&mut self.cx, cursor);
     }
 
     /// No duration affects safety, so the driver may change them at any time.
@@ -253,61 +197,44 @@ impl Node {
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.cx.advance(now);
         let wake = loop {
-            let mut wake = self.views.tick(&mut self.cx).min(self.tick_member());
+            let mut wake = self.views.tick(&mut self.cx).min(self.member.tick(&mut self.cx));
             wake = wake.min(self.log.tick(&mut self.cx));
-            if let Some(roles) = self.roles.as_mut().filter(|_| !self.cx.halted) {
-                wake = wake.min(roles.tick(&mut self.cx, &self.log));
+            self.take_notices();
+            if let Some(roles) = self.roles.as_mut().filter(|_| !self.halted) {
+                wake = wake.min(roles.tick(&mut self.cx, &self.log, self.views.is_view_ending()));
+                self.take_notices();
             }
             wake = wake.min(self.probe_links());
             if !self.pass_between_parts() {
                 break wake;
             }
         };
-        effects.append(&mut self.cx.effects);
-        let flushed = effects.len();
-        let wake =
-            wake.min(self.cx.outbox.flush(self.cx.now, &self.cx.settings, &mut self.cx.counters, effects));
-        let wake = wake.min(self.mind_reroutes(&effects[flushed..]));
+        let wake = wake.min(self.links.flush(&mut self.cx.for_links()));
         effects.append(&mut self.cx.effects);
         self.cx.in_drivers_time(wake)
     }
 
-    /// Scans share the member's session with its hub, and its lease.
-    fn tick_member(&mut self) -> Time {
-        self.member.scans_wait = self.scans.is_waiting();
-        let wake = self.member.tick(&mut self.cx);
-        if self.member.lease.has_run_out() {
-            self.scans.give_up(&mut self.cx);
-        }
-        self.scans.follow(&mut self.cx, self.member.session());
-        wake
-    }
-
-    fn mind_reroutes(&mut self, sent: &[Effect]) -> Time {
-        let Some(view) = &self.view else { return Time::NEVER };
-        let Some(timeout) = reroutes::timeout(&self.cx, view) else { return Time::NEVER };
-        for effect in sent {
-            if let Effect::Send(to, Packet { body: Body::Data { number, messages, .. }, .. }) = effect
-                && view.holders.contains_key(to)
-            {
-                self.reroutes.note_sent(&mut self.cx, *to, *number, messages);
-            }
-        }
-        self.reroutes.tick(&mut self.cx, timeout, view)
-    }
-
     fn probe_links(&mut self) -> Time {
-        let Some(view) = self.view.as_ref().filter(|_| !self.cx.halted) else { return Time::NEVER };
-        let wake = self.probes.tick(&mut self.cx, view, self.roles.is_some());
-        if let Some(peer) = self.probes.take_silent() {
-            self.cx.reached("a link fell silent");
-            if view.holders.contains_key(&self.cx.me) {
-                self.halt(peer);
-            } else {
-                self.cx.complaints.push(Complaint::Stalled);
-            }
+        let Some(view) = self.view.as_ref().filter(|_| !self.halted) else { return Time::NEVER };
+        let (wake, silent) = self.links.probe(&mut self.cx.for_links(), self.roles.is_some());
+        match silent {
+            Some(peer) if view.holders.contains_key(&self.cx.me) => self.halt(peer),
+            Some(_) => self.complaints.push(Complaint::Stalled),
+            None => {}
         }
         wake
+    }
+
+    fn take_notices(&mut self) {
+        for notice in self.cx.take_notices() {
+            match notice {
+                Notice::Complaint(complaint) => self.complaints.push(complaint),
+                Notice::ProtocolViolation => {
+                    self.halted = true;
+                    self.complaints.push(Complaint::Stalled);
+                }
+            }
+        }
     }
 
     /// Returns whether there was anything to pass.
@@ -326,156 +253,109 @@ impl Node {
             self.deliver_all(self.cx.me, messages.drain(..));
         }
         self.to_self = messages;
-        passed |= self.keep_in_touch();
-        self.cx.is_caught_up = self.log.is_caught_up();
+        // The hub may be cut off together with this node, and then no leader is heard.
+        if self.log.take_word_from_hub() && self.views.is_led() {
+            self.member.hear_of_recovery(&self.cx);
+        }
+        if self.views.take_word_from_leader() {
+            self.member.hear_leader();
+        }
+        passed |= self.member.probe_hub(&mut self.cx, self.views.is_led());
+        self.views.set_caught_up(self.log.is_caught_up());
         let view = self.cx.outbox.view();
         if let Some(recovery_point) = self.log.take_recovery_point() {
             passed = true;
             self.views.propose_recovery_point(&mut self.cx, view, recovery_point);
         }
-        while let Some(complaint) = self.cx.complaints.pop() {
+        while let Some(complaint) = self.complaints.pop() {
             passed = true;
             self.views.complain(&mut self.cx, view, complaint);
         }
         passed
     }
 
-    /// Tells the member whom this node still hears. Returns whether that took a probe.
-    fn keep_in_touch(&mut self) -> bool {
-        let lease = &mut self.member.lease;
-        // A recovery of much data, or a run of views that fail, may outlast any lease. But the hub may be cut off
-        // together with this node, and then no leader is heard.
-        if self.log.take_word_from_hub() && self.views.status().leader.is_some() {
-            lease.note_recovery(self.cx.outbox.view());
-        }
-        if self.views.take_word_from_leader() {
-            lease.hear_leader();
-        }
-        let hub = if lease.take_probe() { self.own_hub() } else { None };
-        let Some(hub) = hub else { return false };
-        self.cx.send(hub, ProbeMessage::Probe);
-        // The echo may be far behind.
-        if self.cx.now - self.cx.outbox.flow.busy_at(hub) < self.cx.settings.timing.suspect_after {
-            self.note_transfer();
-        }
-        true
-    }
-
-    /// Large values are on their way, here or at the hub. Over slow links that may outlast any lease.
-    fn note_transfer(&mut self) {
-        if self.views.status().leader.is_some() {
-            self.member.lease.note_transfer(self.cx.outbox.view(), self.cx.settings.timing.give_up_after);
-        }
-    }
-
-    fn own_hub(&self) -> Option<NodeId> {
-        let view = self.view.as_ref()?;
-        Some(view.cells[view.cell_of(self.cx.me)?].hub)
-    }
-
     fn enter(&mut self, view: Arc<View>) {
-        self.cx.outbox.enter(view.id, self.views.generation());
-        self.cx.complaints.clear();
+        let early = self.links.enter(&mut self.cx.for_links(), &view, self.views.generation());
+        self.complaints.clear();
         self.before_live.clear();
-        (self.probes, self.reroutes) = Default::default();
-        self.member.leave_view();
-        if self.views.is_given_up_in(view.id) {
-            self.member.lease.discount_hub(self.cx.settings.timing.give_up_after);
-        }
+        self.member.enter(&self.cx, &view, self.views.is_given_up_in(view.id));
         if let Some(roles) = self.roles.take().filter(|roles| !roles.is_empty()) {
             self.cx.effects.push(Effect::Discard(Box::new(roles)));
         }
         // A role belongs to an incarnation: one that restarted has lost what the role must remember.
-        self.cx.halted = view.holders.get(&self.cx.me).is_some_and(|&holder| holder != self.cx.incarnation);
-        if !self.cx.halted {
+        self.halted = view.holders.get(&self.cx.me).is_some_and(|&holder| holder != self.cx.incarnation);
+        if !self.halted {
             self.log.enter(&mut self.cx, &view);
         }
         self.view = Some(view);
-        for (from, packet) in std::mem::take(&mut self.early) {
-            self.open(from, packet);
-        }
+        early.into_iter().for_each(|(from, packet)| self.open(from, packet));
     }
 
     fn go_live(&mut self, recovery_point: &RecoveryPoint) {
-        let Some(view) = self.view.as_ref().filter(|_| !self.cx.halted) else { return };
+        let Some(view) = self.view.as_ref().filter(|_| !self.halted) else { return };
         if !self.log.go_live(&mut self.cx, recovery_point) {
-            return self.cx.protocol_violation("a recovery point does not belong to its view");
+            self.cx.protocol_violation("a recovery point does not belong to its view");
+            return self.take_notices();
         }
         self.roles = Some(Roles::new(&self.cx, view, recovery_point.first_epoch));
-        if let Some(hub) = self.own_hub() {
-            self.member.join(&self.cx, hub);
-        }
+        self.member.go_live(&self.cx);
         for (from, message) in std::mem::take(&mut self.before_live) {
             self.deliver(from, message);
         }
     }
 
     fn deliver(&mut self, from: NodeId, message: Message) {
-        if let Message::Probe(ProbeMessage::Echo { is_busy }) = message
-            && self.own_hub() == Some(from)
-        {
-            self.member.lease.hear_hub();
-            if is_busy {
-                self.note_transfer();
-            }
-        }
         let cx = &mut self.cx;
         cx.counters.messages_handled += 1;
         match (message, &mut self.roles) {
-            (Message::Probe(message), _) => self.probes.receive(cx, from, message),
-            (Message::Part(part), _) => {
-                if let Some(whole) = cx.outbox.join(from, part) {
-                    self.deliver_joined(from, &whole);
+            (Message::Probe(message), _) => {
+                if let ProbeMessage::Echo { is_busy } = message {
+                    self.member.hear_echo(cx, from, is_busy, self.views.is_led());
                 }
+                self.links.receive_probe(&mut cx.for_links(), from, message);
             }
-            _ if cx.halted => {}
-            (Message::Log(LogMessage::Page(answer)), _) => self.scans.receive(cx, *answer),
-            (Message::Log(LogMessage::Closed { epoch, writes }), Some(Roles { hub: Some(hub), .. })) => {
-                hub.witness(cx, from, epoch);
-                self.log.receive(cx, from, LogMessage::Closed { epoch, writes });
-            }
+            (Message::Part(part), _) => match Links::receive_part(&mut cx.for_links(), from, part) {
+                Some(Ok(message)) => self.deliver(from, message),
+                Some(Err(Undecodable)) => self.drop_undecodable(from),
+                None => {}
+            },
+            _ if self.halted => {}
+            (Message::Member(message), _) => self.member.receive(cx, from, message),
+            (Message::Log(LogMessage::Page(answer)), _) => self.member.receive_page(cx, *answer),
+            // The hub must hear first that an epoch is closed.
             (Message::Log(message), _) if !matches!(message, LogMessage::Closed { .. }) => {
                 self.log.receive(cx, from, message);
             }
-            (Message::Member(message), _) => self.member.receive(cx, from, message),
-            (Message::Directory(message), Some(roles)) => roles.receive(cx, message),
-            (Message::RootShards(message), Some(roles)) => roles.receive_sharded(cx, from, message),
-            (Message::Hub(message), Some(Roles { hub: Some(hub), .. })) => hub.receive(cx, from, message),
-            (_, Some(_)) => cx.protocol_violation("a message came for a hub that is not here"),
+            (message, Some(roles)) => roles.receive(cx, &mut self.log, from, message),
             (message, None) if self.before_live.len() < MESSAGES_BEFORE_LIVE => {
                 self.before_live.push((from, message))
             }
             (_, None) => self.halt(from),
         }
+        self.take_notices();
     }
 
-    fn deliver_joined(&mut self, from: NodeId, encoded: &[u8]) {
-        self.cx.reached("link: a message came in parts");
-        match postcard::from_bytes(encoded) {
-            Ok(Message::Part(_)) | Err(_) => {
-                self.cx.counters.protocol_violations += 1;
-                self.lose_messages(from);
-            }
-            Ok(message) => self.deliver(from, message),
-        }
+    fn drop_undecodable(&mut self, from: NodeId) {
+        self.cx.counters.protocol_violations += 1;
+        self.lose_messages(from);
     }
 
     fn lose_messages(&mut self, peer: NodeId) {
-        let Some(view) = self.view.as_ref().filter(|_| !self.cx.halted) else { return };
+        let Some(view) = self.view.as_ref().filter(|_| !self.halted) else { return };
         if view.holders.contains_key(&peer) && view.holders.contains_key(&self.cx.me) {
             return self.halt(peer);
         }
         self.log.link_broken(&mut self.cx, peer);
         self.member.link_broken(&mut self.cx, peer);
-        if let Some(Roles { hub: Some(hub), .. }) = &mut self.roles {
-            hub.link_broken(&mut self.cx, peer);
+        if let Some(roles) = &mut self.roles {
+            roles.link_broken(&mut self.cx, peer);
         }
     }
 
     /// The directory and the epochs rely on every message between roles, so one that is lost ends the view.
     fn halt(&mut self, lost: NodeId) {
-        self.cx.halted = true;
-        self.cx.complaints.push(Complaint::Link(lost));
+        self.halted = true;
+        self.complaints.push(Complaint::Link(lost));
     }
 }
 
@@ -500,7 +380,7 @@ impl Node {
 
     /// Whether a hot object is passing through. The driver should then put quickness before thrift.
     pub fn wants_priority_boost(&self) -> bool {
-        self.cx.now < self.cx.boost_until
+        self.member.wants_priority_boost(self.cx.now)
     }
 
     /// From 0 to 1: how far hot objects have fallen behind, for want of processor time or otherwise.
@@ -510,7 +390,7 @@ impl Node {
 
     /// Whether it can run transactions now.
     pub fn is_serving(&self) -> bool {
-        self.member.is_serving() && !self.cx.halted
+        self.member.is_serving() && !self.halted
     }
 
     pub fn status(&self) -> Status {
@@ -550,6 +430,6 @@ impl Node {
     }
 
     fn hub(&self) -> Option<&Hub> {
-        self.roles.as_ref()?.hub.as_deref()
+        self.roles.as_ref()?.hub()
     }
 }

@@ -6,7 +6,9 @@ use crate::hub::Hub;
 use crate::log::Log;
 use crate::table::Map;
 use crate::types::inspect::{HotObject, Sighting};
-use crate::types::messages::{DirectoryMessage, Down, Level, Message, RootShardMessage, ToVertex, Up};
+use crate::types::messages::{
+    DirectoryMessage, Down, Level, LogMessage, Message, RootShardMessage, ToVertex, Up,
+};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, ObjectId, Time};
 use std::cmp::Reverse;
@@ -14,7 +16,7 @@ use std::sync::Arc;
 
 #[derive(Default)]
 pub(crate) struct Roles {
-    pub hub: Option<Box<Hub>>,
+    hub: Option<Box<Hub>>,
     site: Option<Box<Vertex>>,
     root: Option<Box<Vertex>>,
     root_shard: Option<Box<RootShard>>,
@@ -54,10 +56,9 @@ impl Roles {
             (Message::Directory(DirectoryMessage::Down(Level::Hub, Down::Give(object, _))), Some(hub)) => {
                 hub.prefetch_value(*object)
             }
-            (Message::Directory(DirectoryMessage::Up(level, Up::Done { ticket, .. })), _) => self
-                .vertex(*level)
-                .iter()
-                .for_each(|vertex| vertex.gate.scheduler.prefetch_in_flight(*ticket)),
+            (Message::Directory(DirectoryMessage::Up(level, Up::Done { ticket, .. })), _) => {
+                self.vertex(*level).iter().for_each(|vertex| vertex.gate().prefetch_in_flight(*ticket))
+            }
             _ => {}
         }
     }
@@ -70,7 +71,24 @@ impl Roles {
         }
     }
 
-    pub fn receive(&mut self, cx: &mut Context, message: DirectoryMessage) {
+    pub fn receive(&mut self, cx: &mut Context, log: &mut Log, from: NodeId, message: Message) {
+        match (message, &mut self.hub) {
+            (Message::Directory(message), _) => self.receive_directory(cx, message),
+            (Message::RootShards(message), _) => self.receive_sharded(cx, from, message),
+            (Message::Hub(message), Some(hub)) => hub.receive(cx, from, message),
+            (Message::Log(message @ LogMessage::Closed { epoch, .. }), Some(hub)) => {
+                hub.witness(cx, from, epoch);
+                log.receive(cx, from, message);
+            }
+            _ => cx.protocol_violation("a message came for a hub that is not here"),
+        }
+    }
+
+    pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
+        self.hub.iter_mut().for_each(|hub| hub.link_broken(cx, peer));
+    }
+
+    fn receive_directory(&mut self, cx: &mut Context, message: DirectoryMessage) {
         match (message.level(), &mut self.hub, &mut self.site, &mut self.root, message) {
             (Level::Hub, Some(hub), _, _, DirectoryMessage::Down(_, message)) => hub.going_down(cx, message),
             (Level::Site, _, Some(vertex), _, message) | (Level::Root, _, _, Some(vertex), message) => {
@@ -80,7 +98,7 @@ impl Roles {
         }
     }
 
-    pub fn receive_sharded(&mut self, cx: &mut Context, from: NodeId, message: RootShardMessage) {
+    fn receive_sharded(&mut self, cx: &mut Context, from: NodeId, message: RootShardMessage) {
         let is_here = match message {
             RootShardMessage::RootShard(places, part) => {
                 self.root_shard.as_mut().map(|root_shard| root_shard.receive(cx, places, &part))
@@ -96,24 +114,28 @@ impl Roles {
     }
 
     /// Returns when it next needs a call.
-    pub fn tick(&mut self, cx: &mut Context, log: &Log) -> Time {
+    pub fn tick(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
         self.root_shard.iter_mut().for_each(|root_shard| root_shard.tick(cx));
         let vertices = self.root.iter_mut().chain(&mut self.site).map(|vertex| vertex.tick(cx));
         vertices
             .fold(Time::NEVER, Time::min)
-            .min(self.hub.as_mut().map_or(Time::NEVER, |hub| hub.tick(cx, log)))
+            .min(self.hub.as_mut().map_or(Time::NEVER, |hub| hub.tick(cx, log, view_is_ending)))
+    }
+
+    pub fn hub(&self) -> Option<&Hub> {
+        self.hub.as_deref()
     }
 
     pub fn sighting(&self, now: Time, object: ObjectId) -> Sighting {
         Sighting {
-            parked: self.gates().flat_map(|gate| gate.scheduler.parked_for(now, object)).collect(),
+            parked: self.gates().flat_map(|gate| gate.parked_for(now, object)).collect(),
             held_by_token: self.gates().any(|gate| gate.is_held_by_token(object)),
             ..self.hub.as_ref().map(|hub| hub.sighting(now, object)).unwrap_or_default()
         }
     }
 
     pub fn hot_objects(&self, now: Time, most: usize) -> Vec<HotObject> {
-        let parked = self.gates().flat_map(|gate| gate.scheduler.waits(now));
+        let parked = self.gates().flat_map(|gate| gate.waits(now));
         let mut totals = Map::<ObjectId, HotObject>::default();
         for wait in parked.chain(self.hub.iter().flat_map(|hub| hub.waits(now))) {
             totals.entry(wait.object).and_modify(|total| total.add(&wait)).or_insert(wait);
@@ -125,7 +147,7 @@ impl Roles {
     }
 
     fn gates(&self) -> impl Iterator<Item = &Gate> {
-        let vertices = self.root.iter().chain(&self.site).map(|vertex| &vertex.gate);
-        vertices.chain(self.hub.iter().map(|hub| &hub.gate))
+        let vertices = self.root.iter().chain(&self.site).map(|vertex| vertex.gate());
+        vertices.chain(self.hub.iter().map(|hub| hub.gate()))
     }
 }

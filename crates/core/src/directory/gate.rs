@@ -10,6 +10,7 @@ use super::token::Token;
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::client::Mode;
+use crate::types::inspect::{HotObject, Waiter};
 use crate::types::messages::{Admission, Claim, Level, Request, Ticket};
 use crate::types::settings::Scheduler;
 use crate::types::view::View;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 pub(crate) struct Gate {
     level: Level,
-    pub scheduler: TourScheduler,
+    scheduler: TourScheduler,
     reservations: Reservations,
     precedence: Precedence,
     token: Token,
@@ -126,6 +127,33 @@ impl Gate {
                 }
             }
         }
+    }
+
+    /// When [`Gate::release`] next needs a call, if nothing else happens.
+    pub fn next_look(&self) -> Time {
+        self.scheduler.next_look()
+    }
+
+    /// Whether the root would want to count a request that climbs, as far as this vertex can tell.
+    pub fn finds_remarkable(&mut self, cx: &Context, request: &Request) -> bool {
+        self.scheduler.finds_remarkable(cx, request)
+    }
+
+    pub fn prefetch(&self, claims: &[Claim]) {
+        self.scheduler.prefetch(claims);
+    }
+
+    pub fn prefetch_in_flight(&self, ticket: Ticket) {
+        self.scheduler.prefetch_in_flight(ticket);
+    }
+
+    pub fn parked_for(&self, now: Time, object: ObjectId) -> impl Iterator<Item = Waiter> {
+        self.scheduler.parked_for(now, object)
+    }
+
+    /// One entry for each parked request and hot object that it wants.
+    pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
+        self.scheduler.waits(now)
     }
 
     pub fn is_wanted(&self, object: ObjectId) -> bool {

@@ -19,7 +19,7 @@ pub(crate) struct Vertex {
     level: Level,
     /// `None` at the root.
     parent: Option<VertexAddress>,
-    pub gate: Gate,
+    gate: Gate,
     fork: Fork,
     returns: u64,
     sharded: Sharded,
@@ -53,6 +53,10 @@ impl Vertex {
         })
     }
 
+    pub fn gate(&self) -> &Gate {
+        &self.gate
+    }
+
     pub fn receive(&mut self, cx: &mut Context, message: DirectoryMessage) {
         match message {
             DirectoryMessage::Up(_, message) => self.going_up(cx, message),
@@ -64,7 +68,7 @@ impl Vertex {
         match message {
             DirectoryMessage::Up(Level::Root, Up::Request(request)) => {
                 self.fork.prefetch(&request.claims);
-                self.gate.scheduler.prefetch(&request.claims);
+                self.gate.prefetch(&request.claims);
             }
             // A site looks no further than a request's first object that it lacks.
             DirectoryMessage::Up(_, Up::Request(request)) => {
@@ -100,7 +104,7 @@ impl Vertex {
             Sharded::Root(dispatcher) => dispatcher.flush(cx),
             Sharded::Site(bypass, _) => bypass.flush(cx),
         }
-        self.gate.scheduler.next_look()
+        self.gate.next_look()
     }
 
     fn going_up(&mut self, cx: &mut Context, message: Up) {
@@ -181,7 +185,10 @@ impl Vertex {
 
     fn climb(&mut self, cx: &mut Context, request: Box<Request>) {
         let request = match &mut self.sharded {
-            Sharded::Site(bypass, _) => bypass.offer(cx, &mut self.gate.scheduler, request),
+            Sharded::Site(bypass, _) => {
+                let is_remarkable = self.gate.finds_remarkable(cx, &request);
+                bypass.offer(cx, request, is_remarkable)
+            }
             _ => Some(request),
         };
         if let Some(request) = request {

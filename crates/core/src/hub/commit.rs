@@ -127,9 +127,7 @@ impl Hub {
         self.leave_queues(cx, number, &turn, committed);
         let ticket = Ticket { cell: self.cell, number };
         match turn.counted_by {
-            Some(Level::Hub) => {
-                self.gate.scheduler.done(cx.now, ticket, Duration::from_micros(body_us.into()))
-            }
+            Some(Level::Hub) => self.gate.done(cx.now, ticket, Duration::from_micros(body_us.into())),
             Some(counted_by) => self.parent.send_up(cx, Up::Done { ticket, counted_by, body_us }),
             None => {}
         }

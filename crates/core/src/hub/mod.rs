@@ -52,7 +52,7 @@ use turns::Turns;
 pub(crate) struct Hub {
     cell: CellId,
     parent: VertexAddress,
-    pub gate: Gate,
+    gate: Gate,
     table: ObjectTable,
     admission_queue: AdmissionQueue,
     throttle: Throttle,
@@ -206,7 +206,7 @@ impl Hub {
     }
 
     /// Carries on as far as it can, and returns when it next needs a call.
-    pub fn tick(&mut self, cx: &mut Context, log: &Log) -> Time {
+    pub fn tick(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
         self.fetch_queue.serve(cx, log, &mut self.epochs, &mut self.table.flow_control);
         self.epochs.acknowledge(cx, log.watermark(), |cx, member_index, outcome| {
             self.sessions.tell_durable(cx, member_index, outcome)
@@ -227,8 +227,8 @@ impl Hub {
         }
         let supplies = self.turns.supply_late(cx, &self.table, &self.sessions);
         let eviction = self.eviction.tick(cx, &mut self.table, &self.sessions, self.parent);
-        let epochs = self.epochs.tick(cx, log);
-        let admissions = self.admission_queue.next_expiry(cx).min(self.gate.scheduler.next_look());
+        let epochs = self.epochs.tick(cx, log, view_is_ending);
+        let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         self.next_check.min(admissions).min(supplies).min(eviction).min(epochs)
     }
 
@@ -364,6 +364,10 @@ impl Hub {
 
 /// Looking, without touching.
 impl Hub {
+    pub fn gate(&self) -> &Gate {
+        &self.gate
+    }
+
     pub fn objects_held(&self) -> usize {
         self.table.len()
     }

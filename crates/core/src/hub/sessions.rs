@@ -270,7 +270,7 @@ impl SessionTable {
                 member.doublings = 0;
             }
             // Its answer may be behind large values, and a link that carries those is not silent.
-            let busy_at = cx.outbox.flow.busy_at(member.id);
+            let busy_at = cx.outbox.busy_at(member.id);
             if busy_at > member.quiet_since {
                 (member.quiet_since, member.probed) = (busy_at, None);
             }

@@ -1,11 +1,189 @@
 //! Links between nodes: messages go in order, in packets of a bounded size, and a gap is noticed.
+//!
+//! | part | owns |
+//! |---|---|
+//! | [`outbox`] | messages until their link is due, and the numbers of the packets that go and come |
+//! | [`send_queue`] | one link's messages, cut into packets |
+//! | [`flow`] | each link's credit of bytes |
+//! | [`probes`] | which links have fallen silent |
+//! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
 
+mod context;
 mod flow;
 mod outbox;
 mod probes;
-pub(crate) mod reroutes;
+mod reroutes;
 mod send_queue;
 
+pub(crate) use context::LinkContext;
 pub(crate) use outbox::Outbox;
-pub(crate) use probes::Probes;
-pub(crate) use reroutes::Reroutes;
+
+use crate::types::batch::{Batch, Reader};
+use crate::types::membership::Generation;
+use crate::types::messages::{ControlMessage, Message, MessagePart, ProbeMessage};
+use crate::types::packet::{Body, Packet, Reroute, RerouteKind};
+use crate::types::planted::Bug;
+use crate::types::view::View;
+use crate::types::{Incarnation, NodeId, Time};
+use probes::Probes;
+use reroutes::Reroutes;
+use std::cmp::Ordering;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Any more are dropped, which shows as a gap.
+const EARLY_PACKETS: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Links {
+    view: Option<Arc<View>>,
+    probes: Probes,
+    reroutes: Reroutes,
+    /// From peers that entered a view before this node did.
+    early: Vec<(NodeId, Packet)>,
+}
+
+/// What a packet has for the other parts.
+pub(crate) enum Received {
+    Control(Incarnation, ControlMessage),
+    /// `from` wrote the messages, though a third node may have brought them.
+    Data {
+        from: NodeId,
+        after_gap: bool,
+        messages: Reader,
+    },
+}
+
+/// Bytes that are no message.
+pub(crate) struct Undecodable;
+
+impl Links {
+    /// Returns the packets that came early, to be received again.
+    pub fn enter(
+        &mut self,
+        cx: &mut LinkContext,
+        view: &Arc<View>,
+        generation: Generation,
+    ) -> Vec<(NodeId, Packet)> {
+        cx.outbox.enter(view.id, generation);
+        std::mem::replace(self, Links { view: Some(view.clone()), ..Links::default() }).early
+    }
+
+    pub fn receive(&mut self, cx: &mut LinkContext, from: NodeId, packet: Packet) -> Option<Received> {
+        let current = cx.outbox.view();
+        match packet.body {
+            Body::Control(message) => return Some(Received::Control(packet.sender, message)),
+            Body::Data { view, .. } if view > current => {
+                if self.early.len() < EARLY_PACKETS {
+                    self.early.push((from, packet));
+                }
+            }
+            Body::Data { view, number, messages } if view == current && self.view.is_some() => {
+                let heard_anyway = cx.settings.has_planted(Bug::HearReplacedProcess)
+                    || cx.settings.has_planted(Bug::ReadmitReplacedProcess);
+                if cx.outbox.is_replaced(from, packet.generation) && !heard_anyway {
+                    cx.reached("a packet came from a process that has been replaced");
+                    return None;
+                }
+                if let Some(timeout) = self.reroute_timeout(cx, from) {
+                    self.reroutes.note_heard(cx.now, timeout, from);
+                }
+                // A copy may have come first.
+                if cx.outbox.compare(from, packet.sender, number) != Some(Ordering::Less) {
+                    return Some(unpack(cx, from, packet.sender, number, messages));
+                }
+            }
+            Body::Reroute { view, ref reroute } if view == current && reroute.to != cx.me => {
+                if reroute.from == from && self.reroute_timeout(cx, reroute.to).is_some() {
+                    cx.outbox.send_aside(cx.now, reroute.to, packet, cx.effects);
+                }
+            }
+            Body::Reroute { view, reroute } if view == current => {
+                return self.end_reroute(cx, from, packet.sender, reroute);
+            }
+            Body::Flow(signal) => cx.outbox.flow.receive(cx.now, from, packet.sender, signal, cx.effects),
+            Body::Data { .. } | Body::Reroute { .. } => {}
+        }
+        None
+    }
+
+    pub fn receive_probe(&mut self, cx: &mut LinkContext, from: NodeId, message: ProbeMessage) {
+        self.probes.receive(cx, from, message);
+    }
+
+    /// Returns the long message, if this was its last part.
+    pub fn receive_part(
+        cx: &mut LinkContext,
+        from: NodeId,
+        part: MessagePart,
+    ) -> Option<Result<Message, Undecodable>> {
+        let encoded = cx.outbox.join(from, part)?;
+        cx.reached("link: a message came in parts");
+        let message = postcard::from_bytes(&encoded).ok();
+        Some(message.filter(|message| !matches!(message, Message::Part(_))).ok_or(Undecodable))
+    }
+
+    /// Returns when it next needs a call, and any role holder whose link has fallen silent.
+    pub fn probe(&mut self, cx: &mut LinkContext, is_live: bool) -> (Time, Option<NodeId>) {
+        let Some(view) = &self.view else { return (Time::NEVER, None) };
+        let (wake, silent) = (self.probes.tick(cx, view, is_live), self.probes.take_silent());
+        if silent.is_some() {
+            cx.reached("a link fell silent");
+        }
+        (wake, silent)
+    }
+
+    /// Sends what is due, and returns when it next needs a call.
+    pub fn flush(&mut self, cx: &mut LinkContext) -> Time {
+        let rerouting = self.view.as_ref().and_then(|view| Some((view, reroutes::timeout(cx, view)?)));
+        let mut sent = Vec::new();
+        let wake = cx.outbox.flush(cx.now, cx.settings, cx.counters, cx.effects, |to, number, messages| {
+            if rerouting.is_some_and(|(view, _)| view.holders.contains_key(&to)) {
+                sent.push((to, number, messages.clone()));
+            }
+        });
+        let Some((view, timeout)) = rerouting else { return wake };
+        sent.iter().for_each(|(to, number, messages)| self.reroutes.note_sent(cx, *to, *number, messages));
+        wake.min(self.reroutes.tick(cx, timeout, view))
+    }
+
+    fn end_reroute(
+        &mut self,
+        cx: &mut LinkContext,
+        via: NodeId,
+        sender: Incarnation,
+        Reroute { from, kind, .. }: Reroute,
+    ) -> Option<Received> {
+        let timeout = self.reroute_timeout(cx, from)?;
+        match kind {
+            RerouteKind::Ask { number } => {
+                self.reroutes.answer(cx, timeout, from, via, number);
+                None
+            }
+            RerouteKind::Copy { number, messages } => {
+                (cx.outbox.compare(from, sender, number) == Some(Ordering::Equal)).then(|| {
+                    cx.counters.rerouted += 1;
+                    self.reroutes.note_copy(from);
+                    unpack(cx, from, sender, number, messages)
+                })
+            }
+        }
+    }
+
+    /// `None` unless the link to that peer may be rerouted.
+    fn reroute_timeout(&self, cx: &LinkContext, peer: NodeId) -> Option<Duration> {
+        let view = self.view.as_ref()?;
+        reroutes::timeout(cx, view).filter(|_| peer != cx.me && view.holders.contains_key(&peer))
+    }
+}
+
+fn unpack(
+    cx: &mut LinkContext,
+    from: NodeId,
+    sender: Incarnation,
+    number: u64,
+    batch: Arc<Batch>,
+) -> Received {
+    let after_gap = !cx.outbox.follows(from, sender, number);
+    Received::Data { from, after_gap, messages: Arc::unwrap_or_clone(batch).read() }
+}

@@ -9,6 +9,7 @@
 use super::flow::Flow;
 use super::send_queue::SendQueue;
 use crate::table::Map;
+use crate::types::batch::Batch;
 use crate::types::inspect::Counters;
 use crate::types::membership::Generation;
 use crate::types::messages::{ControlMessage, Message, MessagePart};
@@ -17,6 +18,7 @@ use crate::types::planted::Bug;
 use crate::types::settings::{HEADER_BYTES, Settings};
 use crate::types::{Effect, Incarnation, NodeId, Time, ViewId, wire};
 use std::cmp::Ordering;
+use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Default)]
@@ -47,7 +49,7 @@ pub(crate) struct Outbox {
     /// The start of each peer's long message, until its last part comes.
     begun: Map<NodeId, Option<Vec<u8>>>,
     packet_bytes: usize,
-    pub flow: Flow,
+    pub(super) flow: Flow,
 }
 
 impl Outbox {
@@ -71,7 +73,7 @@ impl Outbox {
     }
 
     /// Drops all that belongs to the older view.
-    pub fn enter(&mut self, view: ViewId, generation: Generation) {
+    pub(super) fn enter(&mut self, view: ViewId, generation: Generation) {
         (self.view, self.generation) = (view, generation);
         self.generations.clear();
         (self.outgoing, self.waiting, self.used, self.to_self, self.expected, self.begun) =
@@ -87,6 +89,16 @@ impl Outbox {
         }
     }
 
+    /// When the link with that peer last moved with more to come, either way. What is awaited over it may be behind that.
+    pub fn busy_at(&self, peer: NodeId) -> Time {
+        self.flow.busy_at(peer)
+    }
+
+    /// The same for any link.
+    pub fn any_busy_at(&self) -> Time {
+        self.flow.any_busy_at()
+    }
+
     pub fn view(&self) -> ViewId {
         self.view
     }
@@ -95,13 +107,13 @@ impl Outbox {
         self.packet(Body::Control(message))
     }
 
-    pub fn packet(&self, body: Body) -> Packet {
+    pub(super) fn packet(&self, body: Body) -> Packet {
         Packet { sender: self.incarnation, generation: self.generation, body }
     }
 
     /// Notes a peer's generation, and says whether a later one has been heard. From then on the earlier process
     /// must count for nothing: the later has been told what was done in its name, and relies on that being all.
-    pub fn is_replaced(&mut self, from: NodeId, generation: Generation) -> bool {
+    pub(super) fn is_replaced(&mut self, from: NodeId, generation: Generation) -> bool {
         let newest = self.generations.entry(from).or_default();
         *newest = generation.max(*newest);
         generation < *newest
@@ -126,7 +138,7 @@ impl Outbox {
     }
 
     /// Sends a packet outside the link's order, or drops it if the link has no room.
-    pub fn send_aside(&mut self, now: Time, to: NodeId, packet: Packet, effects: &mut Vec<Effect>) {
+    pub(super) fn send_aside(&mut self, now: Time, to: NodeId, packet: Packet, effects: &mut Vec<Effect>) {
         let bytes = wire::size(&packet);
         if self.flow.has_room(to) {
             effects.push(Effect::Send(to, packet));
@@ -139,11 +151,11 @@ impl Outbox {
         to == self.me || self.outgoing.contains_key(&to)
     }
 
-    pub fn has_used(&self) -> bool {
+    pub(super) fn has_used(&self) -> bool {
         !self.used.is_empty()
     }
 
-    pub fn take_used(&mut self) -> Vec<NodeId> {
+    pub(super) fn take_used(&mut self) -> Vec<NodeId> {
         for peer in &self.used {
             self.outgoing.get_mut(peer).expect("a used link exists").used = false;
         }
@@ -157,17 +169,17 @@ impl Outbox {
     }
 
     /// The number of the packet that the peer owes next.
-    pub fn expected_from(&self, from: NodeId) -> u64 {
+    pub(super) fn expected_from(&self, from: NodeId) -> u64 {
         self.expected.get(&from).map_or(0, |&(_, number)| number)
     }
 
     /// Where a packet stands to the one that its sender owes next. `None` if no other has come from that process.
-    pub fn compare(&self, from: NodeId, sender: Incarnation, number: u64) -> Option<Ordering> {
+    pub(super) fn compare(&self, from: NodeId, sender: Incarnation, number: u64) -> Option<Ordering> {
         self.expected.get(&from).filter(|(of, _)| *of == sender).map(|(_, expected)| number.cmp(expected))
     }
 
     /// Notes a packet of the current view, and says whether it directly follows the last from that peer.
-    pub fn follows(&mut self, from: NodeId, sender: Incarnation, number: u64) -> bool {
+    pub(super) fn follows(&mut self, from: NodeId, sender: Incarnation, number: u64) -> bool {
         let expected = self.expected.insert(from, (sender, number.wrapping_add(1)));
         let follows = expected.unwrap_or((sender, 0)) == (sender, number);
         if !follows {
@@ -177,19 +189,20 @@ impl Outbox {
     }
 
     /// Returns the encoded message, if this was its last part.
-    pub fn join(&mut self, from: NodeId, part: MessagePart) -> Option<Vec<u8>> {
+    pub(super) fn join(&mut self, from: NodeId, part: MessagePart) -> Option<Vec<u8>> {
         part.join(self.begun.entry(from).or_default())
     }
 
     /// Sends what is due, and returns when the rest will be.
     ///
     /// Backlogs get only so much work at a call, in turn, so that the node soon gets back to its heartbeats.
-    pub fn flush(
+    pub(super) fn flush(
         &mut self,
         now: Time,
         settings: &Settings,
         counters: &mut Counters,
         effects: &mut Vec<Effect>,
+        mut note_sent: impl FnMut(NodeId, u64, &Arc<Batch>),
     ) -> Time {
         if self.waiting.is_empty() {
             return Time::NEVER;
@@ -217,7 +230,9 @@ impl Outbox {
                 let bytes = messages.bytes() + HEADER_BYTES;
                 counters.packets_sent += 1;
                 counters.messages_sent += std::mem::take(&mut link.count);
-                let body = Body::Data { view: self.view, number: link.sent, messages: messages.into() };
+                let messages = Arc::new(messages);
+                note_sent(to, link.sent, &messages);
+                let body = Body::Data { view: self.view, number: link.sent, messages };
                 effects.push(Effect::Send(
                     to,
                     Packet { sender: self.incarnation, generation: self.generation, body },

@@ -4,7 +4,7 @@
 //! depends on with a probe, now and then, and expects an echo. Both ride in packets that leave anyway while
 //! the link is busy, and an idle link carries neither.
 
-use crate::context::Context;
+use super::context::LinkContext;
 use crate::types::messages::ProbeMessage;
 use crate::types::view::View;
 use crate::types::{NodeId, Time};
@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 const UNANSWERED: u32 = 6;
 
 #[derive(Default)]
-pub(crate) struct Probes {
+pub(super) struct Probes {
     /// Probes since each peer's last echo.
     unanswered: BTreeMap<NodeId, u32>,
     last_sent: Option<Time>,
@@ -23,10 +23,10 @@ pub(crate) struct Probes {
 }
 
 impl Probes {
-    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ProbeMessage) {
+    pub fn receive(&mut self, cx: &mut LinkContext, from: NodeId, message: ProbeMessage) {
         match message {
             ProbeMessage::Probe => {
-                let is_busy = cx.now - cx.outbox.flow.any_busy_at() < cx.settings.timing.suspect_after;
+                let is_busy = cx.now - cx.outbox.any_busy_at() < cx.settings.timing.suspect_after;
                 cx.send(from, ProbeMessage::Echo { is_busy });
             }
             ProbeMessage::Echo { .. } => _ = self.unanswered.remove(&from),
@@ -39,7 +39,7 @@ impl Probes {
     }
 
     /// A view depends on every link between role holders, and its recovery on those of plain members too.
-    pub fn tick(&mut self, cx: &mut Context, view: &View, live: bool) -> Time {
+    pub fn tick(&mut self, cx: &mut LinkContext, view: &View, live: bool) -> Time {
         if live && !view.holders.contains_key(&cx.me) || self.unanswered.is_empty() && !cx.outbox.has_used() {
             *self = Probes::default();
             return Time::NEVER;
@@ -54,7 +54,7 @@ impl Probes {
             self.unanswered.entry(peer).or_default();
         }
         for (&peer, probes) in &mut self.unanswered {
-            *probes = if cx.outbox.flow.busy_at(peer) > last_sent { 1 } else { *probes + 1 };
+            *probes = if cx.outbox.busy_at(peer) > last_sent { 1 } else { *probes + 1 };
             if *probes > UNANSWERED {
                 self.silent = Some(peer);
             }

@@ -7,7 +7,7 @@
 //! Invariant: a copy is opened only if it is the very packet that its link owes next, and the original is then
 //! dropped. So parts see what they would have seen anyway, only sooner, and any reroute may be lost.
 
-use crate::context::Context;
+use super::context::LinkContext;
 use crate::types::batch::Batch;
 use crate::types::membership::Member;
 use crate::types::packet::{Body, Reroute, RerouteKind};
@@ -23,7 +23,7 @@ const BUSY: u32 = 8;
 const FRUITLESS_ASKS: u32 = 8;
 
 #[derive(Default)]
-pub(crate) struct Reroutes {
+pub(super) struct Reroutes {
     heard: BTreeMap<NodeId, Pulse>,
     sent: BTreeMap<NodeId, Trail>,
     next_look: Time,
@@ -49,7 +49,7 @@ struct Trail {
 }
 
 /// How long a busy link may be silent. `None` if this node takes no reroutes in this view.
-pub(crate) fn timeout(cx: &Context, view: &View) -> Option<Duration> {
+pub(super) fn timeout(cx: &LinkContext, view: &View) -> Option<Duration> {
     cx.settings.timing.reroute_after.filter(|_| view.cells.len() >= 3 && view.holders.contains_key(&cx.me))
 }
 
@@ -64,7 +64,7 @@ impl Reroutes {
         self.heard.entry(from).or_default().asks = 0;
     }
 
-    pub fn note_sent(&mut self, cx: &mut Context, to: NodeId, number: u64, messages: &Arc<Batch>) {
+    pub fn note_sent(&mut self, cx: &mut LinkContext, to: NodeId, number: u64, messages: &Arc<Batch>) {
         let trail = self.sent.entry(to).or_default();
         trail.packets.push_back((cx.now, number, messages.clone()));
         if let Some((via, _)) = trail.copying {
@@ -72,7 +72,14 @@ impl Reroutes {
         }
     }
 
-    pub fn answer(&mut self, cx: &mut Context, timeout: Duration, asker: NodeId, via: NodeId, first: u64) {
+    pub fn answer(
+        &mut self,
+        cx: &mut LinkContext,
+        timeout: Duration,
+        asker: NodeId,
+        via: NodeId,
+        first: u64,
+    ) {
         // A link usually stands still both ways, and this way has just been shown to work.
         if let Some(pulse) = self.heard.get_mut(&asker)
             && (1..FRUITLESS_ASKS).contains(&pulse.asks)
@@ -94,7 +101,7 @@ impl Reroutes {
     }
 
     /// Returns when it next needs a call. An idle node needs none.
-    pub fn tick(&mut self, cx: &mut Context, timeout: Duration, view: &View) -> Time {
+    pub fn tick(&mut self, cx: &mut LinkContext, timeout: Duration, view: &View) -> Time {
         if cx.now >= self.next_look {
             self.next_look = cx.now + timeout / 5;
             self.forget(cx, timeout);
@@ -104,7 +111,7 @@ impl Reroutes {
     }
 
     /// A packet is kept for as long as the last ask for it may take to come.
-    fn forget(&mut self, cx: &Context, timeout: Duration) {
+    fn forget(&mut self, cx: &LinkContext, timeout: Duration) {
         let memory = timeout * (FRUITLESS_ASKS / 2 + 1) + cx.settings.timing.widest_rtt * 2;
         self.sent.retain(|_, trail| {
             while trail.packets.pop_front_if(|(sent, ..)| cx.now - *sent > memory).is_some() {}
@@ -116,7 +123,7 @@ impl Reroutes {
         });
     }
 
-    fn ask_the_silent(&mut self, cx: &mut Context, timeout: Duration, view: &View) {
+    fn ask_the_silent(&mut self, cx: &mut LinkContext, timeout: Duration, view: &View) {
         let now = cx.now;
         let is_silent = |pulse: &Pulse| now - pulse.last >= timeout;
         let silent =
@@ -138,7 +145,7 @@ impl Reroutes {
 }
 
 impl Pulse {
-    fn ask(&mut self, cx: &mut Context, via: NodeId, peer: NodeId) {
+    fn ask(&mut self, cx: &mut LinkContext, via: NodeId, peer: NodeId) {
         (self.asked, self.asks) = (Some((cx.now, via)), self.asks + 1);
         send(cx, via, peer, RerouteKind::Ask { number: cx.outbox.expected_from(peer) });
     }
@@ -150,7 +157,7 @@ fn is_few(stalled: usize, links: usize) -> bool {
 }
 
 /// Any other hub will do. Best is one that is heard, in the same site as either end.
-fn pick_a_way(cx: &mut Context, view: &View, peer: NodeId, silent: &[NodeId]) -> NodeId {
+fn pick_a_way(cx: &mut LinkContext, view: &View, peer: NodeId, silent: &[NodeId]) -> NodeId {
     let site = |id| Member::find(&view.members, id).map(|member| member.site);
     let ends = [cx.me, peer];
     let hubs = view.cells.iter().map(|cell| cell.hub).filter(|hub| !ends.contains(hub));
@@ -159,7 +166,7 @@ fn pick_a_way(cx: &mut Context, view: &View, peer: NodeId, silent: &[NodeId]) ->
     cx.rng.choice(if best.is_empty() { rest } else { best }).expect("there are three hubs")
 }
 
-fn send(cx: &mut Context, via: NodeId, to: NodeId, kind: RerouteKind) {
+fn send(cx: &mut LinkContext, via: NodeId, to: NodeId, kind: RerouteKind) {
     let body = Body::Reroute { view: cx.outbox.view(), reroute: Reroute { from: cx.me, to, kind } };
-    cx.outbox.send_aside(cx.now, via, cx.outbox.packet(body), &mut cx.effects);
+    cx.outbox.send_aside(cx.now, via, cx.outbox.packet(body), cx.effects);
 }

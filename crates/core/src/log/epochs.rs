@@ -139,11 +139,11 @@ impl Epochs {
     }
 
     /// Closes the open epoch if it is time, and returns when it will be.
-    pub fn tick(&mut self, cx: &mut Context, log: &Log) -> Time {
+    pub fn tick(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
         let waited_for = self.wanted || !self.member_indexes.is_empty() || log.wants_epoch();
         let in_flight = self.open.0.saturating_sub(log.watermark().0 + 1);
         // An epoch that the end of the view catches on its way must be rebuilt and logged again, while all wait.
-        if !waited_for || cx.view_is_ending || in_flight >= cx.settings.limits.epochs_in_flight {
+        if !waited_for || view_is_ending || in_flight >= cx.settings.limits.epochs_in_flight {
             return Time::NEVER;
         }
         if cx.now < self.next_close && !self.is_full() {

@@ -25,7 +25,6 @@ mod store;
 mod writer;
 
 pub(crate) use epochs::Epochs;
-pub(crate) use scan::Asker;
 
 use crate::context::Context;
 use crate::types::disk::{File, OpId};

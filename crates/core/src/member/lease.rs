@@ -13,7 +13,7 @@ use std::time::Duration;
 const FRUITLESS_VIEWS: u32 = 16;
 
 #[derive(Default)]
-pub(crate) struct Lease {
+pub(super) struct Lease {
     /// How long transactions have been open with no sign that the cluster commits anything.
     stalled: Duration,
     /// How far into the stall each was last heard.

@@ -9,6 +9,8 @@
 //! | [`cache`] | the objects that it may use without asking |
 //! | [`read_ahead`] | which discovery has followed which |
 //! | [`tour_backlog`] | how far the tour has fallen behind |
+//! | [`priority_boost`] | whether a hot object is passing through |
+//! | [`scans`] | the pages of scans that it has asked for |
 //! | [`lease`] | when to take itself for cut off, and give up |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
@@ -16,8 +18,10 @@
 
 mod cache;
 mod lease;
+mod priority_boost;
 mod read_ahead;
 mod running;
+mod scans;
 mod session;
 mod timing;
 mod tour_backlog;
@@ -28,13 +32,18 @@ use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::client::{Call, Failure, MAX_OBJECTS, Mode, Trace, TxnId, Want, Wants};
 use crate::types::messages::{
-    Allowance, Ask, Grant, GrantId, OWN_BUSINESS, Outcome, Report, ToHub, ToMember, TurnRequest,
+    Allowance, Answer, Ask, Grant, GrantId, OWN_BUSINESS, Outcome, ProbeMessage, Report, ToHub, ToMember,
+    TurnRequest,
 };
 use crate::types::planted::Bug;
+use crate::types::scan::{Scan, ScanId};
+use crate::types::view::View;
 use crate::types::{Effect, NodeId, ObjectId, Time, Value};
 use cache::Cache;
 use lease::Lease;
+use priority_boost::PriorityBoost;
 use read_ahead::ReadAhead;
+use scans::Asker;
 use session::{Session, SessionStage};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -53,9 +62,11 @@ pub(crate) struct LocalMember {
     /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or such
     /// requests could pile up there without bound.
     orphans: Map<TxnId, (Ask, Place)>,
-    pub lease: Lease,
-    /// A scan tries that lease as an open transaction does.
-    pub scans_wait: bool,
+    lease: Lease,
+    /// They share the session and the lease with the transactions.
+    scans: Asker,
+    /// That of its cell in the current view, live or not.
+    hub: Option<NodeId>,
     /// Whose grant each of the hub's turns is.
     grants: Map<u64, TxnId>,
     /// Handoffs that came before their grant, or after its end. The hub makes up for any that are dropped.
@@ -64,6 +75,7 @@ pub(crate) struct LocalMember {
     sleepers: BTreeSet<(Time, TxnId)>,
     memory_full: bool,
     tour_backlog: TourBacklog,
+    priority_boost: PriorityBoost,
     /// `None` while there is nothing to watch.
     last_check: Option<Time>,
 }
@@ -112,14 +124,66 @@ impl LocalMember {
         }
     }
 
-    /// A new view: there is no hub until it is live.
-    pub fn leave_view(&mut self) {
-        self.session.leave_view();
-        self.lose_session();
+    pub fn scan(&mut self, cx: &mut Context, scan: Scan, max_objects: usize) -> ScanId {
+        self.scans.ask(cx, scan, max_objects)
     }
 
-    pub fn join(&mut self, cx: &Context, hub: NodeId) {
-        self.session.join(cx, hub);
+    pub fn end_snapshot(&mut self, cx: &mut Context, cursor: u64) {
+        self.scans.end_snapshot(cx, cursor);
+    }
+
+    pub fn receive_page(&mut self, cx: &mut Context, answer: Answer) {
+        self.scans.receive(cx, answer);
+    }
+
+    /// There is no session until the view is live. `is_given_up`: the leader has taken this node for cut off.
+    pub fn enter(&mut self, cx: &Context, view: &View, is_given_up: bool) {
+        self.hub = view.cell_of(cx.me).map(|cell| view.cells[cell].hub);
+        self.session.leave_view();
+        self.lose_session();
+        if is_given_up {
+            self.lease.discount_hub(cx.settings.timing.give_up_after);
+        }
+    }
+
+    pub fn go_live(&mut self, cx: &Context) {
+        self.hub.inspect(|&hub| self.session.join(cx, hub));
+    }
+
+    /// Its hub has said that the view's recovery goes on. A recovery of much data may outlast any lease.
+    pub fn hear_of_recovery(&mut self, cx: &Context) {
+        self.lease.note_recovery(cx.outbox.view());
+    }
+
+    /// One that has a majority.
+    pub fn hear_leader(&mut self) {
+        self.lease.hear_leader();
+    }
+
+    /// `is_busy`: the sender's links carry large values. `is_led`: this node has lately heard a leader.
+    pub fn hear_echo(&mut self, cx: &Context, from: NodeId, is_busy: bool, is_led: bool) {
+        if self.hub == Some(from) {
+            self.lease.hear_hub();
+            if is_busy && is_led {
+                self.note_transfer(cx);
+            }
+        }
+    }
+
+    /// Asks its hub for an echo, if that is due. Returns whether it did.
+    pub fn probe_hub(&mut self, cx: &mut Context, is_led: bool) -> bool {
+        let (true, Some(hub)) = (self.lease.take_probe(), self.hub) else { return false };
+        cx.send(hub, ProbeMessage::Probe);
+        // The echo may be far behind.
+        if is_led && cx.now - cx.outbox.busy_at(hub) < cx.settings.timing.suspect_after {
+            self.note_transfer(cx);
+        }
+        true
+    }
+
+    /// Large values are on their way, here or at the hub. Over slow links that may outlast any lease.
+    fn note_transfer(&mut self, cx: &Context) {
+        self.lease.note_transfer(cx.outbox.view(), cx.settings.timing.give_up_after);
     }
 
     pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
@@ -190,7 +254,12 @@ impl LocalMember {
             self.open(cx, id, term, place);
         }
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
-        sleepers.min(self.session.tick(cx)).min(check_timeouts)
+        let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts);
+        if self.lease.has_run_out() {
+            self.scans.give_up(cx);
+        }
+        self.scans.follow(cx, self.session.id());
+        wake
     }
 
     fn wake(&mut self, cx: &mut Context, id: TxnId) {
@@ -201,7 +270,7 @@ impl LocalMember {
 
     /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake anyway.
     fn check_timeouts(&mut self, cx: &mut Context) -> Time {
-        if self.places.is_idle() && !self.scans_wait && !self.lease.has_run_out() {
+        if self.places.is_idle() && !self.scans.is_waiting() && !self.lease.has_run_out() {
             self.last_check = None;
             self.lease.note_progress();
             return Time::NEVER;
@@ -394,14 +463,13 @@ impl LocalMember {
         self.session.stage() == SessionStage::Serving && !self.lease.has_run_out()
     }
 
-    /// Its hub, and a number that changes whenever a message between the two may have been lost.
-    pub fn session(&self) -> Option<(NodeId, u32)> {
-        self.session.id()
-    }
-
     /// With those that wait for room.
     pub fn open_count(&self) -> usize {
         self.txns.len() + self.places.waiting()
+    }
+
+    pub fn wants_priority_boost(&self, now: Time) -> bool {
+        self.priority_boost.is_wanted(now)
     }
 
     pub fn tour_backlog(&self) -> f64 {

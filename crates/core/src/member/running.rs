@@ -281,9 +281,7 @@ impl LocalMember {
             supplied: cx.now,
         });
         let is_handed_off = txn.objects().is_none();
-        if is_handed_off {
-            cx.request_priority_boost();
-        }
+        self.priority_boost.note_grant(cx, is_handed_off);
         self.tour_backlog.note_grant(&cx.settings.timing, waited, is_handed_off);
         self.grants.insert(grant.id.turn, id);
         self.proceed(cx, id);

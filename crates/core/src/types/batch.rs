@@ -4,7 +4,7 @@
 //! Whole messages that wait for their link would be five times the size, and cold. The log's are few and large, so
 //! they stay whole, and are not copied once more.
 
-use super::messages::{LogMessage, Message, ToHub, ToMember};
+use super::messages::{LogMessage, Message};
 use super::wire;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -50,22 +50,14 @@ impl Batch {
                 self.whole.push((start, message));
             }
             // These may be many megabytes, which would be copied in vain. Others are measured by packing them.
-            Message::Member(ToMember::Grant(ref grant)) if grant.value_bytes() > most => {
-                return Err(message.into());
-            }
-            Message::Hub(ToHub::Report(ref report)) if report.value_bytes() > most => {
-                return Err(message.into());
-            }
+            _ if message.value_bytes() > most => return Err(message.into()),
             _ => {
                 wire::append(&mut self.packed, &message);
                 if self.packed.len() - start > most {
                     self.packed.truncate(start);
                     return Err(message.into());
                 }
-                self.is_awaited |= matches!(
-                    message,
-                    Message::Member(ToMember::OrderHandoff { .. } | ToMember::Handoff { .. })
-                );
+                self.is_awaited |= message.is_awaited();
             }
         }
         Ok(())

@@ -31,3 +31,12 @@ pub enum ScanFailure {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ScanId(pub u64);
+
+/// A snapshot's cursor is its number at the hub, and a count of its pages, so that a stale one is refused.
+pub(crate) fn snapshot_cursor(snapshot_id: u32, pages: u32) -> u64 {
+    u64::from(snapshot_id) << 32 | u64::from(pages)
+}
+
+pub(crate) fn snapshot_of(cursor: u64) -> u32 {
+    (cursor >> 32) as u32
+}

@@ -41,6 +41,8 @@ pub(super) struct Control {
     pub heard_leader: bool,
     /// The last view in which the leader took this node for cut off.
     pub given_up_in: ViewId,
+    /// As the log last said. Connectivity probes ask for it.
+    pub is_caught_up: bool,
 }
 
 impl Control {
@@ -59,6 +61,7 @@ impl Control {
             changed: false,
             heard_leader: false,
             given_up_in: ViewId(0),
+            is_caught_up: false,
         }
     }
 
@@ -130,7 +133,7 @@ impl Control {
                 self.prober.probe(cx, from, nonce, wait, &nodes)
             }
             ControlMessage::Call(nonce) => {
-                cx.send(from, ControlMessage::Reply { nonce, is_caught_up: cx.node.is_caught_up })
+                cx.send(from, ControlMessage::Reply { nonce, is_caught_up: self.is_caught_up })
             }
             ControlMessage::Reply { nonce, is_caught_up } => {
                 self.prober.hear_reply(from, nonce, is_caught_up)

@@ -49,6 +49,7 @@ pub(crate) struct Views {
     /// What the rest of the node has been told.
     view: ViewId,
     live: bool,
+    is_ending: bool,
     events: VecDeque<ViewEvent>,
     /// Unless an input comes first, ticks have nothing to do until then.
     quiet_until: Time,
@@ -76,6 +77,7 @@ impl Views {
             store,
             view: ViewId(0),
             live: false,
+            is_ending: false,
             events: VecDeque::new(),
             quiet_until: Time(0),
         }
@@ -167,7 +169,7 @@ impl Views {
                     break wake;
                 }
             };
-            node_cx.view_is_ending = self.control.joining.log().proposes_view();
+            self.is_ending = self.control.joining.log().proposes_view();
         }
         self.clock.set_alarm(self.quiet_until)
     }
@@ -219,6 +221,21 @@ impl Views {
     /// Whether the leader, in dealing that view, took this node for cut off from most others.
     pub fn is_given_up_in(&self, view: ViewId) -> bool {
         self.control.given_up_in == view
+    }
+
+    /// Whether the next view has been proposed. It is a hint: that view may never be committed.
+    pub fn is_view_ending(&self) -> bool {
+        self.is_ending
+    }
+
+    /// Whether this node holds all that it may have acknowledged, so that a recovery can rely on its report.
+    pub fn set_caught_up(&mut self, is_caught_up: bool) {
+        self.control.is_caught_up = is_caught_up;
+    }
+
+    /// Whether it has lately heard a leader, or is one.
+    pub fn is_led(&self) -> bool {
+        self.control.leader(self.me, self.clock.last_read()).is_some()
     }
 
     pub fn next_event(&mut self) -> Option<ViewEvent> {

@@ -3,7 +3,6 @@
 //! A wrong guess costs only time. Reservations do not rely on it: while any stands, the root opens every batch.
 
 use crate::context::Context;
-use crate::directory::scheduler::TourScheduler;
 use crate::table::Set;
 use crate::types::messages::{DecisionBatch, Down, Request, RootShardMessage, ToVertex};
 use crate::types::{NodeId, ObjectId, Time};
@@ -35,16 +34,16 @@ impl Bypass {
         }
     }
 
-    /// Returns the request if the root should see it.
+    /// Returns the request if the root should see it, as it should any that the site's scheduler finds remarkable.
     pub fn offer(
         &mut self,
         cx: &mut Context,
-        scheduler: &mut TourScheduler,
         request: Box<Request>,
+        is_remarkable: bool,
     ) -> Option<Box<Request>> {
         self.forget(cx.now);
         let is_hot = |object| self.hot.contains(&object) || self.were_hot.contains(&object);
-        if scheduler.finds_remarkable(cx, &request)
+        if is_remarkable
             || request.wants_reservations()
             || request.claims.iter().any(|claim| is_hot(claim.object))
         {
@@ -85,6 +84,7 @@ impl Bypass {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::directory::scheduler::TourScheduler;
     use crate::types::Incarnation;
     use crate::types::client::{Mode, TxnId};
     use crate::types::membership::Member;
@@ -111,7 +111,8 @@ mod tests {
         }
 
         fn shows_root(&mut self, request: Request) -> bool {
-            self.0.offer(&mut self.2, &mut self.1, Box::new(request)).is_some()
+            let is_remarkable = self.1.finds_remarkable(&self.2, &request);
+            self.0.offer(&mut self.2, Box::new(request), is_remarkable).is_some()
         }
     }
 

@@ -59,6 +59,7 @@ impl Merger {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::context::Notice;
     use crate::types::membership::Member;
     use crate::types::messages::Ticket;
     use crate::types::settings::Settings;
@@ -92,7 +93,11 @@ mod tests {
             let (mut merger, mut cx) = site();
             merger.push(&mut cx, ROOT_SHARDS[0], 5, ORDER);
             merger.push(&mut cx, NodeId(from), place, ORDER);
-            assert_eq!(cx.halted, is_protocol_violation, "place {place} from node {from}");
+            assert_eq!(
+                cx.take_notices().any(|notice| matches!(notice, Notice::ProtocolViolation)),
+                is_protocol_violation,
+                "place {place} from node {from}"
+            );
         }
     }
 }

@@ -427,7 +427,7 @@ impl Turns {
             let turn = &self.turns[&number];
             let timing = &cx.settings.timing;
             let is_under_way =
-                cx.now < cx.outbox.flow.busy_at(sessions.id(turn.member_index)) + timing.turn_deadline;
+                cx.now < cx.outbox.busy_at(sessions.id(turn.member_index)) + timing.turn_deadline;
             if !sessions.is_probed(turn.member_index) && !is_under_way {
                 cx.counters.revocations += 1;
                 cx.send_now(sessions.id(turn.member_index), ToMember::Revoked(turn.request.ask));

@@ -95,7 +95,7 @@ impl MemberStream {
     /// Pings if the member is overdue. A ping also shows either end any gap in the link.
     pub fn check(&mut self, cx: &mut Context) {
         let timeout = cx.settings.timing.suspect_after;
-        self.owes_since = self.owes_since.max(cx.outbox.flow.busy_at(self.member));
+        self.owes_since = self.owes_since.max(cx.outbox.busy_at(self.member));
         let overdue = match self.state {
             StreamState::Absent => false,
             StreamState::Answering => self.is_waiting() && cx.now >= self.owes_since + timeout / 2,

@@ -312,12 +312,12 @@ impl Fanout {
             return;
         }
         // While links are busy, the fragment batches may still be on their way.
-        let stuck = cx.now - cx.outbox.flow.any_busy_at().max(*self.stuck_since.get_or_insert(cx.now));
+        let stuck = cx.now - cx.outbox.any_busy_at().max(*self.stuck_since.get_or_insert(cx.now));
         let timeout = cx.settings.timing.suspect_after;
         // Members that answer and do not store have slow disks. Only a smaller k could do without them.
         if (self.shortfall().is_some() && stuck >= timeout) || (view.k > 1 && stuck >= timeout * 10) {
             cx.reached("log: too few members store");
-            cx.complaints.push(Complaint::Stalled);
+            cx.complain(Complaint::Stalled);
             self.stuck_since = Some(cx.now);
         }
     }

@@ -55,7 +55,7 @@ impl Fetcher {
             self.batches.clear();
             (self.misses, self.attempts) = (self.misses + 1, self.attempts + 1);
             if self.attempts >= ATTEMPTS {
-                cx.complaints.push(Complaint::Stalled);
+                cx.complain(Complaint::Stalled);
             }
         } else {
             return self.deadline;

@@ -42,7 +42,7 @@ impl Headway {
 
     /// A busy link counts too: a large epoch may take long to cross it.
     pub fn tell(&mut self, cx: &mut Context, view: &View) {
-        let is_news = self.made_at.max(cx.outbox.flow.any_busy_at()) > self.told_at;
+        let is_news = self.made_at.max(cx.outbox.any_busy_at()) > self.told_at;
         if is_news && cx.now - self.told_at >= cx.settings.timing.suspect_after / 2 {
             self.told_at = cx.now;
             cx.send(view.root, ToRoot::Headway);

@@ -111,7 +111,7 @@ impl Loader {
             match self.replay(view, replicas) {
                 Ok(true) => self.tell_root(cx, view, replicas),
                 Ok(false) => {}
-                Err(Garbled) => cx.complaints.push(Complaint::Stalled),
+                Err(Garbled) => cx.complain(Complaint::Stalled),
             }
         }
         Time::NEVER
@@ -168,7 +168,7 @@ impl Loader {
             let (old, source) = copying.source();
             if copying.asked {
                 // The page may be behind others on a busy link.
-                copying.until = cx.outbox.flow.busy_at(source) + cx.settings.timing.suspect_after * 2;
+                copying.until = cx.outbox.busy_at(source) + cx.settings.timing.suspect_after * 2;
                 given_up.extend((copying.until <= now).then_some(shard));
                 continue;
             }

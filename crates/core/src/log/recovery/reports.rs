@@ -99,10 +99,10 @@ impl Reports {
         // A majority agreed on this view. If it does not report, other hubs may be within its reach.
         if self.missing(&view.members) > view.f() {
             cx.reached("log: a majority cannot reach its hubs");
-            cx.complaints.push(Complaint::Stalled);
+            cx.complain(Complaint::Stalled);
         } else {
             cx.reached("log: a recovery waits for absentees");
-            cx.complaints.push(Complaint::Absentees);
+            cx.complain(Complaint::Absentees);
         }
     }
 

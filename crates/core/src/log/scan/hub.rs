@@ -1,10 +1,9 @@
 //! A hub's part: it chooses each page's epoch, and keeps its cell's snapshots. What is over a limit waits here.
 
-use super::{snapshot_cursor, snapshot_of};
 use crate::context::Context;
 use crate::types::messages::{Answer, Question, Read, Scanning};
 use crate::types::planted::Bug;
-use crate::types::scan::{Page, Scan};
+use crate::types::scan::{Page, Scan, snapshot_cursor, snapshot_of};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};

@@ -11,11 +11,8 @@
 //! A snapshot is the state as of one such epoch. No home can be past it, and from then on each keeps the old
 //! values of what is overwritten.
 
-mod asker;
 mod home;
 mod hub;
-
-pub(crate) use asker::Asker;
 
 use super::replica::Replicas;
 use crate::context::Context;
@@ -71,13 +68,4 @@ impl Scans {
         self.home.tick(cx, view, replicas);
         self.hub.tick(cx, view, closed)
     }
-}
-
-/// A snapshot's cursor is its number at the hub, and a count of its pages, so that a stale one is refused.
-fn snapshot_cursor(snapshot_id: u32, pages: u32) -> u64 {
-    u64::from(snapshot_id) << 32 | u64::from(pages)
-}
-
-fn snapshot_of(cursor: u64) -> u32 {
-    (cursor >> 32) as u32
 }

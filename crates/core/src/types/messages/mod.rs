@@ -50,10 +50,22 @@ impl Message {
             Message::Directory(_) | Message::RootShards(_) => {
                 (timing.link_interval / 2).min(Duration::from_millis(1))
             }
-            Message::Hub(ToHub::Move { .. }) => timing.transfer_interval,
-            // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
-            Message::Hub(_) => Duration::ZERO,
+            Message::Hub(message) => message.interval(timing),
             _ => timing.link_interval,
+        }
+    }
+
+    /// Whether a hot object's next step waits for it.
+    pub fn is_awaited(&self) -> bool {
+        matches!(self, Message::Member(message) if message.is_handoff())
+    }
+
+    /// No more than its length, and close to that if it carries the values of many objects.
+    pub fn value_bytes(&self) -> usize {
+        match self {
+            Message::Hub(message) => message.value_bytes(),
+            Message::Member(message) => message.value_bytes(),
+            _ => 0,
         }
     }
 }

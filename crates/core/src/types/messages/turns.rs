@@ -11,7 +11,9 @@ use super::directory::Destination;
 use super::outcome::Outcome;
 use crate::types::client::{Failure, Mode, Objects, TxnId, Want};
 use crate::types::ids::{CellId, Incarnation, NodeId, ObjectId, Value};
+use crate::types::settings::Timing;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToHub {
@@ -103,6 +105,32 @@ pub(crate) enum ToMember {
     },
 }
 
+impl ToHub {
+    pub(super) fn interval(&self, timing: &Timing) -> Duration {
+        match self {
+            ToHub::Move { .. } => timing.transfer_interval,
+            // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
+            _ => Duration::ZERO,
+        }
+    }
+
+    pub(super) fn value_bytes(&self) -> usize {
+        let ToHub::Report(report) = self else { return 0 };
+        report.record.iter().flat_map(|record| &record.writes).map(|(_, value)| value.len()).sum()
+    }
+}
+
+impl ToMember {
+    pub(super) fn is_handoff(&self) -> bool {
+        matches!(self, ToMember::OrderHandoff { .. } | ToMember::Handoff { .. })
+    }
+
+    pub(super) fn value_bytes(&self) -> usize {
+        let ToMember::Grant(grant) = self else { return 0 };
+        grant.objects.iter().map(|(_, value)| value.len()).sum()
+    }
+}
+
 /// Stands for the member itself, when it asks for its logged outcome.
 pub(crate) const OWN_BUSINESS: TxnId = TxnId(0);
 
@@ -177,17 +205,7 @@ pub(crate) struct Report {
     pub record: Option<Record>,
 }
 
-impl Grant {
-    pub fn value_bytes(&self) -> usize {
-        self.objects.iter().map(|(_, value)| value.len()).sum()
-    }
-}
-
 impl Report {
-    pub fn value_bytes(&self) -> usize {
-        self.record.iter().flat_map(|record| &record.writes).map(|(_, value)| value.len()).sum()
-    }
-
     pub fn written(&self) -> impl Iterator<Item = ObjectId> {
         self.record.iter().flat_map(|record| &record.writes).map(|&(object, _)| object)
     }

@@ -1,15 +1,14 @@
 //! The node that wants a page. Its questions wait as its transactions do: they outlast views, are put again in
 //! each new session with a hub, and fail only when the node takes itself for cut off.
 
-use super::snapshot_of;
 use crate::context::Context;
 use crate::types::messages::{Answer, Question, Scanning};
-use crate::types::scan::{Scan, ScanFailure, ScanId};
+use crate::types::scan::{Scan, ScanFailure, ScanId, snapshot_of};
 use crate::types::{Effect, NodeId, Time};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
-pub(crate) struct Asker {
+pub(super) struct Asker {
     begun: u64,
     /// With when each was first asked.
     open: BTreeMap<ScanId, (Time, Question)>,

@@ -1,0 +1,29 @@
+//! The part of the node's context that the links use. That context holds the [`Outbox`], and so lies above this module.
+
+use super::outbox::Outbox;
+use crate::types::inspect::Counters;
+use crate::types::messages::{Message, ProbeMessage};
+use crate::types::settings::Settings;
+use crate::types::{Effect, NodeId, Time};
+
+pub(crate) struct LinkContext<'a> {
+    pub now: Time,
+    pub me: NodeId,
+    pub settings: &'a Settings,
+    pub rng: &'a mut fastrand::Rng,
+    pub counters: &'a mut Counters,
+    pub effects: &'a mut Vec<Effect>,
+    pub outbox: &'a mut Outbox,
+}
+
+impl LinkContext<'_> {
+    pub(super) fn send(&mut self, to: NodeId, message: ProbeMessage) {
+        let message = Message::from(message);
+        let interval = message.interval(&self.settings.timing);
+        self.outbox.push(to, message, interval);
+    }
+
+    pub(super) fn reached(&mut self, path: &'static str) {
+        *self.counters.rare.entry(path).or_default() += 1;
+    }
+}
