@@ -8,7 +8,7 @@ mod network;
 #[allow(dead_code, reason = "the scheduler needs only some of it")]
 #[path = "../../../crates/core/src/table/object_map.rs"]
 mod object_map;
-#[allow(dead_code, unused_imports, reason = "the model uses only what the root does")]
+#[allow(dead_code, reason = "the model uses only what the root does")]
 #[path = "../../../crates/core/src/directory/scheduler/mod.rs"]
 mod scheduler;
 mod surroundings;

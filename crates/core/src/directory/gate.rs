@@ -12,7 +12,6 @@ use crate::table::Map;
 use crate::types::client::Mode;
 use crate::types::inspect::{HotObject, Waiter};
 use crate::types::messages::{Admission, Claim, Level, Request, Ticket};
-use crate::types::settings::Scheduler;
 use crate::types::view::View;
 use crate::types::{ObjectId, Time};
 use std::collections::hash_map::Entry;
@@ -65,7 +64,9 @@ impl Gate {
         } else if self.reservations.is_reserver(&request) {
             // Others wait for it, so it must not wait for a tour.
             request.priority = URGENT_PRIORITY;
-        } else if request.reserved.is_some() && !self.allows_reservations(cx, &request) {
+        } else if request.reserved.is_some()
+            && !(cx.settings.reservations && self.scheduler.allows_reservations(&request))
+        {
             request.reserved = None;
         }
         let request = self.unless_reserved(cx, request)?;
@@ -135,8 +136,8 @@ impl Gate {
     }
 
     /// Whether the root would want to count a request that climbs, as far as this vertex can tell.
-    pub fn finds_remarkable(&mut self, cx: &Context, request: &Request) -> bool {
-        self.scheduler.finds_remarkable(cx, request)
+    pub fn finds_remarkable(&mut self, request: &Request) -> bool {
+        self.scheduler.finds_remarkable(request)
     }
 
     pub fn prefetch(&self, claims: &[Claim]) {
@@ -195,11 +196,6 @@ impl Gate {
             cx.reached("directory: the priority token passes down its queue");
         }
         Some(self.admit(cx.now, request, None))
-    }
-
-    /// The rivals would not count a reservation holder's turn, and a straggler would hold others up for too long.
-    fn allows_reservations(&self, cx: &Context, request: &Request) -> bool {
-        cx.settings.reservations && cx.settings.scheduler == Scheduler::Sweep && !self.scheduler.lags(request)
     }
 
     fn may_admit(&self, request: &Request, covers: impl Fn(&Claim) -> bool) -> bool {

@@ -13,14 +13,13 @@ mod gate;
 mod precedence;
 mod reservations;
 mod root_shards;
-pub(crate) mod scheduler;
+mod scheduler;
 mod token;
 mod tree;
 mod vertex;
 
 pub(crate) use gate::{Decision, Gate};
 pub(crate) use root_shards::RootShard;
-pub(crate) use scheduler::AfterConflict;
 pub(crate) use tree::{Tree, VertexAddress};
 pub(crate) use vertex::Vertex;
 

@@ -186,7 +186,7 @@ impl Vertex {
     fn climb(&mut self, cx: &mut Context, request: Box<Request>) {
         let request = match &mut self.sharded {
             Sharded::Site(bypass, _) => {
-                let is_remarkable = self.gate.finds_remarkable(cx, &request);
+                let is_remarkable = self.gate.finds_remarkable(&request);
                 bypass.offer(cx, request, is_remarkable)
             }
             _ => Some(request),

@@ -5,6 +5,7 @@
 //! | [`txn`] | one transaction: what it wants, what it holds, and how far its body has got |
 //! | [`running`] | (no state) the loop that takes a transaction from request to record |
 //! | [`timing`] | (no state) bodies that run too long, or wait too long for a thread |
+//! | [`contention`] | how a transaction meets a conflict; the [`rivals`] are behind it |
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`cache`] | the objects that it may use without asking |
 //! | [`read_ahead`] | which discovery has followed which |
@@ -17,9 +18,11 @@
 //! hub, or after a view change the log, has said that its record never will be.
 
 mod cache;
+mod contention;
 mod lease;
 mod priority_boost;
 mod read_ahead;
+mod rivals;
 mod running;
 mod scans;
 mod session;

@@ -9,12 +9,11 @@
 //! `journal/discovery.md` has the whole argument.
 
 use super::LocalMember;
+use super::contention::AfterConflict;
 use super::session::SessionStage;
 use super::txn::{HeldTurn, Hold, Run, RunState, TOKEN_FROM, Txn, UNHURRIED_FROM, value_in};
 use crate::admission::BudgetVerdict;
 use crate::context::Context;
-use crate::directory::AfterConflict;
-use crate::directory::scheduler::rivals;
 use crate::types::client::{
     Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want,
 };
@@ -100,7 +99,7 @@ impl LocalMember {
     fn run_body(&mut self, cx: &mut Context, id: TxnId) {
         let txn = self.txn(id);
         txn.run_body(cx);
-        if txn.optimistic && matches!(txn.hold, Hold::Turn(_)) {
+        if !txn.contention.runs_in_turn() && matches!(txn.hold, Hold::Turn(_)) {
             self.let_go(cx, id);
         }
     }
@@ -110,28 +109,16 @@ impl LocalMember {
         let txn = self.txn(id);
         txn.abandon_run(cx);
         txn.count_retry(cx);
-        txn.conflicts += 1;
-        if txn.optimistic {
-            match rivals::after_conflict(
-                cx.settings.scheduler,
-                &cx.settings.timing,
-                txn.conflicts,
-                &mut cx.rng,
-            ) {
-                AfterConflict::RetryNow => self.run_body(cx, id),
-                AfterConflict::Prevail => {
-                    txn.optimistic = false;
-                    self.run_body(cx, id);
-                }
-                AfterConflict::Wait(delay) => self.sleep(cx, id, delay),
+        let needs_token = txn.strayed && !txn.uses_token && txn.trace.retries >= TOKEN_FROM;
+        match txn.contention.after_conflict(cx, needs_token) {
+            AfterConflict::RunAgain => self.run_body(cx, id),
+            AfterConflict::Wait(delay) => self.sleep(cx, id, delay),
+            AfterConflict::TakeToken => {
+                cx.reached("member: a body resorts to the priority token");
+                txn.uses_token = true;
+                self.let_go(cx, id);
+                self.proceed(cx, id);
             }
-        } else if !txn.strayed || txn.uses_token || txn.trace.retries < TOKEN_FROM {
-            self.run_body(cx, id);
-        } else {
-            cx.reached("member: a body resorts to the priority token");
-            txn.uses_token = true;
-            self.let_go(cx, id);
-            self.proceed(cx, id);
         }
     }
 
@@ -214,7 +201,7 @@ impl LocalMember {
             cx.reached("member: a run is dropped to save memory");
             txn.abandon_run(cx);
             txn.count_retry(cx);
-            txn.uses_token = txn.strayed && !txn.optimistic && txn.trace.retries >= TOKEN_FROM;
+            txn.uses_token = txn.strayed && txn.contention.runs_in_turn() && txn.trace.retries >= TOKEN_FROM;
         }
     }
 

@@ -73,7 +73,7 @@ impl LocalMember {
         let txn = self.txn(id);
         txn.abandon_run(cx);
         txn.count_retry(cx);
-        txn.uses_token = !txn.optimistic && txn.trace.retries >= TOKEN_FROM;
+        txn.uses_token = txn.contention.runs_in_turn() && txn.trace.retries >= TOKEN_FROM;
         self.proceed(cx, id);
     }
 

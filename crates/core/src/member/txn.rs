@@ -4,10 +4,10 @@
 //! has read is compared with them, by value: if nothing has changed it goes on, or commits, and otherwise
 //! it starts over. That one rule serves discovery, revocation, fencing and view changes alike.
 
+use super::contention::ContentionManager;
 use super::read_ahead::{ReadAhead, Walk};
 use crate::admission::{Place, Term};
 use crate::context::Context;
-use crate::directory::scheduler::rivals;
 use crate::types::client::{
     Call, FREE_CONFIRMATIONS, MAX_OBJECTS, MAX_RETRIES, Mode, Objects, RunId, Thread, Trace, TxnId, Want,
     Wants,
@@ -38,7 +38,6 @@ pub(super) struct Txn {
     asks: u32,
     runs: u32,
     revocations: u8,
-    pub conflicts: u32,
     /// A revocation has already been counted as the retry that is to come.
     retry_counted: bool,
     /// Whether it has ever wanted more than it had asked for.
@@ -46,8 +45,7 @@ pub(super) struct Txn {
     pub walk: Walk,
     pub uses_token: bool,
     pub ignores_memory_limit: bool,
-    /// Under a rival scheduler, it runs outside its turns.
-    pub optimistic: bool,
+    pub contention: ContentionManager,
     /// The time that its body runs is added to its deadline.
     pub term: Term,
     pub trace: Trace,
@@ -117,11 +115,11 @@ impl Hold {
 
 impl Txn {
     pub fn new(cx: &Context, id: TxnId, term: Term, place: Place) -> Txn {
-        let declared = &place.declared;
-        let only_reads = !declared.is_empty() && declared.iter().all(|want| want.mode == Mode::Read);
-        let mut txn = Txn {
+        let mut wants = place.declared.clone();
+        let contention = ContentionManager::begin(cx, &mut wants);
+        Txn {
             id,
-            wants: declared.clone(),
+            wants,
             place,
             hold: Hold::Nothing,
             run: None,
@@ -129,21 +127,17 @@ impl Txn {
             asks: 0,
             runs: 0,
             revocations: 0,
-            conflicts: 0,
+
             retry_counted: false,
             strayed: false,
             walk: Walk::default(),
             uses_token: false,
             ignores_memory_limit: false,
-            optimistic: rivals::is_optimistic(cx.settings.scheduler) && !only_reads,
+            contention,
             term,
             trace: Trace::default(),
             last_lap: term.submitted,
-        };
-        if txn.optimistic {
-            txn.want_all_as(Mode::Read);
         }
-        txn
     }
 
     pub fn want_all_as(&mut self, mode: Mode) {
@@ -192,7 +186,7 @@ impl Txn {
             retries: self.trace.retries,
             allowance,
             uses_token: self.uses_token,
-            reserved: self.needs_reservations() && !self.optimistic && !self.uses_token,
+            reserved: self.needs_reservations() && self.contention.runs_in_turn() && !self.uses_token,
             age_us: now.0.saturating_sub(self.term.submitted.0),
             // One that is under way is not to be passed over for a newcomer.
             deadline_ms: allowed.as_micros().div_ceil(1000).try_into().ok().filter(|_| self.asks == 1),
@@ -203,7 +197,7 @@ impl Txn {
     /// Under guards they go one after the other.
     fn needs_reservations(&self) -> bool {
         let writes = || self.wants.iter().any(|want| want.mode == Mode::Write);
-        self.strayed && self.conflicts >= RESERVED_FROM || self.walk.trails && writes()
+        self.strayed && self.contention.conflicts() >= RESERVED_FROM || self.walk.trails && writes()
     }
 
     /// No earlier request stands from here on. A late word about one must not void a record made on kept

@@ -20,15 +20,12 @@
 
 mod hot_object;
 mod repeats;
-pub(crate) mod rivals;
 mod route;
 mod separate_tour;
 mod stragglers;
 mod tour;
 mod turnaround;
 mod wait_queues;
-
-pub(crate) use rivals::AfterConflict;
 
 use crate::context::Context;
 use crate::table::Map;
@@ -61,6 +58,8 @@ const MAX_ASIDES: u8 = 3;
 const LAG: Duration = Duration::from_millis(5);
 
 pub(crate) struct TourScheduler {
+    /// Under a rival it admits every request at once, and counts none.
+    is_on: bool,
     repeats: Repeats,
     wait_queues: QueueEstimates,
     /// Admitted here, and not yet done.
@@ -109,6 +108,7 @@ impl TourScheduler {
         let timing = &cx.settings.timing;
         let across = if level == Level::Root { timing.widest_rtt * 3 / 2 } else { Duration::ZERO };
         TourScheduler {
+            is_on: cx.settings.scheduler == Scheduler::Sweep,
             repeats: Repeats::default(),
             wait_queues: QueueEstimates::new(timing.widest_rtt),
             in_flight: Map::default(),
@@ -123,7 +123,7 @@ impl TourScheduler {
     }
 
     pub fn offer(&mut self, cx: &mut Context, mut request: Box<Request>) -> Offer {
-        if cx.settings.scheduler != Scheduler::Sweep {
+        if !self.is_on {
             return Offer::Uncounted(request);
         }
         let lag = self.lag_of(&request);
@@ -233,13 +233,18 @@ impl TourScheduler {
         self.wait_queues.knows(object)
     }
 
+    /// Whether it will count the turn of a request with reservations, and that turn will not hold others up for too long.
+    pub fn allows_reservations(&self, request: &Request) -> bool {
+        self.is_on && !self.lags(request)
+    }
+
     pub fn lags(&self, request: &Request) -> bool {
         self.lag_of(request).is_some()
     }
 
     /// Whether the root would want to count a request that climbs, as far as this vertex can tell.
-    pub fn finds_remarkable(&mut self, cx: &Context, request: &Request) -> bool {
-        cx.settings.scheduler == Scheduler::Sweep && (self.repeats(request) || self.lags(request))
+    pub fn finds_remarkable(&mut self, request: &Request) -> bool {
+        self.is_on && (self.repeats(request) || self.lags(request))
     }
 
     fn repeats(&mut self, request: &Request) -> bool {

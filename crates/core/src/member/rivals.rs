@@ -7,7 +7,7 @@
 use crate::types::settings::{Scheduler, Timing};
 use std::time::Duration;
 
-pub(crate) enum AfterConflict {
+pub(super) enum RivalVerdict {
     /// Run again at once, outside the turn, on the values that the failed check brought.
     RetryNow,
     /// Wait, then read afresh.
@@ -16,30 +16,30 @@ pub(crate) enum AfterConflict {
     Prevail,
 }
 
-pub(crate) fn is_optimistic(scheduler: Scheduler) -> bool {
+pub(super) fn is_optimistic(scheduler: Scheduler) -> bool {
     matches!(scheduler, Scheduler::Naive | Scheduler::Backoff | Scheduler::Window)
 }
 
-pub(crate) fn after_conflict(
+pub(super) fn after_conflict(
     scheduler: Scheduler,
     timing: &Timing,
     conflicts: u32,
     rng: &mut fastrand::Rng,
-) -> AfterConflict {
+) -> RivalVerdict {
     // The time that an undisturbed attempt takes: the unit of every delay.
     let attempt = (timing.widest_rtt + timing.link_interval) * 3 + Duration::from_millis(1);
     match scheduler {
         Scheduler::Backoff => {
             let longest = (attempt / 4 * (1 << conflicts.min(13))).min(LONGEST_BACKOFF);
-            AfterConflict::Wait(longest.mul_f64(rng.f64()))
+            RivalVerdict::Wait(longest.mul_f64(rng.f64()))
         }
         // After Sharma, Estrade and Busch. A transaction has low priority, and loses conflicts, until a frame
         // drawn at random from its window; then high priority, and wins them. Each miss doubles the guess at
         // contention, and so the window, as in their adaptive variant.
-        Scheduler::Window if conflicts > WINDOW_DRAWS => AfterConflict::Prevail,
-        Scheduler::Window => AfterConflict::Wait(attempt * rng.u32(0..WINDOW_FRAMES << (conflicts - 1))),
-        Scheduler::Naive => AfterConflict::RetryNow,
-        Scheduler::Sweep | Scheduler::Fifo => AfterConflict::Prevail,
+        Scheduler::Window if conflicts > WINDOW_DRAWS => RivalVerdict::Prevail,
+        Scheduler::Window => RivalVerdict::Wait(attempt * rng.u32(0..WINDOW_FRAMES << (conflicts - 1))),
+        Scheduler::Naive => RivalVerdict::RetryNow,
+        Scheduler::Sweep | Scheduler::Fifo => RivalVerdict::Prevail,
     }
 }
 
@@ -60,7 +60,7 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         for conflicts in 1..40 {
             let after = after_conflict(Scheduler::Backoff, &timing, conflicts, &mut rng);
-            assert!(matches!(after, AfterConflict::Wait(delay) if delay <= LONGEST_BACKOFF));
+            assert!(matches!(after, RivalVerdict::Wait(delay) if delay <= LONGEST_BACKOFF));
         }
     }
 }

@@ -1,0 +1,61 @@
+//! How one transaction meets contention. This is all that the rest of the member knows of the rival schedulers.
+//!
+//! As a rule a body runs inside its turn. It loses a run only if it had to give that turn up, and then runs again.
+
+use super::rivals::{self, RivalVerdict};
+use crate::context::Context;
+use crate::types::client::{Mode, Want};
+use std::time::Duration;
+
+pub(super) struct ContentionManager {
+    is_optimistic: bool,
+    conflicts: u32,
+}
+
+pub(super) enum AfterConflict {
+    /// On the objects in hand.
+    RunAgain,
+    /// Give them up, and read afresh after this long.
+    Wait(Duration),
+    /// Give them up, and ask again under the priority token.
+    TakeToken,
+}
+
+impl ContentionManager {
+    /// Also sets the modes in which the transaction first asks for what it has declared.
+    pub fn begin(cx: &Context, wants: &mut [Want]) -> ContentionManager {
+        let only_reads = !wants.is_empty() && wants.iter().all(|want| want.mode == Mode::Read);
+        let is_optimistic = rivals::is_optimistic(cx.settings.scheduler) && !only_reads;
+        if is_optimistic {
+            wants.iter_mut().for_each(|want| want.mode = Mode::Read);
+        }
+        ContentionManager { is_optimistic, conflicts: 0 }
+    }
+
+    /// Whether its body runs inside its turn. Only then can a reservation or the priority token protect it.
+    pub fn runs_in_turn(&self) -> bool {
+        !self.is_optimistic
+    }
+
+    /// How many runs it has lost to the writes of others.
+    pub fn conflicts(&self) -> u32 {
+        self.conflicts
+    }
+
+    /// `needs_token`: nothing less would keep it within the bound on retries.
+    pub fn after_conflict(&mut self, cx: &mut Context, needs_token: bool) -> AfterConflict {
+        self.conflicts += 1;
+        if !self.is_optimistic {
+            return if needs_token { AfterConflict::TakeToken } else { AfterConflict::RunAgain };
+        }
+        match rivals::after_conflict(cx.settings.scheduler, &cx.settings.timing, self.conflicts, &mut cx.rng)
+        {
+            RivalVerdict::RetryNow => AfterConflict::RunAgain,
+            RivalVerdict::Wait(delay) => AfterConflict::Wait(delay),
+            RivalVerdict::Prevail => {
+                self.is_optimistic = false;
+                AfterConflict::RunAgain
+            }
+        }
+    }
+}
