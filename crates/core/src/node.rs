@@ -22,8 +22,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const MESSAGES_BEFORE_LIVE: usize = 1 << 20;
-/// A role holder reads so many messages ahead, and has their objects fetched into the cache side by side.
-const READ_AHEAD: usize = 24;
 
 /// Give it any number of inputs, then call [`Node::poll`] and carry out the effects.
 /// Equal inputs give equal effects.
@@ -103,14 +101,12 @@ impl Node {
 
     fn deliver_all(&mut self, from: NodeId, mut messages: impl Iterator<Item = Message>) {
         let mut ahead = std::mem::take(&mut self.ahead);
-        while let Some(roles) = self.roles.as_ref().filter(|roles| !roles.is_empty()) {
-            ahead.extend(messages.by_ref().take(READ_AHEAD).inspect(|message| roles.prefetch(message)));
-            ahead.iter().for_each(|message| roles.prefetch_further(message));
-            let was_all = ahead.len() < READ_AHEAD;
-            ahead.drain(..).for_each(|message| self.deliver(from, message));
-            if was_all {
+        while let Some(roles) = &self.roles {
+            roles.read_ahead(&mut messages, &mut ahead);
+            if ahead.is_empty() {
                 break;
             }
+            ahead.drain(..).for_each(|message| self.deliver(from, message));
         }
         self.ahead = ahead;
         messages.for_each(|message| self.deliver(from, message));

@@ -1,5 +1,6 @@
 //! Random clusters, traffic and faults. `harbor sim --seeds A..B` runs the same, and any number of them.
 
+use harbor_core::settings::Optimizations;
 use harbor_sim::random::{self, Campaign, Skew};
 
 #[test]
@@ -33,6 +34,17 @@ fn every_promise_holds_with_two_processes_under_one_id() {
 #[test]
 fn every_promise_holds_with_a_sharded_root() {
     all_pass(500, Skew::None, 3);
+}
+
+#[test]
+fn every_promise_holds_without_the_optimizations() {
+    let run = |optimizations| {
+        Campaign::run(0..150, Skew::None, |setup| setup.settings.optimizations = optimizations, |_| {})
+    };
+    let (with, without) = (run(Optimizations::ALL), run(Optimizations::NONE));
+    assert!(without.failed.is_empty(), "{without}");
+    let hands_off = |campaign: Campaign| campaign.rare.contains_key("hub: an object is handed off remotely");
+    assert_eq!((hands_off(with), hands_off(without)), (true, false));
 }
 
 /// Outside CI, a machine of under 16 cores runs its share of the seeds.

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 /// Crates that do not keep the rules yet.
-const EXEMPT: &[&str] = &["core"];
+const EXEMPT: &[&str] = &[];
 
 /// `TIDY=name` checks that crate alone.
 #[test]

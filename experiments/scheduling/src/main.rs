@@ -8,6 +8,8 @@ mod network;
 #[allow(dead_code, reason = "the scheduler needs only some of it")]
 #[path = "../../../crates/core/src/table/object_map.rs"]
 mod object_map;
+#[path = "../../../crates/core/src/types/prefetch.rs"]
+mod prefetch;
 #[allow(dead_code, reason = "the model uses only what the root does")]
 #[path = "../../../crates/core/src/directory/scheduler/mod.rs"]
 mod scheduler;

@@ -3,6 +3,10 @@
 pub mod types {
     pub use harbor_core::{NodeId, ObjectId, Time, client, inspect, settings};
 
+    pub(crate) mod prefetch {
+        pub(crate) use crate::prefetch::element;
+    }
+
     pub type CellId = u16;
 
     pub mod messages {

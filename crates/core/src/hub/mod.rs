@@ -21,6 +21,7 @@ mod fetch_queue;
 mod flow_control;
 mod object_table;
 mod postponed;
+mod prefetch;
 mod remote_handoffs;
 mod sessions;
 mod turns;
@@ -141,32 +142,6 @@ impl Hub {
             }
             _ => {}
         }
-    }
-
-    /// Starts to fetch what a message will need.
-    pub fn prefetch(&self, message: &ToHub) {
-        match message {
-            ToHub::Move { object, .. } => self.table.prefetch(*object),
-            ToHub::Request(request) => {
-                request.wants.iter().take(1).for_each(|want| self.table.prefetch(want.object))
-            }
-            ToHub::Report(report) => report.written().for_each(|object| self.table.prefetch(object)),
-            _ => {}
-        }
-    }
-
-    pub fn prefetch_order(&self, message: &Down) {
-        match message {
-            Down::Admit(admission) => {
-                admission.claims.iter().for_each(|claim| self.table.prefetch(claim.object))
-            }
-            Down::Give(object, _) => self.table.prefetch(*object),
-            _ => {}
-        }
-    }
-
-    pub fn prefetch_value(&self, object: ObjectId) {
-        self.table.prefetch_value(object);
     }
 
     pub fn going_down(&mut self, cx: &mut Context, message: Down) {

@@ -8,6 +8,8 @@
 //!
 //! Invariant: a hub that cancels, or first hears of it, tells all hubs before it sends them anything else. So what
 //! comes after a turn's fall reaches no hub that still trusts that turn, and no body mixes values from before and after.
+//!
+//! The scheduler orders them, by naming a `taker`. The rest is in `turns/remote.rs` and `object_table/remote.rs`.
 //! `journal/leaps.md` has the measurements.
 
 use crate::context::Context;

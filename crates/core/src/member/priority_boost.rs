@@ -16,7 +16,7 @@ pub(super) struct PriorityBoost {
 
 impl PriorityBoost {
     pub fn note_grant(&mut self, cx: &Context, is_handed_off: bool) {
-        if is_handed_off {
+        if is_handed_off && cx.settings.optimizations.priority_boost {
             self.until = cx.now + SPAN.max(cx.settings.timing.link_interval * 8);
         }
     }

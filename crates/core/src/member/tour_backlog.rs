@@ -3,7 +3,7 @@
 //! The sign is a turn that waited long, and then takes a handoff. A stall makes turns late but not handed-off, and a storm
 //! or one slow object makes too few of them.
 
-use crate::types::settings::Timing;
+use crate::types::settings::Settings;
 use std::time::Duration;
 
 /// It remembers about so many turns. Each member's late ones come together, once a lap.
@@ -18,8 +18,11 @@ pub(super) struct TourBacklog {
 }
 
 impl TourBacklog {
-    pub fn note_grant(&mut self, timing: &Timing, waited: Duration, is_handed_off: bool) {
-        let is_late = waited > Duration::from_millis(100) + timing.widest_rtt * 12;
+    pub fn note_grant(&mut self, settings: &Settings, waited: Duration, is_handed_off: bool) {
+        if !settings.optimizations.tour_backlog {
+            return;
+        }
+        let is_late = waited > Duration::from_millis(100) + settings.timing.widest_rtt * 12;
         self.share += (f64::from(u8::from(is_late && is_handed_off)) - self.share) / MEMORY;
     }
 
@@ -38,7 +41,11 @@ mod tests {
         let after = |turns: usize, is_handed_off: fn(usize) -> bool| {
             let mut tour_backlog = TourBacklog::default();
             (0..turns).for_each(|turn| {
-                tour_backlog.note_grant(&Timing::default(), Duration::from_secs(1), is_handed_off(turn))
+                tour_backlog.note_grant(
+                    &Settings::new(Default::default(), Vec::new()),
+                    Duration::from_secs(1),
+                    is_handed_off(turn),
+                )
             });
             tour_backlog.get()
         };

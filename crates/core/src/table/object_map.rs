@@ -7,7 +7,7 @@
 //! Invariant: no cell is vacant between an object's first choice and its place, and some cell always is.
 
 use crate::types::ObjectId;
-use prefetch_index::prefetch_index;
+use crate::types::prefetch;
 
 const FEWEST_CELLS: usize = 8;
 
@@ -26,7 +26,7 @@ impl<V> ObjectMap<V> {
     /// Starts to bring the object's cell and its neighbours into the cache, and does not wait for them.
     pub fn prefetch(&self, object: ObjectId) {
         let (first, stride) = (self.first_choice(object), 32usize.div_ceil(size_of::<(ObjectId, V)>()));
-        (0..3).for_each(|step| prefetch_index(&self.cells, first + step * stride));
+        (0..3).for_each(|step| prefetch::element(&self.cells, first + step * stride));
     }
 
     pub fn get(&self, object: ObjectId) -> Option<&V> {

@@ -1,6 +1,6 @@
 //! The small values that every part speaks in.
 
-use prefetch_index::prefetch_index;
+use super::prefetch;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,7 +79,7 @@ impl Value {
             for offset in
                 [size_of::<[usize; 2]>().wrapping_neg(), 48.min(last), 112.min(last), 176.min(last), last]
             {
-                prefetch_index(bytes, offset);
+                prefetch::element(bytes, offset);
             }
         }
     }

@@ -10,6 +10,7 @@ pub(crate) mod membership;
 pub(crate) mod messages;
 pub(crate) mod packet;
 pub mod planted;
+pub(crate) mod prefetch;
 pub(crate) mod recovery_point;
 pub mod scan;
 pub mod settings;

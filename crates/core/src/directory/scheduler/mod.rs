@@ -60,6 +60,7 @@ const LAG: Duration = Duration::from_millis(5);
 pub(crate) struct TourScheduler {
     /// Under a rival it admits every request at once, and counts none.
     is_on: bool,
+    orders_remote_handoffs: bool,
     repeats: Repeats,
     wait_queues: QueueEstimates,
     /// Admitted here, and not yet done.
@@ -109,6 +110,7 @@ impl TourScheduler {
         let across = if level == Level::Root { timing.widest_rtt * 3 / 2 } else { Duration::ZERO };
         TourScheduler {
             is_on: cx.settings.scheduler == Scheduler::Sweep,
+            orders_remote_handoffs: cx.settings.optimizations.remote_handoffs,
             repeats: Repeats::default(),
             wait_queues: QueueEstimates::new(timing.widest_rtt),
             in_flight: Map::default(),
@@ -225,7 +227,8 @@ impl TourScheduler {
     /// Whether its hot objects should come straight from the member before. Only a first try takes handoffs.
     pub fn wants_remote_handoffs(&self, request: &Request) -> bool {
         let mut hot = request.claims.iter().filter(|claim| claim.hot && claim.mode == Mode::Write);
-        request.priority == 0
+        self.orders_remote_handoffs
+            && request.priority == 0
             && hot.any(|claim| self.wait_queues.is_among_hottest(claim.object, &self.turnaround))
     }
 

@@ -1,6 +1,7 @@
 //! Each request of this cell, from its arrival until its turn is over.
 
 mod handoffs;
+mod remote;
 
 use super::flow_control::ByteWindow;
 use super::object_table::{Ahead, ObjectTable};

@@ -1,6 +1,7 @@
 //! A hub's part: batch all shards' fragments of an epoch into one message for each member of its cell,
 //! count their acknowledgements, and work out the watermark.
 
+mod aggregators;
 mod member_stream;
 mod quorum;
 
@@ -61,7 +62,7 @@ impl Fanout {
             streams: view.cells[cell].members.iter().map(|&member| MemberStream::new(member)).collect(),
             slots: VecDeque::new(),
             first: None,
-            quorum: Quorum::new(view, &view.cells[cell], need),
+            quorum: Quorum::new(cx, view, &view.cells[cell], need),
             progress: None,
             table_bytes: None,
             state: CellState::default(),

@@ -1,17 +1,13 @@
 //! The watermark. Every hub says how many of its cell have synced each epoch, and *aggregators* add up.
 //!
-//! Among a few hubs each is its own aggregator. Among many that would take a packet from each to each, so a site has one,
-//! which passes the sum on.
-//!
 //! A hub counts its own cell only as it has told the aggregators, and tells them all alike, so what one finds durable all will.
 
+use super::aggregators::Aggregators;
 use crate::context::Context;
 use crate::types::messages::{CellState, ToFanout};
 use crate::types::view::{Cell, View};
 use crate::types::{Epoch, NodeId};
 use std::collections::BTreeMap;
-
-const FEW_HUBS: usize = 9;
 
 pub(super) struct Quorum {
     /// k + f.
@@ -23,35 +19,23 @@ pub(super) struct Quorum {
     cells: Vec<CellState>,
     /// All cells as one.
     pub cluster: CellState,
-    aggregators: Vec<NodeId>,
-    own_aggregator: NodeId,
-    /// The other hubs whose aggregator this one is.
-    listeners: Vec<NodeId>,
+    aggregators: Aggregators,
 }
 
 impl Quorum {
-    pub fn new(view: &View, own: &Cell, need: usize) -> Quorum {
-        let aggregator_of = |cell: &Cell| {
-            let first_in_site = view.cells.iter().find(|other| other.site == cell.site);
-            first_in_site.filter(|_| view.cells.len() > FEW_HUBS).unwrap_or(cell).hub
-        };
-        let hubs = |chosen: &dyn Fn(&Cell) -> bool| {
-            view.cells.iter().filter(|cell| chosen(cell)).map(|cell| cell.hub).collect()
-        };
+    pub fn new(cx: &Context, view: &View, own: &Cell, need: usize) -> Quorum {
         Quorum {
             need,
             durable: Epoch(0),
             counts: BTreeMap::new(),
             cells: vec![CellState::default(); view.cells.len()],
             cluster: CellState::default(),
-            aggregators: hubs(&|cell| aggregator_of(cell) == cell.hub),
-            own_aggregator: aggregator_of(own),
-            listeners: hubs(&|cell| aggregator_of(cell) == own.hub && cell.hub != own.hub),
+            aggregators: Aggregators::new(cx, view, own),
         }
     }
 
     pub fn tell(&self, cx: &mut Context, counts: &[(Epoch, u16)], state: CellState) {
-        for &aggregator in &self.aggregators {
+        for &aggregator in &self.aggregators.all {
             cx.send_now(aggregator, ToFanout::Counts(counts.to_vec(), state));
         }
     }
@@ -71,14 +55,14 @@ impl Quorum {
         if (self.durable, self.cluster) == before {
             return;
         }
-        for &hub in &self.listeners {
+        for &hub in &self.aggregators.listeners {
             cx.send_now(hub, ToFanout::Sum(self.durable, self.cluster));
         }
     }
 
     /// An aggregator may not yet know where this view's log begins, and so be behind.
     pub fn take_sum(&mut self, from: NodeId, durable: Epoch, cluster: CellState) {
-        if from == self.own_aggregator {
+        if from == self.aggregators.own {
             (self.durable, self.cluster) = (self.durable.max(durable), cluster);
         }
     }

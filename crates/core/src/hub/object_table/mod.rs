@@ -7,6 +7,8 @@
 //! Invariant: a writer is cleared only when no copy exists, and the exclusive copy is here or is pre-granted. An object that a
 //! member keeps is recalled before anything in its wait queue may conflict with that.
 
+mod remote;
+
 use super::collected::Collected;
 use super::flow_control::FlowControl;
 use super::remote_handoffs::{CancelCount, RemoteHandoff};
@@ -23,8 +25,6 @@ use std::collections::hash_map::Entry as MapEntry;
 
 /// Larger objects rest at the hub, so that a member stays small.
 const MAX_CACHED_BYTES: usize = 16 << 10;
-/// Larger objects are not handed off remotely, since nobody would know how much is on its way to a member.
-const MAX_REMOTE_HANDOFF_BYTES: usize = 4 << 10;
 /// What a slot costs beyond its value, roughly.
 const SLOT_BYTES: usize = 100;
 /// How many queues are kept for reuse, and how long each may be.
@@ -171,11 +171,6 @@ impl ObjectTable {
         }
     }
 
-    pub fn expect(&mut self, object: ObjectId, turn: u64, cancel_count: CancelCount) {
-        self.pre_grants.insert((object, turn), cancel_count);
-        self.mark_ready(object);
-    }
-
     pub fn arrive(&mut self, object: ObjectId, turn: u64, transfer: ObjectTransfer) {
         if !self.pre_grants.is_empty() {
             self.pre_grants.remove(&(object, turn));
@@ -246,30 +241,6 @@ impl ObjectTable {
             }
             self.obey(cx, object, next);
         }
-    }
-
-    /// A writer at the head of its wait queue need not wait for an object whose value will be handed off to it.
-    fn clear_on_pre_grant(&mut self, object: ObjectId) -> Option<QueueStep> {
-        if self.pre_grants.is_empty() || self.has(object) {
-            return None;
-        }
-        let wait_queue = self.wait_queues.get_mut(object).filter(|wait_queue| wait_queue.cleared == 0)?;
-        let QueueEntry::Turn { number, mode: Mode::Write } = wait_queue.entries[0] else { return None };
-        let cancel_count = self.pre_grants.remove(&(object, number))?;
-        (wait_queue.cleared, wait_queue.writer) = (1, Some(number));
-        Some(QueueStep::Cleared { turn: number, object, after: Some(Ahead::Afar(cancel_count)) })
-    }
-
-    /// Of the order that follows the cleared turns. Each order remote handoffs once at most.
-    fn take_remote_handoff(&mut self, object: ObjectId) -> Option<RemoteHandoff> {
-        let is_small = self.size(object) <= MAX_REMOTE_HANDOFF_BYTES;
-        let wait_queue = self.wait_queues.get_mut(object)?;
-        let QueueEntry::Give(Delivery { to: Destination::Turn(to), taker, .. }) =
-            &mut wait_queue.entries[wait_queue.cleared]
-        else {
-            return None;
-        };
-        taker.take().filter(|_| is_small).map(|taker| RemoteHandoff { object, to: *to, taker })
     }
 
     /// Gets the object ready for the entry at the head of its wait queue. Returns whether it is.

@@ -1,17 +1,18 @@
 //! A site or the root: a gate that decides, and a fork that carries it out. It never sees a value, and holds nothing
 //! durable.
 
+mod prefetch;
+mod sharded;
+
 use super::fork::{Direct, Fork};
 use super::gate::{Decision, Gate};
 use super::reservations::ReservedSet;
-use super::root_shards::{Bypass, Dispatcher, Merger};
 use super::tree::{Tree, VertexAddress};
 use crate::context::Context;
-use crate::types::messages::{
-    Admission, Claim, DirectoryMessage, Down, Level, Request, Ticket, ToVertex, Up,
-};
+use crate::types::messages::{Admission, Claim, DirectoryMessage, Down, Level, Request, Ticket, Up};
 use crate::types::view::View;
-use crate::types::{NodeId, ObjectId, Time};
+use crate::types::{ObjectId, Time};
+use sharded::Sharded;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,14 +26,6 @@ pub(crate) struct Vertex {
     sharded: Sharded,
 }
 
-/// What a vertex needs besides, if the view has [`root_shards`].
-enum Sharded {
-    No,
-    /// The root's own fork then stays empty.
-    Root(Dispatcher),
-    Site(Bypass, Merger),
-}
-
 impl Vertex {
     /// This node's vertex of that level, if the view gives it one.
     pub fn new(cx: &Context, view: &Arc<View>, level: Level) -> Option<Vertex> {
@@ -42,14 +35,7 @@ impl Vertex {
             parent: (level != Level::Root).then(|| Tree(view).root()),
             gate: Gate::new(cx, view, level),
             returns: 0,
-            sharded: match level {
-                _ if view.root_shards.is_empty() => Sharded::No,
-                Level::Root => Sharded::Root(Dispatcher::new(view)),
-                _ => Sharded::Site(
-                    Bypass::new(view.root, view.root_shards.len()),
-                    Merger::new(&view.root_shards),
-                ),
-            },
+            sharded: Sharded::new(view, level),
         })
     }
 
@@ -61,29 +47,6 @@ impl Vertex {
         match message {
             DirectoryMessage::Up(_, message) => self.going_up(cx, message),
             DirectoryMessage::Down(_, message) => self.going_down(cx, message),
-        }
-    }
-
-    pub fn prefetch(&self, message: &DirectoryMessage) {
-        match message {
-            DirectoryMessage::Up(Level::Root, Up::Request(request)) => {
-                self.fork.prefetch(&request.claims);
-                self.gate.prefetch(&request.claims);
-            }
-            // A site looks no further than a request's first object that it lacks.
-            DirectoryMessage::Up(_, Up::Request(request)) => {
-                self.fork.prefetch(&request.claims[..request.claims.len().min(2)])
-            }
-            DirectoryMessage::Up(..) => {}
-            DirectoryMessage::Down(_, order) => self.prefetch_order(order),
-        }
-    }
-
-    fn prefetch_order(&self, order: &Down) {
-        match order {
-            Down::Admit(admission) => self.fork.prefetch(&admission.claims),
-            Down::Give(object, _) => self.fork.arrows.prefetch(*object),
-            _ => {}
         }
     }
 
@@ -99,11 +62,7 @@ impl Vertex {
         while let Some(ReservedSet { ticket, claims }) = self.gate.next_lifted() {
             self.tell(cx, ticket, Down::Unreserve { ticket, claims });
         }
-        match &mut self.sharded {
-            Sharded::No => {}
-            Sharded::Root(dispatcher) => dispatcher.flush(cx),
-            Sharded::Site(bypass, _) => bypass.flush(cx),
-        }
+        self.sharded.flush(cx);
         self.gate.next_look()
     }
 
@@ -145,28 +104,6 @@ impl Vertex {
         }
     }
 
-    pub fn receive_sharded(&mut self, cx: &mut Context, from: NodeId, message: ToVertex) {
-        match (message, &mut self.sharded) {
-            (ToVertex::Batch(batch), Sharded::Root(dispatcher)) if !self.gate.has_reservations() => {
-                dispatcher.forward(cx, batch)
-            }
-            (ToVertex::Batch(batch), Sharded::Root(_)) => {
-                cx.reached("root shards: the root opens a batch for its reservations");
-                batch.into_requests(cx).into_iter().for_each(|request| self.arrive(cx, request));
-            }
-            (ToVertex::Order(place, order), Sharded::Site(bypass, merger)) => {
-                bypass.note(cx.now, &order);
-                merger.push(cx, from, place, order);
-            }
-            (ToVertex::Before(place), Sharded::Site(_, merger)) => {
-                let orders = merger.advance(cx, from, place);
-                orders.iter().for_each(|(_, order)| self.prefetch_order(order));
-                orders.into_iter().for_each(|(_, order)| self.going_down(cx, order));
-            }
-            _ => cx.protocol_violation("a vertex was taken for part of a sliced root"),
-        }
-    }
-
     fn arrive(&mut self, cx: &mut Context, request: Box<Request>) {
         let covers = |claim: &Claim| self.parent.is_none() || self.fork.arrows.covers(claim);
         let ticket = request.ticket;
@@ -184,14 +121,7 @@ impl Vertex {
     }
 
     fn climb(&mut self, cx: &mut Context, request: Box<Request>) {
-        let request = match &mut self.sharded {
-            Sharded::Site(bypass, _) => {
-                let is_remarkable = self.gate.finds_remarkable(&request);
-                bypass.offer(cx, request, is_remarkable)
-            }
-            _ => Some(request),
-        };
-        if let Some(request) = request {
+        if let Some(request) = self.sharded.offer(cx, &mut self.gate, request) {
             self.parent.expect("the root covers everything").send_up(cx, Up::Request(request));
         }
     }

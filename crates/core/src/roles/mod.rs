@@ -1,14 +1,14 @@
 //! The roles that a live view deals to this node. They hold nothing that outlasts the view.
 
+mod prefetch;
+
 use crate::context::Context;
 use crate::directory::{Gate, RootShard, Vertex};
 use crate::hub::Hub;
 use crate::log::Log;
 use crate::table::Map;
 use crate::types::inspect::{HotObject, Sighting};
-use crate::types::messages::{
-    DirectoryMessage, Down, Level, LogMessage, Message, RootShardMessage, ToVertex, Up,
-};
+use crate::types::messages::{DirectoryMessage, Level, LogMessage, Message, RootShardMessage, ToVertex};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, ObjectId, Time};
 use std::cmp::Reverse;
@@ -34,41 +34,6 @@ impl Roles {
 
     pub fn is_empty(&self) -> bool {
         self.hub.is_none() && self.site.is_none() && self.root.is_none() && self.root_shard.is_none()
-    }
-
-    /// Starts to fetch what a message will need. The tables are far larger than the cache.
-    pub fn prefetch(&self, message: &Message) {
-        match (message, &self.hub) {
-            (Message::Directory(DirectoryMessage::Down(Level::Hub, order)), Some(hub)) => {
-                hub.prefetch_order(order)
-            }
-            (Message::Directory(message), _) => {
-                self.vertex(message.level()).iter().for_each(|v| v.prefetch(message))
-            }
-            (Message::Hub(message), Some(hub)) => hub.prefetch(message),
-            _ => {}
-        }
-    }
-
-    /// The same for what can be found only once that has come.
-    pub fn prefetch_further(&self, message: &Message) {
-        match (message, &self.hub) {
-            (Message::Directory(DirectoryMessage::Down(Level::Hub, Down::Give(object, _))), Some(hub)) => {
-                hub.prefetch_value(*object)
-            }
-            (Message::Directory(DirectoryMessage::Up(level, Up::Done { ticket, .. })), _) => {
-                self.vertex(*level).iter().for_each(|vertex| vertex.gate().prefetch_in_flight(*ticket))
-            }
-            _ => {}
-        }
-    }
-
-    fn vertex(&self, level: Level) -> Option<&Vertex> {
-        match level {
-            Level::Hub => None,
-            Level::Site => self.site.as_deref(),
-            Level::Root => self.root.as_deref(),
-        }
     }
 
     pub fn receive(&mut self, cx: &mut Context, log: &mut Log, from: NodeId, message: Message) {
