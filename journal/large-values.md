@@ -44,17 +44,17 @@ A large record so waits for up to as many rounds as there are hubs. Small ones p
 | **Give the objects back, and wait** | One retry at most. The pin token's holder never waits, since those with shares may wait for it |
 
 ## Measured
-Five bursts of five 15 MB transactions a node, on kept keys; and nine nodes with clients that write 15 MB at a time for 20 s. No frame was over the limit, and no link broke.
+Five bursts of five 15 MB transactions a node, on kept keys; and nine nodes with clients that write 15 MB at a time for 20 s. Each ran twice, but for the last. No frame was over the limit, and no link broke.
 
 | | Committed | View changes under load |
 |---|--:|--:|
 | 5 nodes, 4 ms apart | 125 of 125 | 0 |
 | 5 nodes, 80 ms apart | 125 of 125 | 0 |
 | 4 nodes of 7, 80 ms apart | 100 of 100 | 0 |
-| 9 nodes; 9, 36 and 72 clients | All: 166, 178 and 201 | 0 |
+| 9 nodes; 9, 36 and 72 clients | All: 166 and 131; 178 and 106; 201 | 0 |
 
-Small values pay for a count and a comparison in each packet, and for measuring the ledger's messages. A simulated run of `hundred.toml` (2 s) took 60.9 billion instructions before, and 62.4 with the first version.
-We have since trimmed that path. We have not timed the main job on real processes.
+Small values pay for a count and a comparison in each packet, and for measuring the ledger's messages. A simulated run of `hundred.toml` (2 s) took 60.9 billion instructions before, 62.4 with the first version, and 61.9 now:
+1.8% more, in a program that makes no system calls. We have not timed the main job on real processes.
 
 ## What we got wrong
 - **We took the last view changes for the machine's load.** With every byte bounded, 3 of 9 runs on five nodes were still in a second view after their first burst. A hub copied a large round about a dozen times in one poll,
@@ -66,7 +66,7 @@ We have since trimmed that path. We have not timed the main job on real processe
 
 ## The simulator
 A third of all seeds shrink the window, to as little as 2 KiB, and with it frames, queues, shares and budgets. `world/bytes.rs` fails a run at the first frame, queue or open round that is over its limit,
-with or without a fault. `NeverSplit` and `OverfillRound` put the two faults back: seeds 2 and 188 caught them. The second went uncaught for a minute of seeds, until some runs were given a stream that writes mostly kept objects.
+with or without a fault. `NeverSplit` and `OverfillRound` put the two faults back: seeds 2 and 251 caught them. The second went uncaught for a minute of seeds, until some runs were given a stream that writes mostly kept objects.
 
 A quarter of the seeds with small workloads set a memory limit: more than the workload can hold, and less than one further object, which comes and goes among the faults. So the check knows whether the limit is
 reached without asking Harbor. Of 250 seeds, a limit that came at a quarter of its size failed 9, and one that never lifted failed 28. One that never came failed over 50. It does not check the last kilobytes of the accounting.
