@@ -23,18 +23,18 @@ pub fn from_cbor<T: DeserializeOwned>(cbor: &[u8]) -> Option<(Kind, Vec<u8>)> {
 }
 
 pub fn read<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> super::Checked<T> {
-    T::deserialize(Reader { kind, bytes, wrappers: 0 }).map_err(|error| error.to_string())
+    T::deserialize(StringReader { kind, bytes, wrappers: 0 }).map_err(|error| error.to_string())
 }
 
 /// Gives the bytes as text, as a number or one by one, whichever the type asks for.
-struct Reader<'a> {
+struct StringReader<'a> {
     kind: Kind,
     bytes: &'a [u8],
     /// Options and newtypes so far. A type that wraps only itself would go on asking for ever.
     wrappers: usize,
 }
 
-impl<'a> Reader<'a> {
+impl<'a> StringReader<'a> {
     /// As for `INCR`, a number has one spelling: no `+`, no space and no leading zero.
     fn number<N: FromStr + ToString>(&self) -> Option<N> {
         let number: N = str::from_utf8(self.bytes).ok()?.parse().ok()?;
@@ -47,7 +47,7 @@ impl<'a> Reader<'a> {
 
     fn unwrapped(self) -> Result<Self, Error> {
         match self.wrappers < super::fingerprint::MAX_DEPTH {
-            true => Ok(Reader { wrappers: self.wrappers + 1, ..self }),
+            true => Ok(StringReader { wrappers: self.wrappers + 1, ..self }),
             false => Err(Error::custom(super::fingerprint::TOO_DEEP)),
         }
     }
@@ -62,7 +62,7 @@ macro_rules! integers {
     )*};
 }
 
-impl<'de> de::Deserializer<'de> for Reader<'_> {
+impl<'de> de::Deserializer<'de> for StringReader<'_> {
     type Error = Error;
 
     integers!(
