@@ -18,7 +18,7 @@ pub(crate) struct Capacity {
     freed: Condvar,
 }
 
-/// Counts one transaction for as long as it lives.
+/// Counts one transaction, until it is dropped.
 pub(crate) struct Permit(Arc<Capacity>);
 
 impl Capacity {

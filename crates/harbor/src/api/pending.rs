@@ -2,41 +2,31 @@
 
 use crate::body::nesting;
 use crate::error::{Error, Result};
-use harbor_core::client::Trace;
-use parking_lot::{Condvar, Mutex};
+use futures_channel::oneshot::{self, Canceled};
+use harbor_core::client::{Failure, Trace};
 use std::pin::Pin;
-use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 
-/// The result of a transaction that has been submitted. Dropping this does not cancel it, unless the node was
-/// full when it came and still has no room for it: a full node holds only what somebody waits for.
+/// The result of a transaction that has been submitted. Await it, or [wait](Pending::wait) for it.
+///
+/// Dropping this does not cancel the transaction, unless the node was full when it came and has still not admitted
+/// it: a full node holds only what somebody waits for.
 #[must_use = "the transaction may fail"]
-pub struct Pending<T>(Arc<(Mutex<ResultSlot<T>>, Condvar)>, Option<Box<dyn FnOnce() + Send + Sync>>);
-
-struct ResultSlot<T> {
-    result: Option<(Result<T>, Trace)>,
-    has_come: bool,
-    waker: Option<Waker>,
+pub struct Pending<T> {
+    answer: oneshot::Receiver<(Result<T>, Trace)>,
+    withdraw: Option<Box<dyn FnOnce() + Send + Sync>>,
 }
 
 impl<T> Pending<T> {
     /// Also returns the function that supplies the result.
     pub(super) fn new() -> (Pending<T>, impl FnOnce(Result<T>, Trace)) {
-        let shared =
-            Arc::new((Mutex::new(ResultSlot { result: None, has_come: false, waker: None }), Condvar::new()));
-        (Pending(shared.clone(), None), move |result, trace| {
-            let mut state = shared.0.lock();
-            (state.result, state.has_come) = (Some((result, trace)), true);
-            let waker = state.waker.take();
-            drop(state);
-            shared.1.notify_one();
-            waker.into_iter().for_each(Waker::wake);
-        })
+        let (sender, answer) = oneshot::channel();
+        (Pending { answer, withdraw: None }, move |result, trace| _ = sender.send((result, trace)))
     }
 
     /// Has `withdraw` called if this is dropped before its result has come.
     pub(super) fn if_dropped(&mut self, withdraw: impl FnOnce() + Send + Sync + 'static) {
-        self.1 = Some(Box::new(withdraw));
+        self.withdraw = Some(Box::new(withdraw));
     }
 
     /// Blocks this thread, for callers that keep many transactions in flight and have no executor.
@@ -48,21 +38,23 @@ impl<T> Pending<T> {
     }
 
     /// The same, with an account of the transaction's time.
-    pub fn wait_traced(self) -> (Result<T>, Trace) {
-        let mut state = self.0.0.lock();
-        loop {
-            match state.result.take() {
-                Some(result) => return result,
-                None if nesting::may_block().is_err() => panic!("{}", Error::WouldBlockNode),
-                None => self.0.1.wait(&mut state),
-            }
-        }
+    pub fn wait_traced(mut self) -> (Result<T>, Trace) {
+        let answer = self.answer.try_recv().transpose().unwrap_or_else(|| {
+            assert!(nesting::may_block().is_ok(), "{}", Error::WouldBlockNode);
+            pollster::block_on(&mut self.answer)
+        });
+        answer.unwrap_or_else(unanswered)
     }
+}
+
+/// The node answers every transaction, unless a bug has stopped it on the way.
+fn unanswered<T>(_: Canceled) -> (Result<T>, Trace) {
+    (Err(Failure::Unknown.into()), Trace::default())
 }
 
 impl<T> Drop for Pending<T> {
     fn drop(&mut self) {
-        if let Some(withdraw) = self.1.take().filter(|_| !self.0.0.lock().has_come) {
+        if let Some(withdraw) = self.withdraw.take().filter(|_| matches!(self.answer.try_recv(), Ok(None))) {
             withdraw();
         }
     }
@@ -71,10 +63,7 @@ impl<T> Drop for Pending<T> {
 impl<T> Future for Pending<T> {
     type Output = Result<T>;
 
-    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<T>> {
-        let mut state = self.0.0.lock();
-        let result = state.result.take();
-        state.waker = result.is_none().then(|| context.waker().clone());
-        result.map_or(Poll::Pending, |(result, _)| Poll::Ready(result))
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<T>> {
+        Pin::new(&mut self.answer).poll(context).map(|answer| answer.unwrap_or_else(unanswered).0)
     }
 }

@@ -45,7 +45,7 @@ impl ReceiptList {
     }
 
     pub fn write(self, tx: &mut Tx, receipts: &[Receipt]) -> Result<()> {
-        let bytes = postcard::to_stdvec(receipts).map_err(|error| self.key().misfit(error))?;
+        let bytes = postcard::to_stdvec(receipts).map_err(|error| self.key().encoding_error(error))?;
         tx.write(self.key(), Some((Envelope::default(), &bytes[..])).filter(|_| !receipts.is_empty()))
     }
 

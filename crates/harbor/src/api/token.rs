@@ -108,13 +108,13 @@ impl<'a> Idempotent<'a> {
         let retention = self.transaction.node.runtime.config.settings.token_retention();
         let weak = Arc::downgrade(self.transaction.node);
         let once = move |tx: &mut Tx| {
-            let misfit = |problem| Key::plain("the token's result").misfit(problem);
+            let encoding_error = |problem| Key::plain("the token's result").encoding_error(problem);
             let mut receipts = list.read(tx)?;
             if let Some(receipt) = receipts.iter().find(|receipt| receipt.digest == digest) {
-                return typed::decode(receipt.kind, &receipt.result).map_err(misfit);
+                return typed::decode(receipt.kind, &receipt.result).map_err(encoding_error);
             }
             let value = body(tx)?;
-            let (kind, result) = typed::encode(&value).map_err(misfit)?;
+            let (kind, result) = typed::encode(&value).map_err(encoding_error)?;
             let now = tx.unix_millis();
             receipts.retain(|receipt| receipt.expires > now);
             receipts.push(Receipt {

@@ -23,7 +23,7 @@ pub struct Tx {
     /// Sorted by id.
     slots: Vec<Slot>,
     pub(super) expiry: Expiry,
-    /// A simulator's wall clock and dice, in place of the machine's.
+    /// A simulator's wall clock and random numbers, in place of the machine's.
     simulated: Option<Box<(WallClock, fastrand::Rng)>>,
 }
 
@@ -59,8 +59,8 @@ impl Tx {
 
     /// Replaces the sources of [`Tx::unix_millis`] and [`Tx::random`] for this run.
     #[cfg(feature = "simulation")]
-    pub fn simulate(&mut self, unix_millis: impl Fn() -> i64 + 'static, dice: fastrand::Rng) {
-        self.simulated = Some(Box::new((Box::new(unix_millis), dice)));
+    pub fn simulate(&mut self, unix_millis: impl Fn() -> i64 + 'static, rng: fastrand::Rng) {
+        self.simulated = Some(Box::new((Box::new(unix_millis), rng)));
     }
 
     /// Whether using this key would need no trip.
@@ -199,7 +199,8 @@ impl Tx {
         key: Key,
         mode: Mode,
     ) -> Result<Option<T>> {
-        let decode = |(_, bytes): (_, Bytes)| postcard::from_bytes(&bytes).map_err(|error| key.misfit(error));
+        let decode =
+            |(_, bytes): (_, Bytes)| postcard::from_bytes(&bytes).map_err(|error| key.encoding_error(error));
         self.read(key, mode)?.map(decode).transpose()
     }
 

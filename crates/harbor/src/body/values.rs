@@ -30,7 +30,7 @@ impl Tx {
     /// Fails if the value could not be read back. Like every write, it ends any expiry that Redis gave the key.
     pub fn set<T: Serialize + DeserializeOwned>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
         let key = Key::plain(object);
-        let (kind, bytes) = typed::encode(value).map_err(|problem| key.misfit(problem))?;
+        let (kind, bytes) = typed::encode(value).map_err(|problem| key.encoding_error(problem))?;
         self.write(key, Some((Envelope::of(kind), &bytes)))
     }
 
@@ -82,13 +82,13 @@ impl Tx {
 
     fn typed<T: Serialize + DeserializeOwned>(&mut self, key: Key, mode: Mode) -> Result<Option<T>> {
         let Some((kind, bytes)) = self.value(key, mode)? else { return Ok(None) };
-        typed::decode(kind, &bytes).map(Some).map_err(|problem| key.misfit(problem))
+        typed::decode(kind, &bytes).map(Some).map_err(|problem| key.encoding_error(problem))
     }
 
     fn string(&mut self, key: Key, mode: Mode) -> Result<Option<Bytes>> {
         match self.value(key, mode)? {
             Some((kind, _)) if !kind.is_string() => {
-                Err(key.misfit(format!("it is of the kind {kind:?}, and not a string of bytes")))
+                Err(key.encoding_error(format!("it is of the kind {kind:?}, and not a string of bytes")))
             }
             value => Ok(value.map(|(_, bytes)| bytes)),
         }

@@ -23,7 +23,7 @@ impl<'a> Key<'a> {
         Key { name: name.as_ref(), hidden: false }
     }
 
-    pub fn misfit(self, problem: impl ToString) -> Error {
+    pub fn encoding_error(self, problem: impl ToString) -> Error {
         Error::Encoding { key: String::from_utf8_lossy(self.name).into(), problem: problem.to_string() }
     }
 }
@@ -86,7 +86,7 @@ fn entry_at(bucket: &[u8], start: usize) -> Option<(Key<'_>, Envelope, Range<usi
 }
 
 fn malformed() -> Error {
-    Key::plain("?").misfit("its stored form is not one that this library wrote")
+    Key::plain("?").encoding_error("its stored form is not one that this library wrote")
 }
 
 // Inlined all the way into `get_raw`: passing the envelope up through each call doubled the cost of a read.

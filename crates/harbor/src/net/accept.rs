@@ -1,6 +1,6 @@
 //! Listening for peers, and limiting the callers that have not yet said who they are.
 
-use super::{LISTENER, Net, Reminder, transport};
+use super::{LISTENER, Net, NetTimer, transport};
 use crate::config::host_of;
 use crate::os::{Epoll, READABLE, Readiness};
 use harbor_core::Time;
@@ -18,17 +18,17 @@ impl Net {
         for _ in 0..ACCEPT_AT_ONCE {
             let Some(listener) = self.listeners.get(listener) else { return };
             match listener.accept().map(|(stream, _)| self.open(now, stream, None)) {
-                Ok(opened) => self.strangers.extend(opened),
+                Ok(opened) => self.unidentified.extend(opened),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) => {
                     tracing::warn!("cannot accept a peer: {error}");
-                    self.reminders.push(Reverse((now + ACCEPT_PAUSE, Reminder::Listen)));
+                    self.timers.push(Reverse((now + ACCEPT_PAUSE, NetTimer::Listen)));
                     return self.set_listening(false);
                 }
             }
             // A newcomer always gets in, or idle connections could keep every peer out.
-            if self.strangers.len() > self.most_strangers
-                && let Some(&oldest) = self.strangers.first()
+            if self.unidentified.len() > self.most_unidentified
+                && let Some(&oldest) = self.unidentified.first()
             {
                 self.close_if_silent(now, oldest);
             }
@@ -62,8 +62,8 @@ pub(super) fn listen_for_peers(
     epoll: &Epoll,
 ) -> io::Result<Vec<socket2::Socket>> {
     let mut listeners = vec![listen(address)?.into()];
-    // Without it, neighbours come by TCP like everyone else.
-    listeners.extend(local_sockets.then(|| transport::listen_for_neighbours(address).ok()).flatten());
+    // Without it, peers on this machine come by TCP like everyone else.
+    listeners.extend(local_sockets.then(|| transport::listen_local(address).ok()).flatten());
     for (token, listener) in (LISTENER..).zip(&listeners) {
         listener.set_nonblocking(true)?;
         epoll.add(listener, token, READABLE)?;

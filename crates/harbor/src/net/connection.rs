@@ -4,7 +4,7 @@ use super::frame;
 use super::greeting::{Challenge, Greeting, Hello, MAX_GREETING};
 use super::link::{LinkId, MAX_FRAME, Route, SentAt, Token, resting_capacity};
 use super::socket::Socket;
-use super::{Event, FIRST_CONNECTION, LISTENER, Net, Reminder};
+use super::{Event, FIRST_CONNECTION, LISTENER, Net, NetTimer};
 use crate::config::random_bytes;
 use crate::os::{READABLE, Readiness, WRITABLE};
 use harbor_core::{Packet, Time};
@@ -21,7 +21,7 @@ pub(super) struct Connection {
     /// Known from the start if we dialled, and otherwise from the greeting.
     link: Option<LinkId>,
     greeted: bool,
-    /// What the other end's hello must answer, unless it is vouched for.
+    /// What the other end's hello must answer, unless TLS or the kernel has authenticated it.
     our_challenge: Option<Challenge>,
     their_challenge: Option<Challenge>,
     /// What is left to write of our own greeting.
@@ -65,8 +65,8 @@ impl Net {
             self.read(now, token);
         }
         // A greeting, or a step of the TLS handshake, may have left something to say.
-        let talkative = |connection: &Connection| !connection.greeted || !connection.preamble.is_empty();
-        if readiness.contains(WRITABLE) || self.connections.get(&token).is_some_and(talkative) {
+        let has_output = |connection: &Connection| !connection.greeted || !connection.preamble.is_empty();
+        if readiness.contains(WRITABLE) || self.connections.get(&token).is_some_and(has_output) {
             self.write(now, token);
         }
     }
@@ -81,7 +81,7 @@ impl Net {
         self.last_token += 1;
         let token = self.last_token;
         self.epoll.add(&socket, token, READABLE)?;
-        let our_challenge = (!socket.is_vouched_for()).then(random_bytes);
+        let our_challenge = (!socket.is_authenticated()).then(random_bytes);
         let preamble = match (dialled, our_challenge) {
             (Some(_), Some(challenge)) => Greeting::Challenge(challenge).encode(),
             (Some(id), None) => self.hello(id, true, None),
@@ -98,7 +98,7 @@ impl Net {
             blocked: false,
         };
         self.connections.insert(token, connection);
-        self.reminders.push(Reverse((now + GREETING_LIMIT, Reminder::GreetingOverdue(token))));
+        self.timers.push(Reverse((now + GREETING_LIMIT, NetTimer::GreetingOverdue(token))));
         Ok(token)
     }
 
@@ -268,7 +268,7 @@ impl Net {
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
         (connection.link, connection.greeted) = (Some(id), true);
         connection.preamble.extend(reply);
-        self.strangers.remove(&token);
+        self.unidentified.remove(&token);
         Ok(())
     }
 
@@ -310,7 +310,7 @@ impl Net {
             Hangup::Because(trouble) => Some(trouble),
         };
         let Some(id) = connection.link else {
-            self.strangers.remove(&token);
+            self.unidentified.remove(&token);
             if let Some(trouble) = trouble {
                 self.callers_refused += 1;
                 if self.callers_refused.is_power_of_two() {

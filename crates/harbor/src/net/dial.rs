@@ -2,7 +2,7 @@
 
 use super::greeting::Place;
 use super::link::{LinkId, Route};
-use super::{Net, Reminder, transport};
+use super::{Net, NetTimer, transport};
 use crate::config::NodeConfig;
 use harbor_core::views::Member;
 use harbor_core::{Lane, Time};
@@ -31,7 +31,7 @@ impl Net {
             member.as_ref().map_or(link.place, |member| Place { site: member.site, rack: member.rack });
         link.address = member.map(|member| member.address);
         link.route = Route::Waiting;
-        self.reminders.push(Reverse((link.no_dial_before, Reminder::Dial(id))));
+        self.timers.push(Reverse((link.no_dial_before, NetTimer::Dial(id))));
     }
 
     pub(super) fn dial(&mut self, now: Time, id: LinkId) {
@@ -43,7 +43,7 @@ impl Net {
             return self.break_link(now, id, Some("its address is not known"));
         };
         if self.config.settings.local_sockets()
-            && let Some(stream) = transport::dial_neighbour(&address)
+            && let Some(stream) = transport::dial_local(&address)
             && self.connect(now, id, stream).is_ok()
         {
             return;
@@ -55,7 +55,7 @@ impl Net {
             && !std::mem::replace(&mut link.gave_way, true)
         {
             (link.address, link.no_dial_before) = (Some(address), now + GIVE_WAY);
-            return self.reminders.push(Reverse((link.no_dial_before, Reminder::Dial(id))));
+            return self.timers.push(Reverse((link.no_dial_before, NetTimer::Dial(id))));
         }
         if let Ok(address) = address.parse() {
             return self.dial_tcp(now, id, address);

@@ -5,7 +5,7 @@
 
 use super::greeting::Place;
 use super::link::{LinkId, MAX_QUEUE, Route, SentAt};
-use super::{Event, Net, Reminder};
+use super::{Event, Net, NetTimer};
 use crate::config::Network;
 use crate::os::{self, Clock};
 use harbor_core::views::Member;
@@ -118,7 +118,7 @@ impl Net {
         if due > now || outbox.held > 0 {
             outbox.held += length;
             self.injector.links.entry(id).or_default().outgoing.push_back((due, length));
-            self.reminders.push(Reverse((due, Reminder::Release(id))));
+            self.timers.push(Reverse((due, NetTimer::Release(id))));
         } else {
             self.flush_packet_later(id, packet);
         }
@@ -149,7 +149,7 @@ impl Net {
             return Err("its queue overflowed");
         }
         if due > now {
-            self.reminders.push(Reverse((due, Reminder::Release(id))));
+            self.timers.push(Reverse((due, NetTimer::Release(id))));
         } else {
             held.deliver(now, id.0, &mut self.events);
         }

@@ -63,11 +63,11 @@ pub(crate) struct Net {
     connections: FxHashMap<Token, Connection>,
     last_token: Token,
     /// Accepted connections that have not yet said who they are, oldest first.
-    strangers: BTreeSet<Token>,
-    most_strangers: usize,
+    unidentified: BTreeSet<Token>,
+    most_unidentified: usize,
     callers_refused: u64,
     /// Never cancelled: each checks, when it fires, whether there is still anything to do.
-    reminders: BinaryHeap<Reverse<(Time, Reminder)>>,
+    timers: BinaryHeap<Reverse<(Time, NetTimer)>>,
     unflushed: Vec<LinkId>,
     scratch: Vec<u8>,
     /// Whether this node holds a role, and so has many links and is seldom asleep.
@@ -92,7 +92,7 @@ pub(crate) struct Traffic {
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Reminder {
+enum NetTimer {
     /// The injected delay of a packet is over.
     #[cfg(feature = "faults")]
     Release(LinkId),
@@ -129,10 +129,10 @@ impl Net {
             links: FxHashMap::default(),
             connections: FxHashMap::default(),
             last_token: FIRST_CONNECTION,
-            strangers: BTreeSet::new(),
-            most_strangers: config.connection_limits().peer,
+            unidentified: BTreeSet::new(),
+            most_unidentified: config.connection_limits().peer,
             callers_refused: 0,
-            reminders: BinaryHeap::new(),
+            timers: BinaryHeap::new(),
             unflushed: Vec::new(),
             scratch: vec![0; READ_AT_ONCE],
             holds_role: false,
@@ -186,19 +186,19 @@ impl Net {
     /// Does all that is due, apart from writing.
     pub fn tick(&mut self, now: Time) {
         while self.next_tick() <= now {
-            let Some(Reverse((_, reminder))) = self.reminders.pop() else { return };
+            let Some(Reverse((_, reminder))) = self.timers.pop() else { return };
             match reminder {
                 #[cfg(feature = "faults")]
-                Reminder::Release(id) => self.release(now, id),
-                Reminder::Dial(id) => self.dial(now, id),
-                Reminder::GreetingOverdue(token) => self.close_if_silent(now, token),
-                Reminder::Listen => self.set_listening(true),
+                NetTimer::Release(id) => self.release(now, id),
+                NetTimer::Dial(id) => self.dial(now, id),
+                NetTimer::GreetingOverdue(token) => self.close_if_silent(now, token),
+                NetTimer::Listen => self.set_listening(true),
             }
         }
     }
 
     pub fn next_tick(&self) -> Time {
-        self.reminders.peek().map_or(Time::NEVER, |Reverse((due, _))| *due)
+        self.timers.peek().map_or(Time::NEVER, |Reverse((due, _))| *due)
     }
 
     /// One write for each link that has something to say.

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
-/// The rest of a frame this long is read straight into place. A greeting is shorter, so no stranger is given the room.
+/// The rest of a frame this long is read straight into place. A greeting is shorter, so an unidentified caller cannot make us allocate.
 const LARGE_BACKLOG: usize = 4 * MAX_GREETING;
 /// What a caller may send over TLS before its greeting is whole: a chain of certificates, and one full record.
 const MAX_HANDSHAKE: usize = 28 << 10;
@@ -33,7 +33,7 @@ impl Socket {
     }
 
     /// Whether a certificate, or the kernel, says who is at the other end.
-    pub fn is_vouched_for(&self) -> bool {
+    pub fn is_authenticated(&self) -> bool {
         self.tls.is_some() || transport::is_own_user(&self.stream)
     }
 

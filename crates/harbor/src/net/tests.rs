@@ -277,9 +277,9 @@ fn injected_delay_is_served_in_both_directions_at_either_end() {
     assert!(
         member
             .net
-            .reminders
+            .timers
             .iter()
-            .all(|Reverse((_, reminder))| matches!(reminder, Reminder::GreetingOverdue(_)))
+            .all(|Reverse((_, reminder))| matches!(reminder, NetTimer::GreetingOverdue(_)))
     );
 }
 
@@ -383,7 +383,7 @@ fn a_conversation_that_was_overheard_cannot_be_replayed() {
 fn silent_strangers_make_way_for_a_peer() {
     let config = cluster();
     let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
-    b.net.most_strangers = 8;
+    b.net.most_unidentified = 8;
     // Time stands still, so nobody is dropped for being late.
     b.clock = Clock::starting_in(Duration::from_secs(3600));
     let _silent = [(); 100].map(|()| TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap());
@@ -434,7 +434,7 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
         frame::encode(&mut bytes, &(None::<u64>, packet(stream)), 99).unwrap();
         let damaged = rng.usize(..bytes.len());
         bytes[damaged] ^= rng.u8(1..);
-        let mut caller = transport::dial_neighbour(config.nodes[1].peer.as_ref().unwrap()).unwrap();
+        let mut caller = transport::dial_local(config.nodes[1].peer.as_ref().unwrap()).unwrap();
         caller.write_all(&bytes).unwrap();
         caller.shutdown(std::net::Shutdown::Write).unwrap();
         let seen = b.net.last_token;
@@ -443,7 +443,7 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
         }
     }
     assert!(b.heard.iter().all(Option::is_none));
-    assert!(b.net.strangers.is_empty());
+    assert!(b.net.unidentified.is_empty());
 }
 
 /// The figures of `journal/injected-delay.md`: `cargo test --release -p harbor -- --ignored --nocapture`.

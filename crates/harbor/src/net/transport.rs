@@ -17,7 +17,7 @@ const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(4);
 const KEEPALIVE: Duration = Duration::from_secs(60);
 /// A whole cluster may call at once.
 pub(super) const BACKLOG: i32 = 4096;
-const NEIGHBOUR_BUFFER: usize = 1 << 20;
+const LOCAL_BUFFER: usize = 1 << 20;
 
 /// Starts to connect. The stream becomes writable once that has succeeded or failed.
 pub(super) fn dial(address: SocketAddr) -> io::Result<Socket> {
@@ -31,7 +31,7 @@ pub(super) fn dial(address: SocketAddr) -> io::Result<Socket> {
 }
 
 /// `None` unless the node with that address runs on this machine.
-pub(super) fn dial_neighbour(address: &str) -> Option<Socket> {
+pub(super) fn dial_local(address: &str) -> Option<Socket> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None).ok()?;
     socket.connect(&name_of(address).ok()?).ok()?;
     // Any user may take any name, that of a node on another machine too.
@@ -44,7 +44,7 @@ pub(super) fn is_own_user(socket: &Socket) -> bool {
         && socket_peercred(socket).is_ok_and(|peer| peer.uid == rustix::process::geteuid())
 }
 
-pub(super) fn listen_for_neighbours(address: &str) -> io::Result<Socket> {
+pub(super) fn listen_local(address: &str) -> io::Result<Socket> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
     socket.bind(&name_of(address)?)?;
     socket.listen(BACKLOG)?;
@@ -56,7 +56,7 @@ pub(super) fn configure(socket: &Socket) -> io::Result<()> {
     socket.set_nonblocking(true)?;
     if socket.domain()? == Domain::UNIX {
         // Unlike TCP's, this buffer does not grow. A large packet would need several turns of both nodes' loops.
-        return socket.set_send_buffer_size(NEIGHBOUR_BUFFER);
+        return socket.set_send_buffer_size(LOCAL_BUFFER);
     }
     socket.set_tcp_nodelay(true)?;
     // Our links carry bursts far below their capacity. BBR, a common default, spreads each burst out to the

@@ -29,6 +29,7 @@ pub(crate) struct Driver {
     pub runs: Runs,
     pub workers: WorkerPool,
     pub stats: TransactionStats,
+    /// Who waits for each page of a scan.
     pub scans: FxHashMap<ScanId, SyncSender<Result<Page, ScanFailure>>>,
     clock: Clock,
     pub(super) inbox: Arc<Inbox>,
@@ -45,10 +46,11 @@ pub(crate) struct Driver {
     inputs: Vec<Input>,
 }
 
-/// What a running node holds, and a stopped one has let go.
+/// What a running node holds, and a stopped one has let go of.
 pub(crate) struct Resources {
     pub net: Net,
     pub disk: Disk,
+    /// Frees large values, which would stall the event loop.
     drop_thread: BlockingPool,
 }
 
@@ -116,13 +118,13 @@ impl Driver {
 
     /// Whether every transaction submitted so far has had its callback.
     pub fn has_answered_all(&mut self) -> bool {
-        // Gathering marks the leader as awake, so it had better be: no later `wake_up` would reach it.
+        // Taking the inputs marks the poller as awake, and then no later call would wake it. So wake it first.
         self.inbox.wake_up();
-        self.gather();
+        self.gather_inputs();
         self.runs.is_empty() && !self.workers.has_job()
     }
 
-    pub(super) fn serve(&mut self, events: &Events) {
+    pub(super) fn handle_events(&mut self, events: &Events) {
         let now = self.clock.now();
         for (token, readiness) in events.iter() {
             let Ok(resources) = &mut self.resources else { return };
@@ -136,8 +138,8 @@ impl Driver {
         }
     }
 
-    /// Gathers all that has happened, without yet asking the node what follows from it.
-    pub(super) fn gather(&mut self) {
+    /// Gives the node all that is in the inbox or is due, without yet asking the node what follows from it.
+    pub(super) fn gather_inputs(&mut self) {
         let now = self.clock.now();
         let mut inputs = std::mem::take(&mut self.inputs);
         self.inbox.take(&mut inputs);
@@ -166,6 +168,7 @@ impl Driver {
         self.feed(now);
     }
 
+    /// Gives the node what the network and the disk have finished.
     fn feed(&mut self, now: Time) {
         let Ok(Resources { net, disk, .. }) = &mut self.resources else { return };
         if !net.events.is_empty() || !disk.done.is_empty() {
@@ -198,7 +201,7 @@ impl Driver {
             match effect {
                 Effect::Send(to, packet) => self.send(now, to, &packet),
                 Effect::Disk(id, file, op) => resources.disk.push(id, file, op),
-                Effect::Client(call) => self.answer(now, call),
+                Effect::Client(call) => self.handle_call(now, call),
                 Effect::Page(id, page) => drop(self.scans.remove(&id).map(|asker| asker.try_send(page))),
                 Effect::Discard(garbage) => resources.drop_thread.run(|| drop(garbage)),
                 Effect::Stop(reason) => self.stop(Err(reason)),
@@ -229,7 +232,8 @@ impl Driver {
     pub(super) fn flush(&mut self) {
         let Ok(Resources { net, disk, .. }) = &mut self.resources else { return };
         net.flush(self.clock.now());
-        // A stall of a role holder's loop shows in everyone's latency, so it never risks one to save a wake-up.
+        // Submitting a write seldom blocks, so a plain member does it on this thread, and saves waking another. A role
+        // holder does not take the risk: its stalls show in everyone's latency.
         disk.start(|task| {
             if net.holds_role {
                 return Some(task);
@@ -239,6 +243,7 @@ impl Driver {
         });
     }
 
+    /// Adapts the batch intervals to the load on the machine.
     pub(super) fn review_paces(&mut self, link_pace_us: &AtomicU64, now: Time) {
         let busy = || self.cpu_load.read(now);
         if let Some(timing) = self.pacer.review(now, self.workers.wakeups, self.node.tour_backlog(), busy) {
@@ -247,13 +252,13 @@ impl Driver {
         }
     }
 
-    /// When to look at the sockets again at the earliest, having last done so at `looked`.
-    pub(super) fn nap_after(&self, looked: Time) -> Time {
+    /// A role holder lets packets gather between two waits on its sockets, so as to wake less often.
+    pub(super) fn earliest_next_wait(&self, last_wait: Time) -> Time {
         let holds_role = self.resources.as_ref().is_ok_and(|resources| resources.net.holds_role);
-        if holds_role && !self.workers.has_job() { looked + self.pacer.nap() } else { Time(0) }
+        if holds_role && !self.workers.has_job() { last_wait + self.pacer.nap() } else { Time(0) }
     }
 
-    /// When the leader must next be awake.
+    /// When the poller must next be awake.
     pub(super) fn deadline(&self) -> Time {
         match &self.resources {
             Ok(resources) if !self.workers.has_job() && resources.net.events.is_empty() => {
@@ -263,7 +268,7 @@ impl Driver {
         }
     }
 
-    /// Lets go of sockets and disk, and fails all that is open. The leader then runs the callbacks, and leaves.
+    /// Lets go of sockets and disk, and fails all that is open. The poller then runs the callbacks, and leaves.
     pub fn stop(&mut self, why: Result<(), String>) {
         if self.resources.is_err() {
             return;

@@ -96,10 +96,12 @@ impl Inbox {
         std::mem::swap(&mut state.inputs, inputs);
     }
 
+    /// Refuses new transactions from now on.
     pub fn drain(&self) {
         self.state.lock().draining = true;
     }
 
+    /// Refuses all inputs from now on, and returns those that are left.
     pub fn close(&self) -> Vec<Input> {
         let mut state = self.state.lock();
         state.closed = true;

@@ -32,7 +32,7 @@ impl StateLog {
         }
     }
 
-    /// What unusual things have happened here since the last line. On the leader, why it dealt a view.
+    /// What unusual things have happened here since the last line. On the leader, why it made a new view.
     fn rare_since(&mut self, node: &Node) -> Vec<&'static str> {
         let before = std::mem::replace(&mut self.rare, node.counters().rare.clone());
         self.rare

@@ -1,4 +1,5 @@
-//! What the node's threads do: the watchdog's loop, a worker's, and the leader's. [`WorkerPool`] says which is which.
+//! What the node's threads do: the watchdog's loop, a worker's, and the event loop, which is run by whichever
+//! of them is the poller. [`WorkerPool`] says which that is.
 
 use super::driver::Driver;
 use super::runs::Task;
@@ -21,14 +22,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The leader runs jobs for this long, and then looks at its sockets again.
-const SHIFT: Duration = Duration::from_millis(1);
-/// The watchdog takes over this long after the start of a shift.
-const PATIENCE: Duration = Duration::from_millis(2);
+/// The poller runs jobs for this long, and then looks at its sockets again.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+/// The watchdog takes over this long after the start of a time slice.
+const TAKEOVER_AFTER: Duration = Duration::from_millis(2);
 /// A worker with no runs leaves after being idle for this long.
-const SPARE_LIFE: Duration = Duration::from_secs(2);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long no run starts, after the system has refused a thread or a stack.
-const RESPITE: Duration = Duration::from_millis(50);
+const RESOURCE_BACKOFF: Duration = Duration::from_millis(50);
 /// A worker keeps as many spare stacks as it has in use, and so many more.
 const SPARE_STACKS: usize = 16;
 /// For callbacks. Bodies have stacks of their own.
@@ -50,12 +51,12 @@ struct Thread<'a> {
 /// Starts a node.
 pub(crate) fn start(config: Config, settings: Settings, directory: Directory) -> Result<Arc<Runtime>> {
     let runtime = Arc::new(Runtime::new(config, settings, directory)?);
-    spawn(&runtime, None).map_err(Error::io("cannot start the node's first thread"))?;
+    spawn_thread(&runtime, None).map_err(Error::io("cannot start the node's first thread"))?;
     Ok(runtime)
 }
 
-/// Starts a worker, or with `None` the watchdog, which is the first leader.
-pub(super) fn spawn(runtime: &Arc<Runtime>, id: Option<WorkerId>) -> io::Result<()> {
+/// Starts a worker, or with `None` the watchdog, which is the first poller.
+fn spawn_thread(runtime: &Arc<Runtime>, id: Option<WorkerId>) -> io::Result<()> {
     let runtime = runtime.clone();
     let main = move || {
         os::sharpen_timers();
@@ -69,7 +70,7 @@ pub(super) fn spawn(runtime: &Arc<Runtime>, id: Option<WorkerId>) -> io::Result<
             None => thread.watch(&mut driver),
         }
         // A body that outlived the node may have left its result.
-        let leftovers = driver.workers.disbanded.then(|| driver.workers.take_calls());
+        let leftovers = driver.workers.stopped.then(|| driver.workers.take_calls());
         drop(driver);
         drop(leftovers);
     };
@@ -78,17 +79,17 @@ pub(super) fn spawn(runtime: &Arc<Runtime>, id: Option<WorkerId>) -> io::Result<
 
 impl Thread<'_> {
     fn watch(&mut self, driver: &mut Locked) {
-        while !driver.workers.disbanded {
-            if self.leads(&driver.workers) {
-                self.lead(driver);
+        while !driver.workers.stopped {
+            if self.is_poller(&driver.workers) {
+                self.run_event_loop(driver);
                 continue;
             }
             MutexGuard::unlocked(driver, || self.runtime.watchdog.epoll.wait(&mut self.events, None));
             let workers = &mut driver.workers;
             if !self.events.is_empty() {
                 workers.alarm_set = false;
-                if std::mem::take(&mut workers.leader_in_job) {
-                    (workers.leader, workers.handovers) = (None, workers.handovers + 1);
+                if std::mem::take(&mut workers.poller_in_job) {
+                    (workers.poller, workers.handovers) = (None, workers.handovers + 1);
                 }
             }
         }
@@ -96,52 +97,52 @@ impl Thread<'_> {
 
     fn work(&mut self, driver: &mut Locked, id: WorkerId) {
         loop {
-            if self.leads(&driver.workers) {
-                self.lead(driver);
+            if self.is_poller(&driver.workers) {
+                self.run_event_loop(driver);
             } else if let Some(run) = driver.workers.next_ready(id) {
                 self.do_job(driver, Job::Run(run));
-            } else if driver.workers.disbanded || !self.rest(driver, id) {
-                return driver.workers.dismiss(id);
+            } else if driver.workers.stopped || !self.go_idle(driver, id) {
+                return driver.workers.remove(id);
             }
         }
     }
 
-    /// Returns false if the worker is no longer needed.
-    fn rest(&mut self, driver: &mut Locked, id: WorkerId) -> bool {
-        let bell = driver.workers.rest(id, self.suspended.len());
+    /// Waits for a job. Returns false if none came, and the worker is no longer needed.
+    fn go_idle(&mut self, driver: &mut Locked, id: WorkerId) -> bool {
+        let wakeup = driver.workers.go_idle(id, self.suspended.len());
         if driver.workers.has_unstarted() {
             self.runtime.inbox.wake_up();
         }
         while driver.workers.is_idle(id) {
-            if bell.wait_for(driver, SPARE_LIFE).timed_out() && self.suspended.is_empty() {
+            if wakeup.wait_for(driver, IDLE_TIMEOUT).timed_out() && self.suspended.is_empty() {
                 break;
             }
         }
         !driver.workers.is_idle(id)
     }
 
-    fn leads(&self, workers: &WorkerPool) -> bool {
-        workers.leader == self.id
+    fn is_poller(&self, workers: &WorkerPool) -> bool {
+        workers.poller == self.id
     }
 
-    /// The loop. Returns when another thread has taken over, or the node has stopped.
-    fn lead(&mut self, driver: &mut Locked) {
-        let (runtime, mut looked) = (self.runtime, Time(0));
-        while self.run_shift(driver) {
+    /// The event loop. Returns when another thread has taken over, or the node has stopped.
+    fn run_event_loop(&mut self, driver: &mut Locked) {
+        let (runtime, mut last_wait) = (self.runtime, Time(0));
+        while self.run_time_slice(driver) {
             if driver.resources.is_err() {
                 runtime.stopped.notify_all();
                 if driver.workers.has_job() {
                     continue;
                 }
-                driver.workers.disband();
+                driver.workers.stop();
                 return runtime.watchdog.stop.signal();
             }
-            let nap = driver.nap_after(looked) - runtime.clock.now();
-            if !nap.is_zero() {
+            let delay = driver.earliest_next_wait(last_wait) - runtime.clock.now();
+            if !delay.is_zero() {
                 driver.workers.wakeups += 1;
-                MutexGuard::unlocked(driver, || std::thread::sleep(nap));
-                // Nobody could wake_up it meanwhile.
-                if !self.staff(&mut driver.workers) {
+                MutexGuard::unlocked(driver, || std::thread::sleep(delay));
+                // Wake-ups do not reach a sleeping thread, so jobs may have come meanwhile.
+                if !self.assign_workers(&mut driver.workers) {
                     return;
                 }
             }
@@ -153,24 +154,24 @@ impl Thread<'_> {
                 timeout = Some(Duration::ZERO);
             }
             MutexGuard::unlocked(driver, || runtime.epoll.wait(&mut self.events, timeout));
-            looked = runtime.clock.now();
-            driver.review_paces(&runtime.link_pace_us, looked);
-            driver.guarded(|driver| driver.serve(&self.events));
+            last_wait = runtime.clock.now();
+            driver.review_paces(&runtime.link_pace_us, last_wait);
+            driver.guarded(|driver| driver.handle_events(&self.events));
         }
     }
 
-    /// Runs jobs and whatever follows from them, until none is left or the shift is over.
-    /// Returns whether this thread still leads.
-    fn run_shift(&mut self, driver: &mut Locked) -> bool {
+    /// Runs jobs and whatever follows from them, until none is left or the time slice is over.
+    /// Returns whether this thread is still the poller.
+    fn run_time_slice(&mut self, driver: &mut Locked) -> bool {
         let (runtime, mut end) = (self.runtime, None);
         loop {
             let over = end.is_some_and(|end| runtime.clock.now() >= end);
-            driver.guarded(Driver::gather);
-            // Timers go before the node's turn, so that what they submit leaves in the same packets as the rest.
+            driver.guarded(Driver::gather_inputs);
+            // Jobs go before the node is polled, so that what they submit leaves in the same packets as the rest.
             if over || !driver.workers.has_job() {
                 driver.guarded(Driver::poll);
             }
-            if !self.staff(&mut driver.workers) {
+            if !self.assign_workers(&mut driver.workers) {
                 return false;
             }
             if over || !driver.workers.has_job() {
@@ -183,25 +184,26 @@ impl Thread<'_> {
                     return true;
                 }
             }
-            let end = *end.get_or_insert_with(|| runtime.clock.now() + SHIFT);
-            if !(self.staff(&mut driver.workers) && self.run_jobs(driver, end)) {
+            let end = *end.get_or_insert_with(|| runtime.clock.now() + TIME_SLICE);
+            if !(self.assign_workers(&mut driver.workers) && self.run_jobs(driver, end)) {
                 return false;
             }
         }
     }
 
-    /// Finds workers for the jobs that this thread may not do. Returns whether it still leads.
-    fn staff(&self, workers: &mut WorkerPool) -> bool {
+    /// Finds workers for the jobs that this thread may not do. Returns whether it is still the poller.
+    fn assign_workers(&self, workers: &mut WorkerPool) -> bool {
         workers.held_back_until.take_if(|until| *until <= self.runtime.clock.now());
         let mut refusal = None;
-        let mut hire = |id| spawn(self.runtime, Some(id)).map_err(|error| refusal = Some(error)).is_ok();
-        workers.place_solitary_runs(&mut hire);
-        workers.appoint_leader(&mut hire);
+        let mut spawn =
+            |id| spawn_thread(self.runtime, Some(id)).map_err(|error| refusal = Some(error)).is_ok();
+        workers.place_dedicated_runs(&mut spawn);
+        workers.appoint_poller(&mut spawn);
         if let Some(error) = refusal {
             tracing::warn!("cannot start a thread, so bodies must wait: {error}");
-            workers.held_back_until = Some(self.runtime.clock.now() + RESPITE);
+            workers.held_back_until = Some(self.runtime.clock.now() + RESOURCE_BACKOFF);
         }
-        self.leads(workers)
+        self.is_poller(workers)
     }
 
     fn run_jobs(&mut self, driver: &mut Locked, end: Time) -> bool {
@@ -209,17 +211,17 @@ impl Thread<'_> {
         while let Some(job) = driver.workers.next_job(prefer_run) {
             // The watchdog gets here only when no worker can be had, and then callbacks must still be run.
             if self.id.is_some() {
-                driver.workers.leader_in_job = true;
+                driver.workers.poller_in_job = true;
                 if !std::mem::replace(&mut driver.workers.alarm_set, true) {
-                    self.runtime.watchdog.alarm.set(Some(PATIENCE));
+                    self.runtime.watchdog.alarm.set(Some(TAKEOVER_AFTER));
                 }
             }
             prefer_run = matches!(job, Job::Call(_));
             self.do_job(driver, job);
-            if !self.leads(&driver.workers) {
+            if !self.is_poller(&driver.workers) {
                 return false;
             }
-            driver.workers.leader_in_job = false;
+            driver.workers.poller_in_job = false;
             if self.runtime.clock.now() >= end {
                 break;
             }
@@ -236,8 +238,8 @@ impl Thread<'_> {
         if let Some((run, progress)) = progress {
             driver.note_progress(self.runtime.clock.now(), run, progress);
         }
-        if !self.leads(&driver.workers) {
-            // Carrying out what follows here may save waking the leader.
+        if !self.is_poller(&driver.workers) {
+            // Carrying out what follows here may save waking the poller.
             driver.guarded(|driver| {
                 driver.poll();
                 driver.flush();
@@ -257,12 +259,12 @@ impl Thread<'_> {
                 Ok(stack) => self.stacks.push(stack),
                 Err(error) => {
                     tracing::warn!("cannot make a stack, so bodies must wait: {error}");
-                    driver.workers.hold_back(worker, id, now + RESPITE);
+                    driver.workers.hold_back(worker, id, now + RESOURCE_BACKOFF);
                     return None;
                 }
             }
         }
-        let task = driver.take_up(now, id, worker);
+        let task = driver.begin_task(now, id, worker);
         let progress = unlocked(driver, || {
             let Some(Task { start, objects }) = task else {
                 self.retire(suspended?);
@@ -280,7 +282,7 @@ impl Thread<'_> {
             }
             Some(progress)
         });
-        if !self.stacks.is_empty() && self.leads(&driver.workers) {
+        if !self.stacks.is_empty() && self.is_poller(&driver.workers) {
             driver.workers.held_back_until = None;
         }
         progress.flatten()

@@ -27,10 +27,10 @@ impl Driver {
 
     pub(super) fn refuse(&mut self, submission: Submission, failure: Failure) {
         let open = Open { submission, since: Time(0), running: None, outcome: None };
-        self.conclude(open, Err(failure), Trace::default());
+        self.finish(open, Err(failure), Trace::default());
     }
 
-    pub(super) fn answer(&mut self, now: Time, call: Call) {
+    pub(super) fn handle_call(&mut self, now: Time, call: Call) {
         match call {
             Call::Run(id, objects, thread) => {
                 let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
@@ -54,13 +54,13 @@ impl Driver {
             Call::Done(txn, result, trace) => {
                 let open = self.runs.open.remove(&txn).expect("a transaction ends once");
                 self.stats.record(now - open.since, trace, result.err(), &open.submission.names);
-                self.conclude(open, result, trace);
+                self.finish(open, result, trace);
             }
         }
     }
 
-    /// A worker has come to a run. `None` if that is not to go on.
-    pub(super) fn take_up(&mut self, now: Time, run: RunId, worker: WorkerId) -> Option<Task> {
+    /// What a worker needs to start or resume a run. `None` if the run has been abandoned, and must be wound up.
+    pub(super) fn begin_task(&mut self, now: Time, run: RunId, worker: WorkerId) -> Option<Task> {
         self.runs.running(run)?;
         self.guarded(|driver| driver.node_mut().body_begins(now, run)).filter(|&goes_on| goes_on)?;
         let Open { submission, running: Some(running), .. } = self.runs.open_with(run)? else { return None };
@@ -112,11 +112,11 @@ impl Driver {
         for (_, open) in std::mem::take(&mut self.runs.open) {
             // Nothing can commit before a run has ended.
             let failure = if open.outcome.is_some() { Failure::Unknown } else { Failure::Unavailable };
-            self.conclude(open, Err(failure), Trace::default());
+            self.finish(open, Err(failure), Trace::default());
         }
     }
 
-    fn conclude(&mut self, open: Open, result: Result<(), Failure>, trace: Trace) {
+    fn finish(&mut self, open: Open, result: Result<(), Failure>, trace: Trace) {
         let Open { submission: Submission { body, done, .. }, running, outcome, .. } = open;
         running.inspect(|running| running.abandon(&mut self.workers));
         assert!(result.is_err() || outcome.is_some(), "a transaction committed without a run");

@@ -1,9 +1,9 @@
-//! The node's threads, and the jobs that wait for them: who leads, and who is idle.
+//! The node's threads, and the jobs that wait for them: which thread is the poller, and which are idle.
 //!
 //! Handing a body to another thread and back would cost two wake-ups, many times what most bodies cost. So one
-//! *worker* leads the loop and runs each job itself, with the driver unlocked and an alarm set. If the job is still
-//! running when the alarm rings, the *watchdog* takes over, and passes the lead to another worker as soon as there
-//! is a job. [`threads`](super::threads) is what each of them does. See `journal/running-bodies.md`.
+//! *worker* is the poller, and runs each job itself, with the driver unlocked and an alarm set. If the job is still
+//! running when the alarm rings, the *watchdog* thread becomes the poller, and hands that on to another worker as
+//! soon as there is a job. See `journal/running-bodies.md`.
 //!
 //! Invariants: the watchdog runs no body, so no body can freeze the node. A run stays on the worker that began it.
 
@@ -13,8 +13,8 @@ use parking_lot::Condvar;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// A worker with suspended runs had better not lead again, for the next long job would hold them up too.
-/// But rather that, than more idle workers than this.
+/// A worker with suspended runs makes a poor poller, as the next long job would hold them up too. So a new thread is
+/// started instead, unless this many workers are idle already.
 const MOST_IDLE: usize = 4;
 
 pub(crate) type Callback = Box<dyn FnOnce() + Send>;
@@ -32,15 +32,16 @@ pub(crate) struct WorkerPool {
     /// Runs that any worker may start, oldest transaction first.
     unstarted: BTreeSet<RunId>,
     /// Runs that are to have a worker to themselves.
-    solitary: BTreeSet<RunId>,
+    dedicated: BTreeSet<RunId>,
     calls: VecDeque<Callback>,
+    /// By [`WorkerId`].
     slots: Vec<Worker>,
-    /// `None` while the watchdog leads.
-    pub(super) leader: Option<WorkerId>,
-    pub(super) leader_in_job: bool,
+    /// `None` while the watchdog polls.
+    pub(super) poller: Option<WorkerId>,
+    pub(super) poller_in_job: bool,
     pub(super) alarm_set: bool,
-    /// The node has stopped, and its leader has run the last callbacks.
-    pub(super) disbanded: bool,
+    /// The node has stopped, and its poller has run the last callbacks.
+    pub(super) stopped: bool,
     /// The system has refused a thread or a stack, and no run starts before then.
     pub(super) held_back_until: Option<Time>,
     /// How often the watchdog has taken over.
@@ -55,13 +56,13 @@ struct Worker {
     ready: VecDeque<RunId>,
     /// How many runs it had when it last became idle.
     suspended: usize,
-    is_solitary: bool,
-    bell: Arc<Condvar>,
+    is_dedicated: bool,
+    wakeup: Arc<Condvar>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum WorkerState {
-    /// This place has no thread.
+    /// This slot has no thread.
     #[default]
     Vacant,
     Idle,
@@ -69,7 +70,7 @@ enum WorkerState {
 }
 
 /// Starts a thread for a worker, and says whether it could.
-pub(super) type Hire<'a> = &'a mut dyn FnMut(WorkerId) -> bool;
+pub(super) type Spawn<'a> = &'a mut dyn FnMut(WorkerId) -> bool;
 
 /// Queueing jobs.
 impl WorkerPool {
@@ -85,13 +86,13 @@ impl WorkerPool {
     pub(super) fn start(&mut self, run: RunId, thread: Thread) {
         match thread {
             Thread::Shared => self.unstarted.insert(run),
-            Thread::Own => self.solitary.insert(run),
+            Thread::Own => self.dedicated.insert(run),
         };
     }
 
     pub(super) fn withdraw(&mut self, run: RunId) {
         self.unstarted.remove(&run);
-        self.solitary.remove(&run);
+        self.dedicated.remove(&run);
     }
 
     pub(super) fn resume(&mut self, worker: WorkerId, run: RunId) {
@@ -99,22 +100,22 @@ impl WorkerPool {
         self.slots[worker].wake_up();
     }
 
-    /// Whether the leader has anything to do.
+    /// Whether the poller has anything to do.
     pub fn has_job(&self) -> bool {
-        let has_run = |leader: WorkerId| !self.slots[leader].ready.is_empty() || self.may_start();
-        !self.calls.is_empty() || self.leader.is_some_and(has_run)
+        let has_run = |poller: WorkerId| !self.slots[poller].ready.is_empty() || self.may_start();
+        !self.calls.is_empty() || self.poller.is_some_and(has_run)
     }
 
     pub(super) fn has_unstarted(&self) -> bool {
-        !(self.unstarted.is_empty() && self.solitary.is_empty())
+        !(self.unstarted.is_empty() && self.dedicated.is_empty())
     }
 
-    /// The leader's next job. Runs and callbacks take turns: others may wait for a run's objects, and neither
+    /// The poller's next job. Runs and callbacks take turns: others may wait for a run's objects, and neither
     /// kind may starve.
     pub(super) fn next_job(&mut self, prefer_run: bool) -> Option<Job> {
-        let leader = self.leader.filter(|_| prefer_run || self.calls.is_empty());
-        let run = leader.and_then(|leader| {
-            self.next_ready(leader).or_else(|| self.may_start().then(|| self.unstarted.pop_first())?)
+        let poller = self.poller.filter(|_| prefer_run || self.calls.is_empty());
+        let run = poller.and_then(|poller| {
+            self.next_ready(poller).or_else(|| self.may_start().then(|| self.unstarted.pop_first())?)
         });
         run.map(Job::Run).or_else(|| self.calls.pop_front().map(Job::Call))
     }
@@ -132,80 +133,81 @@ impl WorkerPool {
     }
 }
 
-/// Finding slots.
+/// Finding workers.
 impl WorkerPool {
     /// The watchdog included.
     pub fn threads(&self) -> usize {
         1 + self.slots.iter().filter(|worker| worker.state != WorkerState::Vacant).count()
     }
 
-    /// Has a worker take the lead from the watchdog, if there is a job and a worker for it.
-    pub(super) fn appoint_leader(&mut self, hire: Hire) {
-        if self.leader.is_some() || (self.calls.is_empty() && !self.may_start()) {
+    /// Has a worker take over polling from the watchdog, if there is a job and a worker for it.
+    pub(super) fn appoint_poller(&mut self, spawn: Spawn) {
+        if self.poller.is_some() || (self.calls.is_empty() && !self.may_start()) {
             return;
         }
         let idle = || self.idle().filter(|&(_, id)| id < MAX_BUSY_BODIES);
         let (idle, best) = (idle().count(), idle().min());
-        self.leader = match best {
+        self.poller = match best {
             Some((suspended, id)) if suspended == 0 || idle >= MOST_IDLE => Some(id),
-            _ => self.hire(MAX_BUSY_BODIES, hire).or(best.map(|(_, id)| id)),
+            _ => self.add_worker(MAX_BUSY_BODIES, spawn).or(best.map(|(_, id)| id)),
         };
-        if let Some(id) = self.leader {
+        if let Some(id) = self.poller {
             self.slots[id].wake_up();
         }
     }
 
-    /// Gives each run that needs it a worker that has no other. One more may be hired for that.
-    pub(super) fn place_solitary_runs(&mut self, hire: Hire) {
-        while !self.solitary.is_empty() && self.held_back_until.is_none() {
+    /// Gives each run that needs it a worker that has no other. One more may be started for that.
+    pub(super) fn place_dedicated_runs(&mut self, spawn: Spawn) {
+        while !self.dedicated.is_empty() && self.held_back_until.is_none() {
             let free = self.idle().find(|&(suspended, _)| suspended == 0).map(|(_, id)| id);
-            let Some(id) = free.or_else(|| self.hire(MAX_BUSY_BODIES + 1, hire)) else { return };
-            let run = self.solitary.pop_first().expect("it is not empty");
-            self.slots[id].is_solitary = true;
+            let Some(id) = free.or_else(|| self.add_worker(MAX_BUSY_BODIES + 1, spawn)) else { return };
+            let run = self.dedicated.pop_first().expect("it is not empty");
+            self.slots[id].is_dedicated = true;
             self.resume(id, run);
         }
     }
 
     /// Puts back a run that its worker could not start.
     pub(super) fn hold_back(&mut self, worker: WorkerId, run: RunId, until: Time) {
-        self.start(run, if self.slots[worker].is_solitary { Thread::Own } else { Thread::Shared });
+        self.start(run, if self.slots[worker].is_dedicated { Thread::Own } else { Thread::Shared });
         self.held_back_until = Some(until);
     }
 
-    /// Returns what the worker is to wait on.
-    pub(super) fn rest(&mut self, id: WorkerId, suspended: usize) -> Arc<Condvar> {
+    /// Marks the worker as idle, and returns what it is to wait on.
+    pub(super) fn go_idle(&mut self, id: WorkerId, suspended: usize) -> Arc<Condvar> {
         let worker = &mut self.slots[id];
         (worker.state, worker.suspended) = (WorkerState::Idle, suspended);
-        worker.is_solitary &= suspended > 0;
-        worker.bell.clone()
+        worker.is_dedicated &= suspended > 0;
+        worker.wakeup.clone()
     }
 
     pub(super) fn is_idle(&self, id: WorkerId) -> bool {
         self.slots[id].state == WorkerState::Idle
     }
 
-    pub(super) fn dismiss(&mut self, id: WorkerId) {
+    pub(super) fn remove(&mut self, id: WorkerId) {
         self.slots[id].state = WorkerState::Vacant;
     }
 
-    pub(super) fn disband(&mut self) {
-        (self.disbanded, self.leader) = (true, None);
+    pub(super) fn stop(&mut self) {
+        (self.stopped, self.poller) = (true, None);
         self.slots.iter_mut().for_each(Worker::wake_up);
     }
 
-    /// With the number of runs that each has.
+    /// The idle workers that may take any run, each with its number of suspended runs.
     fn idle(&self) -> impl Iterator<Item = (usize, WorkerId)> {
         let slots = self.slots.iter().enumerate();
-        let free = slots.filter(|(_, worker)| worker.state == WorkerState::Idle && !worker.is_solitary);
+        let free = slots.filter(|(_, worker)| worker.state == WorkerState::Idle && !worker.is_dedicated);
         free.map(|(id, worker)| (worker.suspended, id))
     }
 
-    fn hire(&mut self, most: usize, hire: Hire) -> Option<WorkerId> {
+    /// Starts a worker in one of the first `most` slots.
+    fn add_worker(&mut self, most: usize, spawn: Spawn) -> Option<WorkerId> {
         if self.slots.is_empty() {
             self.slots.resize_with(MAX_BUSY_BODIES + 1, Worker::default);
         }
         let id = self.slots[..most].iter().position(|worker| worker.state == WorkerState::Vacant)?;
-        (self.held_back_until.is_none() && hire(id)).then(|| {
+        (self.held_back_until.is_none() && spawn(id)).then(|| {
             self.slots[id].state = WorkerState::Busy;
             id
         })
@@ -216,7 +218,7 @@ impl Worker {
     fn wake_up(&mut self) {
         if self.state == WorkerState::Idle {
             self.state = WorkerState::Busy;
-            self.bell.notify_one();
+            self.wakeup.notify_one();
         }
     }
 }

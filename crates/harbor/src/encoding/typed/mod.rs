@@ -2,7 +2,7 @@
 //!
 //! A string, an integer or a byte string is stored as Redis stores it ([`string`]). Anything else is CBOR.
 //! Neither CBOR nor serde keeps every value intact, so each direction is checked by going the other way:
-//! - [`encode`] reads its bytes back, and refuses a value that returns with another [`fingerprint`];
+//! - [`encode`] reads its bytes back, and refuses a value that returns with another [`fingerprint()`];
 //! - [`decode`] writes its value out again, and refuses one that was changed to fit the type ([`coercion`]).
 
 mod coercion;
