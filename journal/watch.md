@@ -1,5 +1,8 @@
 # WATCH loops that end
 
+**After a failed `EXEC`, a loop runs inside one transaction, which holds its keys. No answer leaves that transaction until all that it read and wrote is durable,
+not even the marks of a `WATCH`.**
+
 Measured on a 32-core Xeon virtual machine with one virtio disk, which was very busy (load 100 to 250).
 Counts of retries hardly depend on that; seconds do.
 
@@ -20,7 +23,7 @@ Redis's seconds are Python's: it made 71,000 attempts. With a faster client Redi
 its attempts cost so little. What Harbor offers is the third column.
 
 ## The whole loop is one transaction
-After a failed `EXEC`, the next `WATCH` submits an ordinary transaction on that attempt's keys. Its body blocks,
+After a failed `EXEC`, the next `WATCH` submits an ordinary transaction on that attempt's keys. Its body waits,
 and serves the connection's commands.
 
 Our first sketch gave each attempt a transaction of its own. It has no bound for a very common loop: read a
@@ -46,9 +49,45 @@ That is harmless while results wait for the commit. But a `GET` inside a turn mu
 | Turns on separate lock objects; all commands as ordinary transactions | Sound, but three commits a turn, and every writer must learn of the locks |
 | `Tx::confirm`: a record with no writes that keeps the turn | Chosen. One commit a turn, and a small addition to the core |
 
-The price is that a contended key serves one loop for each durable round, 2 to 5 ms in the runs above.
-`WATCH` itself needs no confirming: it says OK whatever it finds. Anything that writes, a lazy expiry
-included, ends the turn and is answered after the commit.
+The price is a durable round for each reply in a turn, 2 to 5 ms in the runs above. A command that writes ends the turn, and is answered after the commit.
+
+### Marks are answers too
+We first exempted `WATCH`, since "marks that never become durable can only fail the `EXEC`". That lost updates in two ways, with one cause:
+a run that loses its turn goes on later if its objects *look* the same.
+- A writer's record is lost, and committed later with the same mark. The watcher had seen the mark, and then read the old value.
+- The watcher's placeholder lay uncommitted in its own run. A key that came and went left nothing to compare.
+
+| Option for a mark that `WATCH` must write | Verdict |
+|---|---|
+| Commit it, which ends the turn | A loop on a missing key, such as a lock, loses its bound |
+| Start the run over if its turn is ever interrupted | A loop with a new key in each attempt would fail until it had the pin token, even alone |
+| A lease that every write hands on, so that a deletion leaves a placeholder | Every writer must know of it, the library too |
+| `Tx::commit_retaining`: a confirmation that carries writes | Chosen. Expiries go the same way, and no longer end the turn |
+
+From its record on, such a run is compared with what it *wrote*. So if the record is lost it starts over, and no mark is ever recorded twice.
+
+**It halves what a hot key can do,** for a client that waits for `WATCH`'s `OK` before it reads: a turn holds its keys for two rounds, where it held them for one. In the setting below, with no timeouts, 829 loops
+ended in 20 s before, and 432 after (a release build against a development build). The tables further down are from before. A way back, not tried: never record a run that drew marks twice. Then a `WATCH` that writes nothing need not wait.
+
+### A turn must end
+Each confirmation began the hub's deadline afresh, so a client that polled `GET` kept a writer out for 5 s, and in one run for 51. Never stopping the clock would
+take turns from honest loops wherever rounds are slow. So it stands still for 8 confirmations, and then runs, also for a library body's time limit. The writer now waits 0.3 s.
+
+A client that timed out left its turn in line, and joined again at the end. Nine processes in three sites 30 ms apart, 240 clients with a 2 s timeout, 24 accounts, 20 s, on a loaded 32-core Xeon:
+
+| | Loops ended | Most failures | Longest loop, s |
+|---|--:|--:|--:|
+| Before, with no timeouts | 829 | 1 | 15 |
+| Before, twice | 659, 671 | 4, 4 | 25, 25 |
+| Now, with no timeouts | 432 | 1 | 27 |
+| The dead turn ends at once, and its keys are remembered; twice | 289, 323 | 1, 1 | over 31: about 100 were still waiting when we stopped |
+| **The next connection takes over the dead turn**; twice | 361, 371 | 2, 1 | 32, and over 31 |
+
+Ending a dead turn at once did not help: its objects must still travel to it. Now timeouts cost a loop little. But every wait is longer than before, by the second round in each turn.
+
+### An `EXEC` that is sent again
+`TRYAGAIN` ended the attempt, and our own advice was to send the command again: the block then ran unguarded. Answering nil would have hidden the outage, and is no answer to `UNKNOWN`.
+So the connection keeps its marks until the client begins anew. A pooled connection may thereby fail one unrelated block after an error.
 
 ## Marks
 Redis fails an `EXEC` if the key was *written*, not if it differs. Comparing values would be serializable, but

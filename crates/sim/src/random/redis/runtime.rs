@@ -178,7 +178,9 @@ impl Runtime {
                 }
             }
             let had_work = had_work | world.deliver_wakes() | self.executor.try_tick();
-            self.panic.take().into_iter().for_each(|cause| resume_unwind(cause));
+            if let Some(cause) = self.panic.take() {
+                resume_unwind(cause);
+            }
             if !had_work {
                 return;
             }
