@@ -39,6 +39,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Running bodies](running-bodies.md) | A stack for each run, and few threads |
 | [Syncing](syncing.md), [the process profile](process-profile.md) | What a sync and an allocation cost |
 | [Crates](crates.md) | What a production build leaves out, and the test against cycles of modules |
+| [The library's front](library.md) | Three handles, faults behind a feature, and which libraries replaced our own code |
 | [TLS](tls.md), [injected delay](injected-delay.md) | The links between nodes |
 
 | Using it | |

@@ -8,7 +8,7 @@ are after.
 
 Waking an idle process costs tens of microseconds here. A thread that slept until each due time would add a
 wake-up to every transaction, and another to hand it to the node. So the generator is a callback on the node's
-own loop (`Harbor::at`), and submits through the callback API. In a profile of `small.toml` at 30,000 a second
+own loop (`Internal::at`), and submits through the callback API. In a profile of `small.toml` at 30,000 a second
 (32-core Xeon virtual machine, busy), its own functions, the bodies and the recording included, were about 2%
 of all samples.
 

@@ -57,5 +57,5 @@ So each node reads how busy its cores are, three times a second, and stretches i
 - **The machine's idle time,** not the node's own delays. A hub goes ahead of its members, and notices last.
 
 It has a price. Other programs' work counts too, even at idle priority: beside enough of it the paces stretch fully, and p99 is 150 ms.
-A container's processor quota counts too, where it is the fuller (`driver/gauge.rs`); it is read once, at the start. Under a quota of 18 of the 32 cores, that took the main job's p99 from 1,356 to 259 ms, in one run each.
+A container's processor quota counts too, where it is the fuller (`os/cpu_load.rs`); it is read once, at the start. Under a quota of 18 of the 32 cores, that took the main job's p99 from 1,356 to 259 ms, in one run each.
 Setting any pace by hand turns the stretching off.

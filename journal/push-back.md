@@ -3,7 +3,7 @@
 **Decision.** Overload refuses nobody. A member opens 8,192 transactions at once, and the rest wait for a place. A blocking call blocks, a future stays pending, and a
 socket is not read. On the majority's side only a *deadline* that the caller set turns a transaction away. That one rule replaced the six that raised `Overloaded`.
 
-The code is `crates/core/src/custody/{queue.rs,member/admission.rs}` and `crates/harbor/src/driver/room.rs`. The stories are in `crates/sim/tests/overload.rs`.
+The code is `crates/core/src/custody/{queue.rs,member/admission.rs}` and `crates/harbor/src/api/capacity.rs`. The stories are in `crates/sim/tests/overload.rs`.
 
 ## The problem
 The fifth promise is about every transaction that is *submitted*. We had written "accepted", and refused work even after accepting it: at a full member, at a member whose

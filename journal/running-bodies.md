@@ -25,13 +25,13 @@ time for each, the first wake-up included, in three runs on a busy 32-core Xeon 
 A hand-off costs 9 to 32 µs, and a polling watchdog as much; it also never lets an idle node sleep. The alarm costs 2.
 
 ## What we built
-`crates/harbor/src/driver/{crew,threads}.rs`. One worker leads. It unlocks the node's state and runs jobs itself, for
+`crates/harbor/src/runtime/{workers,threads}.rs`. One worker, the poller, runs the event loop. It unlocks the node's state and runs jobs itself, for
 a millisecond at most before it looks at its sockets again. A `timerfd` is set to 2 ms before the first job, and cancelled
 after the last. A watchdog thread sleeps on that timer. If it rings, the watchdog takes the loop, and passes it to another worker
 when there is a job. It runs no body itself, so the loop goes on even when every worker is taken.
 
 - Idle workers leave after two seconds, so a member normally has one, and the watchdog.
-- Submitting from a callback or timer is a push onto a list: the loop's doorbell is rung only if it is asleep.
+- Submitting from a callback or timer is a push onto a list: the loop is signalled only if it is asleep.
 - A body may not submit. The inner transaction would commit once for each run of the outer, even if that failed; we saw seven times.
   Nor may a callback wait for a node, since enough of them would leave no thread to answer.
 
@@ -96,6 +96,6 @@ Measured as two 48-node clusters side by side, so that both saw the same noise; 
 | a busy node naps 200 µs between wake-ups, as a network card coalesces interrupts | 183 → 181 µs |
 | members run under `SCHED_BATCH`, so as not to preempt hubs | 175 → 173 µs |
 
-We had expected the first to be worth a tenth of a hub. What did pay was giving timers a window (`Harbor::at`), so that
+We had expected the first to be worth a tenth of a hub. What did pay was giving timers a window (`Internal::at`), so that
 they ride on a wake-up that happens anyway: a window a little longer than the pace of the link, in place of half of it,
 took members from 1.30 to 1.17 cores at the same latency.

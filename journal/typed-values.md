@@ -2,7 +2,7 @@
 
 **Integers, strings and byte strings are stored as Redis stores them. All else is CBOR, by `ciborium`, with named fields.
 `set` reads its bytes back, and `get` writes its value out again; either fails if the value changed on the way.**
-The results of idempotency tokens go the same way. The code is in `crates/harbor/src/typed`.
+The results of idempotency tokens go the same way. The code is in `crates/harbor/src/encoding/typed`.
 
 ## The problem
 Values were `postcard`, which names nothing. Reordering two fields swapped them, and `u32` to `i32` turned 199 into -100, with no error.

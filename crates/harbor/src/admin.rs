@@ -55,7 +55,8 @@ impl<'a> Admin<'a> {
     }
 
     /// Hands the bytes of a backup file to `sink`, as fast as it takes them, and stops if it fails. If the cluster
-    /// fails instead, the last bytes say why, and a reader gets [`Error::BackupInterrupted`](crate::Error::BackupInterrupted).
+    /// fails instead, the last bytes say why, and a reader gets
+    /// [`Error::BackupInterrupted`](crate::Error::BackupInterrupted).
     pub fn write_backup(self, sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
         save::write(self.0, sink)
     }

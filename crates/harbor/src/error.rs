@@ -2,6 +2,7 @@
 
 use harbor_core::client::Failure;
 
+/// A result whose error is Harbor's.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// After any error but [`Failure::Unknown`], the transaction certainly changed nothing.
@@ -14,6 +15,7 @@ pub enum Error {
     /// The body gave up, with [`Error::abort`].
     #[error("{0}")]
     Aborted(Box<dyn std::error::Error + Send + Sync>),
+    /// The body panicked, with this message.
     #[error("the transaction's body panicked: {0}")]
     Panicked(String),
     /// A value does not fit the type of the [`Object`](crate::Object) through which it was used.
@@ -22,14 +24,16 @@ pub enum Error {
     /// Seen only inside a body, which should pass it on with `?`: this run's result will not be used.
     #[error("this run of the body was abandoned")]
     Abandoned,
+    /// A body tried to submit a transaction, or to wait for a node.
     #[error("a transaction's body cannot submit another transaction, or wait for a node; use its `Tx`")]
     Nested,
+    /// A callback tried to wait for a node, on one of the threads that would have to answer.
     #[error("code on a node's own thread cannot wait for a node; use `submit`, or another thread")]
     WouldBlockNode,
-    /// See [`Restore`](crate::backup::Restore).
+    /// The cluster holds only part of a backup. See [`Restore`](crate::backup::Restore).
     #[error("the cluster holds only part of a backup; wait for the restore to end, or run it again")]
     Restoring,
-    /// See [`Snapshot`](crate::Snapshot).
+    /// The [`Snapshot`](crate::Snapshot) has ended early. Take a new one.
     #[error("the snapshot ended, with a change of view, a broken link or a minute of disuse; take a new one")]
     SnapshotLost,
     /// A backup file is damaged, or does not fit the cluster into which it was to be restored.
@@ -38,13 +42,16 @@ pub enum Error {
     /// The cluster could not finish a backup, for this reason. Another attempt may succeed.
     #[error("the backup was broken off: {0}")]
     BackupInterrupted(String),
+    /// The configuration is invalid, or does not allow what was asked.
     #[error("{0}")]
     Config(String),
     /// The data directory is foreign, damaged, in use, or of another version.
     #[error("{0}")]
     DataDir(String),
+    /// The operating system refused something.
     #[error("{action}: {cause}")]
     Io { action: String, cause: std::io::Error },
+    /// The node cannot run transactions yet, for this reason.
     #[error("the node does not serve: {0}")]
     NotServing(String),
     /// The node stopped itself, for this reason.

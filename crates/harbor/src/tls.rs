@@ -46,6 +46,7 @@ pub fn connector(config: &Config) -> Result<Option<Arc<ClientConfig>>> {
     Ok(Some(Arc::new(client_builder().with_root_certificates(authority(tls)?).with_no_client_auth())))
 }
 
+/// The name in a node's certificate, by which a client checks it.
 pub fn server_name(id: NodeId) -> ServerName<'static> {
     ServerName::try_from(format!("node-{id}.harbor")).expect("it is a valid host name")
 }

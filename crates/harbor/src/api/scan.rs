@@ -18,6 +18,7 @@ const SNAPSHOT_PAGE: usize = 4096;
 pub struct Entry {
     pub key: Vec<u8>,
     pub value: Vec<u8>,
+    /// The value's kind and expiry.
     pub envelope: Envelope,
     /// One of the library's own, such as a token's receipt. Only a [backup](crate::Admin::backup) lists these.
     pub hidden: bool,

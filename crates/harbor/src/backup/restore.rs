@@ -1,7 +1,8 @@
 //! Loading a backup, so that a cluster that holds only part of it cannot pass for one that holds it all.
 //!
 //! A restore is far too large for one transaction. So it first writes a hidden key, the *marker*, and removes it
-//! last. The marker is as durable as the data, and while it is there [no node lets a client in](crate::api::restore_check).
+//! last. The marker is as durable as the data, and while it is there
+//! [no node lets a client in](crate::api::restore_check).
 //!
 //! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
 
@@ -44,12 +45,15 @@ pub struct Restore<'a> {
 /// Why a backup should not be restored into a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Obstacle {
+    /// It holds keys already.
     #[error("the cluster already holds keys, and a mixture would be no state that ever existed")]
     Keys,
+    /// The restore of another backup is unfinished.
     #[error(
         "the cluster already holds part of another backup, and a mixture would be no state that ever existed"
     )]
     AnotherRestore,
+    /// The backup is larger than `memory_limit_mb` on all homes together.
     #[error(
         "the backup holds {needed_mb} MiB, and memory_limit_mb leaves room for {} ({limit_mb} on each home)",
         limit_mb * homes

@@ -28,6 +28,7 @@ pub struct Object<T> {
 }
 
 impl<T> Object<T> {
+    /// Names the object under `key`, whether or not it exists.
     pub fn new(key: impl AsRef<[u8]>) -> Object<T> {
         Object { key: key.as_ref().into(), of: PhantomData }
     }

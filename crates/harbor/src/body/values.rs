@@ -44,6 +44,7 @@ impl Tx {
         self.string(Key::plain(&key), Mode::Read)
     }
 
+    /// Like [`Tx::get_raw`], for a key that the body will go on to write.
     pub fn get_raw_for_update(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
         self.string(Key::plain(&key), Mode::Write)
     }

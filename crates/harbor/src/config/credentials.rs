@@ -65,7 +65,9 @@ impl fmt::Debug for Secret {
 pub struct Tls {
     /// The cluster's certificate authority.
     pub ca: PathBuf,
+    /// The node's certificate.
     pub cert: PathBuf,
+    /// The node's private key.
     pub key: PathBuf,
     /// Whether clients must use TLS too. Nodes always do.
     #[serde(default = "yes")]
@@ -76,6 +78,7 @@ fn yes() -> bool {
     true
 }
 
+/// One who may use the Redis port or the admin port.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct User {
@@ -96,6 +99,7 @@ pub enum Role {
 }
 
 impl User {
+    /// Hashes the password, with a fresh salt.
     pub fn new(name: &str, password: &str, role: Role) -> User {
         let salt: [u8; 16] = random_bytes();
         let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &salt), password.as_bytes());

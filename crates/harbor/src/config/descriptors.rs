@@ -14,7 +14,9 @@ const PER_PEER: usize = 5;
 pub struct ConnectionLimits {
     /// Callers on the peer port that have yet to greet. Links do not count.
     pub peer: usize,
+    /// Redis clients.
     pub resp: usize,
+    /// Callers on the admin port.
     pub http: usize,
 }
 

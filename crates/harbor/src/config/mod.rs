@@ -45,14 +45,17 @@ pub struct Config {
     /// Allows listening beyond loopback without TLS and users.
     #[serde(default, skip_serializing_if = "is_default")]
     pub insecure: bool,
+    /// The `[settings]` section.
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Tuning,
     /// Delay to inject between nodes, for experiments on one machine. It needs the `faults` feature.
     pub network: Option<Network>,
+    /// With none, connections are not encrypted.
     pub tls: Option<Tls>,
     /// With none, clients need no password.
     #[serde(default, rename = "user", skip_serializing_if = "Vec::is_empty")]
     pub users: Vec<User>,
+    /// The `[[node]]` sections.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeConfig>,
 }
@@ -62,6 +65,7 @@ pub struct Config {
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub id: NodeId,
+    /// Its data centre or zone.
     #[serde(default)]
     pub site: u16,
     /// Numbered within its site.
@@ -120,6 +124,7 @@ impl Config {
             .map_err(|error| Error::Config(format!("cannot write {}: {error}", path.display())))
     }
 
+    /// Fails if there is no such node.
     pub fn node(&self, id: NodeId) -> Result<&NodeConfig, Error> {
         let node = self.nodes.iter().find(|node| node.id == id);
         node.ok_or_else(|| Error::Config(format!("the configuration has no node with id {id}")))
@@ -130,6 +135,7 @@ impl Config {
         self.users.iter().find(|user| user.name == name && user.accepts(password)).map(|user| user.role)
     }
 
+    /// Checks all that can be checked without starting a node. Reading a file does this too.
     pub fn validate(&self) -> Result<(), Error> {
         self.problem().map_err(Error::Config)
     }
@@ -174,6 +180,7 @@ impl Config {
     }
 
     /// What the protocol is told when node `id` starts on this machine.
+    #[doc(hidden)]
     pub fn settings_for(&self, id: NodeId) -> Result<Settings, Error> {
         let me = self.node(id)?;
         // Founders must agree on who founds, however many joiners the file has gained since.
@@ -213,6 +220,7 @@ impl NodeConfig {
     }
 
     /// This node as the cluster's membership lists it.
+    #[doc(hidden)]
     pub fn member(&self) -> Member {
         Member {
             id: self.id,

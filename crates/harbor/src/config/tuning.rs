@@ -5,33 +5,50 @@ use harbor_core::settings::{Scheduler, Timing};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Overrides for [`Settings`], which explains each and has the defaults.
+/// The `[settings]` section. Whatever is left out has a default that suits most clusters.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tuning {
+    /// Who gets each object next. All but the default are there to be measured against.
     pub scheduler: Option<Scheduler>,
+    /// Members to a hub. By default, about the square root of their number.
     pub cell_size: Option<usize>,
+    /// How many fragments it may take to rebuild a block of the log, at most.
     pub max_k: Option<usize>,
+    /// Among how many nodes the root's work is split. By default it is not.
     pub slices: Option<u8>,
+    /// Whether members cache the objects that they reuse. They do by default.
     pub keep: Option<bool>,
+    /// Whether members hand a contended object straight to each other. They do by default.
     pub relay: Option<bool>,
     /// Whether nodes on one machine talk over Unix sockets, which no firewall sees. They do by default.
     pub local_sockets: Option<bool>,
     /// Whether packets go round a link that stands still. They do by default, between machines.
     pub detours: Option<bool>,
+    /// A member that has been down this long is removed. By default none ever is.
     pub evict_after_s: Option<f64>,
+    /// Writes that add data are refused while any home holds more than this.
     pub memory_limit_mb: Option<u64>,
+    /// Each node reads its whole log back once in this time, to find damage. A day by default.
     pub scrub_every_s: Option<f64>,
+    /// How many transactions a node works on at once. Further ones wait.
     pub open_txns: Option<usize>,
-    /// By default, from how many nodes share this machine, and how busy it is.
+    /// The least time between two packets on a busy link. By default, this and the next two follow from how many
+    /// nodes share the machine, and how busy it is.
     pub link_pace_ms: Option<f64>,
+    /// The same, for the links on which objects go from hub to hub.
     pub mesh_pace_ms: Option<f64>,
+    /// The least time between two epochs, and so between two syncs of a disk.
     pub round_pace_ms: Option<f64>,
-    /// By default, from `[network]` if there is one.
+    /// The longest round trip expected between two nodes. By default, from `[network]` if there is one.
     pub widest_rtt_ms: Option<f64>,
+    /// How long a first turn may last, and how long a member may leave its hub unanswered.
     pub turn_deadline_ms: Option<f64>,
+    /// How long one run of a body may last, its waits for objects aside.
     pub body_limit_ms: Option<f64>,
+    /// How long a role holder may be silent before it is replaced.
     pub suspect_after_ms: Option<f64>,
+    /// How long a node without a working majority holds transactions before it fails them.
     pub give_up_after_ms: Option<f64>,
     /// A transaction that takes longer enters the slow log. 250 by default.
     pub slow_ms: Option<f64>,
@@ -106,6 +123,7 @@ impl Tuning {
         millis(self.slow_ms.unwrap_or(250.0))
     }
 
+    /// `token_retention_s`, or its default.
     pub fn token_retention(&self) -> Duration {
         Duration::from_secs_f64(self.token_retention_s.unwrap_or(600.0))
     }

@@ -7,7 +7,8 @@
 //!
 //! A node sends over the first connection that it has, dialled or accepted. If both ends dial at once, each
 //! keeps its own for sending, which needs no tie-break. But then no TCP acknowledgement can ride with data, and the
-//! packets double. Role holders all dial each other as a view begins, so the higher id of each pair gives way for a moment.
+//! packets double. Role holders all dial each other as a view begins, so the higher id of each pair gives way
+//! for a moment.
 
 mod accept;
 mod connection;

@@ -9,7 +9,8 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
-/// The rest of a frame this long is read straight into place. A greeting is shorter, so an unidentified caller cannot make us allocate.
+/// The rest of a frame this long is read straight into place. A greeting is shorter, so
+/// an unidentified caller cannot make us allocate.
 const LARGE_BACKLOG: usize = 4 * MAX_GREETING;
 /// What a caller may send over TLS before its greeting is whole: a chain of certificates, and one full record.
 const MAX_HANDSHAKE: usize = 28 << 10;

@@ -16,10 +16,13 @@ const SLOW_WARNING_GAP: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SlowTransaction {
     pub finished: SystemTime,
+    /// From its submission to its answer.
     pub total: Duration,
+    /// Where that time went.
     pub trace: Trace,
     /// The first few, each cut short if it is long.
     pub keys: Vec<Vec<u8>>,
+    /// `None` if it committed.
     pub failure: Option<Failure>,
 }
 
@@ -28,8 +31,10 @@ pub struct SlowTransaction {
 pub struct Latencies {
     /// `counts[i]` took at most `BOUNDS[i]`, and more than the bound before. The last is of all slower ones.
     pub counts: [u64; Latencies::BOUNDS.len() + 1],
+    /// Of all of them.
     pub sum: Duration,
-    /// The sum of each stage. `retries` is not kept here, but in [`TransactionCounts`](crate::inspect::TransactionCounts).
+    /// The sum of each stage. `retries` is not kept here, but in
+    /// [`TransactionCounts`](crate::inspect::TransactionCounts).
     pub stages: Trace,
 }
 

@@ -4,7 +4,7 @@ mod backups;
 mod bodies;
 mod cluster;
 mod config;
-mod freight;
+mod large_values;
 mod overload;
 mod transactions;
 

@@ -222,7 +222,7 @@ fn expired_receipts_leave_nothing_behind() {
     assert_eq!(harbor.transaction().token("0").run(|_| Ok(2)).unwrap(), 2);
 }
 
-/// A reused file still holds old values, some of which begin where a record of the ledger could.
+/// A reused file still holds old values, some of which begin where a record of the log could.
 #[test]
 fn a_value_cannot_pass_for_a_record_on_disk() {
     let tail = [99u32, 16].map(u32::to_le_bytes).concat();
