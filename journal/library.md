@@ -5,7 +5,7 @@ What only our other crates need, the protocol's layout among it, is in the hidde
 the feature `faults`. The backup's format, saving and restoring are in `harbor::backup`. The layers of the crate are listed at the top of its `lib.rs`.
 
 ## The problem
-A review counted 35 public methods on `Harbor`, seven of them for one caller each. `View`, `Status`, `Counters` and `Command` were public, so any change to
+A review counted 35 public methods on `Harbor`, five of them for one caller each. `View`, `Status`, `Counters` and `Command` were public, so any change to
 the protocol changed the API. Every packet of a production node passed the injector's checks, and a queue on each side. A program that embedded Harbor
 could take a snapshot, but could not write the file that `harbor restore` reads.
 

@@ -17,7 +17,7 @@ const FULL: f64 = 0.97;
 /// Hot objects go one step at a time, and each step waits for a core. Under full strain so much more is left spare.
 const HEADROOM: f64 = 0.3;
 const MOST_STRETCH: f64 = 4.0;
-const NAPS_IN_AN_INTERVAL: u32 = 7;
+const POLLS_IN_AN_INTERVAL: u32 = 7;
 
 /// A driver keeps one beside its node.
 pub struct Pacer {
@@ -39,8 +39,8 @@ impl Pacer {
     ///
     /// On a crowded machine each wake-up finds the caches cold, and costs more than the packet that caused it.
     /// Unchecked, a hub would have thousands a second.
-    pub fn nap(&self) -> Duration {
-        self.link_interval / NAPS_IN_AN_INTERVAL
+    pub fn poll_delay(&self) -> Duration {
+        self.link_interval / POLLS_IN_AN_INTERVAL
     }
 
     pub fn link_interval(&self) -> Duration {

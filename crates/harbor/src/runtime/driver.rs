@@ -255,7 +255,7 @@ impl Driver {
     /// A role holder lets packets gather between two waits on its sockets, so as to wake less often.
     pub(super) fn earliest_next_wait(&self, last_wait: Time) -> Time {
         let holds_role = self.resources.as_ref().is_ok_and(|resources| resources.net.holds_role);
-        if holds_role && !self.workers.has_job() { last_wait + self.pacer.nap() } else { Time(0) }
+        if holds_role && !self.workers.has_job() { last_wait + self.pacer.poll_delay() } else { Time(0) }
     }
 
     /// When the poller must next be awake.

@@ -148,7 +148,8 @@ impl<B: Body> World<B> {
         let now = self.now;
         let process = self.process_mut(id).expect("the node is up");
         let event_loop = &mut process.event_loop;
-        event_loop.nap_until = if holds_role(&process.node, id) { now + event_loop.pacer.nap() } else { now };
+        event_loop.nap_until =
+            if holds_role(&process.node, id) { now + event_loop.pacer.poll_delay() } else { now };
         let mut inbox = std::mem::take(&mut event_loop.inbox);
         (self.hosts.pass.node, self.hosts.pass.price) = (Some(id), if is_cold { price::WAKEUP } else { 0.0 });
         for mut input in inbox.drain(..) {
