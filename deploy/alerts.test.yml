@@ -10,9 +10,9 @@ tests:
       - { series: 'harbor_serving{job="harbor", instance="a"}', values: "1x19 stale" }
       - { series: 'harbor_serving{job="harbor", instance="b"}', values: "1x19 stale" }
       - { series: 'harbor_serving{job="harbor", instance="c"}', values: "1x9 stale" }
-      - { series: 'harbor_whole{job="harbor", instance="a"}', values: "1x19 stale" }
-      - { series: 'harbor_whole{job="harbor", instance="b"}', values: "1x19 stale" }
-      - { series: 'harbor_whole{job="harbor", instance="c"}', values: "1x9 stale" }
+      - { series: 'harbor_caught_up{job="harbor", instance="a"}', values: "1x19 stale" }
+      - { series: 'harbor_caught_up{job="harbor", instance="b"}', values: "1x19 stale" }
+      - { series: 'harbor_caught_up{job="harbor", instance="c"}', values: "1x9 stale" }
       - { series: 'harbor_members{job="harbor", instance="a"}', values: "3x19 stale" }
       - { series: 'harbor_members_expendable{job="harbor", instance="a"}', values: "1x19 stale" }
     promql_expr_test:
@@ -34,7 +34,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'harbor_serving{job="harbor", instance="a"}', values: "1x60" }
-      - { series: 'harbor_whole{job="harbor", instance="a"}', values: "1x19 0x40" }
+      - { series: 'harbor_caught_up{job="harbor", instance="a"}', values: "1x19 0x40" }
       - { series: 'harbor_commits_total{job="harbor", instance="a"}', values: "0+1000x60" }
       - { series: 'harbor_failures_total{job="harbor", instance="a"}', values: "0+1x19 100+100x40" }
       - { series: 'harbor_view{job="harbor", instance="a"}', values: "1x19 3+2x40" }
@@ -43,9 +43,9 @@ tests:
       - { series: 'harbor_commit_duration_seconds_bucket{job="harbor", le="+Inf"}', values: "0+1000x60" }
       - { series: 'harbor_home_bytes{job="harbor", instance="a"}', values: "50x19 90x40" }
       - { series: 'harbor_home_limit_bytes{job="harbor", instance="a"}', values: "100x60" }
-      - { series: 'harbor_ledger_disk_bytes{job="harbor", instance="a"}', values: "1000000000x60" }
+      - { series: 'harbor_log_disk_bytes{job="harbor", instance="a"}', values: "1000000000x60" }
       - { series: 'harbor_disk_free_bytes{job="harbor", instance="a"}', values: "9000000000x19 2000000000x40" }
-      - { series: 'harbor_ledger_damaged_total{job="harbor", instance="a"}', values: "0x19 1x40" }
+      - { series: 'harbor_log_damaged_total{job="harbor", instance="a"}', values: "0x19 1x40" }
       - { series: 'harbor_restore_unfinished{job="harbor", instance="a"}', values: "0x19 1x40" }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS)
@@ -55,7 +55,7 @@ tests:
         eval_time: 55m
         exp_samples:
           - { labels: '{alertname="HarborDiskNearlyFull"}', value: 1 }
-          - { labels: '{alertname="HarborDiskRots"}', value: 1 }
+          - { labels: '{alertname="HarborDiskDamaged"}', value: 1 }
           - { labels: '{alertname="HarborNearMemoryLimit"}', value: 1 }
           - { labels: '{alertname="HarborNodeNotReady"}', value: 1 }
           - { labels: '{alertname="HarborRefusingTransactions"}', value: 1 }

@@ -11,7 +11,7 @@ groups:
 
       - alert: HarborAtBareMajority
         expr: >
-          count by (job) (harbor_serving == 1 and harbor_whole == 1)
+          count by (job) (harbor_serving == 1 and harbor_caught_up == 1)
             <= max by (job) (harbor_members - harbor_members_expendable)
           and max by (job) (harbor_members_expendable) > 0
         for: 2m
@@ -33,7 +33,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} does not answer." }
 
       - alert: HarborNodeNotReady
-        expr: harbor_serving * harbor_whole == 0
+        expr: harbor_serving * harbor_caught_up == 0
         for: 15m
         labels: { severity: ticket, runbook: nodes-are-cut-off }
         annotations: { summary: "{{ $labels.instance }} runs, but is cut off or does not catch up." }
@@ -57,10 +57,10 @@ groups:
         labels: { severity: ticket, runbook: transactions-are-refused }
         annotations: { summary: "{{ $labels.instance }} will soon refuse writes that add data." }
 
-      - alert: HarborDiskRots
-        expr: harbor_ledger_damaged_total > 0
+      - alert: HarborDiskDamaged
+        expr: harbor_log_damaged_total > 0
         labels: { severity: ticket, runbook: a-disk-is-full-or-failing }
-        annotations: { summary: "{{ $labels.instance }} found damage on its disk. It mends itself, but change the disk." }
+        annotations: { summary: "{{ $labels.instance }} found damage on its disk. It repairs itself, but replace the disk." }
 
       - alert: HarborRestoreUnfinished
         expr: max by (job) (harbor_restore_unfinished) == 1
@@ -69,7 +69,7 @@ groups:
         annotations: { summary: "Every transaction is refused until a restore ends." }
 
       - alert: HarborDiskNearlyFull
-        expr: harbor_disk_free_bytes < 2 * harbor_ledger_disk_bytes + 1e9
+        expr: harbor_disk_free_bytes < 2 * harbor_log_disk_bytes + 1e9
         for: 10m
         labels: { severity: ticket, runbook: a-disk-is-full-or-failing }
         annotations: { summary: "{{ $labels.instance }} has little room left for its log." }

@@ -127,5 +127,5 @@ These were tried on disturbed machines, so they show only that there was no larg
 - **Letting members keep freed memory:** 2 MB more each, and the same processor time.
 
 ## Keeping objects at members
-own-yard at a third of its rate, on the EPYC: 330 µs a commit and p50 59 ms, against 415 µs and 65 ms with `--no-keep`, whose
+own-yard at a third of its rate, on the EPYC: 330 µs a commit and p50 59 ms, against 415 µs and 65 ms with `--no-cache`, whose
 warm-up was shorter (4 s against 20). Where work is local, keeping saves up to a fifth.

@@ -70,7 +70,7 @@ The noise was larger than any one change. So we ran two clusters at the same tim
 | One unit of code generation for each of `harbor` and `harbor-core` | 12% |
 | Instead of that, optimizing the whole program at once. It took 6 minutes to build, against 3 | 12% |
 
-With their files on the disk, `keep = false`, `relay = false` and nine hubs made no difference. Before the new allocator, the busiest hub's thread went like this: its own lines and turns 17%, the kernel 15%, allocation 14%,
+With their files on the disk, `cache = false`, `handoff = false` and nine hubs made no difference. Before the new allocator, the busiest hub's thread went like this: its own lines and turns 17%, the kernel 15%, allocation 14%,
 copying 11%, routing messages 11%, encoding them 8%, and 6% each for its site's vertex and its deputy's table. Nothing is large. Ten times needs the idle cores, so a second thread for a node's sockets and
 encoding. We did not build that: it would cost a lone transaction two wake-ups a hop, unless it were used only under load.
 

@@ -1,6 +1,6 @@
 # Slices: splitting the root
 
-**Decision.** With `slices = N`, N nodes hold the root's arrows, and the root orders whole *convoys* of requests without reading them. Where the directory's nodes are the limit,
+**Decision.** With `root_shards = N`, N nodes hold the root's arrows, and the root orders whole *convoys* of requests without reading them. Where the directory's nodes are the limit,
 six slices nearly double what a cluster commits. It is **off by default**: the main job does not need it, and we have **not timed it on more than one machine**. [The audit](audit.md#the-sixth-audit) ran it under faults on three.
 
 All runs: 600 nodes on a 32-core Xeon virtual machine, 1 million objects, fixed paces, verified, with other work beside them ([data](../results/slices.csv)).

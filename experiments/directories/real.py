@@ -22,12 +22,12 @@ def rows(case):
         # As in the models, a storm comes at the start.
         file.write_text((ROOT / f"workloads/{workload}.toml").read_text().replace("start_s = 5", "start_s = 0.001"))
         flags = f"--nodes {nodes} --rate-scale {scale} --scheduler {scheduler} --warmup {warmup} --duration {duration}"
-        command = [ROOT / "target/release/harbor", "sim", file, "--json", out, "--link-pace-us", "0", *flags.split()]
+        command = [ROOT / "target/release/harbor", "sim", file, "--json", out, "--link-interval-us", "0", *flags.split()]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         report = json.loads(out.read_text())
     text = ""
     for name, stream in report["streams"].items():
-        wait = sum(stage["mean_ms"] for stage in stream["stages"] if stage["name"] != "ledger")
+        wait = sum(stage["mean_ms"] for stage in stream["stages"] if stage["name"] != "log")
         figures = [wait, *(stream["latency_ms"][key] for key in ("p50", "p99", "max")), report["packets_per_commit"]]
         cells = ",".join("" if figure is None else f"{figure:.2f}" for figure in figures)
         text += f"{workload},{nodes},{150_000 * scale:.0f},{scheduler},{name},{cells},{stream['refused']}\n"

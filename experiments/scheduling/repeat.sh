@@ -13,7 +13,7 @@ machines="--wake 0.15 --noise 0.12 --pace 3"
     echo "# Seed 7. Command: experiments/scheduling/repeat.sh"
     {
         run quiet flat peak drift zipf80 zipf99 storm peak-storm overload flood readers
-        run no-relay peak storm zipf80 --no-relay
+        run no-relay peak storm zipf80 --no-handoff
         run 80-ms flat peak --wide 80 --span 5000
         run slow-member peak --slow-member 50
         run machines flat peak zipf80 zipf99 storm peak-storm overload $machines

@@ -17,7 +17,7 @@ harbor, folder = sys.argv[1:]
 status = json.loads(subprocess.check_output([harbor, "status", "--dir", folder, "--json"]))
 groups = []
 for node in status["nodes"]:
-    if {"root", "site", "slice"} & set(node["roles"]):
+    if {"root", "site", "root-shard"} & set(node["roles"]):
         groups.append(Path(f"/sys/fs/cgroup/cpu/harbor-weak-{node['id']}"))
         groups[-1].mkdir()
         # The large share lets it have all of its quota on a full machine.

@@ -78,10 +78,10 @@ export function showTour(why) {
   else if (unwanted && trail.length > 1) trail.shift();
 
   const waiters = parked => new Set(why.waiting.filter(waiter => waiter.parked === parked).map(waiter => waiter.node));
-  const [inLine, parked] = [waiters(false), waiters(true)];
+  const [queued, parked] = [waiters(false), waiters(true)];
   for (const [id, square] of squares) {
     square.classList.toggle("holds", id === holder);
-    square.classList.toggle("in-line", inLine.has(id));
+    square.classList.toggle("queued", queued.has(id));
     square.classList.toggle("parked", parked.has(id));
   }
   drawTrail();

@@ -5,7 +5,7 @@ import { showHistory } from "./charts.js";
 import { ask, byId, coloured, compact, element, milliseconds, repeat, whole } from "./common.js";
 import { forgetTour, showNodes, showTour } from "./map.js";
 
-const STAGES = { directory: "blue", line: "amber", travel: "violet", body: "green", ledger: "teal" };
+const STAGES = { directory: "blue", queue: "amber", travel: "violet", body: "green", log: "teal" };
 const MOST_ROWS = 6;
 const TOUR_PERIOD_MS = 125;
 const RESTING_PERIOD_MS = 500;

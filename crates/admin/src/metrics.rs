@@ -23,15 +23,15 @@ pub fn render(harbor: &Harbor) -> String {
 }
 
 fn membership(page: &mut Page, harbor: &Harbor, status: &Status) {
-    let Status { id, views, log: ledger, .. } = status;
+    let Status { id, views, log, .. } = status;
     page.flag("serving", "Whether this node can run transactions now.", status.serving);
-    page.flag("whole", "Whether this node has caught up, and counts toward the majority.", ledger.caught_up);
+    page.flag("caught_up", "Whether this node has caught up, and counts toward the majority.", log.caught_up);
     page.flag(
         "restore_unfinished",
         "Whether the cluster holds only part of a backup.",
         harbor.internal().restore_is_unfinished() == Some(true),
     );
-    let troubled = views.trouble.is_some() || ledger.trouble.is_some();
+    let troubled = views.trouble.is_some() || log.trouble.is_some();
     page.flag("trouble", "Whether this node has something to tell `harbor status`.", troubled);
     page.gauge("view", "The number of the newest view that this node has entered.", views.view.0);
     page.gauge("members_down", "Members that the leader does not hear from; 0 elsewhere.", views.down.len());
@@ -56,11 +56,15 @@ fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
         ("commits_total", "Transactions of this node that committed.", counters.committed),
         ("failures_total", "Transactions of this node that were refused or left in doubt.", counters.failed),
         ("retries_total", "Runs of a body beyond its first, and turns given up.", counters.retries),
-        ("local_commits_total", "Commits on objects that this node kept.", counters.local_commits),
+        ("local_commits_total", "Commits on objects that this node had cached.", counters.local_commits),
         ("object_hops_total", "Links crossed by objects that this node sent.", counters.object_hops),
-        ("detoured_packets_total", "Packets that went round a link that stood still.", counters.rerouted),
-        ("convoyed_requests_total", "Requests that a site sent past a sliced root.", counters.batched),
-        ("relays_total", "Objects handed straight from member to member.", counters.handoffs),
+        ("rerouted_packets_total", "Packets that were rerouted around a stalled link.", counters.rerouted),
+        (
+            "batched_requests_total",
+            "Requests that a site sent in a batch, past a sharded root.",
+            counters.batched,
+        ),
+        ("handoffs_total", "Objects handed straight from member to member.", counters.handoffs),
         ("parked_total", "Requests that this node parked behind a congested object.", counters.parked),
         ("revocations_total", "Turns that this hub took back at their deadline.", counters.revocations),
         ("fencings_total", "Times that this hub shut out a silent member.", counters.fencings),
@@ -99,39 +103,35 @@ fn latency(page: &mut Page, latencies: &Latencies) {
     let spent = &latencies.stages;
     let stages = [
         ("directory", spent.directory),
-        ("line", spent.wait_queue),
+        ("queue", spent.wait_queue),
         ("travel", spent.travel),
         ("body", spent.body),
-        ("ledger", spent.log),
+        ("log", spent.log),
     ];
     let stages = stages.map(|(stage, time)| (stage, time.as_secs_f64()));
     page.labelled("commit_stage_seconds_total", COUNTER, "Where the time of commits went.", "stage", stages);
 }
 
 fn storage(page: &mut Page, harbor: &Harbor, status: &Status) {
-    let ledger = &status.log;
-    page.gauge("held_objects", "Objects that this node keeps, or that rest with it.", status.objects_held);
-    page.gauge("home_objects", "Objects in the shards that this node is home to.", ledger.objects);
-    page.gauge("home_bytes", "The size of those objects.", ledger.object_bytes);
+    let log = &status.log;
+    page.gauge("held_objects", "Objects that this node caches, or holds as a hub.", status.objects_held);
+    page.gauge("home_objects", "Objects in the shards that this node is home to.", log.objects);
+    page.gauge("home_bytes", "The size of those objects.", log.object_bytes);
     if let Some(limit) = harbor.config().settings.memory_limit_mb {
         page.gauge("home_limit_bytes", "The size at which writes that add data are refused.", limit << 20);
     }
-    page.gauge("ledger_watermark", "The last round known here to be durable.", ledger.watermark.0);
-    page.gauge(
-        "ledger_k",
-        "How many fragments rebuild a block. At 1, every node stores everything.",
-        ledger.k,
-    );
-    page.gauge("ledger_disk_bytes", "The size of this node's fragments on disk.", ledger.disk_bytes);
+    page.gauge("log_watermark", "The last epoch known here to be durable.", log.watermark.0);
+    page.gauge("log_k", "How many fragments rebuild a block. At 1, every node stores everything.", log.k);
+    page.gauge("log_disk_bytes", "The size of this node's fragments on disk.", log.disk_bytes);
     page.counter(
-        "ledger_scrubbed_bytes_total",
-        "Bytes of the log read back to look for rot.",
-        ledger.scrubbed_bytes,
+        "log_scrubbed_bytes_total",
+        "Bytes of the log read back to look for damage.",
+        log.scrubbed_bytes,
     );
     page.counter(
-        "ledger_damaged_total",
-        "Rounds whose fragments were found damaged on this disk.",
-        ledger.damaged_batches,
+        "log_damaged_total",
+        "Epochs whose fragments were found damaged on this disk.",
+        log.damaged_batches,
     );
     if let Some(disk) =
         harbor.config().node(status.id).ok().and_then(|node| rustix::fs::statvfs(&node.data_dir).ok())

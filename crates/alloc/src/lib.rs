@@ -20,7 +20,7 @@ use std::ptr::NonNull;
 /// Small sizes are rounded up to a multiple of this, and aligned to it.
 const STEP: usize = 16;
 const CLASSES: usize = 24;
-/// Enough for what a round's writes replace in a shard. A thread so holds back 2.4 MB at the very most.
+/// Enough for what an epoch's writes replace in a shard. A thread so holds back 2.4 MB at the very most.
 const DEPTH: usize = 512;
 
 pub struct Allocator;

@@ -26,6 +26,7 @@ pub struct WorkloadFlags {
     warmup: Option<f64>,
 }
 
+// The aliases are the spellings that the commands in `results/` use.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Changes to the nodes' settings")]
 pub struct SettingFlags {
@@ -39,20 +40,20 @@ pub struct SettingFlags {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub max_k: Option<u16>,
     /// Split the root's work among this many nodes
-    #[arg(long)]
-    pub slices: Option<u8>,
+    #[arg(long, alias = "slices")]
+    pub root_shards: Option<u8>,
     /// Members never hand an object straight to each other
-    #[arg(long)]
-    pub no_relay: bool,
+    #[arg(long, alias = "no-relay")]
+    pub no_handoff: bool,
     /// Members return every object to their hub
-    #[arg(long)]
-    pub no_keep: bool,
+    #[arg(long, alias = "no-keep")]
+    pub no_cache: bool,
     /// The least time between two packets on a busy link
-    #[arg(long, value_name = "MICROSECONDS")]
-    pub link_pace_us: Option<u64>,
-    /// The least time between two rounds of the ledger
-    #[arg(long, value_name = "MICROSECONDS")]
-    pub round_pace_us: Option<u64>,
+    #[arg(long, alias = "link-pace-us", value_name = "MICROSECONDS")]
+    pub link_interval_us: Option<u64>,
+    /// The least time between two epochs of the log
+    #[arg(long, alias = "round-pace-us", value_name = "MICROSECONDS")]
+    pub epoch_interval_us: Option<u64>,
 }
 
 impl WorkloadFlags {
@@ -84,11 +85,11 @@ pub fn overrides(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<String
         ("scheduler", text(tuning.scheduler)),
         ("cell_size", text(tuning.cell_size)),
         ("max_k", text(tuning.max_k)),
-        ("slices", text(tuning.slices)),
-        ("relay", text(tuning.no_relay.then_some(false))),
-        ("keep", text(tuning.no_keep.then_some(false))),
-        ("link_pace_us", text(tuning.link_pace_us)),
-        ("round_pace_us", text(tuning.round_pace_us)),
+        ("root_shards", text(tuning.root_shards)),
+        ("handoff", text(tuning.no_handoff.then_some(false))),
+        ("cache", text(tuning.no_cache.then_some(false))),
+        ("link_interval_us", text(tuning.link_interval_us)),
+        ("epoch_interval_us", text(tuning.epoch_interval_us)),
     ];
     overrides.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()
 }

@@ -142,13 +142,13 @@ impl SimArgs {
         settings.scheduler = tuning.scheduler.unwrap_or(settings.scheduler);
         settings.cell_size = tuning.cell_size.map(usize::from).or(settings.cell_size);
         settings.max_k = tuning.max_k.map(usize::from).or(settings.max_k);
-        settings.root_shards = tuning.slices.map_or(settings.root_shards, usize::from);
-        settings.handoff &= !tuning.no_relay;
-        settings.cache &= !tuning.no_keep;
-        setup.fixed_paces |= tuning.link_pace_us.or(tuning.round_pace_us).is_some();
+        settings.root_shards = tuning.root_shards.map_or(settings.root_shards, usize::from);
+        settings.handoff &= !tuning.no_handoff;
+        settings.cache &= !tuning.no_cache;
+        setup.fixed_paces |= tuning.link_interval_us.or(tuning.epoch_interval_us).is_some();
         let timing = &mut settings.timing;
-        timing.link_interval = tuning.link_pace_us.map_or(timing.link_interval, Duration::from_micros);
-        timing.epoch_interval = tuning.round_pace_us.map_or(timing.epoch_interval, Duration::from_micros);
+        timing.link_interval = tuning.link_interval_us.map_or(timing.link_interval, Duration::from_micros);
+        timing.epoch_interval = tuning.epoch_interval_us.map_or(timing.epoch_interval, Duration::from_micros);
     }
 
     fn write_json(&self, report: &impl serde::Serialize) -> anyhow::Result<()> {

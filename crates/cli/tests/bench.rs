@@ -216,12 +216,12 @@ fn the_history_of_a_minority_that_is_wiped_for_good_is_still_checked() {
 
 #[test]
 fn a_sliced_root_survives_the_loss_of_a_slice() {
-    let experiment = Experiment::new(3, &[(1.0, "kill", "role:slice", Some(0.5))]);
-    let flags = ["--slices", "2", "--cell-size", "2"];
+    let experiment = Experiment::new(3, &[(1.0, "kill", "role:root-shard", Some(0.5))]);
+    let flags = ["--root-shards", "2", "--cell-size", "2"];
     let report = experiment.report(experiment.bench().args(flags).output().unwrap());
     assert_eq!(report["faults"][0]["nodes"].as_array().unwrap().len(), 1);
     assert!(count(&report["view_changes"]) >= 1);
-    assert!(count(&report["counters"]["convoyed"]) > 0);
+    assert!(count(&report["counters"]["batched"]) > 0);
 }
 
 #[test]

@@ -62,8 +62,7 @@ fn a_run_is_drawn_alone_and_beside_another() {
     }
     for (page, own) in [("alone.html", "strictly serializable"), ("both.html", "scheduler fifo")] {
         let Some(shown) = shown(dir, page) else { return };
-        for text in
-            [own, "&lt;/script&gt;&lt;b&gt;plan", "Bursts", "ledger", "pause nodes:4-5", "view changes"]
+        for text in [own, "&lt;/script&gt;&lt;b&gt;plan", "Bursts", "log", "pause nodes:4-5", "view changes"]
         {
             assert!(shown.contains(text), "{page} lacks {text:?}: {shown}");
         }

@@ -34,7 +34,7 @@ fn packets() {
 
 #[test]
 fn packets_of_a_sliced_root() {
-    survives("slices", 100_000);
+    survives("root-shards", 100_000);
 }
 
 #[test]

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a story waits for anything, in simulated time.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Story {
     world: World<Txn>,
@@ -49,7 +49,7 @@ impl Story {
     /// Stops at the very step that makes `condition` true, and panics if that takes a simulated minute.
     #[track_caller]
     pub fn run_until(&mut self, what: &str, condition: impl FnMut(&Story) -> bool) {
-        assert!(self.happens_within(PATIENCE, condition), "waited in vain until {what}\n{}", self.describe());
+        assert!(self.happens_within(TIMEOUT, condition), "waited in vain until {what}\n{}", self.describe());
     }
 
     pub fn happens_within(&mut self, span: Duration, mut condition: impl FnMut(&Story) -> bool) -> bool {

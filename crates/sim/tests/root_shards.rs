@@ -1,4 +1,4 @@
-//! A root whose work is split among slices.
+//! A root whose work is split among root shards.
 
 mod cast;
 

@@ -108,7 +108,7 @@ impl From<Result<(), Failure>> for Outcome {
 }
 
 impl Stages {
-    pub const NAMES: [&str; 5] = ["directory", "line", "travel", "body", "ledger"];
+    pub const NAMES: [&str; 5] = ["directory", "queue", "travel", "body", "log"];
 }
 
 impl From<&Trace> for Stages {

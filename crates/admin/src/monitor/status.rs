@@ -20,12 +20,12 @@ impl ClusterPoll {
     pub fn status(&self, config: &Config) -> ClusterStatus {
         let nodes = self.nodes(config);
         let homes = nodes.iter().filter(|node| node.roles.contains(&Role::Home));
-        let ledgers = homes.filter_map(|home| Some(&self.reports.get(&home.id)?.status.log));
+        let logs = homes.filter_map(|home| Some(&self.reports.get(&home.id)?.status.log));
         ClusterStatus {
             view: self.in_newest_view().next().map_or(0, |report| report.status.views.view.0),
             diagnosis: Diagnosis::new(self, config, &nodes),
-            objects: ledgers.clone().map(|ledger| ledger.objects).sum(),
-            object_bytes: ledgers.map(|ledger| ledger.object_bytes).sum(),
+            objects: logs.clone().map(|log| log.objects).sum(),
+            object_bytes: logs.map(|log| log.object_bytes).sum(),
             nodes,
         }
     }

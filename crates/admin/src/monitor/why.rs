@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 pub(super) const TIMEOUT: Duration = Duration::from_millis(700);
-/// Of thousands of waiters, the first in line and the oldest parked are the ones of interest.
+/// Of thousands of waiters, the head of the wait queue and the oldest parked are the ones of interest.
 const MOST_LISTED: usize = 2000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,9 +22,9 @@ pub struct Why {
     pub place: Option<Place>,
     /// Hubs that have a read-only copy.
     pub copies: Vec<NodeId>,
-    /// Those in line, hub by hub and in order; then the parked, oldest first.
+    /// Those in a wait queue, hub by hub and in order; then the parked, oldest first.
     pub waiting: Vec<Waiting>,
-    pub pinned: bool,
+    pub held_by_token: bool,
     /// Role holders that did not answer, and so may know more.
     pub silent: Vec<NodeId>,
 }
@@ -32,9 +32,9 @@ pub struct Why {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Place {
     pub hub: NodeId,
-    /// The member that keeps it, or else the last that ran on it.
+    /// The member that caches it, or else the last that ran on it.
     pub member: Option<NodeId>,
-    pub kept: bool,
+    pub cached: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub struct Waiting {
 }
 
 impl Why {
-    /// Only role holders are asked: a hub knows what its members keep and wait for.
+    /// Only role holders are asked: a hub knows what its members cache and wait for.
     pub(super) async fn ask(client: &Client, view: &View, key: &[u8], object: ObjectId) -> Why {
         let sightings = client.get_each(view.holders.keys().copied(), &sighting_path(object), TIMEOUT).await;
         Why::from_sightings(words::key(key), view.home_of(object), sightings)
@@ -63,7 +63,7 @@ impl Why {
 
     fn from_sightings(key: String, home: NodeId, sightings: Vec<(NodeId, Result<Sighting>)>) -> Why {
         let (story, copies, waiting, silent) = Default::default();
-        let mut why = Why { key, story, home, place: None, copies, waiting, pinned: false, silent };
+        let mut why = Why { key, story, home, place: None, copies, waiting, held_by_token: false, silent };
         let mut parked = Vec::new();
         for (at, sighting) in sightings {
             let Ok(sighting) = sighting else {
@@ -71,11 +71,11 @@ impl Why {
                 continue;
             };
             if sighting.exclusive {
-                why.place = Some(Place { hub: at, member: sighting.member, kept: sighting.cached });
+                why.place = Some(Place { hub: at, member: sighting.member, cached: sighting.cached });
             } else if sighting.shared {
                 why.copies.push(at);
             }
-            why.pinned |= sighting.held_by_token;
+            why.held_by_token |= sighting.held_by_token;
             why.waiting.extend(sighting.wait_queue.iter().map(|waiter| Waiting::new(waiter, at, false)));
             parked.extend(sighting.parked.iter().map(|waiter| Waiting::new(waiter, at, true)));
         }
@@ -100,13 +100,13 @@ impl Why {
             Some(format!("{state}: {number}, for up to {}, from {from}.", milliseconds(longest)))
         };
         story.extend(queue("Having a turn", |waiter| waiter.running));
-        story.extend(queue("In line", |waiter| !waiter.running && !waiter.parked));
+        story.extend(queue("In the wait queue", |waiter| !waiter.running && !waiter.parked));
         story.extend(queue("Parked until the sweep comes by", |waiter| waiter.parked));
         if self.waiting.is_empty() {
             story.push("Nobody waits for it.".to_owned());
         }
-        if self.pinned {
-            story.push("It is pinned, for a transaction that has met too many conflicts.".to_owned());
+        if self.held_by_token {
+            story.push("It is reserved for the holder of the priority token, a transaction that has met too many conflicts.".to_owned());
         }
         if !self.silent.is_empty() {
             story.push(format!(
@@ -124,8 +124,8 @@ impl Why {
             (_, Some(Waiting { node, at, .. })) => {
                 format!("{key} is in use on node {node}, in the cell of hub {at}.")
             }
-            (Some(Place { hub, member: Some(member), kept: true }), _) => {
-                format!("{key} is kept by node {member}, in the cell of hub {hub}.")
+            (Some(Place { hub, member: Some(member), cached: true }), _) => {
+                format!("{key} is cached by node {member}, in the cell of hub {hub}.")
             }
             (Some(Place { hub, member: Some(member), .. }), _) => {
                 format!("{key} rests at hub {hub}; node {member} used it last.")
@@ -168,8 +168,8 @@ mod tests {
 
     #[test]
     fn the_story_joins_what_each_role_holder_saw() {
-        let line = vec![waiter(4, true, 30), waiter(5, false, 12)];
-        let hub = Sighting { exclusive: true, wait_queue: line, ..Sighting::default() };
+        let wait_queue = vec![waiter(4, true, 30), waiter(5, false, 12)];
+        let hub = Sighting { exclusive: true, wait_queue, ..Sighting::default() };
         let root =
             Sighting { parked: vec![waiter(8, false, 40), waiter(9, false, 1500)], ..Sighting::default() };
         let sightings =
@@ -179,7 +179,7 @@ mod tests {
             [
                 "\"berth:7\" is in use on node 4, in the cell of hub 3.",
                 "Having a turn: 1 transaction, for up to 30 ms, from node 4.",
-                "In line: 1 transaction, for up to 12 ms, from node 5.",
+                "In the wait queue: 1 transaction, for up to 12 ms, from node 5.",
                 "Parked until the sweep comes by: 2 transactions, for up to 1.5 s, from nodes 8, 9.",
                 "No answer came from node 6, so this may not be all.",
             ]

@@ -46,7 +46,7 @@ pub struct BenchArgs {
     /// Leave the nodes' data and logs in place
     #[arg(long)]
     keep_data: bool,
-    /// How long a due transaction may wait for its node's next wake-up [default: 1.3 link paces]
+    /// How long a due transaction may wait for its node's next wake-up [default: 1.3 link intervals]
     #[arg(long, value_name = "MICROSECONDS")]
     slack_us: Option<u64>,
     #[command(flatten)]
@@ -178,12 +178,12 @@ impl BenchArgs {
         Ok(Tuning {
             scheduler: tuning.scheduler.or(set.scheduler),
             cell_size: tuning.cell_size.map(usize::from).or(set.cell_size),
-            slices: tuning.slices.or(set.slices),
+            root_shards: tuning.root_shards.or(set.root_shards),
             max_k: tuning.max_k.map(usize::from).or(set.max_k),
-            keep: tuning.no_keep.then_some(false).or(set.keep),
-            relay: tuning.no_relay.then_some(false).or(set.relay),
-            link_pace_ms: tuning.link_pace_us.map(in_ms).or(set.link_pace_ms),
-            round_pace_ms: tuning.round_pace_us.map(in_ms).or(set.round_pace_ms),
+            cache: tuning.no_cache.then_some(false).or(set.cache),
+            handoff: tuning.no_handoff.then_some(false).or(set.handoff),
+            link_interval_ms: tuning.link_interval_us.map(in_ms).or(set.link_interval_ms),
+            epoch_interval_ms: tuning.epoch_interval_us.map(in_ms).or(set.epoch_interval_ms),
             evict_after_s: set.evict_after_s.or(workload.evict_after_s),
             // Without injected delay, the file still tells the nodes what network to expect.
             widest_rtt_ms: set

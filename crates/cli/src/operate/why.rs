@@ -37,7 +37,7 @@ fn row(waiter: &Waiting) -> [String; 5] {
     let state = match waiter {
         Waiting { running: true, .. } => "having its turn",
         Waiting { parked: true, .. } => "parked",
-        _ => "in line",
+        _ => "queued",
     };
     let wish = if waiter.writes { "write" } else { "read" };
     [

@@ -67,7 +67,7 @@ fn rot_is_found_and_mended_before_it_reaches_the_last_copy() {
         // Until it is found: a slow node may not have written the value yet.
         eventually(|| {
             rot(&cluster, node, "Aurora-Borealis");
-            expect(cluster.metric(node, "harbor_ledger_damaged_total") > 0.0, || cluster.log(node))
+            expect(cluster.metric(node, "harbor_log_damaged_total") > 0.0, || cluster.log(node))
         });
         cluster.wait_until_healthy();
     }

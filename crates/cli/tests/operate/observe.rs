@@ -87,7 +87,7 @@ fn the_slow_log_says_where_the_time_went() {
     });
     assert_eq!(slow["keys"][0], "crane:2");
     let ms = |stage: &str| slow[format!("{stage}_ms")].as_f64().unwrap();
-    let sum: f64 = ["directory", "line", "travel", "body", "ledger"].map(ms).iter().sum();
+    let sum: f64 = ["directory", "queue", "travel", "body", "log"].map(ms).iter().sum();
     assert!((sum - ms("total")).abs() < 0.2 * ms("total"), "{slow}");
     assert!(cluster.run("slow").contains("crane:2"));
 }

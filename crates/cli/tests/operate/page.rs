@@ -19,7 +19,7 @@ fn the_page_shows_the_cluster_follows_a_hot_object_and_answers_a_search() {
 
     let storm = Storm::on(&cluster, HOSTILE_KEY);
     browser.wait_for_text("#hot", HOSTILE_KEY);
-    browser.wait_for_text("#story", "In line:");
+    browser.wait_for_text("#story", "In the wait queue:");
     let holder = "[...document.querySelectorAll('#sites .node')].findIndex(node => node.matches('.holds'))";
     browser.wait_until(&format!("(window.stops ??= new Set([-1])).add({holder}).size > 3"));
     browser.wait_until("/committed [1-9]/.test(document.querySelector('#throughput-now').textContent)");

@@ -87,7 +87,7 @@ impl View {
             ("hub", self.cells.iter().any(|cell| cell.hub == node)),
             ("site", self.sites.contains(&node)),
             ("root", self.root == node),
-            ("slice", self.root_shards.contains(&node)),
+            ("root-shard", self.root_shards.contains(&node)),
             ("home", self.shards.iter().any(|shard| shard.home == node)),
             ("deputy", self.shards.iter().any(|shard| shard.standby == Some(node))),
         ]

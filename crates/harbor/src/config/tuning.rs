@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The `[settings]` section. Whatever is left out has a default that suits most clusters.
+// The aliases are the names that the commands in `results/` use.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tuning {
@@ -16,15 +17,19 @@ pub struct Tuning {
     /// How many fragments it may take to rebuild a block of the log, at most.
     pub max_k: Option<usize>,
     /// Among how many nodes the root's work is split. By default it is not.
-    pub slices: Option<u8>,
+    #[serde(alias = "slices")]
+    pub root_shards: Option<u8>,
     /// Whether members cache the objects that they reuse. They do by default.
-    pub keep: Option<bool>,
+    #[serde(alias = "keep")]
+    pub cache: Option<bool>,
     /// Whether members hand a contended object straight to each other. They do by default.
-    pub relay: Option<bool>,
+    #[serde(alias = "relay")]
+    pub handoff: Option<bool>,
     /// Whether nodes on one machine talk over Unix sockets, which no firewall sees. They do by default.
     pub local_sockets: Option<bool>,
     /// Whether packets go round a link that stands still. They do by default, between machines.
-    pub detours: Option<bool>,
+    #[serde(alias = "detours")]
+    pub reroutes: Option<bool>,
     /// A member that has been down this long is removed. By default none ever is.
     pub evict_after_s: Option<f64>,
     /// Writes that add data are refused while any home holds more than this.
@@ -35,11 +40,14 @@ pub struct Tuning {
     pub open_txns: Option<usize>,
     /// The least time between two packets on a busy link. By default, this and the next two follow from how many
     /// nodes share the machine, and how busy it is.
-    pub link_pace_ms: Option<f64>,
+    #[serde(alias = "link_pace_ms")]
+    pub link_interval_ms: Option<f64>,
     /// The same, for the links on which objects go from hub to hub.
-    pub mesh_pace_ms: Option<f64>,
+    #[serde(alias = "mesh_pace_ms")]
+    pub transfer_interval_ms: Option<f64>,
     /// The least time between two epochs, and so between two syncs of a disk.
-    pub round_pace_ms: Option<f64>,
+    #[serde(alias = "round_pace_ms")]
+    pub epoch_interval_ms: Option<f64>,
     /// The longest round trip expected between two nodes. By default, from `[network]` if there is one.
     pub widest_rtt_ms: Option<f64>,
     /// How long a first turn may last, and how long a member may leave its hub unanswered.
@@ -86,9 +94,9 @@ impl Tuning {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut timing = Timing::for_cluster(nodes, neighbours, cores);
         for (span, ms) in [
-            (&mut timing.link_interval, self.link_pace_ms),
-            (&mut timing.transfer_interval, self.mesh_pace_ms),
-            (&mut timing.epoch_interval, self.round_pace_ms),
+            (&mut timing.link_interval, self.link_interval_ms),
+            (&mut timing.transfer_interval, self.transfer_interval_ms),
+            (&mut timing.epoch_interval, self.epoch_interval_ms),
             (&mut timing.widest_rtt, self.widest_rtt_ms.or(network.map(Network::widest_rtt_ms))),
             (&mut timing.turn_deadline, self.turn_deadline_ms),
             (&mut timing.body_limit, self.body_limit_ms),
@@ -97,14 +105,14 @@ impl Tuning {
         ] {
             *span = ms.map_or(*span, millis);
         }
-        timing.reroute_after = timing.reroute_after.filter(|_| self.detours.unwrap_or(true));
+        timing.reroute_after = timing.reroute_after.filter(|_| self.reroutes.unwrap_or(true));
         settings.timing = timing;
         settings.scheduler = self.scheduler.unwrap_or(settings.scheduler);
         settings.cell_size = self.cell_size;
         settings.max_k = self.max_k;
-        settings.root_shards = self.slices.map_or(0, usize::from);
-        settings.cache = self.keep.unwrap_or(settings.cache);
-        settings.handoff = self.relay.unwrap_or(settings.handoff);
+        settings.root_shards = self.root_shards.map_or(0, usize::from);
+        settings.cache = self.cache.unwrap_or(settings.cache);
+        settings.handoff = self.handoff.unwrap_or(settings.handoff);
         settings.evict_after = self.evict_after_s.map(Duration::from_secs_f64);
         settings.memory_limit = self.memory_limit_mb.map(|mb| mb.saturating_mul(1 << 20));
         settings.scrub_every = self.scrub_every_s.map_or(settings.scrub_every, Duration::from_secs_f64);
@@ -112,7 +120,7 @@ impl Tuning {
     }
 
     pub(crate) fn fixes_paces(&self) -> bool {
-        self.link_pace_ms.or(self.mesh_pace_ms).or(self.round_pace_ms).is_some()
+        self.link_interval_ms.or(self.transfer_interval_ms).or(self.epoch_interval_ms).is_some()
     }
 
     pub(crate) fn local_sockets(&self) -> bool {
@@ -136,9 +144,9 @@ impl Tuning {
         [
             ("evict_after_s", self.evict_after_s, 0.0),
             ("scrub_every_s", self.scrub_every_s, 1.0),
-            ("link_pace_ms", self.link_pace_ms, 0.0),
-            ("mesh_pace_ms", self.mesh_pace_ms, 0.0),
-            ("round_pace_ms", self.round_pace_ms, 0.0),
+            ("link_interval_ms", self.link_interval_ms, 0.0),
+            ("transfer_interval_ms", self.transfer_interval_ms, 0.0),
+            ("epoch_interval_ms", self.epoch_interval_ms, 0.0),
             ("widest_rtt_ms", self.widest_rtt_ms, 0.0),
             ("turn_deadline_ms", self.turn_deadline_ms, 1.0),
             ("body_limit_ms", self.body_limit_ms, 1.0),

@@ -107,10 +107,10 @@ fn warn_of(total: Duration, trace: Trace, failure: Option<Failure>) {
     tracing::warn!(
         total_ms = ms(total),
         directory_ms = ms(trace.directory),
-        line_ms = ms(trace.wait_queue),
+        queue_ms = ms(trace.wait_queue),
         travel_ms = ms(trace.travel),
         body_ms = ms(trace.body),
-        ledger_ms = ms(trace.log),
+        log_ms = ms(trace.log),
         retries = trace.retries,
         failure = failure.map(tracing::field::debug),
         "a transaction was slow"

@@ -58,7 +58,7 @@ pub trait Output: Write {
         async { Ok(()) }
     }
 
-    /// Waits until the client has closed its end. Its place in line then goes to its next connection.
+    /// Waits until the client has closed its end. Its place in the queue then goes to its next connection.
     fn has_hung_up(&mut self) -> impl Future<Output = ()> {
         std::future::pending()
     }

@@ -39,7 +39,7 @@ impl ReplyBudget {
         Ok(())
     }
 
-    /// Waits in line until it has room for any reply.
+    /// Queues until it has room for any reply.
     pub async fn wait(&self) {
         let room = self.shared.clone().acquire_many_owned(LARGEST as u32).await;
         *self.taken.lock() = room.ok();

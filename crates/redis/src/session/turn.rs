@@ -97,7 +97,7 @@ impl Turn {
         result
     }
 
-    /// A vacant turn keeps its place in line, but ends as soon as it has its keys. Its batch, if any, is taken back.
+    /// A vacant turn keeps its place in the queue, but ends as soon as it has its keys. Its batch, if any, is taken back.
     pub fn set_vacant(&self, vacant: bool) {
         self.mailbox.update(|state| (state.vacant, state.asked, state.answered) = (vacant, None, None));
     }

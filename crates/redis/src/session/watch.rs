@@ -236,7 +236,7 @@ impl Watch {
 pub struct Contention {
     /// The keys on which an `EXEC` failed lately. A client with a pool retries on any connection.
     recent: Mutex<HashMap<Arg, (Duration, Arc<KeySet>)>>,
-    /// Turns that were still in line when their clients timed out, oldest first. If each new connection joined the
+    /// Turns that were still queued when their clients timed out, oldest first. If each new connection joined the
     /// line at its end, the line would fill with turns that nobody wants, and nobody would get to its head in time.
     left: Mutex<Vec<Turn>>,
 }

@@ -238,8 +238,8 @@ fn a_client_that_keeps_timing_out_keeps_one_place_in_line() {
         _ = block_on(gone.receive(b"WATCH berth\r\n", &mut Closed)).unwrap();
         gone = Session::new(&service);
     }
-    eventually("the turn is in line", || open() > 0);
-    assert!(open() <= 2, "{} turns are in line for one client", open());
+    eventually("the turn is queued", || open() > 0);
+    assert!(open() <= 2, "{} turns are queued for one client", open());
     cluster.nodes[0].internal().inject(Fault::Heal).unwrap();
     eventually("the turn that nobody wants has ended", || open() == 0);
     assert_eq!(rival.ask("INCR berth"), ":2");

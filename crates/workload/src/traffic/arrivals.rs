@@ -97,9 +97,9 @@ impl Process {
                 random: Random::seed_from_u64(seed),
             };
         }
-        let dealt = |nodes: usize| stream.burst.unwrap_or(0) * nodes as u64 / submitters.len() as u64;
+        let share_of = |nodes: usize| stream.burst.unwrap_or(0) * nodes as u64 / submitters.len() as u64;
         let rank = node - submitters.start;
-        let size = dealt(rank + 1) - dealt(rank);
+        let size = share_of(rank + 1) - share_of(rank);
         Process::Bursts { time: period.start, every: stream.every_s.map(micros), size, left: size }
     }
 }

@@ -18,7 +18,7 @@ pub fn check(plan: &Plan, index: usize, dir: &Path) -> Result<()> {
     let data = f64::from(workload.objects) * (mean(workload.value_bytes) + OBJECT_OVERHEAD) * share;
     // The first host gathers every history.
     let history = history_bytes(workload) * if index == 0 { 1.0 } else { share };
-    // Each object has a home, and then a deputy. Its fragments must outlive the loss of half the disks.
+    // Each object has a home, and then a standby. Its fragments must outlive the loss of half the disks.
     let copies = workload.nodes.min(2) as f64;
     let disk = rustix::fs::statfs(dir)?;
     for (what, needed, free) in [

@@ -186,7 +186,7 @@ impl Client {
         if may_dawdle && (met_a_fault || self.rng.u32(..10) < self.habits.dawdling) {
             let deadline = self.habits.turn_deadline;
             let long_gone = self.runtime.sleep(self.rng.span(2 * deadline..=8 * deadline));
-            // An `EXEC` that crosses the word of its revocation is handed-off to the next in line, and yet not accepted.
+            // An `EXEC` that crosses the word of its revocation is handed off to the next in the queue, and yet not accepted.
             match self.connection.as_ref().filter(|_| !met_a_fault && !self.rng.one_in(3)) {
                 Some(connection) => or(long_gone, self.runtime.next_revocation(connection.server.node)).await,
                 None => long_gone.await,
