@@ -27,7 +27,7 @@ cargo clippy --workspace --all-targets --locked -- --deny warnings
 # The production program: it must work, and hold nothing that is only for tests.
 cargo clippy --package harbor-cli --no-default-features --all-targets --locked -- --deny warnings
 production=$(cargo tree --package harbor-cli --no-default-features --locked --edges normal --format '{p} [{f}]')
-if grep -E 'harbor-(bench|sim|workload) |harbor(-[a-z]+)? v.*\[.*fault' <<<"$production"; then
+if grep -E 'harbor-(bench|sim|workload) |harbor(-[a-z]+)? v.*\[.*(faults|simulation)' <<<"$production"; then
     echo "The production program must not depend on the above." >&2
     exit 1
 fi

@@ -3,9 +3,6 @@
 use std::fs;
 use std::path::Path;
 
-/// Crates that do not keep the rules yet.
-const EXEMPT: &[&str] = &[];
-
 /// `TIDY=name` checks that crate alone.
 #[test]
 fn no_crate_has_a_cycle_of_modules_or_two_types_of_one_name() {
@@ -14,7 +11,7 @@ fn no_crate_has_a_cycle_of_modules_or_two_types_of_one_name() {
     for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..")).unwrap() {
         let entry = entry.unwrap();
         let name = entry.file_name().into_string().unwrap();
-        if only.as_ref().map_or(EXEMPT.contains(&&*name), |only| *only != name) {
+        if only.as_ref().is_some_and(|only| *only != name) {
             continue;
         }
         for root in ["src/lib.rs", "src/main.rs"]
