@@ -82,7 +82,7 @@ impl Clients {
             for (asked, answered, seen) in std::mem::take(&mut work.revealed) {
                 self.note_revealed(self.micros(asked), self.micros(answered), &seen);
             }
-            work.record.submitted = self.micros(ended.submitted_at);
+            work.record.submitted = self.micros(ended.taken_at);
             let answered = self.micros(ended.ended_at);
             match ended.outcome {
                 Outcome::Committed => work.record.answer(answered, Ok(()), &ended.trace),
@@ -108,6 +108,8 @@ impl Clients {
     pub fn close(&mut self, world: &mut World<Job>) {
         world.nodes().into_iter().for_each(|node| world.kill(node));
         self.collect(world, |_| {});
+        // A frozen process comes to its transactions after its stand-in has taken later ones.
+        self.logs.iter_mut().for_each(|log| log.sort_by_key(|record| record.submitted));
         if !self.revealed.is_empty() {
             self.revealed.sort_by_key(|record| record.submitted);
             self.logs.push(std::mem::take(&mut self.revealed));

@@ -74,6 +74,8 @@ pub struct Ended<B> {
     pub body: B,
     pub outcome: Outcome,
     pub submitted_at: Time,
+    /// When its node came to it. That is later only on a modelled machine.
+    pub taken_at: Time,
     pub ended_at: Time,
     /// How often the body was started, as the driver counted.
     pub runs: u32,
@@ -87,7 +89,6 @@ pub(crate) struct Open<B> {
     /// If there is one, it runs in place of `body`.
     pub real: Option<Box<Real>>,
     submitted_at: Time,
-    /// When its node came to it. That is later only on a modelled machine.
     pub taken_at: Time,
     runs: u32,
     run: Option<Run>,
@@ -167,14 +168,14 @@ impl<B: Body> Open<B> {
     }
 
     pub fn end(self, node: NodeId, now: Time, outcome: Outcome, trace: Trace) -> Ended<B> {
-        let Open { ticket, body, real, taken_at: submitted_at, runs, run, .. } = self;
+        let Open { ticket, body, real, submitted_at, taken_at, runs, run } = self;
         let finished = matches!(run, Some(Run { state: RunState::Finished, .. }));
         assert!(
             finished || outcome != Outcome::Committed,
             "{ticket:?} committed, but its last run did not finish"
         );
         real.into_iter().for_each(|real| real.end(outcome, trace));
-        Ended { ticket, node, body, outcome, submitted_at, ended_at: now, runs, trace }
+        Ended { ticket, node, body, outcome, submitted_at, taken_at, ended_at: now, runs, trace }
     }
 
     /// What is left of that time.

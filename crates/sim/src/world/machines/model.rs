@@ -23,33 +23,32 @@ impl MachineModel {
     pub const QUIET: MachineModel = MachineModel {
         cores: 4,
         slowness: 1.0,
-        stolen: 0.02,
+        stolen: 0.01,
         stall: Duration::from_micros(1500),
-        late_wakeups: 0.01,
-        lateness: Duration::from_micros(800),
+        late_wakeups: 0.04,
+        lateness: Duration::from_micros(400),
     };
 
     pub const SLOW: MachineModel = MachineModel {
-        slowness: 1.7,
-        late_wakeups: 0.1,
-        lateness: Duration::from_micros(600),
+        slowness: 1.4,
+        late_wakeups: 0.06,
+        lateness: Duration::from_micros(500),
         ..MachineModel::QUIET
     };
 
     pub const NOISY: MachineModel = MachineModel {
-        slowness: 1.3,
-        stolen: 0.06,
-        stall: Duration::from_millis(3),
-        late_wakeups: 0.04,
-        lateness: Duration::from_millis(2),
+        slowness: 1.1,
+        stolen: 0.025,
+        stall: Duration::from_millis(6),
+        lateness: Duration::from_micros(700),
         ..MachineModel::QUIET
     };
 }
 
 /// Machines of one kind are up to this much quicker or slower than their mean.
-pub(super) const SPREAD: f64 = 0.15;
+pub(super) const SPREAD: f64 = 0.25;
 /// From an event until the thread that it wakes can run: the least, and the mean of the rest, in microseconds.
-pub(super) const WAKEUP_DELAY: (f64, f64) = (20.0, 15.0);
+pub(super) const WAKEUP_DELAY: (f64, f64) = (30.0, 25.0);
 /// A machine's disk begins one operation in this span.
 pub(super) const DISK_GAP: Duration = Duration::from_micros(25);
 /// The part of a round trip between two idle machines that their tunnels take.
@@ -70,6 +69,8 @@ pub(super) mod price {
     pub const MESSAGE_SENT: f64 = 0.2;
     /// An object is sent on its way to a transaction.
     pub const OBJECT_MOVED: f64 = 1.0;
+    /// The scheduler holds a request back, and admits it later.
+    pub const PARKED: f64 = 4.0;
     /// The client's and the library's work, when a transaction is submitted, run, and answered.
     pub const SUBMIT: f64 = 8.0;
     pub const RUN: f64 = 5.0;
@@ -79,7 +80,7 @@ pub(super) mod price {
     pub const DISK_OP: f64 = 100.0;
     /// The tunnel's, at each end.
     pub const TUNNEL_WAKEUP: f64 = 4.0;
-    pub const TUNNEL_PACKET: f64 = 25.0;
+    pub const TUNNEL_PACKET: f64 = 36.0;
     pub const TUNNEL_BYTE: f64 = 0.0025;
 }
 
@@ -88,4 +89,5 @@ pub(super) fn price_of(counters: &Counters) -> f64 {
     counters.messages_handled as f64 * price::MESSAGE_HANDLED
         + counters.messages_sent as f64 * price::MESSAGE_SENT
         + counters.object_hops as f64 * price::OBJECT_MOVED
+        + counters.parked as f64 * price::PARKED
 }
