@@ -20,7 +20,7 @@ So we logged every turn for 1.5 s, at the root, the hub and the member, and walk
 A step between cells cost 3.4 ms, ten times a relay. Its medians were half its means: a hub is busy with the tour's other work, and stops for about 5 ms in each round to code and spread it.
 
 ## The options
-First in [the model](../experiments/scheduling), given those stops. Each cell is the p99 of the wait for objects, in ms.
+First in [the model](scheduler.md#how-we-measured), given those stops. Each cell is the p99 of the wait for objects, in ms.
 
 | | Quick hops | Slow | Slower |
 |---|--:|--:|--:|

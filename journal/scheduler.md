@@ -18,7 +18,7 @@ other objects, so the queue spreads to transactions that never wanted the hot on
 
 | Tool | What it knows | A run |
 |---|---|---|
-| [`experiments/scheduling`](../experiments/scheduling) | The real scheduler's source, inside a timing model. Waits only: no ledger, no processors | 2 s |
+| The model: `experiments/scheduling` at commit a538419. [Modelled machines](machines.md) have replaced it | The real scheduler's source, inside a timing model. Waits only: no ledger, no processors | 2 s |
 | `harbor sim` | All of Harbor; no processors. The ledger adds about 12 ms | 20 s and up |
 | `harbor bench` | 600 processes on a 32-core Xeon virtual machine, which other work shared at times | 20 s |
 
