@@ -53,6 +53,7 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 |---|---|
 | [The structure of the core](structure.md) | One folder for each part, no cycles, and the words that older entries use |
 | [The simulator](simulator.md) | Random runs, planted bugs, and the bugs that it found and missed |
+| [Modelled machines](machines.md) | Charging for processors in the simulator, and how near that comes to the real cluster |
 | [Redis in the simulator](redis-simulation.md) | Real sessions under random faults, and a search for the order that explains them |
 | [The checker](checker.md), [measuring](measuring.md) | Verifying every answer of a benchmark without disturbing it |
 | [The audit](audit.md) | The promises, checked from outside |

@@ -3,7 +3,7 @@
 use super::dice::Dice;
 use super::memory::Memory;
 use super::traffic::Traffic;
-use crate::{DiskModel, NetworkModel, Setup, ms};
+use crate::{DiskModel, MachineModel, NetworkModel, Setup, ms};
 use fastrand::Rng;
 use harbor_core::settings::{Limits, Scheduler, Timing};
 use std::time::Duration;
@@ -103,6 +103,19 @@ pub(super) fn fit_to(traffic: &mut Traffic, setup: &mut Setup, severity: Severit
         }
     }
     memory
+}
+
+/// Puts some clusters on modelled machines, where inputs come in bursts and whole processes stall.
+///
+/// A body's limit counts its waits for a core, and the judge cannot tell those from a wrong stop. So this is only for
+/// runs whose bodies are all short, and leaves them the usual limit.
+pub(super) fn draw_machines(traffic: &Traffic, setup: &mut Setup) {
+    let mut rng = Rng::with_seed(crate::object_id(setup.seed.rotate_left(32)).0);
+    let bodies_are_short = traffic.workload.streams.iter().all(|stream| stream.work_us <= 500.0);
+    if bodies_are_short && setup.settings.members.len() <= 60 && rng.one_in(6) {
+        setup.machines = Some(rng.pick(&[MachineModel::QUIET, MachineModel::SLOW, MachineModel::NOISY]));
+        setup.settings.timing.body_limit = Timing::default().body_limit;
+    }
 }
 
 fn network(rng: &mut Rng) -> NetworkModel {

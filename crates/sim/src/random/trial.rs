@@ -51,6 +51,7 @@ impl Trial {
         adjust(&mut setup);
         let mut traffic = Traffic::draw(&setup, rng.fork());
         let memory = plan::fit_to(&mut traffic, &mut setup, severity);
+        plan::draw_machines(&traffic, &mut setup);
         let chaos = Chaos::new(&setup, severity, skew, rng.fork());
         if setup.trace {
             eprintln!("{severity:?} {:?}\n{setup:?}\n{:?}", chaos.kinds, traffic.workload);

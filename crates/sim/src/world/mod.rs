@@ -134,7 +134,7 @@ impl<B: Body> World<B> {
             now: Time(0),
             machines: Vec::new(),
             network: Network::new(setup.network.clone(), rng.fork()),
-            hosts: Hosts::new(setup.machines.clone(), setup.seed),
+            hosts: Hosts::new(setup.machines, setup.seed),
             agenda: Agenda::default(),
             effects: Vec::new(),
             submitted: 0,

@@ -32,7 +32,7 @@ impl<T> Cores<T> {
         Cores {
             slowness: model.slowness * (1.0 + SPREAD * (2.0 * rank - 1.0)),
             free: model.cores,
-            model: model.clone(),
+            model: *model,
             waiting: Default::default(),
             is_charging: true,
             held: 0.0,

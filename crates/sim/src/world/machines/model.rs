@@ -6,7 +6,7 @@ use harbor_core::inspect::Counters;
 use std::time::Duration;
 
 /// One kind of host.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct MachineModel {
     pub cores: usize,
     /// Multiplies every price.
