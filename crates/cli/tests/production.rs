@@ -76,3 +76,13 @@ fn commands_for_tests_come_only_with_the_bench_feature() {
         assert_eq!(output.status.success(), cfg!(feature = "bench"), "{command}");
     }
 }
+
+#[test]
+#[cfg(not(feature = "bench"))]
+fn a_build_that_cannot_inject_delay_refuses_a_cluster_file_that_asks_for_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut config = harbor::Config::new(vec![harbor::NodeConfig::new(harbor::NodeId(0), scratch.path())]);
+    config.network = Some(Default::default());
+    let refusal = harbor::Harbor::start(config, harbor::NodeId(0)).unwrap_err().to_string();
+    assert!(refusal.contains("cannot inject delay"), "{refusal}");
+}
