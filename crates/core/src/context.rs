@@ -1,6 +1,7 @@
 //! What every part is handed with each input: the time, the settings, and a place to put its effects.
 
 use crate::link::{LinkContext, Outbox};
+use crate::types::Rare;
 use crate::types::disk::{File, Op, OpId};
 use crate::types::inspect::Counters;
 use crate::types::messages::{Complaint, ControlMessage, Message};
@@ -78,7 +79,7 @@ impl Context {
     /// A peer has broken the protocol. Roles hold nothing that a new view cannot rebuild, so end this one.
     pub fn protocol_violation(&mut self, what: &'static str) {
         self.counters.protocol_violations += 1;
-        self.reached(what);
+        *self.counters.rare.entry(what).or_default() += 1;
         self.notices.push(Notice::ProtocolViolation);
     }
 
@@ -109,8 +110,8 @@ impl Context {
     }
 
     /// Counts a rare path, for metrics, and for the simulator to show that it gets there.
-    pub fn reached(&mut self, path: &'static str) {
-        *self.counters.rare.entry(path).or_default() += 1;
+    pub fn reached(&mut self, rare: Rare) {
+        self.counters.count(rare);
     }
 
     pub fn planted(&self, bug: Bug) -> bool {

@@ -18,8 +18,8 @@ mod types;
 pub mod views;
 
 pub use node::{Boot, Node};
-pub use types::Effect;
 pub use types::ids::{Epoch, Incarnation, NodeId, ObjectId, Time, Value, ViewId};
-pub use types::packet::{Lane, Packet};
+pub use types::packet::{Lane, MessageKind, Packet};
 pub use types::settings::Settings;
+pub use types::{Effect, Rare};
 pub use types::{client, disk, ids, inspect, planted, scan, settings, wire};

@@ -8,7 +8,7 @@
 //!
 //! let mut story = Story::new(5);
 //! let (hub, member) = story.hub_and_member();
-//! story.hold_from(member, hub, "Record");
+//! story.hold_from(member, hub, harbor_core::MessageKind::Record);
 //! let booking = story.submit(member, txn().add("berth", 1));
 //! story.run_until("the record is on its way", |story| story.is_holding(member, hub));
 //! story.kill(hub);
@@ -20,7 +20,7 @@ use crate::object_id;
 use crate::world::{Body, Ended, Missing, Outcome, Setup, Ticket, Tx, World};
 use harbor_core::client::{Mode, Want, Wants};
 use harbor_core::views::View;
-use harbor_core::{NodeId, ObjectId, Value};
+use harbor_core::{NodeId, ObjectId, Rare, Value};
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -156,8 +156,8 @@ impl Story {
     }
 
     /// How often any node has reached a rare path.
-    pub fn reached(&self, path: &str) -> u64 {
-        self.counters().rare.get(path).copied().unwrap_or(0)
+    pub fn reached(&self, rare: Rare) -> u64 {
+        self.counters().times(rare)
     }
 
     fn serving(&self) -> Vec<NodeId> {

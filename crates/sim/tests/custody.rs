@@ -3,6 +3,8 @@
 mod cast;
 
 use cast::{cell, port};
+use harbor_core::MessageKind;
+use harbor_core::Rare;
 use harbor_core::client::Failure;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{Outcome, Setup, Story, ms, named, txn};
@@ -62,14 +64,14 @@ fn trap_6_one_record_is_refused_and_the_next_accepted_and_then_the_view_changes(
         story.node(hub).unwrap().sighting(named("berth")).wait_queue.iter().any(|turn| turn.waited > ms(190))
     });
     let quick = story.submit(alice, txn().add("crane", 1).work(ms(80)));
-    story.hold_from(hub, alice, "Revoked");
+    story.hold_from(hub, alice, MessageKind::Revoked);
     story.run_until("the revocation is on its way", |story| story.is_holding(hub, alice));
     story.run_for(ms(110));
-    assert_eq!(story.reached("hub: a void turn's report comes late"), 1);
+    assert_eq!(story.reached(Rare::VoidTurnReportComesLate), 1);
     story.kill(hub);
     story.expect_commit(slow);
     story.expect_commit(quick);
-    assert!(story.reached("member: records are settled from the log") > 0);
+    assert!(story.reached(Rare::RecordsSettledFromLog) > 0);
     story.expect("berth", 1);
     story.expect("crane", 1);
 }
@@ -78,7 +80,7 @@ fn trap_6_one_record_is_refused_and_the_next_accepted_and_then_the_view_changes(
 fn trap_6_the_answer_is_lost_with_the_link() {
     let mut story = Story::with(port());
     let (hub, [alice]) = cell(&story, 0);
-    story.hold_from(hub, alice, "Committed");
+    story.hold_from(hub, alice, MessageKind::Committed);
     let booking = story.submit(alice, txn().add("berth", 1));
     story.run_until("the answer is on its way", |story| story.is_holding(hub, alice));
     story.break_link(hub, alice, Lane::Data);
@@ -96,7 +98,7 @@ fn trap_6_a_restarted_member_does_not_take_its_former_outcome_for_its_own() {
     }
     story.restart(alice);
     story.settle();
-    story.hold_from(alice, hub, "Record");
+    story.hold_from(alice, hub, MessageKind::Record);
     let booking = story.submit(alice, txn().add("berth", 1));
     story.run_until("record 1 is on its way", |story| story.is_holding(alice, hub));
     story.kill(hub);
@@ -110,7 +112,7 @@ fn trap_7_what_was_run_on_a_handed_off_write_falls_with_it() {
     let (hub, [first, alice, bob]) = cell(&story, 0);
     story.submit(first, txn().add("berth", 1).work(ms(30)));
     story.run_for(ms(15));
-    story.hold_from(alice, hub, "Record");
+    story.hold_from(alice, hub, MessageKind::Record);
     story.submit(alice, txn().add("berth", 10).add("crane", 10));
     story.run_until("alice is next in line", |story| {
         story.node(hub).unwrap().sighting(named("berth")).wait_queue.len() == 2
@@ -122,7 +124,7 @@ fn trap_7_what_was_run_on_a_handed_off_write_falls_with_it() {
     assert_eq!((story.outcome(by_alice), story.outcome(by_bob)), (None, None));
     story.kill(alice);
     assert_eq!(story.expect_commit(by_bob).body.saw("berth"), 1);
-    assert!(story.reached("hub: a handed-off turn falls with the one before") > 0);
+    assert!(story.reached(Rare::HandedOffTurnFallsWithOneBefore) > 0);
     story.expect("berth", 1001);
     story.expect("crane", 0);
 }
@@ -146,7 +148,7 @@ fn trap_9_a_skipped_turn_still_gathers_its_objects_and_their_copies() {
     let ((_, [writer]), (readers_hub, [reader])) = (cell(&story, 2), cell(&story, 4));
     story.commit(writer, txn().add("tide", 1));
     story.commit(reader, txn().read("tide"));
-    story.hold_from(readers_hub, hub, "Move");
+    story.hold_from(readers_hub, hub, MessageKind::Move);
     story.submit(alice, txn().add("tide", 10));
     story.run_until("the copy is on its way back", |story| story.is_holding(readers_hub, hub));
     story.kill(alice);
@@ -212,10 +214,9 @@ fn trap_14_a_recall_is_answered_after_the_record_that_used_the_object() {
 fn trap_17_a_revoked_turns_record_is_refused_though_nobody_has_written_since() {
     let mut story = Story::with(port());
     let (hub, [alice]) = cell(&story, 0);
-    story.hold_from(hub, alice, "Revoked");
+    story.hold_from(hub, alice, MessageKind::Revoked);
     let slow = story.submit(alice, txn().add("berth", 1).work(ms(260)));
-    story
-        .run_until("the record has come", |story| story.reached("hub: a void turn's report comes late") == 1);
+    story.run_until("the record has come", |story| story.reached(Rare::VoidTurnReportComesLate) == 1);
     story.release(hub, alice);
     story.expect_commit(slow);
     story.expect("berth", 1);
@@ -256,7 +257,7 @@ fn a_late_revocation_does_not_void_a_record_made_on_kept_objects() {
     // the stack too, and commits on what Alice keeps while the revocation is still on its way.
     story.submit(alice, txn().read("tariff").work(ms(10)));
     let slow = story.submit(alice, txn().read("tariff").work(ms(260)).discover().add("stack", 100));
-    story.hold_from(hub, alice, "Revoked");
+    story.hold_from(hub, alice, MessageKind::Revoked);
     story.run_until("the revocation is on its way", |story| story.is_holding(hub, alice));
     let local_commits = story.counters().local_commits;
     story.run_until("it has committed on kept objects", |story| {

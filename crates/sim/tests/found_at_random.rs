@@ -1,5 +1,6 @@
 //! Bugs that random runs found, retold as stories: a seed's fate changes with every change to the protocol.
 
+use harbor_core::MessageKind;
 use harbor_core::NodeId;
 use harbor_core::client::Failure;
 use harbor_core::views::Command;
@@ -165,7 +166,7 @@ fn a_forced_start_asks_everybody_even_after_waiting_for_a_log_that_never_came() 
     story.nodes().into_iter().for_each(|node| story.kill(node));
     [0, 2, 4].into_iter().for_each(|node| story.wipe(NodeId(node)));
     [dying, forcing].into_iter().for_each(|node| story.start(node));
-    story.hold_from(dying, forcing, "Fetched");
+    story.hold_from(dying, forcing, MessageKind::FetchedRaftLog);
     story.command(forcing, Command::ForceStart);
     story.run_until("the log is on its way", |story| story.is_holding(dying, forcing));
     story.kill(dying);

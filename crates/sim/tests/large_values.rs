@@ -1,6 +1,8 @@
 //! Legal transactions of any size and number wait for room. None is refused, and no link or view ends.
 
+use harbor_core::MessageKind;
 use harbor_core::NodeId;
+use harbor_core::Rare;
 use harbor_sim::{DiskTrouble, Setup, Story, Txn, ms, txn};
 
 const WINDOW: usize = 64 << 10;
@@ -35,9 +37,9 @@ fn writes_beyond_a_members_budget_wait_and_only_a_few_stay_in_memory() {
         ships.map(move |ship| (member, add_to_all(&format!("ship{ship}"), 4).padded_to(WINDOW / 4)))
     };
     assert_eq!(commit_all(&mut story, writes(0..5)), 0);
-    assert_eq!(story.reached("member: a record waits for the budget"), 4);
+    assert_eq!(story.reached(Rare::RecordWaitsForBudget), 4);
     assert_eq!(commit_all(&mut story, writes(5..105)), 1);
-    assert_eq!(story.reached("member: a run is dropped to save memory"), 95);
+    assert_eq!(story.reached(Rare::RunDroppedToSaveMemory), 95);
 }
 
 #[test]
@@ -65,7 +67,7 @@ fn large_writes_to_kept_objects_wait_for_room_in_an_epoch() {
     }
     let large = small.iter().map(|(node, txn)| (*node, txn.clone().padded_to(WINDOW / 16)));
     assert_eq!(commit_all(&mut story, large), 0);
-    assert!(story.reached("hub: a record on cached objects waits for room in an epoch") > 0);
+    assert!(story.reached(Rare::RecordOnCachedObjectsWaitsForRoomInEpoch) > 0);
     story.expect("8/4/14", 4);
 }
 
@@ -80,10 +82,10 @@ fn a_kept_object_goes_to_another_member_only_after_the_record_that_waits() {
     story.nodes().into_iter().for_each(|node| story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(50)))));
     story.submit(member, txn().add("log", 1).padded_to(WINDOW / 2));
     story.run_for(ms(10));
-    let waits = story.reached("hub: a record on cached objects waits for room in an epoch");
+    let waits = story.reached(Rare::RecordOnCachedObjectsWaitsForRoomInEpoch);
     let write = story.submit(member, txn().add("chart", 1).padded_to(WINDOW / 2));
     story.run_until("the record waits", |story| {
-        story.reached("hub: a record on cached objects waits for room in an epoch") > waits
+        story.reached(Rare::RecordOnCachedObjectsWaitsForRoomInEpoch) > waits
     });
     assert_eq!(story.read_on(hub, "chart"), 4);
     story.expect_commit(write);
@@ -123,8 +125,8 @@ fn a_recovery_carries_an_epoch_that_takes_long_to_cross_the_links() {
     let hubs: Vec<_> = story.view().cells.iter().map(|cell| cell.hub).collect();
     // The epoch reaches every disk, and no hub learns that.
     for (&from, &to) in hubs.iter().zip(hubs.iter().cycle().skip(1)) {
-        story.hold_from(from, to, "Counts");
-        story.hold_from(to, from, "Counts");
+        story.hold_from(from, to, MessageKind::Counts);
+        story.hold_from(to, from, MessageKind::Counts);
     }
     let write = story.submit(member, add_to_all("chart", 64).padded_to(WINDOW));
     story.run_for(ms(300));

@@ -3,6 +3,7 @@
 mod cast;
 
 use cast::{cell, port};
+use harbor_core::Rare;
 use harbor_core::client::Failure;
 use harbor_core::{NodeId, Settings};
 use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
@@ -82,7 +83,7 @@ fn a_full_member_refuses_nothing() {
     let lift = |n: usize| txn().add(&format!("box {n}"), 1).add(&format!("crane {}", n % 50), 1);
     let flood = Vec::from_iter((0..20 * PLACES).map(|n| story.submit(member, lift(n))));
     flood.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
-    assert!(story.reached("member: a transaction waits for a place") > 0);
+    assert!(story.reached(Rare::TransactionWaitsForPlace) > 0);
 }
 
 #[test]

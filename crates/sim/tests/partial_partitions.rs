@@ -1,5 +1,6 @@
 //! Links that are dead for good, though the leader reaches everybody.
 
+use harbor_core::Rare;
 use harbor_core::{Lane, NodeId, Time};
 use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
@@ -284,8 +285,8 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
     story.run_for(ms(50));
     story.partition(&[leader], &others[..2]);
     let Toll { refusers, .. } = toll(&mut story);
-    assert!(story.reached("log: a recovery waits for absentees") > 0);
-    assert!(story.reached("views: handed over the leadership") > 0);
+    assert!(story.reached(Rare::RecoveryWaitsForAbsentees) > 0);
+    assert!(story.reached(Rare::HandedOverLeadership) > 0);
     assert!(refusers.is_empty(), "{refusers:?} refused");
 }
 
@@ -312,7 +313,7 @@ fn an_heir_that_reaches_the_absentees_deals_again_though_it_misses_another_node(
     story.partition(&[leader, root, near], far);
     story.partition(&[near], &[between, root]);
     let Toll { refusers, .. } = toll(&mut story);
-    assert!(story.reached("log: a recovery waits for absentees") > 0);
+    assert!(story.reached(Rare::RecoveryWaitsForAbsentees) > 0);
     assert!(refusers.iter().all(|&node| node == near), "{refusers:?} refused");
 }
 
@@ -326,7 +327,7 @@ fn the_lead_goes_straight_to_the_one_node_that_reaches_the_absentees() {
         let near = all_but(&story, &[far, &[between]].concat());
         story.partition(&near, far);
         let Toll { refusers, longest_wait, .. } = toll(&mut story);
-        let handovers = story.reached("views: handed over the leadership");
+        let handovers = story.reached(Rare::HandedOverLeadership);
         assert!(refusers.is_empty() && handovers == 1, "{handovers} handovers; {refusers:?} refused");
         assert_eq!(story.leader(), Some(between));
         // The view may open at once under the heir, with some still parted from their hubs.
@@ -343,7 +344,7 @@ fn a_leader_stays_if_nobody_reaches_the_absentees_and_gives_way_once_somebody_do
     story.partition(&near, far);
     let cut = story.partition(&[between], far);
     assert_eq!(toll(&mut story).refusers.len(), 21);
-    assert_eq!(story.reached("views: handed over the leadership"), 0);
+    assert_eq!(story.reached(Rare::HandedOverLeadership), 0);
     story.mend(cut);
     assert!(story.happens_within(ms(8000), |story| story.serves_newest(between)), "{}", story.describe());
 }
@@ -366,7 +367,7 @@ fn a_leader_that_loses_its_majority_to_a_cut_and_to_wipes_is_replaced() {
     story.start(root);
     let Toll { longest_wait, refusers, .. } = toll(&mut story);
     assert!(refusers.is_empty() && longest_wait < ms(5000), "{refusers:?} refused; {longest_wait:?}");
-    assert!(story.reached("log: a recovery waits for absentees") > 0);
+    assert!(story.reached(Rare::RecoveryWaitsForAbsentees) > 0);
 }
 
 #[test]

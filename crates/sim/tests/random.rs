@@ -1,5 +1,6 @@
 //! Random clusters, traffic and faults. `harbor sim --seeds A..B` runs the same, and any number of them.
 
+use harbor_core::Rare;
 use harbor_core::settings::Optimizations;
 use harbor_sim::random::{self, Campaign, Skew};
 
@@ -43,7 +44,7 @@ fn every_promise_holds_without_the_optimizations() {
     };
     let (with, without) = (run(Optimizations::ALL), run(Optimizations::NONE));
     assert!(without.failed.is_empty(), "{without}");
-    let hands_off = |campaign: Campaign| campaign.rare.contains_key("hub: an object is handed off remotely");
+    let hands_off = |campaign: Campaign| campaign.rare.contains_key(Rare::ObjectHandedOffRemotely.text());
     assert_eq!((hands_off(with), hands_off(without)), (true, false));
 }
 

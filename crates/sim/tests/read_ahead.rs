@@ -1,10 +1,11 @@
 //! Bodies that discover the same objects in the same order.
 
 use harbor_core::NodeId;
+use harbor_core::Rare;
 use harbor_core::client::MAX_OBJECT_BYTES;
 use harbor_sim::{Story, Txn, txn};
 
-const TRIPS: &str = "member: a body asks for more objects";
+const TRIPS: Rare = Rare::BodyAsksForMoreObjects;
 
 fn walk(first: Txn, seats: u32) -> Txn {
     (0..seats).fold(first.discover(), |walk, seat| walk.read(&format!("seat {seat}")))
@@ -39,5 +40,5 @@ fn a_guess_that_is_over_the_size_limit_fails_nobody() {
         story.commit(node, txn().set(&format!("seat {seat}"), 1).padded_to(MAX_OBJECT_BYTES));
     }
     assert_eq!(story.commit(node, walk(txn(), 30)).runs, 1);
-    assert_eq!(story.reached("member: what was fetched ahead is too large"), 1);
+    assert_eq!(story.reached(Rare::WhatFetchedAheadTooLarge), 1);
 }

@@ -3,6 +3,8 @@
 mod cast;
 
 use cast::{cell, port};
+use harbor_core::MessageKind;
+use harbor_core::Rare;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{Story, Ticket, Txn, ms, txn};
 
@@ -37,7 +39,7 @@ fn the_next_cell_runs_before_any_record_has_reached_a_hub_and_falls_with_the_giv
     let before = [0, 1, 2].map(|index| cell::<3>(&story, index).1).concat();
     let mut tickets = storm(&mut story, &before);
     story.run_for(ms(8));
-    story.hold_from(giver, hub, "Record");
+    story.hold_from(giver, hub, MessageKind::Record);
     tickets.extend(storm(&mut story, &[giver, taker, follower]));
     story.run_until("the value has passed through the next cell", |story| {
         story.node(taker).unwrap().counters().handoffs >= 2
@@ -49,7 +51,7 @@ fn the_next_cell_runs_before_any_record_has_reached_a_hub_and_falls_with_the_giv
     story.kill(giver);
     let survivors = tickets.into_iter().filter(|&(member, _)| member != giver);
     expect_one_after_another(&mut story, survivors.map(|(_, ticket)| ticket));
-    assert!(story.reached("hub: a remote handoff is cancelled") > 0);
+    assert!(story.reached(Rare::RemoteHandoffCancelled) > 0);
 }
 
 #[test]
@@ -92,7 +94,7 @@ impl Chain {
     /// The first in the chain. It handoffs what it writes, but its hub never hears of that.
     fn doom_giver(&mut self) -> NodeId {
         let giver = self.members[0][0];
-        self.story.hold_from(giver, self.hubs[0], "Record");
+        self.story.hold_from(giver, self.hubs[0], MessageKind::Record);
         self.story.submit(giver, booking());
         giver
     }
@@ -118,8 +120,8 @@ impl Chain {
     }
 
     #[track_caller]
-    fn count(&self, hub: NodeId, path: &str) -> u64 {
-        self.story.node(hub).unwrap().counters().rare.get(path).copied().unwrap_or(0)
+    fn count(&self, hub: NodeId, rare: Rare) -> u64 {
+        self.story.node(hub).unwrap().counters().times(rare)
     }
 
     fn end(mut self) -> Story {
@@ -130,8 +132,8 @@ impl Chain {
     }
 }
 
-const REMOTE_HANDOFFS: &str = "hub: an object is handed off remotely";
-const CANCELLED: &str = "hub: a remote handoff is cancelled";
+const REMOTE_HANDOFFS: Rare = Rare::ObjectHandedOffRemotely;
+const CANCELLED: Rare = Rare::RemoteHandoffCancelled;
 
 #[test]
 fn a_third_cell_hears_of_the_fall_from_the_second() {
@@ -153,9 +155,9 @@ fn a_third_cell_hears_of_the_fall_from_the_second() {
 fn a_pre_grant_that_comes_after_the_news_of_the_fall_is_not_trusted() {
     let mut chain = Chain::new();
     let ([_, second_hub, third_hub], [_, [second, _], [third, _]]) = (chain.hubs, chain.members);
-    chain.story.hold_from(second_hub, third_hub, "PreGrant");
+    chain.story.hold_from(second_hub, third_hub, MessageKind::PreGrant);
     for cell in &chain.story.view().cells {
-        chain.story.hold_from(cell.hub, second_hub, "Cancel");
+        chain.story.hold_from(cell.hub, second_hub, MessageKind::Cancel);
     }
     let giver = chain.doom_giver();
     chain.book(second, booking());
@@ -172,12 +174,13 @@ fn a_turn_that_is_granted_only_after_the_fall_takes_no_remote_handoff_from_befor
     let mut chain = Chain::new();
     let ([_, second_hub, third_hub], [_, [second, _], [third, neighbour]]) = (chain.hubs, chain.members);
     // The third's turn has its pre-grants, but waits for a crane that its neighbour reads.
-    chain.story.hold_from(neighbour, third_hub, "Record");
+    chain.story.hold_from(neighbour, third_hub, MessageKind::Record);
     chain.story.submit(neighbour, txn().read("crane"));
     let giver = chain.doom_giver();
     chain.book(second, booking());
     chain.book(third, booking().add("crane", 1));
     chain.run_until_handed_off(second);
+    assert!(chain.story.is_holding(neighbour, third_hub));
     chain.story.hold(second_hub, third_hub, Lane::Data);
     chain.kill(giver);
     chain.story.run_for(ms(10));
@@ -265,7 +268,7 @@ fn a_slow_taker_has_its_turn_revoked_like_any_other() {
 fn nothing_remote_handoffs_between_role_holders_since_a_failure_of_their_link_would_end_the_view() {
     let mut chain = Chain::new();
     let [giver, taker, _] = chain.hubs;
-    chain.story.hold_from(giver, taker, "(Handoff {");
+    chain.story.hold_from(giver, taker, MessageKind::Handoff);
     chain.book(giver, booking());
     chain.book(taker, booking());
     chain.story.run_for(ms(200));

@@ -3,6 +3,7 @@
 //! The ordinary random runs seldom have a chain of remote handoffs under way when a turn falls. These have little else.
 
 use fastrand::Rng;
+use harbor_core::Rare;
 use harbor_core::client::MAX_RETRIES;
 use harbor_core::planted::Bug;
 use harbor_core::{Lane, NodeId};
@@ -58,7 +59,7 @@ fn storm(seed: u64, planted: Option<Bug>) -> u64 {
     story.heal();
     expect_one_after_another(&mut story, &tickets);
     assert_eq!(story.view().id, view, "the view has changed");
-    story.reached("hub: a remote handoff is cancelled")
+    story.reached(Rare::RemoteHandoffCancelled)
 }
 
 fn setup(rng: &mut Rng) -> Setup {

@@ -3,6 +3,7 @@
 #[allow(dead_code, reason = "these stories need only the cluster")]
 mod cast;
 
+use harbor_core::Rare;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{Story, ms, txn};
 use std::time::Duration;
@@ -69,5 +70,5 @@ fn a_cluster_that_falls_quiet_takes_no_reroute() {
         story.run_for(ms(2));
     }
     story.run_for(ms(1000));
-    assert_eq!(story.reached("link: packets are rerouted"), 0);
+    assert_eq!(story.reached(Rare::PacketsRerouted), 0);
 }

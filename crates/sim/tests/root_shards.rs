@@ -3,6 +3,7 @@
 mod cast;
 
 use cast::{cell, port};
+use harbor_core::Rare;
 use harbor_core::client::MAX_RETRIES;
 use harbor_core::planted::Bug;
 use harbor_core::{Lane, NodeId};
@@ -57,7 +58,7 @@ fn hot_objects_still_remote_handoff() {
     let storm = story.nodes().into_iter().flat_map(|node| [node; 8]);
     let tickets = storm.map(|node| story.submit(node, txn().add("berth", 1))).collect();
     all_commit(&mut story, tickets);
-    assert!(story.reached("hub: an object is handed off remotely") > 0);
+    assert!(story.reached(Rare::ObjectHandedOffRemotely) > 0);
 }
 
 /// If the end of one turn's guards overtook the next turn's admission, the hub would let a writer in between.
@@ -129,8 +130,8 @@ fn no_batch_gets_past_the_pin_token() {
         writes.extend(writers.iter().map(|&writer| story.submit(writer, txn().add("tide", 1))));
     }
     assert!(story.expect_commit(chase).trace.retries <= MAX_RETRIES);
-    assert_eq!(story.reached("member: a body resorts to the priority token"), 1);
-    assert!(story.reached("root shards: the root opens a batch for its reservations") > 0);
+    assert_eq!(story.reached(Rare::BodyResortsToPriorityToken), 1);
+    assert!(story.reached(Rare::RootOpensBatchForReservations) > 0);
     let total = 1_000_000 + writes.len() as i64;
     all_commit(&mut story, writes);
     story.expect("tide", total);

@@ -3,6 +3,7 @@
 mod cast;
 
 use cast::{cell, port};
+use harbor_core::Rare;
 use harbor_core::client::{Failure, MAX_RETRIES};
 use harbor_core::{NodeId, Time};
 use harbor_sim::{Outcome, Setup, Story, Ticket, ms, named, txn};
@@ -114,7 +115,7 @@ fn trap_8_a_parked_request_whose_object_has_left_climbs() {
     let mut tickets: Vec<_> = local.collect();
     tickets.push(story.submit(far, txn().add("berth", 1)));
     tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
-    assert!(story.reached("directory: a held request climbs") > 0);
+    assert!(story.reached(Rare::HeldRequestClimbs) > 0);
     story.expect("berth", 82);
 }
 
@@ -125,7 +126,7 @@ fn a_body_that_keeps_losing_takes_the_pin_token_and_commits_within_the_bound() {
     let chase = story.submit(alice, chaser());
     let writes = churn(&mut story, |story| story.outcome(chase).is_some());
     assert!(story.expect_commit(chase).trace.retries <= MAX_RETRIES);
-    assert_eq!(story.reached("member: a body resorts to the priority token"), 1);
+    assert_eq!(story.reached(Rare::BodyResortsToPriorityToken), 1);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }
@@ -140,8 +141,8 @@ fn trap_11_the_pins_and_the_token_of_a_fenced_holder_are_released() {
     let second = story.submit(carol, chaser());
     writes.extend(churn(&mut story, |story| story.outcome(second).is_some()));
     story.expect_commit(second);
-    assert_eq!(story.reached("hub: a fenced member's pins are released"), 1);
-    assert_eq!(story.reached("member: a body resorts to the priority token"), 2);
+    assert_eq!(story.reached(Rare::FencedMemberPinsReleased), 1);
+    assert_eq!(story.reached(Rare::BodyResortsToPriorityToken), 2);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }
@@ -254,7 +255,7 @@ fn a_body_that_has_lost_twice_is_guarded_and_needs_no_token() {
         writes.push(story.submit([bob, dave, carol, dave][writes.len() % 4], txn().add("tide", 1)));
     }
     assert!((2..=4).contains(&story.expect_commit(chase).trace.retries));
-    assert!(story.reached("directory: a writer waits for a reservation") > 0);
+    assert!(story.reached(Rare::WriterWaitsForReservation) > 0);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }

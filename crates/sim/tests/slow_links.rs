@@ -1,6 +1,7 @@
 //! A minority whose links turn very slow, but never fall silent. The majority must not wait for it.
 
 use harbor_core::NodeId;
+use harbor_core::Rare;
 use harbor_core::client::Failure;
 use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
 use std::time::Duration;
@@ -84,7 +85,7 @@ fn where_every_link_is_slow_the_view_stays_and_leaders_seldom_change() {
     story.run_for(ms(60_000));
     story.commit(NodeId(0), txn().add("berth", 1));
     assert_eq!(story.view().id, view);
-    assert!(story.reached("views: elected") < 15, "{:?}", story.counters().rare);
+    assert!(story.reached(Rare::Elected) < 15, "{:?}", story.counters().rare);
 }
 
 #[test]
@@ -191,7 +192,7 @@ fn a_member_whose_link_has_recovered_is_served_though_lines_stay_long() {
         }
         story.run_for(ms(20));
     }
-    assert!(story.reached("hub: a slow member is throttled") > 0);
+    assert!(story.reached(Rare::SlowMemberThrottled) > 0);
     tickets.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
 }
 

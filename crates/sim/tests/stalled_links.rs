@@ -1,5 +1,6 @@
 //! Many of one machine's links stand still together, and then deliver all that waited. Nobody has failed.
 
+use harbor_core::Rare;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{Setup, Story, ms, txn};
 use std::time::Duration;
@@ -44,13 +45,13 @@ fn hold(story: &mut Story, links: &[(NodeId, NodeId)]) {
 }
 
 fn expect_no_harm(story: &mut Story, node: NodeId, machines: usize, stall: Duration) {
-    let before = (story.view().id, story.leader(), story.reached("views: campaign"));
+    let before = (story.view().id, story.leader(), story.reached(Rare::Campaign));
     let links = links(story, node, machines);
     hold(story, &links);
     load(story, stall);
     links.into_iter().for_each(|(from, to)| story.release(from, to));
     load(story, ms(600));
-    let after = (story.view().id, story.leader(), story.reached("views: campaign"));
+    let after = (story.view().id, story.leader(), story.reached(Rare::Campaign));
     assert_eq!((after, story.counters().fencings), (before, 0), "{machines} links of {node}, for {stall:?}");
 }
 

@@ -1,10 +1,11 @@
 //! Bodies and the few threads that they share.
 
 use harbor_core::NodeId;
+use harbor_core::Rare;
 use harbor_core::client::{Failure, MAX_RETRIES};
 use harbor_sim::{Outcome, Setup, Story, ms, txn};
 
-const STARTS_OVER: &str = "member: a body that is held up on its thread starts over";
+const STARTS_OVER: Rare = Rare::BodyHeldUpOnThreadStartsOver;
 
 /// Also returns a member that is no hub, and another node.
 fn with_threads(threads: usize) -> (Story, NodeId, NodeId) {

@@ -1,5 +1,7 @@
 //! Two processes under one node's id: one freezes, a stand-in is started, and the first returns.
 
+use harbor_core::MessageKind;
+use harbor_core::Rare;
 use harbor_core::client::Failure;
 use harbor_core::views::{Command, REPLACED};
 use harbor_core::{Lane, NodeId};
@@ -18,7 +20,7 @@ fn stand_in_for(story: &mut Story, node: NodeId) {
 fn trap_21_a_process_that_returns_does_not_run_again_what_has_committed() {
     let mut story = Story::new(7);
     let (hub, member) = story.hub_and_member();
-    story.hold_from(hub, member, "Committed");
+    story.hold_from(hub, member, MessageKind::Committed);
     let booking = story.submit(member, txn().add("berth", 1));
     story.run_until("the answer is on its way", |story| story.is_holding(hub, member));
     story.break_link(hub, member, Lane::Data);
@@ -76,7 +78,7 @@ fn trap_21_a_process_that_returns_stores_nothing_in_the_name_of_its_stand_in() {
     story.swap_twins(member);
     story.run_for(ms(50));
     assert_eq!(commit_without_the_third(&mut story, hub, member), None);
-    assert!(story.is_up(member) && story.reached("a packet came from a process that has been replaced") > 0);
+    assert!(story.is_up(member) && story.reached(Rare::PacketCameFromProcessBeenReplaced) > 0);
     story.heal();
     story.fall_back_on_twin(member);
     story.settle();
@@ -130,9 +132,9 @@ fn a_replaced_process_takes_no_part_in_a_cold_start_but_its_disk_does() {
         story.nodes().into_iter().for_each(|id| story.cut_power(id));
         story.fall_back_on_twin(node);
         story.nodes().into_iter().for_each(|id| story.start(id));
-        let cold_starts = story.reached("views: cold start");
+        let cold_starts = story.reached(Rare::ColdStart);
         await_stop(&mut story, node);
-        assert_eq!(story.reached("views: cold start"), cold_starts);
+        assert_eq!(story.reached(Rare::ColdStart), cold_starts);
         story.start(node);
         story.expect("berth", 1);
     }
@@ -156,7 +158,7 @@ fn a_process_that_outlives_a_cold_start_is_not_replaced() {
     [NodeId(0), NodeId(1)].into_iter().for_each(|id| story.restart(id));
     let booking = story.submit(NodeId(2), txn().add("berth", 1));
     story.expect_commit(booking);
-    assert_eq!(story.reached("views: cold start"), 2);
+    assert_eq!(story.reached(Rare::ColdStart), 2);
 }
 
 #[test]
@@ -178,7 +180,7 @@ fn a_late_knock_from_a_dead_process_stops_nobody() {
     let mut story = Story::new(5);
     let (leader, node) = (story.leader().unwrap(), story.plain_members()[0]);
     story.restart(node);
-    story.hold_from(node, leader, "JoinRequest");
+    story.hold_from(node, leader, MessageKind::JoinRequest);
     story.run_until("it knocks", |story| story.is_holding(node, leader));
     let knock = story.copy_held(node, leader, Lane::Control);
     story.restart(node);

@@ -1,5 +1,6 @@
 //! Views, restarts and membership, with real transactions. The log's tests have its side of the same traps.
 
+use harbor_core::MessageKind;
 use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
@@ -28,7 +29,7 @@ fn trap_1_a_cut_that_comes_after_a_newer_view_is_not_committed() {
     let mut story = port();
     let (leader, first) = (story.leader().unwrap(), story.view());
     story.commit(NodeId(59), txn().add("berth", 1));
-    story.hold_from(first.root, leader, "RecoveryPoint(ViewId");
+    story.hold_from(first.root, leader, MessageKind::RecoveryPoint);
     story.kill(first.cells[3].hub);
     story.run_until("the root's cut is on its way", |story| story.is_holding(first.root, leader));
     let overtaken = story.view().id;

@@ -8,6 +8,7 @@
 use super::deadline_queue::{DeadlineQueue, Term};
 use crate::context::Context;
 use crate::table::Map;
+use crate::types::Rare;
 use crate::types::client::{TxnId, Wants};
 use crate::types::{ObjectId, Time};
 
@@ -41,7 +42,7 @@ impl Places {
         }
         let is_full = |object: &ObjectId| self.users(*object) >= share || self.for_share.contains_key(object);
         if let Some(object) = declared.iter().map(|want| want.object).find(is_full) {
-            cx.reached("member: a transaction waits for its object's share");
+            cx.reached(Rare::TransactionWaitsForObjectShare);
             self.for_share.entry(object).or_default().push(id, term, declared);
             return None;
         }
@@ -49,7 +50,7 @@ impl Places {
         if has_room {
             return Some(self.enter(declared, true));
         }
-        cx.reached("member: a transaction waits for a place");
+        cx.reached(Rare::TransactionWaitsForPlace);
         self.for_place.push(id, term, declared);
         None
     }

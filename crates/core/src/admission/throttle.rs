@@ -7,6 +7,7 @@
 //! `journal/slow-nodes.md` has the measurements.
 
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::Time;
 use crate::types::messages::TurnRequest;
 use std::time::Duration;
@@ -41,7 +42,7 @@ impl Throttle {
     /// A slow member's request leaves the admission queue.
     pub fn let_through(&mut self, cx: &mut Context) {
         if cx.now < self.until {
-            cx.reached("hub: a slow member is throttled");
+            cx.reached(Rare::SlowMemberThrottled);
             self.next_exception = cx.now + cx.settings.timing.turn_deadline * PERIOD;
         }
     }

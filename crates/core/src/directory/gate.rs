@@ -9,6 +9,7 @@ use super::scheduler::{Offer, TourScheduler, URGENT_PRIORITY};
 use super::token::Token;
 use crate::context::Context;
 use crate::table::Map;
+use crate::types::Rare;
 use crate::types::client::Mode;
 use crate::types::inspect::{HotObject, Waiter};
 use crate::types::messages::{Admission, Claim, Level, Request, Ticket};
@@ -179,7 +180,7 @@ impl Gate {
         let ticket = request.ticket;
         // While it was parked it claimed nothing, so its objects may have left the subtree.
         if !self.may_admit(&request, covers) {
-            cx.reached("directory: a held request climbs");
+            cx.reached(Rare::HeldRequestClimbs);
             self.scheduler.withdraw(cx.now, ticket);
             return Some(Decision::Climb(request));
         }
@@ -193,7 +194,7 @@ impl Gate {
     fn pass_token(&mut self, cx: &mut Context) -> Option<Decision> {
         let request = self.token.next_holder()?;
         if self.token.has_queue() {
-            cx.reached("directory: the priority token passes down its queue");
+            cx.reached(Rare::PriorityTokenPassesDownQueue);
         }
         Some(self.admit(cx.now, request, None))
     }
@@ -214,10 +215,10 @@ impl Gate {
             self.precedence.note_delayed(cx.now, &request);
         }
         if rank == ReservationRank::Token {
-            cx.reached("directory: a request waits for a pin");
+            cx.reached(Rare::RequestWaitsForPin);
             self.token.note_delayed(request.ticket);
         } else {
-            cx.reached("directory: a writer waits for a reservation");
+            cx.reached(Rare::WriterWaitsForReservation);
         }
         self.reservations.wait(cx.now, object, request);
         None

@@ -4,6 +4,7 @@ use super::Hub;
 use super::postponed::PostponedStep;
 use super::turns::{Next, Turn};
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::client::Mode;
 use crate::types::messages::{Level, Record, Report, Ticket, ToMember, Up};
 use crate::types::planted::Bug;
@@ -26,7 +27,7 @@ impl Hub {
                 }
                 None => {
                     // Even if nobody has written since: the member has been told that it is void.
-                    cx.reached("hub: a void turn's report comes late");
+                    cx.reached(Rare::VoidTurnReportComesLate);
                     if cx.planted(Bug::AcceptRevokedRecord) || !self.sessions.is_attached(member_index) {
                         self.accept_regardless(cx, member_index, report);
                     }
@@ -45,7 +46,7 @@ impl Hub {
     fn take_cached_record(&mut self, cx: &mut Context, member_index: MemberIndex, record: Record) {
         let must_wait = self.postponed.holds_up(member_index) || !self.epochs.make_room(&record.writes);
         if must_wait && !cx.planted(Bug::OverfillEpoch) {
-            cx.reached("hub: a record on cached objects waits for room in an epoch");
+            cx.reached(Rare::RecordOnCachedObjectsWaitsForRoomInEpoch);
             self.postponed.push(PostponedStep::Record(member_index, record));
         } else if record
             .writes
@@ -93,7 +94,7 @@ impl Hub {
             Next::Grant | Next::Confirm | Next::Finish
                 if !self.epochs.make_room(self.turns.writes(number)) =>
             {
-                cx.reached("hub: a turn waits for room in an epoch");
+                cx.reached(Rare::TurnWaitsForRoomInEpoch);
                 self.postponed.push(PostponedStep::Turn(number));
             }
             Next::Grant => {

@@ -8,6 +8,7 @@ use super::flow_control::FlowControl;
 use crate::context::Context;
 use crate::log::{Epochs, Log};
 use crate::table::Map;
+use crate::types::Rare;
 use crate::types::messages::{Destination, ObjectTransfer, Ticket};
 use crate::types::view::View;
 use crate::types::{Epoch, ObjectId};
@@ -69,7 +70,7 @@ impl FetchQueue {
         flow_control: &mut FlowControl,
     ) {
         while let Some((_, object)) = self.applying.pop_front_if(|(epoch, _)| *epoch <= log.watermark()) {
-            cx.reached("hub: an evicted object is home");
+            cx.reached(Rare::EvictedObjectHome);
             self.ready.push(object);
         }
         while let Some(object) = self.ready.pop() {

@@ -6,6 +6,7 @@
 
 use crate::context::Context;
 use crate::table::Map;
+use crate::types::Rare;
 use crate::types::messages::{Destination, ObjectTransfer, ToHub};
 use crate::types::view::View;
 use crate::types::{NodeId, ObjectId};
@@ -61,7 +62,7 @@ impl FlowControl {
         if window.has_room(cx) {
             shipment.leave(cx, hub, window);
         } else {
-            cx.reached("hub: an object waits for room on its link");
+            cx.reached(Rare::ObjectWaitsForRoomOnLink);
             window.waiting.push_back(shipment);
         }
     }

@@ -30,6 +30,7 @@ use crate::admission::{AdmissionQueue, Throttle};
 use crate::context::Context;
 use crate::directory::{Decision, Gate, Tree, VertexAddress};
 use crate::log::{Epochs, Log};
+use crate::types::Rare;
 use crate::types::client::Failure;
 use crate::types::inspect::{HotObject, Sighting};
 use crate::types::messages::{
@@ -223,7 +224,7 @@ impl Hub {
         if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx)) {
             self.let_in(cx, member_index, request);
         } else {
-            cx.reached("hub: a request waits in the admission queue");
+            cx.reached(Rare::RequestWaitsInAdmissionQueue);
             self.admission_queue.wait(cx.now, member_index, request);
         }
     }
@@ -309,12 +310,12 @@ impl Hub {
     /// Fences the silent, revokes the turns of those who answer but are late, and looks after those who wait.
     fn check_timeouts(&mut self, cx: &mut Context) {
         for member_index in self.sessions.probe(cx) {
-            cx.reached("hub: a silent member is fenced");
+            cx.reached(Rare::SilentMemberFenced);
             self.fence(cx, member_index);
         }
         self.turns.revoke_overdue(cx, &mut self.sessions);
         while let Some((member_index, request)) = self.admission_queue.next_expired(cx.now) {
-            cx.reached("hub: a request misses its deadline in the admission queue");
+            cx.reached(Rare::RequestMissesDeadlineInAdmissionQueue);
             cx.send(self.sessions.id(member_index), ToMember::Refused(request.ask, Failure::DeadlineMissed));
         }
         self.sessions
@@ -331,7 +332,7 @@ impl Hub {
             self.table.mark_ready(object);
         }
         for token_id in debts.tokens.into_values() {
-            cx.reached("hub: a fenced member's pins are released");
+            cx.reached(Rare::FencedMemberPinsReleased);
             self.parent.send_up(cx, Up::ReleaseToken(token_id));
         }
     }

@@ -1,6 +1,7 @@
 //! The part of the node's context that the links use. That context holds the [`Outbox`], and so lies above this module.
 
 use super::outbox::Outbox;
+use crate::types::Rare;
 use crate::types::inspect::Counters;
 use crate::types::messages::{Message, ProbeMessage};
 use crate::types::settings::Settings;
@@ -23,7 +24,7 @@ impl LinkContext<'_> {
         self.outbox.push(to, message, interval);
     }
 
-    pub(super) fn reached(&mut self, path: &'static str) {
-        *self.counters.rare.entry(path).or_default() += 1;
+    pub(super) fn reached(&mut self, rare: Rare) {
+        self.counters.count(rare);
     }
 }

@@ -18,6 +18,7 @@ mod send_queue;
 pub(crate) use context::LinkContext;
 pub(crate) use outbox::Outbox;
 
+use crate::types::Rare;
 use crate::types::batch::{Batch, Reader};
 use crate::types::membership::Generation;
 use crate::types::messages::{ControlMessage, Message, MessagePart, ProbeMessage};
@@ -82,7 +83,7 @@ impl Links {
                 let heard_anyway = cx.settings.has_planted(Bug::HearReplacedProcess)
                     || cx.settings.has_planted(Bug::ReadmitReplacedProcess);
                 if cx.outbox.is_replaced(from, packet.generation) && !heard_anyway {
-                    cx.reached("a packet came from a process that has been replaced");
+                    cx.reached(Rare::PacketCameFromProcessBeenReplaced);
                     return None;
                 }
                 if let Some(timeout) = self.reroute_timeout(cx, from) {
@@ -118,7 +119,7 @@ impl Links {
         part: MessagePart,
     ) -> Option<Result<Message, Undecodable>> {
         let encoded = cx.outbox.join(from, part)?;
-        cx.reached("link: a message came in parts");
+        cx.reached(Rare::MessageCameInParts);
         let message = postcard::from_bytes(&encoded).ok();
         Some(message.filter(|message| !matches!(message, Message::Part(_))).ok_or(Undecodable))
     }
@@ -128,7 +129,7 @@ impl Links {
         let Some(view) = &self.view else { return (Time::NEVER, None) };
         let (wake, silent) = (self.probes.tick(cx, view, is_live), self.probes.take_silent());
         if silent.is_some() {
-            cx.reached("a link fell silent");
+            cx.reached(Rare::LinkFellSilent);
         }
         (wake, silent)
     }

@@ -9,6 +9,7 @@
 use super::flow::Flow;
 use super::send_queue::SendQueue;
 use crate::table::Map;
+use crate::types::Rare;
 use crate::types::batch::Batch;
 use crate::types::inspect::Counters;
 use crate::types::membership::Generation;
@@ -248,7 +249,7 @@ impl Outbox {
                     return false;
                 }
             }
-            *counters.rare.entry("link: a link waits for credit").or_default() += 1;
+            counters.count(Rare::LinkWaitsForCredit);
             wake = wake.min(self.flow.remind(now, to, settings.timing.suspect_after, effects));
             served.push(to);
             false

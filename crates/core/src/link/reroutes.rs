@@ -8,6 +8,7 @@
 //! dropped. So parts see what they would have seen anyway, only sooner, and any reroute may be lost.
 
 use super::context::LinkContext;
+use crate::types::Rare;
 use crate::types::batch::Batch;
 use crate::types::membership::Member;
 use crate::types::packet::{Body, Reroute, RerouteKind};
@@ -93,7 +94,7 @@ impl Reroutes {
         let Some(start) = trail.packets.iter().position(|&(_, number, _)| number == first) else { return };
         let until = cx.now + timeout * 2;
         if trail.copying.replace((via, until)).is_none_or(|(former, _)| former != via) {
-            cx.reached("link: packets are rerouted");
+            cx.reached(Rare::PacketsRerouted);
             for (_, number, messages) in trail.packets.range(start..) {
                 send(cx, via, asker, RerouteKind::Copy { number: *number, messages: messages.clone() });
             }

@@ -10,6 +10,7 @@ use super::replica::Replicas;
 use super::store::FragmentStore;
 use super::{batch_bytes, hub_of};
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::Holdings;
 use crate::types::messages::{RecoveryReport, ToFanout, ToLogServer};
@@ -88,7 +89,7 @@ impl LogServer {
         self.supplier = Supplier::default();
         let last_live = view.previous.as_ref().map(|recovery_point| recovery_point.history.tag());
         if let Some(failed) = self.link.take().map(|link| link.tag).filter(|&tag| Some(tag) > last_live) {
-            cx.reached("log: a view never went live");
+            cx.reached(Rare::ViewNeverWentLive);
             self.store.retain(cx, |tag, _| tag != failed);
         }
         self.ack_bound.get_or_insert(LogPosition { view: view.id, epoch: ENDLESS });
@@ -143,7 +144,7 @@ impl LogServer {
                 if self.store.holds(link.tag, epoch) {
                     cx.send_now(from, ToFanout::Stored(smallvec![epoch]));
                 } else if !self.store.push(link.tag, epoch, batch) {
-                    cx.reached("log: a member's queue overflowed");
+                    cx.reached(Rare::MemberQueueOverflowed);
                     self.link_broken(cx, from);
                 }
             }
@@ -172,12 +173,12 @@ impl LogServer {
         }
         let history = self.recovery_point.as_ref().map(|recovery_point| &recovery_point.history);
         if let Some(damaged) = history.and_then(|history| self.supplier.disk_done(cx, history, op, data)) {
-            cx.reached("log: a fragment rotted on disk");
+            cx.reached(Rare::FragmentRottedOnDisk);
             self.store.forget_damaged(cx, &[damaged].into());
             self.distrust_disk(cx);
         }
         if self.store.scrub_done(cx, op, data) {
-            cx.reached("log: the scrub found damage");
+            cx.reached(Rare::ScrubFoundDamage);
             self.distrust_disk(cx);
         }
         self.check_caught_up(cx);

@@ -6,6 +6,7 @@
 use super::session::Session;
 use crate::context::Context;
 use crate::table::Map;
+use crate::types::Rare;
 use crate::types::client::{Mode, Objects, TxnId, Want};
 use crate::types::messages::ToHub;
 use crate::types::{ObjectId, Time, Value};
@@ -36,7 +37,7 @@ impl Cache {
         value: Value,
     ) {
         if self.objects.len() >= cx.settings.limits.cached_objects || self.bytes >= MAX_BYTES {
-            cx.reached("member: cached objects are evicted");
+            cx.reached(Rare::CachedObjectsEvicted);
             // A random sixteenth. Those that are still in use come back after one turn.
             let victims: Vec<_> = self.objects.keys().copied().filter(|_| cx.rng.u8(..16) == 0).collect();
             victims.into_iter().for_each(|victim| self.give_back(cx, session, victim));

@@ -33,6 +33,7 @@ mod txn;
 use crate::admission::{Budget, Place, Places, Term};
 use crate::context::Context;
 use crate::table::{Map, Set};
+use crate::types::Rare;
 use crate::types::client::{Call, Failure, MAX_OBJECTS, Mode, Trace, TxnId, Want, Wants};
 use crate::types::messages::{
     Allowance, Answer, Ask, Grant, GrantId, OWN_BUSINESS, Outcome, ProbeMessage, Report, ToHub, ToMember,
@@ -345,7 +346,7 @@ impl LocalMember {
     fn settle_from_log(&mut self, cx: &mut Context, grant: &Grant) {
         self.hand_back(cx, grant.id);
         if let (SessionStage::Settling, [(_, logged)]) = (self.session.stage(), &grant.objects[..]) {
-            cx.reached("member: records are settled from the log");
+            cx.reached(Rare::RecordsSettledFromLog);
             let forgetful = cx.planted(Bug::RerunWithoutSettling);
             let outcome = if forgetful { Outcome::default() } else { Outcome::from_value(logged) };
             self.session.settled(cx);

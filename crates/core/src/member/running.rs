@@ -14,6 +14,7 @@ use super::session::SessionStage;
 use super::txn::{HeldTurn, Hold, Run, RunState, TOKEN_FROM, Txn, UNHURRIED_FROM, value_in};
 use crate::admission::BudgetVerdict;
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::client::{
     Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want,
 };
@@ -45,7 +46,7 @@ impl LocalMember {
         txn.trace.body += ran;
         txn.term.deadline = txn.term.deadline + ran;
         if !txn.run.iter().flat_map(|run| &run.needed).all(|&want| txn.has(want)) {
-            cx.reached("member: a body asks for more objects");
+            cx.reached(Rare::BodyAsksForMoreObjects);
             self.let_go(cx, id);
             let txn = self.txn(id);
             txn.want_what_its_run_needs();
@@ -114,7 +115,7 @@ impl LocalMember {
             AfterConflict::RunAgain => self.run_body(cx, id),
             AfterConflict::Wait(delay) => self.sleep(cx, id, delay),
             AfterConflict::TakeToken => {
-                cx.reached("member: a body resorts to the priority token");
+                cx.reached(Rare::BodyResortsToPriorityToken);
                 txn.uses_token = true;
                 self.let_go(cx, id);
                 self.proceed(cx, id);
@@ -193,12 +194,12 @@ impl LocalMember {
     }
 
     fn wait_for_budget(&mut self, cx: &mut Context, id: TxnId, keeps_run: bool) {
-        cx.reached("member: a record waits for the budget");
+        cx.reached(Rare::RecordWaitsForBudget);
         self.let_go(cx, id);
         let txn = self.txn(id);
         txn.hold = Hold::Asleep;
         if !keeps_run {
-            cx.reached("member: a run is dropped to save memory");
+            cx.reached(Rare::RunDroppedToSaveMemory);
             txn.abandon_run(cx);
             txn.count_retry(cx);
             txn.uses_token = txn.strayed && txn.contention.runs_in_turn() && txn.trace.retries >= TOKEN_FROM;
@@ -300,7 +301,7 @@ impl LocalMember {
         if failure != Failure::TooLarge || !self.txn(id).walk.stop_guessing() {
             return self.fail(cx, id, failure);
         }
-        cx.reached("member: what was fetched ahead is too large");
+        cx.reached(Rare::WhatFetchedAheadTooLarge);
         self.let_go(cx, id);
         self.txn(id).want_what_its_run_needs();
         self.proceed(cx, id);
@@ -308,7 +309,7 @@ impl LocalMember {
 
     /// The body is left to run: if nothing has changed when the transaction next has a turn, it has lost nothing.
     pub(super) fn revoked(&mut self, cx: &mut Context, id: TxnId) {
-        cx.reached("member: a turn is revoked");
+        cx.reached(Rare::TurnRevoked);
         let txn = self.txns.get_mut(&id).expect("a current request is of an open transaction");
         self.session.void(txn.record.take());
         if let Hold::Turn(turn) = std::mem::replace(&mut txn.hold, Hold::Nothing) {
@@ -321,7 +322,7 @@ impl LocalMember {
     /// Takes recalled objects from bodies that are slow.
     pub(super) fn stop_slow_borrowers(&mut self, cx: &mut Context) {
         for id in self.cached.overdue_borrowers(cx) {
-            cx.reached("member: a slow body loses cached objects");
+            cx.reached(Rare::SlowBodyLosesCachedObjects);
             self.let_go(cx, id);
             self.txn(id).count_revocation(cx);
             self.proceed(cx, id);

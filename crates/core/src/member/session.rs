@@ -4,6 +4,7 @@
 //! one view, and the outcome that the log holds for this member is never overwritten while it is needed.
 
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::client::TxnId;
 use crate::types::messages::{Outcome, Record, ToHub};
 use crate::types::{Incarnation, NodeId, ObjectId, Time, Value, ViewId};
@@ -106,7 +107,7 @@ impl Session {
     fn report_slowness(&self, cx: &mut Context) {
         let round_trip = (cx.now - self.attempted).min(cx.settings.timing.longest_round_trip());
         if round_trip > cx.settings.timing.turn_deadline {
-            cx.reached("member: the link to its hub is slow");
+            cx.reached(Rare::LinkToHubSlow);
             self.send(cx, false, ToHub::Slow { round_trip_us: round_trip.as_micros() as u32 });
         }
     }

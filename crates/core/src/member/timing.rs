@@ -6,6 +6,7 @@
 use super::LocalMember;
 use super::txn::{Run, RunState, TOKEN_FROM};
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::client::{Failure, RunId, TxnId};
 
 impl LocalMember {
@@ -60,7 +61,7 @@ impl LocalMember {
 
     /// Every thread is taken, perhaps for ever. It asks again when one has come to it.
     fn stand_aside(&mut self, cx: &mut Context, id: TxnId) {
-        cx.reached("member: a body with no thread gives up its objects");
+        cx.reached(Rare::BodyWithNoThreadGivesUpObjects);
         self.let_go(cx, id);
         self.release_token(cx, id);
         self.txn(id).run.as_mut().expect("it waits for a thread").state = RunState::Overdue;
@@ -68,7 +69,7 @@ impl LocalMember {
 
     /// Its own thread is busy with a long body, and a run cannot move to another.
     fn start_over(&mut self, cx: &mut Context, id: TxnId) {
-        cx.reached("member: a body that is held up on its thread starts over");
+        cx.reached(Rare::BodyHeldUpOnThreadStartsOver);
         self.let_go(cx, id);
         let txn = self.txn(id);
         txn.abandon_run(cx);

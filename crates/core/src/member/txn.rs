@@ -8,6 +8,7 @@ use super::contention::ContentionManager;
 use super::read_ahead::{ReadAhead, Walk};
 use crate::admission::{Place, Term};
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::client::{
     Call, FREE_CONFIRMATIONS, MAX_OBJECTS, MAX_RETRIES, Mode, Objects, RunId, Thread, Trace, TxnId, Want,
     Wants,
@@ -165,7 +166,7 @@ impl Txn {
         let Some(Run { state: RunState::NeedsObjects, read, .. }) = &self.run else { return };
         let guesses = read_ahead.guess(&mut self.walk, read.len(), MAX_OBJECTS - self.wants.len());
         if !guesses.is_empty() {
-            cx.reached("member: objects are fetched ahead");
+            cx.reached(Rare::ObjectsFetchedAhead);
             self.wants = tidy(self.wants.iter().chain(guesses).copied().collect());
         }
     }

@@ -2,6 +2,7 @@
 
 use super::client::Mode;
 use super::ids::{Epoch, NodeId, ObjectId, ViewId};
+use super::rare::Rare;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,6 +34,16 @@ pub struct Counters {
     pub protocol_violations: u64,
     /// Rare paths, by name.
     pub rare: BTreeMap<&'static str, u64>,
+}
+
+impl Counters {
+    pub(crate) fn count(&mut self, rare: Rare) {
+        *self.rare.entry(rare.text()).or_default() += 1;
+    }
+
+    pub fn times(&self, rare: Rare) -> u64 {
+        self.rare.get(rare.text()).copied().unwrap_or(0)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ pub(crate) mod messages;
 pub(crate) mod packet;
 pub mod planted;
 pub(crate) mod prefetch;
+mod rare;
 pub(crate) mod recovery_point;
 pub mod scan;
 pub mod settings;
@@ -19,3 +20,4 @@ pub mod wire;
 
 pub use effect::Effect;
 pub(crate) use ids::*;
+pub use rare::Rare;

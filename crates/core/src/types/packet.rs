@@ -3,7 +3,10 @@
 use super::batch::Batch;
 use super::ids::{Incarnation, NodeId, ViewId};
 use super::membership::Generation;
-use super::messages::ControlMessage;
+use super::messages::{
+    ColdMessage, ControlMessage, LogMessage, Message, ToFanout, ToHub, ToLoader, ToLogServer, ToMember,
+    ToStandby,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -65,7 +68,78 @@ pub enum Lane {
     Data,
 }
 
+/// The messages that a test can pick out of a link's traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageKind {
+    Record,
+    Move,
+    PreGrant,
+    Cancel,
+    Handoff,
+    Revoked,
+    Committed,
+    Closed,
+    Store,
+    Stored,
+    Counts,
+    StandbyBlock,
+    RecoveryReport,
+    RecoveryPlan,
+    RecoveryFetch,
+    RecoveryCarry,
+    RecoveryPoint,
+    JoinRequest,
+    FetchedRaftLog,
+}
+
+impl MessageKind {
+    fn of(message: Message) -> Option<MessageKind> {
+        Some(match message {
+            Message::Hub(ToHub::Report(report)) if report.record.is_some() => MessageKind::Record,
+            Message::Hub(ToHub::Test(_)) => MessageKind::Record,
+            Message::Hub(ToHub::Move { .. }) => MessageKind::Move,
+            Message::Hub(ToHub::PreGrant { .. }) => MessageKind::PreGrant,
+            Message::Hub(ToHub::Cancel { .. }) => MessageKind::Cancel,
+            Message::Member(ToMember::Handoff { .. }) => MessageKind::Handoff,
+            Message::Member(ToMember::Revoked(_)) => MessageKind::Revoked,
+            Message::Member(ToMember::Committed(_)) => MessageKind::Committed,
+            Message::Log(LogMessage::Closed { .. }) => MessageKind::Closed,
+            Message::Log(LogMessage::Member(ToLogServer::Store { .. })) => MessageKind::Store,
+            Message::Log(LogMessage::Hub(ToFanout::Stored(_))) => MessageKind::Stored,
+            Message::Log(LogMessage::Hub(ToFanout::Counts(..))) => MessageKind::Counts,
+            Message::Log(LogMessage::Standby(ToStandby::Block { .. })) => MessageKind::StandbyBlock,
+            Message::Log(LogMessage::Hub(ToFanout::Report(_))) => MessageKind::RecoveryReport,
+            Message::Log(LogMessage::Loader(ToLoader::Plan(_))) => MessageKind::RecoveryPlan,
+            Message::Log(LogMessage::Loader(ToLoader::Carry(_))) => MessageKind::RecoveryCarry,
+            Message::Log(
+                LogMessage::Hub(ToFanout::Fetch(..)) | LogMessage::Member(ToLogServer::Fetch(_)),
+            ) => MessageKind::RecoveryFetch,
+            _ => return None,
+        })
+    }
+
+    fn of_control(message: &ControlMessage) -> Option<MessageKind> {
+        match message {
+            ControlMessage::RecoveryPoint(..) => Some(MessageKind::RecoveryPoint),
+            ControlMessage::JoinRequest(..) => Some(MessageKind::JoinRequest),
+            ControlMessage::ColdStart(ColdMessage::Fetched(_)) => Some(MessageKind::FetchedRaftLog),
+            _ => None,
+        }
+    }
+}
+
 impl Packet {
+    pub fn carries(&self, kind: MessageKind) -> bool {
+        match &self.body {
+            Body::Control(message) => MessageKind::of_control(message) == Some(kind),
+            Body::Data { messages, .. }
+            | Body::Reroute { reroute: Reroute { kind: RerouteKind::Copy { messages, .. }, .. }, .. } => {
+                Batch::clone(messages).read().any(|message| MessageKind::of(message) == Some(kind))
+            }
+            Body::Reroute { .. } | Body::Flow(_) => false,
+        }
+    }
+
     /// Whether a hot object's next step waits for it.
     pub fn is_awaited(&self) -> bool {
         matches!(&self.body, Body::Data { messages, .. } if messages.is_awaited)

@@ -2,6 +2,7 @@
 
 use super::ids::{Incarnation, NodeId, ObjectId, ViewId};
 use super::membership::Member;
+use super::rare::Rare;
 use super::recovery_point::{RecoveryPoint, ViewTag};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -103,18 +104,18 @@ impl View {
 }
 
 impl Reason {
-    /// The name of the counter of views assigned for this reason.
-    pub(crate) fn path(self) -> &'static str {
+    /// The counter of views assigned for this reason.
+    pub(crate) fn rare(self) -> Rare {
         match self {
-            Reason::ColdStart => "views: assigned after a cold start",
-            Reason::HolderLost => "views: assigned for a lost role holder",
-            Reason::HolderSlow => "views: assigned for a slow role holder",
-            Reason::TooFewForK => "views: assigned to lower k",
-            Reason::Complaints => "views: assigned on complaints",
-            Reason::Membership => "views: assigned to change the membership",
-            Reason::Forced => "views: assigned by force",
-            Reason::Improvement => "views: assigned to improve",
-            Reason::DeadLinks => "views: assigned around dead links",
+            Reason::ColdStart => Rare::AssignedAfterColdStart,
+            Reason::HolderLost => Rare::AssignedForLostRoleHolder,
+            Reason::HolderSlow => Rare::AssignedForSlowRoleHolder,
+            Reason::TooFewForK => Rare::AssignedToLowerK,
+            Reason::Complaints => Rare::AssignedOnComplaints,
+            Reason::Membership => Rare::AssignedToChangeMembership,
+            Reason::Forced => Rare::AssignedByForce,
+            Reason::Improvement => Rare::AssignedToImprove,
+            Reason::DeadLinks => Rare::AssignedAroundDeadLinks,
         }
     }
 }

@@ -11,6 +11,7 @@
 //! put back, so the most advanced log has them all. It opens the next era.
 
 use super::context::ControlContext;
+use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ColdMessage, ControlMessage, Position, Presence, RaftLog, VoterId};
 use crate::types::{NodeId, Time};
@@ -194,7 +195,7 @@ impl BootstrapCoordinator {
     }
 
     fn abandon(&mut self, cx: &mut ControlContext) {
-        cx.node.reached("views: a cold start was abandoned");
+        cx.node.reached(Rare::ColdStartAbandoned);
         *self = BootstrapCoordinator {
             best: self.best.take(),
             forced_since: self.forced_since,
@@ -234,7 +235,7 @@ impl BootstrapCoordinator {
         {
             return;
         }
-        cx.node.reached(if attempt.forced { "views: forced a cold start" } else { "views: cold start" });
+        cx.node.reached(if attempt.forced { Rare::ForcedColdStart } else { Rare::ColdStart });
         let mut state = best.log.state.clone();
         state.refound(voter_id_of, attempt.forced);
         for (&node, presence) in

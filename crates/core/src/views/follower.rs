@@ -5,6 +5,7 @@
 
 use super::consensus::{Group, RaftStore};
 use super::context::{ControlContext, Timeouts};
+use crate::types::Rare;
 use crate::types::messages::{
     ClusterState, ControlMessage, IndirectHeartbeat, RaftKind, RaftMessage, SuccessionRank,
 };
@@ -118,7 +119,7 @@ impl Follower {
         if self.campaigns == 0 {
             self.campaign_now(cx.now);
         }
-        cx.node.reached("views: a candidate was given a better log");
+        cx.node.reached(Rare::CandidateGivenBetterLog);
         let log = Arc::new(group.log().clone());
         cx.send(
             candidate,
@@ -202,7 +203,7 @@ impl Follower {
         if !group.campaign(store, false) {
             return cx.now + cx.timeouts.fast_heartbeat;
         }
-        cx.node.reached("views: campaign");
+        cx.node.reached(Rare::Campaign);
         (self.campaigns, self.deferred, self.campaign_by) = (self.campaigns + 1, false, None);
         let pause = (cx.timeouts.timeout + turn(cx.timeouts, self.rank)) * self.campaigns.min(2);
         self.next_campaign = cx.now + pause + cx.timeouts.grace.mul_f32(cx.node.rng.f32());

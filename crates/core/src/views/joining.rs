@@ -16,6 +16,7 @@
 use super::consensus::{Group, LARGEST, RaftStore, voters};
 use super::context::ControlContext;
 use super::follower::Follower;
+use crate::types::Rare;
 use crate::types::membership::{Generation, Member};
 use crate::types::messages::{
     Ack, ColdMessage, ControlMessage, Heartbeat, Position, Presence, RaftLog, VoterId,
@@ -118,7 +119,7 @@ impl Joining {
     fn stop_if_replaced(&mut self, cx: &mut ControlContext, is_later: impl Fn(Generation) -> bool) -> bool {
         let replaced = self.generation.is_some_and(is_later) && !cx.node.planted(Bug::ReadmitReplacedProcess);
         if replaced {
-            cx.node.reached("views: a process found that it was replaced");
+            cx.node.reached(Rare::ProcessFoundItReplaced);
             cx.node.effects.push(Effect::Stop(REPLACED.into()));
             self.leave(cx);
         }
@@ -153,7 +154,7 @@ impl Joining {
             GroupPlace::Outside { log, pledge, .. }
                 if is_mine || pledge.is_none() && log.group_number <= heartbeat.at.group_number => {}
             _ if overtaken => {
-                cx.node.reached("views: gave up a voter id");
+                cx.node.reached(Rare::GaveUpVoterId);
                 self.leave(cx);
             }
             _ => return,

@@ -1,6 +1,7 @@
 //! Scripts can reach nothing outside, cannot go on for ever, and change nothing if they fail.
 
 use crate::cluster::Cluster;
+use harbor_core::Rare;
 
 /// Runs each script on a connection of its own, after a write that must then be undone.
 fn expect_failures(scripts: &[&str], error: &str) {
@@ -203,13 +204,12 @@ fn a_node_serves_others_while_a_script_spins() {
 
 /// The reply to a script that declares no keys, and how many trips it made for them.
 fn undeclared(cluster: &Cluster, script: &str) -> (String, u64) {
-    let trips =
-        || cluster.nodes[0].internal().counters().rare.get("member: a body asks for more objects").copied();
+    let trips = || cluster.nodes[0].internal().counters().times(Rare::BodyAsksForMoreObjects);
     let mut client = cluster.client(0);
     let digest = client.call(&["SCRIPT", "LOAD", script]);
-    let before = trips().unwrap_or(0);
+    let before = trips();
     let reply = client.call(&["EVALSHA", digest.trim_matches('"'), "0"]);
-    (reply, trips().unwrap_or(0) - before)
+    (reply, trips() - before)
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use super::network::Ends;
 use super::threads::Threads;
 use super::{Body, CutId, DiskTrouble, EventLoop, Files, Input, Outcome, Process, World, look};
+use harbor_core::MessageKind;
 use harbor_core::client::Trace;
 use harbor_core::disk::File;
 use harbor_core::pacer::Pacer;
@@ -242,9 +243,11 @@ impl<B: Body> World<B> {
         self.network.hold(Ends { from, to, lane }, None);
     }
 
-    /// Holds each lane from its first packet whose `Debug` form has `text`, such as a message's name.
-    pub fn hold_from(&mut self, from: NodeId, to: NodeId, text: &str) {
-        Ends::both_lanes(from, to).into_iter().for_each(|ends| self.network.hold(ends, Some(text)));
+    /// Holds each lane from its first packet with a message of that kind.
+    pub fn hold_from(&mut self, from: NodeId, to: NodeId, kind: MessageKind) {
+        for ends in Ends::both_lanes(from, to) {
+            self.network.hold(ends, Some(Box::new(move |packet| packet.carries(kind))));
+        }
     }
 
     /// Whether a hold is keeping something back now.

@@ -101,7 +101,7 @@ struct Link<P> {
     due: Time,
     connection: Connection,
     blocked_since: Option<Time>,
-    hold: Hold,
+    hold: Hold<P>,
 }
 
 enum Item<P> {
@@ -117,12 +117,14 @@ enum Connection {
     To(Life),
 }
 
-enum Hold {
+enum Hold<P> {
     No,
-    /// Becomes `Yes` at the first packet whose `Debug` form has this text.
-    From(String),
+    /// Becomes `Yes` at the first packet for which this is true.
+    From(Trigger<P>),
     Yes,
 }
+
+type Trigger<P> = Box<dyn Fn(&P) -> bool + Send>;
 
 impl Ends {
     pub fn reversed(self) -> Ends {
@@ -373,9 +375,9 @@ impl<P: Debug> Network<P> {
         self.hosts[usize::from(node.0)].slowness = slowness;
     }
 
-    pub fn hold(&mut self, ends: Ends, from_text: Option<&str>) {
+    pub fn hold(&mut self, ends: Ends, from: Option<Trigger<P>>) {
         let link = self.link(ends);
-        self.links[link].hold = from_text.map_or(Hold::Yes, |text| Hold::From(text.to_owned()));
+        self.links[link].hold = from.map_or(Hold::Yes, Hold::From);
     }
 
     pub fn holds_packets(&self, ends: Ends) -> bool {
@@ -414,8 +416,8 @@ impl<P: Debug> Link<P> {
     }
 
     fn is_held(&mut self) -> bool {
-        if let (Hold::From(text), Some((_, Item::Packet(packet)))) = (&self.hold, self.in_flight.front())
-            && format!("{packet:?}").contains(text)
+        if let (Hold::From(triggers), Some((_, Item::Packet(packet)))) = (&self.hold, self.in_flight.front())
+            && triggers(packet)
         {
             self.hold = Hold::Yes;
         }

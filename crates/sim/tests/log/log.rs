@@ -1,6 +1,7 @@
 //! The log in a live view.
 
 use crate::*;
+use harbor_core::Rare;
 use harbor_core::client::Failure;
 use harbor_sim::{Outcome, ms};
 
@@ -80,7 +81,7 @@ fn a_restarted_member_that_missed_nothing_is_whole_without_a_pass() {
     story.run_for(ms(50));
     story.restart(member);
     story.run_until("it is whole", |story| story.is_whole(member));
-    assert_eq!(story.reached("log: a checkpoint finished"), 0);
+    assert_eq!(story.reached(Rare::CheckpointFinished), 0);
 }
 
 #[test]
@@ -124,7 +125,7 @@ fn a_restarted_member_vouches_for_nothing_that_it_has_not_read_back() {
     (0..8).for_each(|_| story.rot(member));
     story.restart(member);
     story.settle();
-    assert!(story.reached("log: an audit found damage") > 0);
+    assert!(story.reached(Rare::AuditFoundDamage) > 0);
 
     story.wipe(hub);
     power_cycle(&mut story);

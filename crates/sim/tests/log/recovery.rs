@@ -1,6 +1,8 @@
 //! Views that begin with something missing.
 
 use crate::*;
+use harbor_core::MessageKind;
+use harbor_core::Rare;
 use harbor_core::client::Failure;
 use harbor_sim::{Outcome, ms};
 
@@ -19,7 +21,7 @@ fn the_largest_minority_is_wiped_with_every_home_and_standby() {
     doomed.extend(story.plain_members().into_iter().take(view.f() - doomed.len()));
     doomed.iter().for_each(|&node| story.wipe(node));
     expect_filled(&mut story, 500);
-    assert_eq!(story.reached("log: a shard was rebuilt from fragments"), 3);
+    assert_eq!(story.reached(Rare::ShardRebuiltFromFragments), 3);
 }
 
 #[test]
@@ -34,14 +36,14 @@ fn a_new_standby_warms_up_under_load_and_can_take_over() {
         (0..100).for_each(|_| _ = story.commit(client, txn().add("berth", 1)));
         story.run_for(ms(1000));
     }
-    assert_eq!(story.reached("log: a shard was rebuilt from fragments"), 0);
+    assert_eq!(story.reached(Rare::ShardRebuiltFromFragments), 0);
     expect_filled(&mut story, 1000);
     story.expect("berth", 300);
 }
 
 #[test]
 fn a_recovery_that_fails_at_any_step_leaves_no_trace() {
-    for step in ["Plan(", "Fetch(", "Carry("] {
+    for step in [MessageKind::RecoveryPlan, MessageKind::RecoveryFetch, MessageKind::RecoveryCarry] {
         let mut story = Story::with(three_cells());
         let view = story.view();
         let (client, hubs) =
@@ -49,8 +51,8 @@ fn a_recovery_that_fails_at_any_step_leaves_no_trace() {
         fill(&mut story, client, 100);
         story.run_for(ms(100));
         // The epoch is on the disks, and no hub learns that it is durable.
-        hubs.iter().for_each(|&hub| story.hold_from(hubs[2], hub, "Counts"));
-        hubs.iter().for_each(|&hub| story.hold_from(hubs[1], hub, "Counts"));
+        hubs.iter().for_each(|&hub| story.hold_from(hubs[2], hub, MessageKind::Counts));
+        hubs.iter().for_each(|&hub| story.hold_from(hubs[1], hub, MessageKind::Counts));
         let booking = story.submit(client, txn().add("berth", 1).padded_to(3000));
         story.run_for(ms(30));
         story.kill(hubs[2]);
@@ -58,12 +60,12 @@ fn a_recovery_that_fails_at_any_step_leaves_no_trace() {
         let (root, hub) = (story.view().root, story.view().cells[0].hub);
         story.heal();
         story.hold_from(root, hub, step);
-        story.run_until(step, |story| story.is_holding(root, hub));
+        story.run_until("that step is held", |story| story.is_holding(root, hub));
         story.run_for(ms(30));
         story.kill(root);
         story.heal();
         story.expect_commit(booking);
-        assert!(story.reached("log: a view never went live") > 0);
+        assert!(story.reached(Rare::ViewNeverWentLive) > 0);
         start_all(&mut story);
         story.settle();
         power_cycle(&mut story);
@@ -129,16 +131,16 @@ fn a_rebuild_that_a_new_view_interrupts_goes_on_where_it_was() {
     fill(&mut story, NodeId(0), 2000);
     cut_all_power(&mut story);
     start_all(&mut story);
-    let before = story.reached("log: a shard was rebuilt from fragments");
+    let before = story.reached(Rare::ShardRebuiltFromFragments);
     story.run_until("all are rebuilding", |story| {
-        story.reached("log: a shard was rebuilt from fragments") == before + 3
+        story.reached(Rare::ShardRebuiltFromFragments) == before + 3
     });
     story.run_for(ms(25));
     let view = story.view();
     assert!(!story.is_serving(view.root));
     story.break_link(view.root, view.shards[0].home, harbor_core::Lane::Data);
     expect_filled(&mut story, 2000);
-    assert!(story.reached("log: a rebuild went on in a later view") > 0);
+    assert!(story.reached(Rare::RebuildWentOnInLaterView) > 0);
 }
 
 #[test]
@@ -172,7 +174,7 @@ fn fragments_that_rot_under_running_nodes_are_fetched_from_others() {
     story.kill(home);
     story.kill(standby);
     await_view_after(&mut story, view.id);
-    assert!(story.reached("log: a fragment rotted on disk") > 0);
+    assert!(story.reached(Rare::FragmentRottedOnDisk) > 0);
     expect_filled(&mut story, 400);
 }
 
@@ -198,7 +200,7 @@ fn clients_are_not_held_for_ever_by_a_recovery_that_stands_still() {
     let hub = story.view().cells[0].hub;
     let others: Vec<_> = story.nodes().into_iter().filter(|&node| node != hub).collect();
     // An epoch that only may be durable, which the next view must carry.
-    others.iter().for_each(|&node| story.hold_from(node, hub, "Stored"));
+    others.iter().for_each(|&node| story.hold_from(node, hub, MessageKind::Stored));
     story.submit(hub, txn().add("berth", 1));
     story.run_until("the round is on the disks", |story| {
         others.iter().all(|&node| story.is_holding(node, hub))
@@ -233,7 +235,7 @@ fn clients_are_not_held_for_ever_by_views_that_all_fail() {
         nodes
             .iter()
             .filter(|&&node| node != hub)
-            .for_each(|&node| story.hold_from(node, hub, "Report(RecoveryReport"));
+            .for_each(|&node| story.hold_from(node, hub, MessageKind::RecoveryReport));
         story.run_for(ms(300));
         held.get_or_insert_with(|| story.submit(nodes[0], txn().add("berth", 1)));
     }

@@ -1,6 +1,7 @@
 //! Rot under running nodes, which nobody has any other reason to read.
 
 use crate::*;
+use harbor_core::Rare;
 use harbor_sim::ms;
 
 const PERIOD_MS: u64 = 2000;
@@ -49,8 +50,8 @@ fn a_log_that_is_trimmed_and_recycled_under_the_scrub_is_not_taken_for_rotten() 
     let mut story = Story::with(small_log(Setup::new(5)).with(|settings| settings.scrub_every = ms(1)));
     let (hub, member) = story.hub_and_member();
     (0..1000).for_each(|_| _ = story.commit(hub, txn().add("berth", 1).padded_to(2000)));
-    assert!(status(&story, member).scrubbed_bytes > 0 && story.reached("log: a checkpoint finished") > 0);
-    assert_eq!(story.reached("log: the scrub found damage"), 0);
+    assert!(status(&story, member).scrubbed_bytes > 0 && story.reached(Rare::CheckpointFinished) > 0);
+    assert_eq!(story.reached(Rare::ScrubFoundDamage), 0);
 }
 
 #[test]

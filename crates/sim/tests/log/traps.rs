@@ -2,9 +2,9 @@
 
 use crate::*;
 use harbor_core::Lane;
+use harbor_core::MessageKind;
+use harbor_core::Rare;
 use harbor_sim::{Outcome, ms};
-
-const STORE: &str = "Store {";
 
 fn anyone_serves(story: &Story) -> bool {
     story.nodes().into_iter().any(|node| story.serves_newest(node))
@@ -58,8 +58,9 @@ fn trap_3_after_a_power_cut_a_majority_of_reports_is_not_enough() {
     let mut story = Story::new(3);
     let (hub, others) = hub_and_others(&story);
     let (holder, ignorant) = (others[0], others[1]);
-    story.hold_from(hub, ignorant, STORE);
+    story.hold_from(hub, ignorant, MessageKind::Store);
     story.commit(hub, txn().set("berth", 1));
+    assert!(story.is_holding(hub, ignorant));
     cut_all_power(&mut story);
     story.heal();
 
@@ -75,8 +76,9 @@ fn trap_3_after_a_power_cut_a_majority_of_reports_is_not_enough() {
 fn trap_4_growing_makes_old_writes_durable_among_the_new_members() {
     let mut story = Story::new(3);
     let (hub, others) = hub_and_others(&story);
-    story.hold_from(hub, others[1], STORE);
+    story.hold_from(hub, others[1], MessageKind::Store);
     story.commit(hub, txn().set("berth", 1));
+    assert!(story.is_holding(hub, others[1]));
     story.break_link(hub, others[1], Lane::Data);
     add(&mut story, 2);
     story.run_until("five serve", |story| story.view().members.len() == 5 && anyone_serves(story));
@@ -97,7 +99,7 @@ fn trap_5_an_epoch_that_reached_one_shard_only_is_cut_from_both() {
     let (reached, missed) = (story.name_at(hubs[1], "berth"), story.name_at(hubs[2], "crane"));
     story.commit(hubs[0], txn().set(&reached, 1).set(&missed, 1));
     story.run_for(ms(100));
-    story.hold_from(hubs[0], hubs[2], "Closed");
+    story.hold_from(hubs[0], hubs[2], MessageKind::Closed);
     story.submit(hubs[0], txn().add(&reached, 1).add(&missed, 1));
     story.run_for(ms(50));
     assert!(story.is_holding(hubs[0], hubs[2]));
@@ -143,7 +145,7 @@ fn trap_15_a_checkpoint_never_overtakes_a_write_on_its_way() {
         story.run_for(ms(1) / 4);
     }
     tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
-    assert!(story.reached("log: a checkpoint finished") > 2);
+    assert!(story.reached(Rare::CheckpointFinished) > 2);
     power_cycle(&mut story);
     for number in 0..300 {
         let expected = if number % 2 == 0 { number + 1001 } else { 0 };
@@ -176,7 +178,7 @@ fn trap_18_a_standby_fetches_the_acknowledged_blocks_that_it_missed() {
     let berth = story.name_at(home, "berth");
     story.commit(home, txn().set(&berth, 10));
     story.run_for(ms(100));
-    story.hold_from(home, standby, "Block {");
+    story.hold_from(home, standby, MessageKind::StandbyBlock);
     for _ in 0..3 {
         story.commit(home, txn().add(&berth, 1).padded_to(1000));
     }
@@ -184,7 +186,7 @@ fn trap_18_a_standby_fetches_the_acknowledged_blocks_that_it_missed() {
     story.break_link(home, standby, Lane::Data);
     await_view_after(&mut story, view.id);
     assert_eq!(story.home_of(&berth), standby);
-    assert_eq!(story.reached("log: a shard was rebuilt from fragments"), 0);
+    assert_eq!(story.reached(Rare::ShardRebuiltFromFragments), 0);
     story.expect(&berth, 13);
 }
 
@@ -204,14 +206,14 @@ fn wipe_a_node_that_acknowledged(readmitted_in_flight: bool) {
     let wiped = story.plain_members()[0];
     let others: Vec<_> = story.nodes().into_iter().filter(|node| ![hub, wiped].contains(node)).collect();
     let need = story.view().k + story.view().f();
-    others.iter().for_each(|&node| story.hold_from(hub, node, STORE));
+    others.iter().for_each(|&node| story.hold_from(hub, node, MessageKind::Store));
     let booking = story.submit(hub, txn().set("berth", 1));
     story.run_for(ms(10));
 
     story.wipe(wiped);
     // It is welcomed, and then sent none of the epochs that would trim the one that it lost.
     let readmit = |story: &mut Story| {
-        story.hold_from(hub, wiped, STORE);
+        story.hold_from(hub, wiped, MessageKind::Store);
         story.start(wiped);
         story.run_until("it is readmitted", |story| story.is_whole(wiped) || story.is_holding(hub, wiped));
     };
@@ -244,7 +246,7 @@ fn trap_20_two_of_three_restarting_in_turn_do_not_leave_the_cluster_stuck() {
     let first = others[1];
     story.kill(first);
     story.commit(hub, txn().set("berth", 1));
-    story.hold_from(hub, first, STORE);
+    story.hold_from(hub, first, MessageKind::Store);
     story.start(first);
     story.run_until("it is readmitted", |story| story.node(first).is_some_and(|node| node.view().is_some()));
     assert!(!story.is_whole(first));
@@ -252,6 +254,6 @@ fn trap_20_two_of_three_restarting_in_turn_do_not_leave_the_cluster_stuck() {
     story.restart(hub);
     story.heal();
     story.settle();
-    assert!(story.reached("log: recovery point on all members' reports") > 0);
+    assert!(story.reached(Rare::RecoveryPointOnAllMembersReports) > 0);
     story.expect("berth", 1);
 }

@@ -4,6 +4,7 @@
 
 use crate::context::Context;
 use crate::table::Set;
+use crate::types::Rare;
 use crate::types::messages::{DecisionBatch, Down, Request, RootShardMessage, ToVertex};
 use crate::types::{NodeId, ObjectId, Time};
 use std::time::Duration;
@@ -68,7 +69,7 @@ impl Bypass {
 
     pub fn flush(&mut self, cx: &mut Context) {
         if let Some(batch) = self.open.take() {
-            cx.reached("root shards: a site sends a batch");
+            cx.reached(Rare::SiteSendsBatch);
             cx.send(self.root, RootShardMessage::Vertex(ToVertex::Batch(batch)));
         }
     }

@@ -29,6 +29,7 @@ mod wait_queues;
 
 use crate::context::Context;
 use crate::table::Map;
+use crate::types::Rare;
 use crate::types::client::Mode;
 use crate::types::inspect::{HotObject, Waiter};
 use crate::types::messages::{Claim, Level, Request, Ticket};
@@ -145,7 +146,7 @@ impl TourScheduler {
         cx.counters.parked += 1;
         self.wait_queues.count_parked(&parked.request.claims, 1);
         if lag.is_some() {
-            cx.reached("scheduler: a lagging member's request is gathered");
+            cx.reached(Rare::LaggingMemberRequestGathered);
             self.stragglers.gather(parked);
             self.next_look = cx.now;
         } else {
@@ -175,7 +176,7 @@ impl TourScheduler {
                 (_, None) => {}
                 (Verdict::Transfer, Some(parked)) => self.join_tour(cx.now, parked),
                 (Verdict::SetAside(object), Some(parked)) => {
-                    cx.reached("scheduler: a request is set aside for a stuck wait queue");
+                    cx.reached(Rare::RequestSetAsideForStuckWaitQueue);
                     self.set_aside
                         .entry(object)
                         .or_default()
@@ -313,7 +314,7 @@ impl TourScheduler {
             && let Some(culprit) = self.blame.wait(cx.now, next, object, turnaround)
             && separate_tour::is_deserved(culprit, tour, &self.wait_queues, turnaround)
         {
-            cx.reached("scheduler: an object that holds the tour up is given a separate tour");
+            cx.reached(Rare::ObjectHoldsTourUpGivenSeparateTour);
             self.wait_queues.hot_object(culprit).separate_tour.begin(cx.now, turnaround);
             return self.judge(cx, tour);
         }

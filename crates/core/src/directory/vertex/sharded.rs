@@ -5,6 +5,7 @@ use crate::context::Context;
 use crate::directory::gate::Gate;
 use crate::directory::root_shards::{Bypass, Dispatcher, Merger};
 use crate::types::NodeId;
+use crate::types::Rare;
 use crate::types::messages::{Level, Request, ToVertex};
 use crate::types::view::View;
 
@@ -54,7 +55,7 @@ impl Vertex {
                 dispatcher.forward(cx, batch)
             }
             (ToVertex::Batch(batch), Sharded::Root(_)) => {
-                cx.reached("root shards: the root opens a batch for its reservations");
+                cx.reached(Rare::RootOpensBatchForReservations);
                 batch.into_requests(cx).into_iter().for_each(|request| self.arrive(cx, request));
             }
             (ToVertex::Order(place, order), Sharded::Site(bypass, merger)) => {

@@ -11,6 +11,7 @@ use super::{Turn, TurnStage, Turns};
 use crate::context::Context;
 use crate::hub::object_table::ObjectTable;
 use crate::hub::sessions::SessionTable;
+use crate::types::Rare;
 use crate::types::messages::{GrantId, ToMember};
 use crate::types::planted::Bug;
 use crate::types::{ObjectId, Time};
@@ -104,7 +105,7 @@ impl Turns {
                 let (member_index, bytes) = (turn.member_index, turn.bytes);
                 self.take_back(cx, member_index, bytes, sessions);
                 if next != number {
-                    cx.reached("hub: a handed-off turn falls with the one before");
+                    cx.reached(Rare::HandedOffTurnFallsWithOneBefore);
                 }
             }
         }

@@ -10,6 +10,7 @@ use super::sessions::SessionTable;
 use crate::admission::Throttle;
 use crate::context::Context;
 use crate::table::Map;
+use crate::types::Rare;
 use crate::types::client::{FREE_CONFIRMATIONS, Failure, MAX_READ_BYTES, Mode};
 use crate::types::inspect::{HotObject, Waiter};
 use crate::types::messages::{
@@ -252,7 +253,7 @@ impl Turns {
         if !throttle.must_give_way(cx, &turn.request, turn.admitted) || !turn.is_awaited(number, table) {
             return None;
         }
-        cx.reached("hub: a slow member's turn gives way");
+        cx.reached(Rare::SlowMemberTurnGivesWay);
         let age_us = turn.request.age_us.saturating_add(cx.now.0 - turn.opened.0);
         let again = (turn.member_index, TurnRequest { age_us, ..turn.request.clone() });
         self.drop_turn(cx, number, sessions);
@@ -273,7 +274,7 @@ impl Turns {
             window.fill(turn.bytes);
             self.grant(cx, number, table, sessions);
         } else {
-            cx.reached("hub: a turn waits for room on its member's link");
+            cx.reached(Rare::TurnWaitsForRoomOnMemberLink);
             window.waiting.push_back(number);
         }
     }

@@ -6,6 +6,7 @@ use crate::hub::object_table::ObjectTable;
 use crate::hub::remote_handoffs::{CancelCount, RemoteHandoff};
 use crate::hub::sessions::SessionTable;
 use crate::types::ObjectId;
+use crate::types::Rare;
 use crate::types::messages::{GrantId, ToMember};
 
 impl Turns {
@@ -24,7 +25,7 @@ impl Turns {
             TurnStage::Granted
                 if cx.settings.handoff && self.remote_handoffs.pre_grant(cx, giver, remote_handoff) =>
             {
-                cx.reached("hub: an object is handed off remotely");
+                cx.reached(Rare::ObjectHandedOffRemotely);
                 turn.pre_granted = Some(self.remote_handoffs.cancel_count());
                 turn.handoff_orders.push((remote_handoff.object, None));
                 let from = GrantId { turn: number, attempt: turn.attempt };
@@ -70,7 +71,7 @@ impl Turns {
         }
         let waiting = self.turns.iter().filter(|(_, turn)| !turn.awaited.is_empty());
         for number in Vec::from_iter(waiting.map(|(&number, _)| number)) {
-            cx.reached("hub: a remote handoff is cancelled");
+            cx.reached(Rare::RemoteHandoffCancelled);
             self.void(cx, number, sessions);
             // One that was not yet granted must take no remote handoff either.
             self.get(number).attempt += 1;

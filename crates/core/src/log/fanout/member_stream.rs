@@ -5,6 +5,7 @@
 
 use crate::context::Context;
 use crate::log::store::QUEUE_BYTES;
+use crate::types::Rare;
 use crate::types::messages::ToLogServer;
 use crate::types::{Epoch, NodeId, Time};
 
@@ -106,7 +107,7 @@ impl MemberStream {
         }
         if self.pinged_at <= self.owes_since || cx.now >= self.pinged_at + timeout {
             if self.is_answering() && self.pinged_at > self.owes_since {
-                cx.reached("log: a member fell silent");
+                cx.reached(Rare::MemberFellSilent);
                 self.state = StreamState::Silent;
             }
             self.pinged_at = cx.now.max(Time(self.owes_since.0 + 1));

@@ -8,6 +8,7 @@ mod quorum;
 use super::objects::overlapping;
 use super::{block, code};
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::messages::{CellFragments, CellState, Complaint, ToFanout, ToLoader, ToLogServer, ToRoot};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::Progress;
@@ -317,7 +318,7 @@ impl Fanout {
         let timeout = cx.settings.timing.suspect_after;
         // Members that answer and do not store have slow disks. Only a smaller k could do without them.
         if (self.shortfall().is_some() && stuck >= timeout) || (view.k > 1 && stuck >= timeout * 10) {
-            cx.reached("log: too few members store");
+            cx.reached(Rare::TooFewMembersStore);
             cx.complain(Complaint::Stalled);
             self.stuck_since = Some(cx.now);
         }

@@ -11,6 +11,7 @@ use crate::log::objects::PARTS;
 use crate::log::replica::Replica;
 use crate::log::store::FragmentStore;
 use crate::table::Set;
+use crate::types::Rare;
 use crate::types::disk::ALIGN;
 use crate::types::messages::CellState;
 use crate::types::recovery_point::ENDLESS;
@@ -88,7 +89,7 @@ impl Checkpointer {
             trim.allowance(cx, view, written, self.log_start, replica.objects.bytes()),
             block,
         ) {
-            cx.reached("log: a checkpoint finished");
+            cx.reached(Rare::CheckpointFinished);
             self.log_start = checkpoint.target;
             self.checkpoint = None;
         }

@@ -5,6 +5,7 @@
 use super::reports::Reports;
 use crate::context::Context;
 use crate::log::hub_of;
+use crate::types::Rare;
 use crate::types::messages::{Complaint, Fetch, Plan, ToFanout};
 use crate::types::recovery_point::{RecoveryPoint, Span};
 use crate::types::view::View;
@@ -51,7 +52,7 @@ impl Fetcher {
             self.batches.retain(|&last| last >= slowest);
             (self.slowest, self.attempts) = (slowest, 0);
         } else if cx.now >= self.deadline {
-            cx.reached("log: a fetch timed out");
+            cx.reached(Rare::FetchTimedOut);
             self.batches.clear();
             (self.misses, self.attempts) = (self.misses + 1, self.attempts + 1);
             if self.attempts >= ATTEMPTS {

@@ -9,6 +9,7 @@ use crate::log::block::Block;
 use crate::log::home::Home;
 use crate::log::objects::overlapping;
 use crate::log::replica::{ReplicaState, Replicas};
+use crate::types::Rare;
 use crate::types::messages::{Complaint, Copied, CopyRequest, Plan, ToRoot};
 use crate::types::recovery_point::{ViewTag, before};
 use crate::types::view::View;
@@ -133,21 +134,21 @@ impl Loader {
                 && own.through <= plan.durable
             {
                 if resumes {
-                    cx.reached("log: a rebuild went on in a later view");
+                    cx.reached(Rare::RebuildWentOnInLaterView);
                 }
                 own.log_id = log_id;
                 return;
             }
-            cx.reached("log: a home's own table was of no use");
+            cx.reached(Rare::HomeOwnTableNoUse);
         }
         let Some(sources) = sources else { return self.start_empty(cx, view, replicas, shard) };
-        cx.reached("log: a home copied a table");
+        cx.reached(Rare::HomeCopiedTable);
         replicas.reset(cx, shard, shards, log_id, self.plan.durable);
         self.copying.insert(shard, Copying { sources, from: ObjectId(0), asked: false, until: cx.now });
     }
 
     fn start_empty(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, shard: usize) {
-        cx.reached("log: a shard was rebuilt from fragments");
+        cx.reached(Rare::ShardRebuiltFromFragments);
         self.copying.remove(&shard);
         replicas.reset(cx, shard, view.shards.len(), self.log_id(view), before(self.plan.log_start));
         replicas.own(shard, view.shards.len()).state = ReplicaState::Rebuilding(self.plan.durable);
@@ -180,7 +181,7 @@ impl Loader {
             (copying.asked, copying.until) = (true, now + cx.settings.timing.suspect_after * 2);
         }
         for shard in given_up {
-            cx.reached("log: a table's source fell silent");
+            cx.reached(Rare::TableSourceFellSilent);
             self.start_empty(cx, view, replicas, shard);
         }
         self.copying.values().map(|copying| copying.until).min().unwrap_or(Time::NEVER)

@@ -5,6 +5,7 @@
 //! members see to it that it never will be.
 
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{Complaint, Plan, RecoveryReport};
 use crate::types::planted::Bug;
@@ -89,7 +90,7 @@ impl Reports {
         let everyone =
             view.previous.as_ref().is_none_or(|recovery_point| self.missing(&recovery_point.members) == 0);
         if plan.losses.is_some() {
-            cx.reached("log: a forced start");
+            cx.reached(Rare::ForcedStart);
         }
         (over || everyone).then_some(plan)
     }
@@ -98,10 +99,10 @@ impl Reports {
         self.complain_at = Some(Time::NEVER);
         // A majority agreed on this view. If it does not report, other hubs may be within its reach.
         if self.missing(&view.members) > view.f() {
-            cx.reached("log: a majority cannot reach its hubs");
+            cx.reached(Rare::MajorityCannotReachHubs);
             cx.complain(Complaint::Stalled);
         } else {
-            cx.reached("log: a recovery waits for absentees");
+            cx.reached(Rare::RecoveryWaitsForAbsentees);
             cx.complain(Complaint::Absentees);
         }
     }
@@ -159,7 +160,7 @@ impl Reports {
             ))
         } else {
             // Nobody can vouch for a disk, but if at most f are bad, the others are among these reports.
-            cx.reached("log: recovery point on all members' reports");
+            cx.reached(Rare::RecoveryPointOnAllMembersReports);
             Ok(())
         }
     }

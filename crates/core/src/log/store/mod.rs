@@ -9,6 +9,7 @@ mod segments;
 mod startup;
 
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::disk::{ALIGN, File, Op, OpId};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{History, LogPosition, Progress, Span, ViewTag};
@@ -325,7 +326,7 @@ impl FragmentStore {
     fn finish_audit(&mut self, cx: &mut Context, segment: u32, pages: &[u8]) {
         let listed = self.unaudited.remove(&segment).unwrap_or_default();
         if self.forget_missing(cx, segment, listed, pages) {
-            cx.reached("log: an audit found damage");
+            cx.reached(Rare::AuditFoundDamage);
         }
     }
 

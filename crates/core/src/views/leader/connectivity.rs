@@ -9,6 +9,7 @@
 //! `journal/partial-partitions.md` has the reasons.
 
 use super::detector::{FailureDetector, Peer};
+use crate::types::Rare;
 use crate::types::messages::{ClusterState, ControlMessage, Reach};
 use crate::types::{NodeId, Time};
 use crate::views::context::ControlContext;
@@ -129,7 +130,7 @@ impl ConnectivityMatrix {
 
     /// Those who lag get no role anyway, and their links would only seem dead.
     fn begin(&mut self, cx: &mut ControlContext, state: &ClusterState, detector: &FailureDetector) {
-        cx.node.reached("views: took a connectivity probe");
+        cx.node.reached(Rare::TookConnectivityProbe);
         let members = state.view_members();
         let spread = spread_over(members.iter().map(|member| member.id).collect());
         let holders = state.placement().into_iter().flat_map(|placement| placement.holders.keys().copied());
@@ -180,7 +181,7 @@ impl ConnectivityMatrix {
             (self.probed, self.reaches) = (Some(probe.began), probe.reaches);
             self.has_strays = self.finds_strays(cx.node.me, state);
             if !self.is_clear() {
-                cx.node.reached("views: a connectivity probe found dead links");
+                cx.node.reached(Rare::ConnectivityProbeFoundDeadLinks);
             }
             return true;
         }

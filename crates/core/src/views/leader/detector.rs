@@ -8,6 +8,7 @@
 //! others, long before its time is up. That delays no verdict on a node that is really gone.
 
 use super::lag::Lag;
+use crate::types::Rare;
 use crate::types::membership::{Generation, Member};
 use crate::types::messages::{
     Ack, ClusterState, ControlMessage, Heartbeat, IndirectHeartbeat, SuccessionRank, VoterId,
@@ -294,7 +295,7 @@ impl FailureDetector {
     pub fn hear_indirect_heartbeat(&mut self, cx: &mut ControlContext, from: NodeId) {
         if let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.may_be_stalled(cx.now, cx.timeouts))
         {
-            cx.node.reached("views: a silent node answered by another way");
+            cx.node.reached(Rare::SilentNodeAnsweredByAnotherWay);
             peer.asked = None;
         }
     }

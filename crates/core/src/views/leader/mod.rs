@@ -10,6 +10,7 @@ mod view_changer;
 
 use super::consensus::{ClusterEntry, Group, RaftStore, VoterChange, voters};
 use super::context::ControlContext;
+use crate::types::Rare;
 use crate::types::membership::Command;
 use crate::types::messages::{Ack, ClusterState, ControlMessage, Order, VoterConfig, VoterId};
 use crate::types::recovery_point::RecoveryPoint;
@@ -40,7 +41,7 @@ pub(super) struct Leader {
 impl Leader {
     /// The `ousted` leader has been silent for a while already, which counts against it.
     pub fn new(cx: &mut ControlContext, group: &Group, ousted: Option<NodeId>, stays_until: Time) -> Leader {
-        cx.node.reached("views: elected");
+        cx.node.reached(Rare::Elected);
         let mut leader = Leader { stays_until, ..Leader::default() };
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
@@ -116,7 +117,7 @@ impl Leader {
 
     fn hear_ack(&mut self, cx: &mut ControlContext, group: &mut Group, ack: Ack) {
         if !group.hear_ack(ack.voter_id) {
-            cx.node.reached("views: a follower fell behind the log");
+            cx.node.reached(Rare::FollowerFellBehindLog);
             install_snapshot(cx, group, [ack.voter_id]);
         }
         // In a small cluster the last answer to a poll is worth acting on at once.
@@ -169,7 +170,7 @@ impl Leader {
             2 * if self.view_changer.connectivity.is_clear() { timeout } else { cx.timeouts.timeout };
         let has_majority = self.detector.backed || self.hears_majority(cx, group, lingers);
         if !has_majority || store.busy_for(cx.now) > cx.timeouts.calm {
-            cx.node.reached("views: a leader gave up");
+            cx.node.reached(Rare::LeaderGaveUp);
             group.step_down();
             return cx.now;
         }
@@ -243,7 +244,7 @@ impl Leader {
 
     fn hand_over(&mut self, cx: &mut ControlContext, group: &Group, successor: NodeId) {
         if cx.now >= self.next_handover && group.is_idle() {
-            cx.node.reached("views: handed over the leadership");
+            cx.node.reached(Rare::HandedOverLeadership);
             self.next_handover = cx.now + cx.timeouts.timeout;
             cx.send(successor, ControlMessage::TakeOver { absentees_in: self.view_changer.absentees_in() });
         }
@@ -272,7 +273,7 @@ impl Leader {
             return Some(ClusterEntry::Proceed);
         }
         if let Some(change) = self.change_voters(group) {
-            cx.node.reached("views: changed voter ids");
+            cx.node.reached(Rare::ChangedVoterIds);
             let is_new = |voter_id: &&VoterId| !state.voter_config.contains(**voter_id);
             let joined =
                 change.voters.iter().chain(&change.learners).filter(is_new).filter_map(|&voter_id| {
@@ -325,7 +326,7 @@ impl Leader {
         let nodes: Vec<NodeId> = nodes.into_iter().filter(|&node| state.is_member(node)).collect();
         let stays = !state.leaving.contains(&cx.node.me) && state.is_member(cx.node.me);
         (!nodes.is_empty() && stays).then(|| {
-            cx.node.reached("views: evicted");
+            cx.node.reached(Rare::Evicted);
             Command::Remove(nodes)
         })
     }

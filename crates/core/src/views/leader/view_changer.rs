@@ -6,6 +6,7 @@
 use super::connectivity::ConnectivityMatrix;
 use super::detector::{FailureDetector, Peer, Standing};
 use super::fallback::Fallback;
+use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Complaint, ControlMessage};
 use crate::types::view::{Placement, Reason};
@@ -300,12 +301,12 @@ impl ViewChanger {
         let members = next_members(cx.node.me, state, detector);
         let placement = self.draft(cx, state, &members, detector, reason)?;
         assert!(placement.fits(&members), "assigned an unsound view: {placement:?}");
-        cx.node.reached(placement.reason.path());
+        cx.node.reached(placement.reason.rare());
         self.connectivity
             .given_up(state)
             .for_each(|node| cx.send(node, ControlMessage::GivenUp(placement.id)));
         if self.fallback.is_on() {
-            cx.node.reached("views: assigned in fallback");
+            cx.node.reached(Rare::AssignedInFallback);
         }
         if matches!(reason, Reason::HolderLost | Reason::HolderSlow | Reason::TooFewForK | Reason::Complaints)
         {

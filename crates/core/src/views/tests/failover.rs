@@ -2,6 +2,7 @@
 
 use super::harness::{Cluster, Disk, members, ms};
 use crate::types::NodeId;
+use crate::types::Rare;
 use crate::types::membership::Command;
 use crate::types::messages::ControlMessage;
 use std::time::Duration;
@@ -29,7 +30,7 @@ fn a_paused_root_is_replaced_once_and_accuses_nobody_when_it_wakes() {
     cluster.pause(index(cluster.view().root), ms(5000));
     cluster.settle(ms(550));
     cluster.run(ms(20_000));
-    assert_eq!((cluster.views.len(), cluster.reached("views: elected")), (2, 1));
+    assert_eq!((cluster.views.len(), cluster.reached(Rare::Elected)), (2, 1));
 }
 
 #[test]
@@ -40,7 +41,7 @@ fn a_new_leader_needs_no_new_view() {
     cluster.pause(cluster.leader(), ms(5000));
     cluster.run(ms(20_000));
     cluster.settle(ms(0));
-    assert_eq!((cluster.views.len(), cluster.reached("views: campaign")), (1, 2));
+    assert_eq!((cluster.views.len(), cluster.reached(Rare::Campaign)), (1, 2));
 }
 
 #[test]
@@ -51,7 +52,7 @@ fn a_site_cut_off_with_the_leader_costs_one_view_and_its_return_another() {
     cluster.run_until(ms(1200), |cluster| cluster.is_settled(&site));
     cluster.run(ms(10_000));
     assert_eq!((cluster.views.len(), cluster.view().k), (2, 50));
-    assert!(cluster.reached("views: campaign") < 100 && cluster.links.len() < 20_000);
+    assert!(cluster.reached(Rare::Campaign) < 100 && cluster.links.len() < 20_000);
     cluster.cut_links.clear();
     cluster.run(ms(10_000));
     assert_eq!((cluster.views.len(), cluster.view().k), (3, 200));
@@ -75,7 +76,7 @@ fn the_largest_minority_may_be_wiped_and_come_back_at_once() {
         assert_eq!(cluster.view().k, 1);
         lost.iter().for_each(|&node| cluster.restart(node, Some(Disk::new())));
         cluster.settle(ms(1000));
-        assert!(cluster.reached("views: changed voter ids") <= 3);
+        assert!(cluster.reached(Rare::ChangedVoterIds) <= 3);
     }
 }
 
@@ -105,7 +106,7 @@ fn stalls_of_the_scheduler_end_no_view() {
     // The whole machine freezes.
     (0..60).for_each(|node| cluster.pause(node, ms(3000 + node as u64)));
     cluster.run(ms(5000));
-    assert_eq!((cluster.views.len(), cluster.reached("views: elected")), (1, 1));
+    assert_eq!((cluster.views.len(), cluster.reached(Rare::Elected)), (1, 1));
 }
 
 #[test]
@@ -113,8 +114,8 @@ fn one_node_that_cannot_hear_the_leader_does_not_depose_it() {
     let mut cluster = Cluster::serving(9, 1, 1);
     cluster.cut_links.insert((0, 3));
     cluster.run(ms(20_000));
-    assert!(cluster.reached("views: campaign") > 2);
-    assert_eq!(cluster.reached("views: elected"), 1);
+    assert!(cluster.reached(Rare::Campaign) > 2);
+    assert_eq!(cluster.reached(Rare::Elected), 1);
 }
 
 #[test]
@@ -177,7 +178,7 @@ fn a_follower_that_missed_more_than_the_log_keeps_its_voter_id() {
     cluster.cut_links.clear();
     cluster.kill(index(cluster.view().root));
     cluster.settle(ms(3000));
-    assert!(cluster.reached("views: a follower fell behind the log") > 0);
+    assert!(cluster.reached(Rare::FollowerFellBehindLog) > 0);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! It checks at every event that all nodes agree on each view and each recovery point, and that no view or recovery point is lost.
 
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::disk::{File, Op, OpId};
 use crate::types::inspect::ViewStatus;
 use crate::types::membership::{Command, Member};
@@ -190,9 +191,9 @@ impl Cluster {
         self.machines[node].process.as_ref().map_or(ViewStatus::default(), |process| process.views.status())
     }
 
-    pub fn reached(&self, path: &str) -> u64 {
+    pub fn reached(&self, rare: Rare) -> u64 {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        processes.filter_map(|process| process.node_cx.counters.rare.get(path)).sum()
+        processes.map(|process| process.node_cx.counters.times(rare)).sum()
     }
 
     pub fn view(&self) -> Arc<View> {

@@ -1,0 +1,132 @@
+//! The unusual paths through the protocol that are counted: for metrics, and for tests to show that they get there.
+
+macro_rules! rare_events {
+    ($($name:ident: $text:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Rare { $($name,)* }
+
+        impl Rare {
+            /// Its name in metrics and reports.
+            pub fn text(self) -> &'static str {
+                match self { $(Rare::$name => $text,)* }
+            }
+
+            #[cfg(test)]
+            const ALL: &[Rare] = &[$(Rare::$name,)*];
+        }
+    };
+}
+
+rare_events! {
+    LinkFellSilent: "a link fell silent",
+    PacketCameFromProcessBeenReplaced: "a packet came from a process that has been replaced",
+    HeldRequestClimbs: "directory: a held request climbs",
+    RequestWaitsForPin: "directory: a request waits for a pin",
+    WriterWaitsForReservation: "directory: a writer waits for a reservation",
+    PriorityTokenPassesDownQueue: "directory: the priority token passes down its queue",
+    FencedMemberPinsReleased: "hub: a fenced member's pins are released",
+    HandedOffTurnFallsWithOneBefore: "hub: a handed-off turn falls with the one before",
+    RecordOnCachedObjectsWaitsForRoomInEpoch: "hub: a record on cached objects waits for room in an epoch",
+    RemoteHandoffCancelled: "hub: a remote handoff is cancelled",
+    RequestMissesDeadlineInAdmissionQueue: "hub: a request misses its deadline in the admission queue",
+    RequestWaitsInAdmissionQueue: "hub: a request waits in the admission queue",
+    SilentMemberFenced: "hub: a silent member is fenced",
+    SlowMemberThrottled: "hub: a slow member is throttled",
+    SlowMemberTurnGivesWay: "hub: a slow member's turn gives way",
+    TurnWaitsForRoomInEpoch: "hub: a turn waits for room in an epoch",
+    TurnWaitsForRoomOnMemberLink: "hub: a turn waits for room on its member's link",
+    VoidTurnReportComesLate: "hub: a void turn's report comes late",
+    EvictedObjectHome: "hub: an evicted object is home",
+    ObjectHandedOffRemotely: "hub: an object is handed off remotely",
+    ObjectWaitsForRoomOnLink: "hub: an object waits for room on its link",
+    LinkWaitsForCredit: "link: a link waits for credit",
+    MessageCameInParts: "link: a message came in parts",
+    PacketsRerouted: "link: packets are rerouted",
+    CheckpointFinished: "log: a checkpoint finished",
+    FetchTimedOut: "log: a fetch timed out",
+    ForcedStart: "log: a forced start",
+    FragmentRottedOnDisk: "log: a fragment rotted on disk",
+    HomeCopiedTable: "log: a home copied a table",
+    HomeOwnTableNoUse: "log: a home's own table was of no use",
+    MajorityCannotReachHubs: "log: a majority cannot reach its hubs",
+    MemberFellSilent: "log: a member fell silent",
+    MemberQueueOverflowed: "log: a member's queue overflowed",
+    RebuildWentOnInLaterView: "log: a rebuild went on in a later view",
+    RecoveryWaitsForAbsentees: "log: a recovery waits for absentees",
+    ShardRebuiltFromFragments: "log: a shard was rebuilt from fragments",
+    TableSourceFellSilent: "log: a table's source fell silent",
+    ViewNeverWentLive: "log: a view never went live",
+    AuditFoundDamage: "log: an audit found damage",
+    RecoveryPointOnAllMembersReports: "log: recovery point on all members' reports",
+    ScrubFoundDamage: "log: the scrub found damage",
+    TooFewMembersStore: "log: too few members store",
+    BodyAsksForMoreObjects: "member: a body asks for more objects",
+    BodyResortsToPriorityToken: "member: a body resorts to the priority token",
+    BodyHeldUpOnThreadStartsOver: "member: a body that is held up on its thread starts over",
+    BodyWithNoThreadGivesUpObjects: "member: a body with no thread gives up its objects",
+    RecordWaitsForBudget: "member: a record waits for the budget",
+    RunDroppedToSaveMemory: "member: a run is dropped to save memory",
+    SlowBodyLosesCachedObjects: "member: a slow body loses cached objects",
+    TransactionWaitsForPlace: "member: a transaction waits for a place",
+    TransactionWaitsForObjectShare: "member: a transaction waits for its object's share",
+    TurnRevoked: "member: a turn is revoked",
+    CachedObjectsEvicted: "member: cached objects are evicted",
+    ObjectsFetchedAhead: "member: objects are fetched ahead",
+    RecordsSettledFromLog: "member: records are settled from the log",
+    LinkToHubSlow: "member: the link to its hub is slow",
+    WhatFetchedAheadTooLarge: "member: what was fetched ahead is too large",
+    SiteSendsBatch: "root shards: a site sends a batch",
+    RootOpensBatchForReservations: "root shards: the root opens a batch for its reservations",
+    LaggingMemberRequestGathered: "scheduler: a lagging member's request is gathered",
+    RequestSetAsideForStuckWaitQueue: "scheduler: a request is set aside for a stuck wait queue",
+    ObjectHoldsTourUpGivenSeparateTour: "scheduler: an object that holds the tour up is given a separate tour",
+    CandidateGivenBetterLog: "views: a candidate was given a better log",
+    ColdStartAbandoned: "views: a cold start was abandoned",
+    ConnectivityProbeFoundDeadLinks: "views: a connectivity probe found dead links",
+    FollowerFellBehindLog: "views: a follower fell behind the log",
+    LeaderGaveUp: "views: a leader gave up",
+    ProcessFoundItReplaced: "views: a process found that it was replaced",
+    SilentNodeAnsweredByAnotherWay: "views: a silent node answered by another way",
+    AssignedAfterColdStart: "views: assigned after a cold start",
+    AssignedAroundDeadLinks: "views: assigned around dead links",
+    AssignedByForce: "views: assigned by force",
+    AssignedForLostRoleHolder: "views: assigned for a lost role holder",
+    AssignedForSlowRoleHolder: "views: assigned for a slow role holder",
+    AssignedInFallback: "views: assigned in fallback",
+    AssignedOnComplaints: "views: assigned on complaints",
+    AssignedToChangeMembership: "views: assigned to change the membership",
+    AssignedToImprove: "views: assigned to improve",
+    AssignedToLowerK: "views: assigned to lower k",
+    Campaign: "views: campaign",
+    ChangedVoterIds: "views: changed voter ids",
+    ColdStart: "views: cold start",
+    Elected: "views: elected",
+    Evicted: "views: evicted",
+    ForcedColdStart: "views: forced a cold start",
+    GaveUpVoterId: "views: gave up a voter id",
+    HandedOverLeadership: "views: handed over the leadership",
+    TookConnectivityProbe: "views: took a connectivity probe",
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::path::Path;
+
+    fn source_of(path: &Path) -> String {
+        match std::fs::read_dir(path) {
+            _ if path.ends_with("tests") => String::new(),
+            Ok(entries) => entries.map(|entry| source_of(&entry.unwrap().path())).collect(),
+            Err(_) => std::fs::read_to_string(path).unwrap(),
+        }
+    }
+
+    /// Otherwise a test that expects none of it could not fail.
+    #[test]
+    fn each_is_counted_somewhere() {
+        let source = source_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"));
+        let words = Vec::from_iter(source.split(|c: char| !c.is_alphanumeric() && c != ':'));
+        let unused = Rare::ALL.iter().filter(|rare| !words.contains(&format!("Rare::{rare:?}").as_str()));
+        assert_eq!(Vec::from_iter(unused), [&Rare::ALL[0]; 0]);
+    }
+}
