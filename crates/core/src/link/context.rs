@@ -1,4 +1,5 @@
-//! The part of the node's context that the links use. That context holds the [`Outbox`], and so lies above this module.
+//! The part of the node's context that the links use. That context holds the [`Outbox`], and so lies above
+//! this module.
 
 use super::outbox::Outbox;
 use crate::types::Rare;

@@ -1,10 +1,11 @@
-//! Credit for each link, so that the driver's queue is bounded whatever the parts send.
+//! Flow control: credit for each link, so that the driver's queue is bounded whatever the parts send.
 //!
-//! A sender counts its bytes. After each packet's worth it sends a *mark* with the count, which comes back as a
-//! receipt. It sends no more while a window of bytes lacks its receipt. The counts outlast views, as the queues do.
+//! A sender counts its bytes. After each packet's worth it sends a *mark* with the count, which comes back as
+//! a receipt. It sends no more while a window of bytes lacks its receipt. The counts outlast views, as the
+//! queues do.
 //!
-//! Marks and receipts also show a link that is *busy*: moving, with more to come. Whatever is awaited over such a link
-//! may be behind all that, so its delay is no sign of a failure.
+//! Marks and receipts also show a link that is *busy*: moving, with more to come. Whatever is awaited over
+//! such a link may be behind all that, so its delay is no sign of a failure.
 
 use crate::table::{Map, Set};
 use crate::types::packet::{Body, Packet, Signal};
@@ -17,7 +18,7 @@ pub(crate) struct Flow {
     window_bytes: u64,
     packet_bytes: u64,
     links: Map<NodeId, LinkCredit>,
-    /// Those that have no room. There are seldom any, which spares each packet a look-up.
+    /// Links that have no credit left. There are seldom any, which spares each packet a look-up.
     full: Set<NodeId>,
     /// When any link was last busy.
     busy_at: Time,
@@ -64,8 +65,8 @@ impl Flow {
         }
     }
 
-    /// For a link that has no room. Its receipts may have been lost with no word to this end, so it is marked again
-    /// after each `interval`. Returns when that is next due.
+    /// For a link that has no room. Its receipts may have been lost with no word to this end, so it is marked
+    /// again after each `interval`. Returns when that is next due.
     pub fn remind(&mut self, now: Time, to: NodeId, interval: Duration, effects: &mut Vec<Effect>) -> Time {
         let due = self.links[&to].marked_at + interval;
         if now < due {

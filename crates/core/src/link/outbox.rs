@@ -3,8 +3,8 @@
 //! Invariant: parts see a peer's messages of the current view in order, and are told of a gap before
 //! anything that follows it. This holds whatever the driver loses, so long as it does not reorder.
 //!
-//! Invariant: whatever the parts send, no packet on the data lane is longer than `Limits::frame_bytes`, and no more
-//! than `Limits::queue_bytes` of them are on their way over one link. The rest waits here.
+//! Invariant: whatever the parts send, no packet on the data lane is longer than `Limits::frame_bytes`, and
+//! no more than `Limits::queue_bytes` of them are on their way over one link. The rest waits here.
 
 use super::flow::Flow;
 use super::send_queue::SendQueue;
@@ -26,7 +26,7 @@ use std::time::Duration;
 struct Outgoing {
     messages: SendQueue,
     count: u64,
-    /// That of the most pressing message.
+    /// The batch interval of its most urgent message.
     interval_us: u64,
     used: bool,
     sent: u64,
@@ -45,7 +45,7 @@ pub(crate) struct Outbox {
     used: Vec<NodeId>,
     to_self: Vec<Message>,
     expected: Map<NodeId, (Incarnation, u64)>,
-    /// The newest of each peer that has been heard in this view.
+    /// The newest generation of each peer that has been heard in this view.
     generations: Map<NodeId, Generation>,
     /// The start of each peer's long message, until its last part comes.
     begun: Map<NodeId, Option<Vec<u8>>>,
@@ -81,7 +81,8 @@ impl Outbox {
             Default::default();
     }
 
-    /// The driver has lost what it had for that peer. What waits here goes too, and shows as part of the same gap.
+    /// The driver has lost what it had for that peer. What waits here goes too, and shows as part of the same
+    /// gap.
     pub fn link_broken(&mut self, peer: NodeId) {
         self.flow.link_broken(peer);
         if let Some(link) = self.outgoing.get_mut(&peer).filter(|link| link.messages.has_backlog()) {
@@ -90,7 +91,8 @@ impl Outbox {
         }
     }
 
-    /// When the link with that peer last moved with more to come, either way. What is awaited over it may be behind that.
+    /// When the link with that peer was last busy, either way. An awaited message may be queued behind that
+    /// traffic.
     pub fn busy_at(&self, peer: NodeId) -> Time {
         self.flow.busy_at(peer)
     }
@@ -112,8 +114,9 @@ impl Outbox {
         Packet { sender: self.incarnation, generation: self.generation, body }
     }
 
-    /// Notes a peer's generation, and says whether a later one has been heard. From then on the earlier process
-    /// must count for nothing: the later has been told what was done in its name, and relies on that being all.
+    /// Notes a peer's generation, and says whether a later one has been heard. From then on the earlier
+    /// process must be ignored: the later one has been told what was done under its id, and relies on there
+    /// being no more.
     pub(super) fn is_replaced(&mut self, from: NodeId, generation: Generation) -> bool {
         let newest = self.generations.entry(from).or_default();
         *newest = generation.max(*newest);
@@ -169,12 +172,12 @@ impl Outbox {
         !messages.is_empty()
     }
 
-    /// The number of the packet that the peer owes next.
+    /// The number of the next packet expected from that peer.
     pub(super) fn expected_from(&self, from: NodeId) -> u64 {
         self.expected.get(&from).map_or(0, |&(_, number)| number)
     }
 
-    /// Where a packet stands to the one that its sender owes next. `None` if no other has come from that process.
+    /// Compares a packet's number with the next one expected. `None` if no other has come from that process.
     pub(super) fn compare(&self, from: NodeId, sender: Incarnation, number: u64) -> Option<Ordering> {
         self.expected.get(&from).filter(|(of, _)| *of == sender).map(|(_, expected)| number.cmp(expected))
     }

@@ -10,8 +10,8 @@ use crate::types::view::View;
 use crate::types::{NodeId, Time};
 use std::collections::BTreeMap;
 
-/// Probes queue behind data, so a link gets far longer than a heartbeat does, and one that is busy starts afresh.
-/// Counting probes, not time, means that a pause of this node's own counts for one at most.
+/// Probes queue behind data, so a link gets far longer than a heartbeat does, and one that is busy starts
+/// afresh. Counting probes, not time, means that a pause of this node's own counts for one at most.
 const UNANSWERED: u32 = 6;
 
 #[derive(Default)]

@@ -1,11 +1,13 @@
-//! Going round a link that stands still.
+//! Rerouting packets around a stalled link.
 //!
-//! Every epoch waits for every link between hubs, and there are hundreds. One lost segment stops a TCP connection
-//! for 200 ms, and so would stop every commit. So a role holder that misses a busy peer asks it, by way of a
-//! third node, for copies of its packets, which come back the same way. `journal/detours.md` has the measurements.
+//! Every epoch waits for every link between hubs, and there are hundreds. One lost segment stops a TCP
+//! connection for 200 ms, and so would stop every commit. So a role holder that misses a busy peer asks it,
+//! by way of a third node, for copies of its packets, which come back the same way. `journal/detours.md` has
+//! the measurements.
 //!
-//! Invariant: a copy is opened only if it is the very packet that its link owes next, and the original is then
-//! dropped. So parts see what they would have seen anyway, only sooner, and any reroute may be lost.
+//! Invariant: a copy is opened only if it is the very packet that is expected next on its link, and the
+//! original is then dropped. So parts see what they would have seen anyway, only sooner, and any reroute may
+//! be lost.
 
 use super::context::LinkContext;
 use crate::types::Rare;
@@ -20,7 +22,7 @@ use std::time::Duration;
 
 /// After this many packets in quick succession, a peer's silence means something.
 const BUSY: u32 = 8;
-/// A peer that has had nothing to copy this often has simply fallen quiet.
+/// A peer that has been asked this often, and had nothing to copy, is simply idle.
 const FRUITLESS_ASKS: u32 = 8;
 
 #[derive(Default)]
@@ -35,9 +37,9 @@ pub(super) struct Reroutes {
 struct Pulse {
     last: Time,
     streak: u32,
-    /// When it was last asked, and by which way.
+    /// When it was last asked for copies, and through which node.
     asked: Option<(Time, NodeId)>,
-    /// Since a copy last came.
+    /// How often it has been asked since a copy last came.
     asks: u32,
 }
 
@@ -45,7 +47,7 @@ struct Pulse {
 #[derive(Default)]
 struct Trail {
     packets: VecDeque<(Time, u64, Arc<Batch>)>,
-    /// By which way it wants copies, and until when.
+    /// Through which node it wants copies, and until when.
     copying: Option<(NodeId, Time)>,
 }
 
@@ -81,7 +83,7 @@ impl Reroutes {
         via: NodeId,
         first: u64,
     ) {
-        // A link usually stands still both ways, and this way has just been shown to work.
+        // A link usually stalls in both directions, and this route has just been shown to work.
         if let Some(pulse) = self.heard.get_mut(&asker)
             && (1..FRUITLESS_ASKS).contains(&pulse.asks)
             && pulse.asked.is_some_and(|(_, tried)| tried != via)
@@ -111,7 +113,7 @@ impl Reroutes {
         if self.heard.is_empty() && self.sent.is_empty() { Time::NEVER } else { self.next_look }
     }
 
-    /// A packet is kept for as long as the last ask for it may take to come.
+    /// A packet is kept for as long as the last request for a copy may take to come.
     fn forget(&mut self, cx: &LinkContext, timeout: Duration) {
         let memory = timeout * (FRUITLESS_ASKS / 2 + 1) + cx.settings.timing.widest_rtt * 2;
         self.sent.retain(|_, trail| {
@@ -132,7 +134,7 @@ impl Reroutes {
         if !is_few(silent.len(), self.heard.len()) {
             return self.heard.retain(|_, pulse| !is_silent(pulse));
         }
-        // A way is given time for a round trip before another is tried.
+        // A route is given time for a round trip before another is tried.
         let tries_a_way = 1 + (cx.settings.timing.widest_rtt * 2).div_duration_f32(timeout) as u32;
         for (&peer, pulse) in self.heard.iter_mut().filter(|(_, pulse)| is_silent(pulse)) {
             let via = match pulse.asked {
@@ -152,7 +154,8 @@ impl Pulse {
     }
 }
 
-/// If nearly all of a node's links stand still, the trouble is with the node, and copies would only add to it.
+/// If nearly all of a node's links are stalled, the trouble is with the node, and copies would only add to
+/// it.
 fn is_few(stalled: usize, links: usize) -> bool {
     stalled <= (links * 3).div_ceil(4)
 }

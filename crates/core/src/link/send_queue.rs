@@ -1,7 +1,8 @@
 //! The messages that wait for one link, cut into packets of a bounded size.
 //!
-//! Nearly always they all fit in the next packet. Those behind it stay as they are, and so share their values with
-//! the rest of the node. A message that is longer than a packet goes in *parts*, which the receiver joins again.
+//! Nearly always they all fit in the next packet. Those behind it stay as they are, and so share their values
+//! with the rest of the node. A message that is longer than a packet goes in *parts*, which the receiver
+//! joins again.
 
 use crate::types::batch::Batch;
 use crate::types::messages::{Message, MessagePart};
@@ -69,7 +70,8 @@ impl SendQueue {
 }
 
 impl MessagePart {
-    /// Adds this to `begun`, and returns the whole if it ends it. A message whose start was lost is lost whole.
+    /// Adds this to `begun`, and returns the whole if it ends it. A message whose start was lost is lost
+    /// whole.
     pub fn join(self, begun: &mut Option<Vec<u8>>) -> Option<Vec<u8>> {
         if self.is_first {
             *begun = Some(self.bytes.into_vec());

@@ -8,7 +8,7 @@ use crate::types::{ObjectId, Value};
 
 pub(super) type Block = Vec<(ObjectId, Value)>;
 
-/// What an object costs in a block, at most.
+/// The most bytes that an object with this value takes in a block.
 pub(super) fn weight(value: &Value) -> usize {
     value.len() + 12
 }

@@ -11,7 +11,7 @@ const COLUMN: usize = 64;
 const ENCODE_STRIP: usize = 1024;
 /// Wider, because each call to the decoder has a fixed cost of about half a millisecond.
 const DECODE_STRIP: usize = 8192;
-/// Blocks vary in size from epoch to epoch, so up to this much of the buffer is kept as it is.
+/// Blocks vary in size from epoch to epoch, so a buffer of up to this size is not shrunk.
 const RESTING_BYTES: usize = 8 << 20;
 
 #[derive(Default)]

@@ -1,14 +1,15 @@
-//! Stamps. A hub stamps each record that it accepts with its open epoch.
+//! Epochs (group commit). A hub puts each record that it accepts in its open epoch, and acknowledges it to
+//! the member once that epoch is durable: see [`Epochs::acknowledge`].
 //!
-//! A hub closes an epoch when something waits and the pace allows, or as soon as it hears that another has.
-//! Closing tells every hub, over the same ordered links that carry objects.
+//! A hub closes an epoch when something waits and the epoch interval has passed, or as soon as it hears that
+//! another has. Closing tells every hub, over the same ordered links that carry objects.
 //!
-//! Invariant: an object written in epoch r reaches another hub only after that hub has closed all epochs
-//! before r. So nobody reads from a later epoch than its own, and any prefix of epochs is a consistent state.
+//! Invariant: an object written in epoch e reaches another hub only after that hub has closed all epochs
+//! before e. So nobody reads from a later epoch than its own, and any prefix of epochs is a consistent state.
 //!
-//! Invariant: an epoch's bytes are bounded, however many hubs there are. Each hub has a share of it, and one record
-//! may overstep that. Records that are larger than a whole share go only in their hub's *own* epochs, which the hubs
-//! have in rotation; and only once those of its earlier own epoch are durable.
+//! Invariant: an epoch's bytes are bounded, however many hubs there are. Each hub has a share of it, and one
+//! record may overstep that. Records that are larger than a whole share go only in their hub's *own* epochs,
+//! which the hubs have in rotation; and only once those of its earlier own epoch are durable.
 
 use super::{Log, epoch_allowance};
 use crate::context::Context;
@@ -28,18 +29,19 @@ pub(crate) struct Epochs {
     /// By shard: the cell whose hub is its home.
     homes: Vec<usize>,
     open: Epoch,
-    /// The open epoch's, by the cell of their home.
+    /// The open epoch's writes, by the cell of their home.
     writes: Vec<Vec<Write>>,
     bytes: usize,
-    /// This hub's share. An epoch this large closes ahead of the pace. If it cannot, records wait until it has.
+    /// This hub's share of an epoch. An epoch this large closes early. If it cannot, records wait until it
+    /// has.
     full_bytes: usize,
     /// An own epoch takes large records until it has this many bytes.
     own_bytes: usize,
     /// The last epoch that took a large record.
     last_large: Epoch,
     watermark: Epoch,
-    /// Members with a record in the open epoch, and their outcomes as of the last. These are copies, because a
-    /// member index may pass to another incarnation before the epoch closes.
+    /// Members with a record in the open epoch, and their outcomes as of the last. These are copies, because
+    /// a member index may pass to another incarnation before the epoch closes.
     member_indexes: Vec<(MemberIndex, Outcome)>,
     /// Something other than a record waits for the open epoch.
     wanted: bool,
@@ -86,7 +88,7 @@ impl Epochs {
         self.bytes >= self.full_bytes
     }
 
-    /// Whether the open epoch takes these writes. If not, it sees to it that an epoch comes that will.
+    /// Whether the open epoch has room for these writes. If not, it makes sure that a later one will.
     pub fn make_room(&mut self, writes: &[(ObjectId, Value)]) -> bool {
         if writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>() <= self.full_bytes {
             return !self.is_full();
@@ -115,7 +117,7 @@ impl Epochs {
         }
     }
 
-    /// Sees to it that the open epoch closes, and returns it.
+    /// Makes sure that the open epoch will close, and returns it.
     pub fn want(&mut self) -> Epoch {
         self.wanted = true;
         self.open
@@ -142,7 +144,8 @@ impl Epochs {
     pub fn tick(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
         let waited_for = self.wanted || !self.member_indexes.is_empty() || log.wants_epoch();
         let in_flight = self.open.0.saturating_sub(log.watermark().0 + 1);
-        // An epoch that the end of the view catches on its way must be rebuilt and logged again, while all wait.
+        // An epoch that is in flight when the view ends must be recovered and logged again, which delays
+        // everyone.
         if !waited_for || view_is_ending || in_flight >= cx.settings.limits.epochs_in_flight {
             return Time::NEVER;
         }
@@ -173,8 +176,9 @@ impl Epochs {
         self.next_close = cx.now + cx.settings.timing.epoch_interval;
     }
 
-    /// A transaction, a read-only one too, is acknowledged when the watermark reaches its epoch. That covers
-    /// every write that it read, and stops a hub that is cut off.
+    /// The acknowledgement point. A transaction, even a read-only one, is acknowledged when the watermark
+    /// reaches its epoch. That covers every write that it read, and means that a hub that is cut off
+    /// acknowledges nothing.
     pub fn acknowledge(
         &mut self,
         cx: &mut Context,

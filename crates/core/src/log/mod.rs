@@ -7,8 +7,9 @@
 //!
 //! With N members and f = ⌊(N-1)/2⌋, a [`home`] codes each epoch's block of its shard into N fragments, any k
 //! of which rebuild it. Each [`fanout`] batches its members' fragments, each member's [`server`] syncs its
-//! fragment batch, and the epoch is durable once k + f have: lose any f, and k remain. Checkpoints are ordinary writes
-//! in the same log. Every view begins with [`recovery`], which decides what counts of the views before.
+//! fragment batch, and the epoch is durable once k + f have: lose any f, and k remain. Checkpoints are
+//! ordinary writes in the same log. Every view begins with [`recovery`], which decides what counts of the
+//! views before.
 
 mod block;
 mod code;
@@ -51,13 +52,13 @@ pub(crate) struct Log {
     roles: Option<LogRoles>,
 }
 
-/// All that ends with the view.
+/// The state that ends with the view.
 struct LogRoles {
     view: Arc<View>,
     live: bool,
     /// On the root, until it has a recovery point.
     coordinator: Option<Box<RecoveryCoordinator>>,
-    /// On a hub.
+    /// Only on a hub.
     writer: Option<Box<LogWriter>>,
     standby: Standby,
     scans: Scans,
@@ -95,8 +96,8 @@ impl Log {
         self.server.is_caught_up()
     }
 
-    /// Whether, since the last call, the hub has welcomed this node, or said that recovery is making headway.
-    /// A recovery that waits, refuses or is stuck says nothing.
+    /// Whether, since the last call, the hub has answered this node's hello, or said that recovery is making
+    /// progress. A recovery that waits, refuses or is stuck says nothing.
     pub fn take_word_from_hub(&mut self) -> bool {
         self.server.take_word_from_hub()
     }

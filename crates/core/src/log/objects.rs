@@ -6,7 +6,7 @@ use crate::types::{Epoch, ObjectId, Value};
 use std::ops::RangeInclusive;
 
 pub(super) const PARTS: usize = 256;
-/// About as many steps as a fetch from memory takes.
+/// How many steps ahead to prefetch: about as many as a fetch from memory takes.
 const AHEAD: usize = 6;
 
 /// Like [`crate::table::Table`] it grows one part at a time, and so never stalls the node. Here the parts
@@ -55,12 +55,12 @@ impl ShardObjects {
         }
     }
 
-    /// Harbor's own objects aside.
+    /// Not counting Harbor's internal objects.
     pub fn len(&self) -> u64 {
         self.len
     }
 
-    /// What they would take in blocks.
+    /// The bytes that the objects would take in blocks.
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
@@ -69,8 +69,8 @@ impl ShardObjects {
         self.parts[self.part_of(object)].get(object)
     }
 
-    /// For one who works through many objects, and can say which is so many steps off. Starts to fetch the entry
-    /// of one, and the value of a nearer one, so that no step waits for memory.
+    /// For a loop over many objects, where `upcoming(n)` is the object n steps ahead. Prefetches the entry of
+    /// one, and the value of a nearer one, so that no step waits for memory.
     pub fn prefetch_ahead(&self, upcoming: impl Fn(usize) -> Option<ObjectId>) {
         upcoming(2 * AHEAD).inspect(|&object| self.parts[self.part_of(object)].prefetch(object));
         upcoming(AHEAD).and_then(|object| self.get(object)).inspect(|entry| entry.value.prefetch());

@@ -1,7 +1,7 @@
 //! The tables that a node holds as a home or a standby. They outlast views, which makes recovery quick.
 //!
 //! Invariant: a complete table is its shard's state as of an epoch that is known to be durable, so it is good
-//! in any later view of its log id. Blocks beyond that wait beside it, and can be dropped.
+//! in any later view with the same log id. Blocks beyond that wait beside it, and can be dropped.
 
 use super::batch_bytes;
 use super::block::Block;
@@ -56,7 +56,7 @@ impl Replicas {
         self.0.get_mut(&(shard, shards))
     }
 
-    /// One that this node's role guarantees.
+    /// A table that this node's role guarantees that it has.
     pub fn own(&mut self, shard: usize, shards: usize) -> &mut Replica {
         self.get_mut(shard, shards).expect("a shard's table is set up before its first block")
     }
@@ -85,7 +85,8 @@ impl Replicas {
         }
     }
 
-    /// At a new view. Blocks of the last live one, `live`, may yet turn out durable; those through `durable` are.
+    /// At a new view. Blocks of the last live one, `live`, may yet turn out durable; those through `durable`
+    /// are.
     pub fn settle(&mut self, cx: &mut Context, live: ViewTag, durable: Epoch) {
         self.retain(cx, |_, _, replica| replica.state != ReplicaState::Copying);
         for replica in self.0.values_mut() {

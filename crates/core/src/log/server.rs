@@ -1,9 +1,9 @@
-//! Every member's part: keep one fragment of each block, and say truthfully what it holds.
+//! The log server, which every member runs: it stores one fragment of each block, and reports what it holds.
 //!
 //! A restarted node cannot tell whether its disk is old, so it assumes that an earlier incarnation
-//! acknowledged every epoch that it could have been sent: all up to its *acknowledgement bound*. It is *caught up* once it
-//! holds each of those that the log still needs. Until then it counts as one of the f that may fail.
-//! The same goes for a node that finds a fragment rotten.
+//! acknowledged every epoch that it could have been sent: all up to its *acknowledgement bound*. It is
+//! *caught up* once it holds each of those that the log still needs. Until then it counts as one of the f
+//! that may fail. The same goes for a node that finds a fragment corrupt.
 
 use super::recovery::Supplier;
 use super::replica::Replicas;
@@ -26,7 +26,7 @@ pub(super) struct LogServer {
     store: FragmentStore,
     ack_bound: Option<LogPosition>,
     caught_up: bool,
-    /// Whether it started on a disk that had files, of whichever part.
+    /// Whether it started on a disk that had any files, the log's or Raft's.
     found_files: bool,
     /// From the newest recovery point that it has heard of.
     recovery_point: Option<RecoveryPoint>,
@@ -34,13 +34,14 @@ pub(super) struct LogServer {
     recovery_point_is_news: bool,
     /// When the audit may read its next segment. `None` until there is reason for one.
     audit_at: Option<Time>,
-    /// A large fragment batch is written at the next poll. Making it has kept a hub from its heartbeats for long enough.
+    /// A large fragment batch is written at the next poll: building it has already delayed a hub's
+    /// heartbeats.
     write_at: Time,
     link: Option<HubLink>,
     supplier: Supplier,
 }
 
-/// Its dealings with its hub, in the current view.
+/// The state of its exchange with its hub, in the current view.
 struct HubLink {
     tag: ViewTag,
     hub: NodeId,
@@ -209,7 +210,7 @@ impl LogServer {
         self.audit(cx).min(self.scrub(cx)).min(self.store.shrink(cx)).min(self.speak(cx, replicas))
     }
 
-    /// Recovery and mending have more urgent uses for the disk.
+    /// Recovery and catching up have more urgent uses for the disk.
     fn scrub(&mut self, cx: &mut Context) -> Time {
         let at_ease = self.caught_up && self.link.as_ref().is_some_and(|link| link.live);
         if at_ease { self.store.scrub(cx) } else { Time::NEVER }
@@ -227,7 +228,7 @@ impl LogServer {
         Time::NEVER
     }
 
-    /// Says hello until it is welcomed, and then reports until the view is live.
+    /// Says hello until the hub answers, and then reports until the view is live.
     fn speak(&mut self, cx: &mut Context, replicas: &Replicas) -> Time {
         let Some(link) = &self.link else { return Time::NEVER };
         // Only a marked disk reports, so that a quorum of disks can always be told from wiped ones.
@@ -246,7 +247,7 @@ impl LogServer {
         repeat_at
     }
 
-    /// What a hub learned as such goes into its report like anything else.
+    /// Takes in progress that this node learned as a hub, so that its reports include it.
     pub fn note(&mut self, progress: Progress) {
         self.store.progress_mut().merge(progress);
     }
@@ -321,8 +322,9 @@ impl LogServer {
     }
 }
 
-/// The pace of epochs reflects how many nodes share the disk. Random, because they may all have restarted.
-/// The more is left, the faster it goes, since until it ends the node counts as one of the f that may fail.
+/// The pause between the audit's reads. It follows the epoch interval, which reflects how many nodes share
+/// the disk, and is random because they may all have restarted. The more is left, the faster it goes, since
+/// until the audit ends the node counts as one of the f that may fail.
 fn audit_pause(cx: &mut Context, store: &FragmentStore) -> Duration {
     let longest = Duration::from_secs(10) / store.unaudited_segments().max(1) as u32;
     (cx.settings.timing.epoch_interval * cx.rng.u32(..100)).min(longest)

@@ -1,7 +1,7 @@
-//! A standby keeps a second table of a shard warm, so that the home's loss costs no rebuilding.
+//! A standby keeps a second table of a shard, so that losing the home needs no rebuild from the log.
 //!
-//! It is sent every block. If it has no table to apply them to, it copies the home's, page by page, while
-//! the blocks keep coming. Nothing ever waits for a standby.
+//! It is sent every block. If it has no table to apply them to, it copies the home's, page by page, while the
+//! blocks keep coming. Nothing ever waits for a standby.
 
 use super::block;
 use super::replica::{ReplicaState, Replicas};
@@ -13,7 +13,7 @@ use crate::types::{Epoch, NodeId, ObjectId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Between pages, so that warming up takes little from the home.
+/// Between pages, so that copying takes little of the home's time.
 const PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Default)]

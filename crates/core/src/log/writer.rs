@@ -1,4 +1,5 @@
-//! All that a hub node does for the log in one view: load its shards, carry the tail, then log epochs.
+//! The log writer, which every hub runs for one view: it loads its shards, logs the recovered tail again, and
+//! then logs new epochs.
 
 use super::batch_bytes;
 use super::fanout::Fanout;
@@ -22,7 +23,8 @@ pub(super) struct LogWriter {
     headway: Headway,
     /// The size of its tables as of the watermark.
     bytes: u64,
-    /// The last epoch halved them. Only another epoch can tell all homes, and so let the log shrink.
+    /// Whether the last epoch halved the tables. It takes another epoch to tell all homes, and so let the log
+    /// shrink.
     shrunk: bool,
     bloated: bool,
 }
@@ -37,7 +39,7 @@ pub(super) struct EpochProgress {
 enum Phase {
     Reporting,
     Loading(Box<Loader>),
-    /// Through this epoch.
+    /// Logging the recovered tail again, through this epoch.
     Carrying(Epoch),
     Ready,
     /// This hub has closed the epochs through this one.
@@ -57,7 +59,7 @@ impl LogWriter {
         }
     }
 
-    /// A recovery point is proposed only once every hub is.
+    /// A recovery point is proposed only once every hub is ready.
     pub fn is_ready(&self) -> bool {
         matches!(self.phase, Phase::Ready)
     }

@@ -1,8 +1,8 @@
 //! The messages of one packet.
 //!
-//! A message is packed into bytes as it is sent, and unpacked as it is read, so that it is in the cache both times.
-//! Whole messages that wait for their link would be five times the size, and cold. The log's are few and large, so
-//! they stay whole, and are not copied once more.
+//! A message is packed into bytes as it is sent, and unpacked as it is read, so that it is in the cache both
+//! times. Whole messages that wait for their link would be five times the size, and cold. The log's are few
+//! and large, so they stay whole, and are not copied once more.
 
 use super::messages::{LogMessage, Message};
 use super::wire;
@@ -49,7 +49,8 @@ impl Batch {
                 self.whole_bytes += bytes;
                 self.whole.push((start, message));
             }
-            // These may be many megabytes, which would be copied in vain. Others are measured by packing them.
+            // These may be many megabytes, which would be copied in vain. Others are measured by packing
+            // them.
             _ if message.value_bytes() > most => return Err(message.into()),
             _ => {
                 wire::append(&mut self.packed, &message);
@@ -63,7 +64,7 @@ impl Batch {
         Ok(())
     }
 
-    /// Known only to its sender.
+    /// Only the sender knows this.
     pub fn bytes(&self) -> usize {
         self.packed.len() + self.whole_bytes
     }

@@ -8,8 +8,9 @@
 //!  Step::Need▼ │Resume              (a body that discovers its objects waits here)
 //! ```
 //!
-//! After a `Run` or a `Resume`, the driver says when a thread takes the body up ([`Node::body_begins`](crate::Node::body_begins)).
-//! Only from then until its next step is the body charged for its time.
+//! After a `Run` or a `Resume`, the driver says when a thread takes the body up
+//! ([`Node::body_begins`](crate::Node::body_begins)). Only from then until its next step is the body charged
+//! for its time.
 //!
 //! `Abandon` may come at any point after `Run`, and is followed by another `Run` or by `Done`.
 //! A committed transaction's result is that of its last run.
@@ -19,12 +20,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::time::Duration;
 
-/// Once failures stop, no transaction is retried more often than this. `journal/discovery.md` has the argument.
+/// Once failures stop, no transaction is retried more often than this. `journal/discovery.md` has the
+/// argument.
 pub const MAX_RETRIES: u8 = 8;
-/// So many bodies may be running or blocked at once on one node. One that waits for objects is neither.
+/// How many bodies may be running or blocked at once on one node. One that waits for objects is neither.
 pub const MAX_BUSY_BODIES: usize = 32;
 /// How often a body may wait for a confirmation before those waits count against its turn and its time limit.
-/// One wait is the disks' doing, and many are the body's.
+/// A few waits are due to the disks; many are due to the body.
 pub const FREE_CONFIRMATIONS: u32 = 8;
 /// The most that one object may hold.
 pub const MAX_OBJECT_BYTES: usize = 1 << 20;
@@ -81,18 +83,20 @@ pub enum Call {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Thread {
     Shared,
-    /// This run must not have to start over, so no other may use its thread. A cluster has one such at a time.
+    /// This run must not have to start over, so no other may use its thread. A cluster has only one such run
+    /// at a time.
     Own,
 }
 
-/// What a body did with its `Run` or `Resume`. `read` lists every object that the run has looked at so far, sorted.
+/// What a body did with its `Run` or `Resume`. `read` lists every object that the run has looked at so far,
+/// sorted.
 #[derive(Debug)]
 pub enum Step {
     /// It cannot go on without further objects.
     Need { read: Vec<ObjectId>, wants: Wants },
     /// It is about to reveal what it has read, and keeps its turn meanwhile. `Resume` comes once all of that
-    /// is durable, and was still current at some moment after this step. `writes`, which are among `read`, are
-    /// committed with it, at most once, and stand whatever becomes of the transaction.
+    /// is durable, and was still current at some moment after this step. `writes`, which are among `read`,
+    /// are committed with it, at most once, and stand whatever becomes of the transaction.
     Confirm { read: Vec<ObjectId>, writes: Vec<(ObjectId, Value)> },
     /// It returned. A body that failed or panicked finishes with no writes: its error reveals state, so it
     /// commits like any reader. `writes` may name objects that it was not given, each once.
@@ -125,9 +129,9 @@ pub enum Failure {
 pub struct Trace {
     /// Runs beyond the first, and turns given up.
     pub retries: u8,
-    /// Whether the scheduler saw other writers in the queue for one of its objects.
+    /// Whether the scheduler saw other writers waiting for one of its objects.
     pub contended: bool,
-    /// From the request until the hub had it in the queue: the way up and down the tree, and any parking.
+    /// From the request until it joined the hub's wait queues: the way up and down the tree, and any parking.
     pub directory: Duration,
     /// Behind other transactions at the hub.
     pub wait_queue: Duration,

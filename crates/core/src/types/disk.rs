@@ -4,7 +4,8 @@
 //! any 512-byte sector of a write that was not synced may be old or new. Contents are the protocol's to
 //! checksum: a disk may also return rubbish.
 
-/// Offsets and lengths in a [`File::Segment`] are multiples of this, so that a driver can bypass the page cache.
+/// Offsets and lengths in a [`File::Segment`] are multiples of this, so that a driver can bypass the page
+/// cache.
 pub const ALIGN: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,4 +1,4 @@
-//! The small values that every part speaks in.
+//! Ids and other small values that every part uses.
 
 use super::prefetch;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ViewId(pub u64);
 
-/// The stamp of a transaction: all that hubs accept in one epoch becomes durable together, or not at all.
+/// The unit of group commit: all that hubs accept in one epoch becomes durable together, or not at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(#[serde(deserialize_with = "counter")] pub u64);
 
@@ -72,7 +72,8 @@ pub struct Value(Option<Arc<[u8]>>);
 impl Value {
     pub const ABSENT: Value = Value(None);
 
-    /// Starts to fetch a small value with its counts, and enough of a large one for the processor to go on by itself.
+    /// Prefetches a small value with its reference counts, or enough of a large one for the processor to go
+    /// on by itself.
     pub(crate) fn prefetch(&self) {
         if let Some(bytes) = &self.0 {
             let last = bytes.len() - 1;

@@ -25,7 +25,7 @@ pub struct Counters {
     pub handoffs: u64,
     /// Packets that came by a reroute before they came by their own link.
     pub rerouted: u64,
-    /// Requests that a site sent past a sliced root.
+    /// Requests that a site sent in a batch, by way of the root's shards.
     pub batched: u64,
     pub parked: u64,
     pub revocations: u64,
@@ -52,7 +52,7 @@ pub struct Status {
     /// Whether it is attached to a hub in a live view, and so can run transactions now.
     pub serving: bool,
     pub open_txns: usize,
-    /// Objects that it keeps as a member, and those that rest with it as a hub.
+    /// Objects that it caches as a member, and those that it holds as a hub.
     pub objects_held: usize,
     pub views: ViewStatus,
     pub log: LogStatus,
@@ -61,11 +61,11 @@ pub struct Status {
 /// What one node knows of one object. The whole picture is the sum over the role holders.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sighting {
-    /// As a hub, it has the writable version.
+    /// As a hub, it has the exclusive (writable) copy.
     pub exclusive: bool,
-    /// As a hub, it has a read-only copy.
+    /// As a hub, it has a shared (read-only) copy.
     pub shared: bool,
-    /// The member of its cell that keeps the object, or else the last that ran on it.
+    /// The member of its cell that caches the object, or else the last that ran on it.
     pub member: Option<NodeId>,
     pub cached: bool,
     pub wait_queue: Vec<Waiter>,
@@ -82,7 +82,7 @@ pub struct Waiter {
     pub waited: Duration,
 }
 
-/// An object that transactions wait for at this node, in the queue or parked.
+/// An object that transactions wait for at this node, in its wait queue or parked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HotObject {
     pub object: ObjectId,

@@ -3,12 +3,12 @@
 use super::ids::NodeId;
 use serde::{Deserialize, Serialize};
 
-/// One node's generations count from 1.
+/// Numbers the processes that have been admitted under one node id, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation(pub(crate) u64);
 
-/// An operator's word. It is passed on to the leader; watch [`ViewStatus`] for its effect, and repeat it if it has
-/// none. It is dropped if it would undo a command that its node had not yet seen carried out.
+/// An operator's command. It is passed on to the leader; watch [`ViewStatus`] for its effect, and repeat it
+/// if it has none. It is dropped if it would undo a command that its node had not yet seen carried out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Add(Vec<Member>),

@@ -40,7 +40,7 @@ pub(crate) enum Signal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
     pub(crate) sender: Incarnation,
-    /// The sender's, if it is in a view.
+    /// The sender's generation, if it is in a view.
     pub(crate) generation: Generation,
     pub(crate) body: Body,
 }
@@ -48,7 +48,7 @@ pub struct Packet {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Control(ControlMessage),
-    /// The messages are shared, so that the sender can keep them at no cost, in case it must take a reroute.
+    /// The messages are shared, so that the sender can keep them at no cost, in case they must be rerouted.
     Data {
         view: ViewId,
         number: u64,

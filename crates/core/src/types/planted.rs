@@ -12,7 +12,7 @@ pub enum Bug {
     TrustRestartedNode,
     ReadmitReplacedProcess,
     HearReplacedProcess,
-    // Custody
+    // Hubs and members
     AcceptFencedRecord,
     AcceptRevokedRecord,
     AcknowledgeBeforeDurable,
@@ -22,7 +22,7 @@ pub enum Bug {
     WaitOnThreads,
     RefuseHalf,
     OverfillEpoch,
-    // Post
+    // Links
     NeverSplit,
     // Directory
     WriteDespiteCopies,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct RecoveryPoint {
     /// The membership under which everything through this recovery point is durable.
     pub members: Vec<Member>,
-    /// The first epoch that hubs stamp in the view that this recovery point opens.
+    /// The first epoch that hubs fill in the view that this recovery point opens.
     pub first_epoch: Epoch,
     pub history: History,
 }
@@ -22,7 +22,8 @@ pub struct History {
     pub(crate) shards: usize,
     /// Replaying the log from this epoch rebuilds every shard.
     pub(crate) log_start: Epoch,
-    /// Each ends where the next begins. The last is that of the view that the recovery point opens, and has no end yet.
+    /// Each ends where the next begins. The last is that of the view that the recovery point opens, and has
+    /// no end yet.
     pub(crate) view_spans: Vec<ViewSpan>,
     /// Members that have not reported in this log id, and so may never have begun a log.
     pub(crate) unheard: Vec<NodeId>,
@@ -35,7 +36,7 @@ pub(crate) struct ViewSpan {
     pub k: usize,
 }
 
-/// Names a view on disk. The id alone would not do: a forced start can deal the same id twice.
+/// Names a view on disk. The id alone would not do: a forced start can use the same id twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ViewTag {
     pub view: ViewId,
@@ -65,7 +66,7 @@ pub(crate) struct LogPosition {
     pub epoch: Epoch,
 }
 
-/// Whether a disk holds every needed epoch up to some acknowledgement bound.
+/// Whether a disk holds every needed epoch that it may have acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Coverage {
     Complete,
@@ -127,7 +128,8 @@ impl History {
         self.view_spans.iter().rev().find(|view_span| view_span.first <= epoch).copied()
     }
 
-    /// This history, trimmed to `log_start`, with everything from `view_span.first` on replaced by `view_span`.
+    /// This history, trimmed to `log_start`, with everything from `view_span.first` on replaced by
+    /// `view_span`.
     pub(crate) fn continued(&self, log_start: Epoch, view_span: ViewSpan) -> History {
         let kept =
             self.spans(log_start).filter(|(_, span)| span.first < view_span.first).map(|(kept, _)| kept);

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 /// A walk over all objects, page by page. Harbor's internal objects are left out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Scan {
-    /// Goes on from a cursor (0 at first) on any node, in any view. It returns every object that exists throughout.
+    /// Goes on from a cursor (0 at first) on any node, in any view. It returns every object that exists
+    /// throughout.
     Live { cursor: u64 },
     /// Starts a walk over one consistent state.
     Snapshot,

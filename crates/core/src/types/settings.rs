@@ -14,26 +14,30 @@ pub struct Settings {
     pub members: Vec<Member>,
     /// False for a node that joins later, and so must never take part in founding an empty cluster.
     pub founder: bool,
-    /// For the log's checksums. It must stay the same for as long as the disk does, and be unknown to clients.
+    /// For the log's checksums. It must stay the same for as long as the disk does, and be unknown to
+    /// clients.
     pub disk_salt: u32,
     pub scheduler: Scheduler,
     /// Members to a hub. By default, about the square root of their number.
     pub cell_size: Option<usize>,
-    /// How many fragments rebuild a block, at most. By default, half to two thirds of the margin over a minority.
+    /// How many fragments rebuild a block, at most. By default, half to two thirds of the margin over a
+    /// minority.
     pub max_k: Option<usize>,
-    /// Among how many nodes the root's arrows are split. The sites' work is then split about as many ways. 0 for none.
+    /// Among how many nodes the root's arrows are split. The sites' work is then split about as many ways. 0
+    /// for none.
     pub root_shards: usize,
-    /// Whether members keep the objects that they reuse.
+    /// Whether members cache the objects that they reuse.
     pub cache: bool,
     /// Whether members hand a contended object straight to each other.
     pub handoff: bool,
-    /// Whether the root guards a body that keeps losing. Without that, it has only the priority token.
+    /// Whether the root reserves objects for a body that keeps losing. Without that, it has only the priority
+    /// token.
     pub reservations: bool,
     /// Remove a member once it has been down this long.
     pub evict_after: Option<Duration>,
     /// Writes that add data are refused while any home's shards hold more than this many bytes.
     pub memory_limit: Option<u64>,
-    /// Each node reads its whole log back once in this span, to find rot.
+    /// Each node reads its whole log back once in this span, to find corruption.
     pub scrub_every: Duration,
     pub optimizations: Optimizations,
     pub timing: Timing,
@@ -88,7 +92,8 @@ pub struct Optimizations {
     pub tour_backlog: bool,
     /// The hottest objects are handed from member to member even between cells.
     pub remote_handoffs: bool,
-    /// Among many hubs, one in each site adds up the log's acknowledgements. All nodes must agree on this one.
+    /// Among many hubs, one in each site adds up the log's acknowledgements. All nodes must agree on this
+    /// one.
     pub aggregators: bool,
 }
 
@@ -117,11 +122,12 @@ pub enum Scheduler {
 pub struct Timing {
     /// A busy link carries one packet per this span, unless something urgent is in it.
     pub link_interval: Duration,
-    /// The same for the links on which objects go from hub to hub: there are many, and they leave the machine.
+    /// The same for the links on which objects go from hub to hub: there are many, and they leave the
+    /// machine.
     pub transfer_interval: Duration,
     /// A busy cluster closes one epoch, and so syncs each disk once, per this span.
     pub epoch_interval: Duration,
-    /// How long a busy link between role holders may be silent before its packets are asked for by another way.
+    /// How long a busy link between role holders may be silent before its packets are rerouted.
     pub reroute_after: Option<Duration>,
     /// The longest round trip expected between two nodes.
     pub widest_rtt: Duration,
@@ -157,7 +163,7 @@ impl Timing {
         self.suspect_after * 3
     }
 
-    /// Paces for a cluster of `nodes`, of which `neighbours` share this node's `cores` and its disk.
+    /// Intervals for a cluster of `nodes`, of which `neighbours` share this node's `cores` and its disk.
     /// Every packet and every sync wakes a process, so the more crowded a machine, the more it must batch.
     pub fn for_cluster(nodes: usize, neighbours: usize, cores: usize) -> Timing {
         let crowding = (neighbours as f64 / cores as f64 - 1.0).max(0.0);
@@ -165,7 +171,7 @@ impl Timing {
         let for_the_disk = Duration::from_micros(53) * neighbours as u32;
         let for_the_hubs = Duration::from_micros(10) * nodes as u32 + link_interval * 4;
         let epoch_interval = for_the_disk.max(for_the_hubs);
-        // Packets that leave the machine cost more, and only their links ever stand still.
+        // Packets that leave the machine cost more, and only their links ever stall.
         let (transfer_interval, reroute_after) = if neighbours < nodes {
             (
                 (link_interval * 4).min(Duration::from_millis(6)),
@@ -177,8 +183,9 @@ impl Timing {
         Timing { link_interval, transfer_interval, epoch_interval, reroute_after, ..Timing::default() }
     }
 
-    /// For a machine that is short of processor time. Links cause most wake-ups, so they slow down most.
-    /// Each epoch holds hot objects up for a while, so under `tour_backlog`, from 0 to 1, there are fewer epochs too.
+    /// For a machine that is short of processor time. Links cause most wake-ups, so they slow down most. Each
+    /// epoch holds hot objects up for a while, so as `tour_backlog` rises from 0 to 1 there are fewer epochs
+    /// too.
     pub fn stretched(&self, factor: f64, tour_backlog: f64) -> Timing {
         let link_interval = self.link_interval.mul_f64(factor);
         let more = link_interval.saturating_sub(self.link_interval);
@@ -200,9 +207,9 @@ pub struct Limits {
     pub open_txns: usize,
     /// Requests for which one hub is fetching objects. Further ones wait in its admission queue.
     pub window: usize,
-    /// Objects that one member keeps.
+    /// Objects that one member caches.
     pub cached_objects: usize,
-    /// Bytes of idle objects and copies that rest at one hub before some are sent home.
+    /// Bytes of idle objects and copies that one hub holds before some are sent home.
     pub resting_bytes: usize,
     /// Epochs that may be closed and not yet durable.
     pub epochs_in_flight: u64,

@@ -15,7 +15,8 @@ pub struct View {
     pub members: Vec<Member>,
     /// In tree order: site by site, rack by rack. Every member is in exactly one, up or not.
     pub cells: Vec<Cell>,
-    /// Who holds the sites' vertices of the directory: one for each site that has a cell, or with root shards maybe several.
+    /// Who holds the sites' vertices of the directory: one for each site that has a cell, or with root shards
+    /// maybe several.
     pub sites: Vec<NodeId>,
     pub root: NodeId,
     /// Who holds the root's arrows, each for an equal range of objects. If none, the root does.
@@ -46,7 +47,7 @@ pub enum Reason {
     Complaints,
     Membership,
     Forced,
-    /// After a calm spell: for a larger k, a cell that is back, or homes spread more evenly.
+    /// After a time without failures: for a larger k, a cell that is back, or homes spread more evenly.
     Improvement,
     /// A role holder's links were much slower than most.
     HolderSlow,

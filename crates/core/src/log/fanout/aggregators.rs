@@ -1,7 +1,7 @@
 //! Who adds up the cells' acknowledgements.
 //!
-//! Among a few hubs each is its own aggregator. Among many that would take a packet from each to each, so a site has one,
-//! which passes the sum on.
+//! Among a few hubs each is its own aggregator. Among many that would take a packet from each to each, so a
+//! site has one, which passes the sum on.
 
 use crate::context::Context;
 use crate::types::NodeId;
@@ -9,7 +9,7 @@ use crate::types::view::{Cell, View};
 
 const FEW_HUBS: usize = 9;
 
-/// As one hub sees them.
+/// The aggregators, as one hub sees them.
 pub(super) struct Aggregators {
     pub all: Vec<NodeId>,
     pub own: NodeId,

@@ -1,7 +1,7 @@
 //! What a hub has sent to one member of its cell, and whether that member keeps up.
 //!
-//! A member is sent only a window of fragment batches beyond its acknowledgements. One that falls further behind
-//! misses the epochs that became durable without it, so it holds up nobody and fills no queue.
+//! A member is sent only a window of fragment batches beyond its acknowledgements. One that falls further
+//! behind misses the epochs that became durable without it, so it holds up nobody and fills no queue.
 
 use crate::context::Context;
 use crate::log::store::QUEUE_BYTES;
@@ -21,7 +21,7 @@ pub(super) struct MemberStream {
     /// Since when it has owed an answer, and its link has not been busy.
     owes_since: Time,
     pinged_at: Time,
-    /// The log start that would make it caught up.
+    /// The member is caught up once the log is trimmed to this epoch.
     pub needs: Option<Epoch>,
 }
 
@@ -62,7 +62,7 @@ impl MemberStream {
             MemberStream { state: StreamState::Answering, sent: self.sent, ..MemberStream::new(self.member) };
     }
 
-    /// Returns whether that is news.
+    /// Marks the stream as broken. Returns false if it already was.
     pub fn break_off(&mut self) -> bool {
         let attached = matches!(self.state, StreamState::Answering | StreamState::Silent);
         if attached {

@@ -29,9 +29,9 @@ pub(super) struct Fanout {
     /// `None` until recovery says where this view's log begins.
     first: Option<Epoch>,
     quorum: Quorum,
-    /// `None` until the view is live: epochs that recovery carries are no facts before then.
+    /// `None` until the view is live: the epochs that recovery logs again do not count before then.
     progress: Option<Progress>,
-    /// The size of all shards' tables together, once an epoch has told.
+    /// The size of all shards' tables together, once an epoch has reported it.
     table_bytes: Option<u64>,
     state: CellState,
     told: CellState,
@@ -95,7 +95,7 @@ impl Fanout {
         self.table_bytes
     }
 
-    /// All cells as one.
+    /// The sum of all cells' states.
     pub fn cluster(&self) -> CellState {
         self.quorum.cluster
     }
@@ -127,7 +127,7 @@ impl Fanout {
             (ToFanout::Counts(counts, state), _) => self.quorum.take_counts(cx, view, from, &counts, state),
             (ToFanout::Sum(durable, cluster), _) => self.quorum.take_sum(from, durable, cluster),
             (ToFanout::Hello(to), stream) => {
-                // A member that this view removes has no feed, but reports and supplies fragments.
+                // A member that this view removes has no stream, but reports and supplies fragments.
                 let sent = stream.map_or(Epoch(0), |stream| self.streams[stream].sent);
                 cx.send_now(from, ToLogServer::HelloReply { to, sent });
                 if let Some(stream) = stream {
@@ -226,8 +226,9 @@ impl Fanout {
         }
     }
 
-    /// An acknowledgement stands even if its sender is then wiped: the next incarnation is not caught up until it
-    /// holds the epoch again or the epoch is trimmed, and so counts among the f that the epoch can lose.
+    /// An acknowledgement stands even if its sender is then wiped: the next incarnation is not caught up
+    /// until it holds the epoch again or the epoch is trimmed, and so counts among the f that the epoch can
+    /// lose.
     fn count(&mut self, cx: &mut Context, view: &View, member: usize, epochs: &[Epoch]) {
         let was_answering = self.streams[member].is_answering();
         self.streams[member].note_stored(cx.now, epochs);
@@ -241,7 +242,8 @@ impl Fanout {
             };
             if !std::mem::replace(&mut slot.stored[member], true) {
                 slot.count += 1;
-                // Telling wakes other hubs, and a cell's answers come close together, so try to tell only once.
+                // Telling wakes other hubs, and a cell's answers come close together, so try to tell only
+                // once.
                 let wait = match slot.count {
                     count if count >= everyone => Duration::ZERO,
                     count if count >= quota && slot.told < quota => linger(cx) / 4,
@@ -348,12 +350,12 @@ impl EpochSlot {
     }
 }
 
-/// How long news that is unlikely to decide an epoch may wait for more.
+/// How long to hold back counts that are unlikely to make an epoch durable, so that more can join them.
 fn linger(cx: &Context) -> Duration {
     (cx.settings.timing.epoch_interval / 3).max(Duration::from_micros(250))
 }
 
-/// Bundling in reverse: one member's fragments go to the homes that are loading each old shard.
+/// Splits one member's fragments by old shard, and sends each part to the homes that are loading that shard.
 fn pass_to_homes(cx: &mut Context, view: &View, member: NodeId, first: Epoch, shards: Vec<(usize, ByteBuf)>) {
     let old_shards = view.previous.as_ref().map_or(0, |recovery_point| recovery_point.history.shards);
     for (shard, batch) in shards.into_iter().filter(|&(shard, _)| shard < old_shards) {

@@ -1,6 +1,8 @@
-//! The watermark. Every hub says how many of its cell have synced each epoch, and *aggregators* add up.
+//! The watermark. Every epoch through it is durable. Every hub says how many of its cell have synced each
+//! epoch, and *aggregators* add up.
 //!
-//! A hub counts its own cell only as it has told the aggregators, and tells them all alike, so what one finds durable all will.
+//! A hub tells all aggregators the same, and itself counts only what it has told them. So whatever one finds
+//! durable, all will.
 
 use super::aggregators::Aggregators;
 use crate::context::Context;
@@ -17,7 +19,7 @@ pub(super) struct Quorum {
     /// For later epochs, by cell. Only an aggregator has these, and the cells' states.
     counts: BTreeMap<Epoch, Vec<u16>>,
     cells: Vec<CellState>,
-    /// All cells as one.
+    /// The sum of all cells' states.
     pub cluster: CellState,
     aggregators: Aggregators,
 }
@@ -40,7 +42,7 @@ impl Quorum {
         }
     }
 
-    /// As an aggregator.
+    /// Takes one cell's counts. Only an aggregator is sent them.
     pub fn take_counts(
         &mut self,
         cx: &mut Context,

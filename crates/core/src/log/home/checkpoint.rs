@@ -20,14 +20,14 @@ use crate::types::{Epoch, ObjectId};
 
 /// How large the log may grow, as a multiple of the objects in it. `journal/ledger.md` has the trade-off.
 const LOG_GROWTH: f64 = 3.0;
-/// How many objects that need no logging a checkpoint looks at in one epoch, about.
+/// Roughly how many objects that need no logging a checkpoint may skip in one epoch.
 const SKIPS_PER_EPOCH: usize = 8192;
-/// What all disks together are given in an epoch that only a hurried checkpoint fills, at most.
+/// The most that all disks together are given in an epoch that holds only a hurried checkpoint.
 const HURRIED_EPOCH_BYTES: usize = 12 << 20;
 /// Within that, a hurried checkpoint takes no more epochs than this, however large the table.
 const HURRIED_EPOCHS: u64 = 1024;
 
-/// One shard's.
+/// The checkpoint of one shard.
 pub(super) struct Checkpointer {
     /// The blocks from this epoch on rebuild the shard.
     pub log_start: Epoch,
@@ -47,11 +47,11 @@ struct Checkpoint {
 #[derive(Default)]
 pub(super) struct TrimTarget {
     target: Epoch,
-    /// The log's log start when `target` was chosen. All homes see it move together, and so choose together.
+    /// The log start when `target` was chosen. All homes see it move together, and so choose together.
     chosen_at: Option<Epoch>,
     /// By what fraction the log is over its budget.
     excess: f64,
-    /// The log start that would make all members caught up.
+    /// All members are caught up once the log is trimmed to this epoch.
     needed: Epoch,
     /// Whether so many are not caught up that a few more failures would stop the cluster.
     urgent: bool,
@@ -67,7 +67,7 @@ impl Checkpointer {
         Checkpointer { log_start, checkpoint: Some(Checkpoint::to(ENDLESS)) }
     }
 
-    /// Adds a slice of the table to a block of writes.
+    /// Adds the checkpoint's next objects to a block of writes.
     pub fn advance(
         &mut self,
         cx: &mut Context,
@@ -176,7 +176,7 @@ impl TrimTarget {
         // However empty an epoch, it takes a page on every disk.
         let cost = written.max(ALIGN * view.k / view.shards.len());
         let steady = (cost as f64 * (0.125 + 2.0 * self.excess.clamp(0.0, 1.0))) as usize;
-        // A large epoch is doubled at most. That is still twice the pace that holds the log at its budget.
+        // A large epoch is doubled at most. That is still twice the rate that holds the log at its budget.
         let steady = steady.min(cost.max(cx.settings.limits.window_bytes / 2 / view.shards.len()));
         // A checkpoint for the sake of a few members must not show in transactions' latency.
         let fill = hurried_bytes(cx, view, table_bytes) / if self.urgent { 1 } else { 4 };

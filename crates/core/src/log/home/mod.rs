@@ -17,7 +17,7 @@ use checkpoint::{Checkpointer, TrimTarget};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// Carried epochs that may be on their way at once. They can be large.
+/// How many epochs of the recovered tail may be in flight at once. They can be large.
 const CARRY_WINDOW: u64 = 4;
 
 pub(super) struct Home {
@@ -112,7 +112,7 @@ impl Home {
             let replica = replicas.own(log.shard, view.shards.len());
             let is_last = self.next == self.carried;
             let bytes = if is_last { usize::MAX } else { rewrite_bytes(cx, view, replica.objects.bytes()) };
-            // A rewrite's slices change nothing, so neither table needs them.
+            // A rewrite's blocks change no value, so neither the home's table nor the standby's needs them.
             let (writes, logged) = match log.tail.pop_front() {
                 Some(writes) => (writes, None),
                 None => (Block::new(), Some(block::encode(&log.checkpointer.rewrite(replica, bytes)))),

@@ -31,7 +31,8 @@ pub(super) struct Fetcher {
 }
 
 impl Fetcher {
-    /// What was asked for may be on its way, and to ask again would only put more behind it.
+    /// Puts off the next repeat: what was asked for may be on its way, and asking again would only queue
+    /// more.
     pub fn note_headway(&mut self, cx: &Context) {
         self.deadline = cx.now + cx.settings.timing.suspect_after * 2;
     }
@@ -84,7 +85,8 @@ impl Fetcher {
         self.deadline
     }
 
-    /// A batch that begins at `first`, and who is to read it: k members and some spares, more after each miss.
+    /// A batch that begins at `first`, and who is to read it: k members and some spares, more after each
+    /// miss.
     fn choose(
         &self,
         previous: &RecoveryPoint,

@@ -1,7 +1,8 @@
-//! Whether a recovery is getting anywhere.
+//! Whether a recovery is making progress.
 //!
-//! One of much data may take any time, and neither clients nor the root should give up on it. One that is stuck must not
-//! keep them waiting. No hub sees all the work, so each tells the others when it has seen some.
+//! Recovering much data may take any time, and neither clients nor the root should give up on that. But a
+//! recovery that is stuck must not keep them waiting. No hub sees all the work, so each tells the others when
+//! it has seen some.
 
 use super::tell_hubs;
 use crate::context::Context;
@@ -9,7 +10,7 @@ use crate::types::messages::{ToLoader, ToLogServer, ToRoot};
 use crate::types::view::View;
 use crate::types::{NodeId, Time};
 
-/// One hub's, from the plan until the view is live.
+/// What one hub knows of the recovery's progress, from the plan until the view is live.
 #[derive(Default)]
 pub(in crate::log) struct Headway {
     /// When this hub last saw work done, and when it last said so.

@@ -17,7 +17,7 @@ use crate::types::{Epoch, NodeId, ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// In epochs, and far beyond any that a root would honestly plan.
+/// In epochs. Far more than any correct root would plan.
 const LONGEST_TAIL: u64 = 1 << 20;
 
 pub(in crate::log) struct Loader {
@@ -154,7 +154,8 @@ impl Loader {
         replicas.own(shard, view.shards.len()).state = ReplicaState::Rebuilding(self.plan.durable);
     }
 
-    /// That of the loaded tables. It is the old one if they would serve the old history, should this view fail.
+    /// The log id of the loaded tables. It is the old one if they would serve the old history, should this
+    /// view fail.
     fn log_id(&self, view: &View) -> ViewTag {
         let history = view.previous.as_ref().map(|recovery_point| &recovery_point.history);
         let same =

@@ -6,10 +6,10 @@
 //!    another node's, or from fragments. It also rebuilds the *tail*: the epochs that only may have been.
 //! 4. The homes *carry* the tail into the new view, by logging it again under the new k. If the membership
 //!    changes, they log their whole tables as well.
-//! 5. Once that is durable, the root proposes the cut.
+//! 5. Once that is durable, the root proposes the *recovery point*, which says which old epochs count.
 //!
-//! Nothing old is changed or dropped until a recovery point commits, so a recovery that fails leaves no trace.
-//! `journal/recovery.md` has the argument for safety.
+//! Nothing old is changed or dropped until a recovery point commits, so a recovery that fails leaves no
+//! trace. `journal/recovery.md` has the argument for safety.
 
 mod fetcher;
 mod headway;

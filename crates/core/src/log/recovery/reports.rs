@@ -1,8 +1,8 @@
 //! From the members' reports to a plan.
 //!
 //! A durable epoch was synced by k + f members. If at most f members are missing or not caught up, k of those
-//! have reported it. So every epoch that fewer than k report was never durable, and having sealed, those
-//! members see to it that it never will be.
+//! have reported it. So every epoch that fewer than k report was never durable, and never will be, since
+//! those members have sealed its view.
 
 use crate::context::Context;
 use crate::types::Rare;
@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(super) struct Reports {
     reports: BTreeMap<NodeId, RecoveryReport>,
-    /// Whether there is anything to think over again.
+    /// Whether the reports need judging again.
     changed: bool,
     /// How long it waits for more reports than it needs, and whether that time has come.
     grace: Option<(Time, bool)>,
@@ -68,7 +68,7 @@ impl Reports {
         let verdict = self.judge(cx, view);
         let missing = self.missing(&view.members);
         if verdict.is_err() && missing > 0 && !view.forced {
-            // To end the view costs more than to change its leader.
+            // Ending the view costs more than changing its leader.
             let waits = if missing > view.f() { 5 } else { 2 };
             self.complain_at.get_or_insert(cx.now + cx.settings.timing.suspect_after * waits);
         }
@@ -77,7 +77,7 @@ impl Reports {
         let (plan, grace) = match (verdict, &view.previous) {
             (Ok(plan), None) => return Some(plan),
             (Ok(plan), _) if plan.sources.iter().all(Option::is_some) => return Some(plan),
-            // A straggler's table would save a rebuild.
+            // A late member's table would save a rebuild.
             (Ok(plan), _) => (plan, timing.widest_rtt * 2 + timing.suspect_after / 8),
             (Err(_), _) if !view.forced => return None,
             (Err(_), None) => (founding(), timing.suspect_after * 2),
@@ -159,7 +159,7 @@ impl Reports {
                 if missing > names.len() { ", ..." } else { "" },
             ))
         } else {
-            // Nobody can vouch for a disk, but if at most f are bad, the others are among these reports.
+            // No disk is known to be good, but if at most f are bad, the good ones are among these reports.
             cx.reached(Rare::RecoveryPointOnAllMembersReports);
             Ok(())
         }
@@ -175,7 +175,7 @@ impl Reports {
                 progress.merge(report.progress);
             }
             for &(shard, through) in report.tables.iter().filter(|&&(shard, _)| shard < history.shards) {
-                // Of equals, a role holder: its link cannot fail without the view ending.
+                // Among equals, prefer a role holder: its link cannot fail without the view ending.
                 let rank = |(through, member)| (through, view.holders.contains_key(&member));
                 if tables[shard].is_none_or(|best| rank(best) < rank((through, member))) {
                     tables[shard] = Some((through, member));

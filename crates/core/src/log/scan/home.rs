@@ -10,7 +10,7 @@ use crate::types::view::View;
 
 const PAGE_BYTES: usize = 1 << 20;
 
-/// Those that wait for their epoch. Each hub limits its own.
+/// Reads that wait for their epoch. Each hub limits how many it sends.
 #[derive(Default)]
 pub(super) struct Reads(Vec<Read>);
 
@@ -29,7 +29,8 @@ impl Reads {
     }
 }
 
-/// A page with room left goes on to the next shard, so that few objects cost one epoch however many shards there are.
+/// A page with room left goes on to the next shard, so that few objects cost one epoch however many shards
+/// there are.
 fn fill(cx: &mut Context, view: &View, replica: &Replica, mut read: Read) {
     let end = *range_of(view.shard_of(read.from), view.shards.len()).end();
     let snapshot = read.snapshot_id.map(|snapshot_id| (read.hub, snapshot_id));

@@ -1,4 +1,5 @@
-//! A hub's part: it chooses each page's epoch, and keeps its cell's snapshots. What is over a limit waits here.
+//! A hub's part: it chooses each page's epoch, and keeps its cell's snapshots. What is over a limit waits
+//! here.
 
 use crate::context::Context;
 use crate::types::messages::{Answer, Question, Read, Scanning};
@@ -9,7 +10,7 @@ use crate::types::{Epoch, NodeId, ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// Snapshots of one cell at once, and its pages on their way, at most.
+/// The most snapshots that one cell may have open, and the most pages that it may have in flight.
 const MAX_SNAPSHOTS: usize = 16;
 const MAX_READS: usize = 16;
 /// A snapshot that is left alone for this long is dropped.

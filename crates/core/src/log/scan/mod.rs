@@ -1,12 +1,12 @@
 //! Walking all objects, page by page, from the homes' tables.
 //!
 //! ```text
-//! asker ─Ask─► its hub ─Read─► home ─Read─► the next home, while the page has room ─Found─► hub ─Answer─► asker
+//! asker ─Ask─► its hub ─Read─► home ─Read─► next home, while there is room ─Found─► hub ─Answer─► asker
 //! ```
 //!
-//! Invariant: a page is as fresh as any transaction. The hub picks an epoch that it has not closed yet, and a home
-//! answers only once that epoch is durable. So the page has all that was acknowledged anywhere before it was
-//! asked for, and a node that is cut off gets none.
+//! Invariant: a page is as fresh as any transaction. The hub picks an epoch that it has not closed yet, and a
+//! home answers only once that epoch is durable. So the page has all that was acknowledged anywhere before it
+//! was asked for, and a node that is cut off gets none.
 //!
 //! A snapshot is the state as of one such epoch. No home can be past it, and from then on each keeps the old
 //! values of what is overwritten.

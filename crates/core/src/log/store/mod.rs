@@ -1,7 +1,8 @@
-//! A member's fragments on disk: one synced write for whatever fragment batches are waiting, and an index in memory.
+//! A member's fragments on disk: one synced write for whatever fragment batches are waiting, and an index in
+//! memory.
 //!
-//! Invariant: once it is audited, the index lists only fragment batches that this process synced or read back intact.
-//! What rots after that is found by the [`scrub`], or by whoever fetches it.
+//! Invariant: once it is audited, the index lists only fragment batches that this process synced or read back
+//! intact. Damage after that is found by the [`scrub`], or by whoever fetches it.
 
 mod record;
 mod scrub;
@@ -39,9 +40,10 @@ pub(super) struct FragmentStore {
     writing: Option<Writing>,
     /// What has been written to the current segment.
     listing: Option<Listing>,
-    /// Until the start's reading is over, with each segment's length.
+    /// The scan of the disk at startup, with each segment's length. `None` once it is over.
     startup: Option<(StartupScan, Vec<(u32, u64)>)>,
-    /// Segments that were indexed from a listing, with their fragment batches; and the one being read to check it.
+    /// Segments that were indexed from a listing, with their fragment batches; and the one being read to
+    /// check it.
     unaudited: BTreeMap<u32, Vec<Key>>,
     auditing: Option<(OpId, u32)>,
     scrub: Scrub,
@@ -52,7 +54,7 @@ pub(super) struct FragmentStore {
 #[derive(Clone, Copy)]
 struct DiskPlace {
     segment: u32,
-    /// Those of the whole record.
+    /// The offset and length of the whole record.
     offset: u64,
     len: u32,
     /// This fragment batch's share of `len`.
@@ -330,8 +332,8 @@ impl FragmentStore {
         }
     }
 
-    /// Forgets the `expected` fragment batches that are not intact in these pages, and returns whether there were any.
-    /// One that was trimmed during the read does not count: its place may have been reused.
+    /// Forgets the `expected` fragment batches that are not intact in these pages, and returns whether there
+    /// were any. One that was trimmed during the read does not count: its place may have been reused.
     fn forget_missing(&mut self, cx: &mut Context, segment: u32, expected: Vec<Key>, pages: &[u8]) -> bool {
         let found = FragmentStore::batches_in(cx, pages);
         let here = |key: &Key| self.index.get(key).is_some_and(|place| place.segment == segment);

@@ -49,7 +49,7 @@ pub(super) struct Label {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Listing {
     pub segment: u32,
-    /// That of its first record.
+    /// The serial number of its first record.
     pub serial: u64,
     pub records: Vec<RecordEntry>,
 }

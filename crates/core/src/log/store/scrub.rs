@@ -1,7 +1,9 @@
-//! Scrubbing: reading the whole log back, slowly and for ever, to find rot before a recovery needs the data.
+//! Scrubbing: reading the whole log back, slowly and for ever, to find corruption before a recovery needs the
+//! data.
 //!
-//! It walks the index from the oldest fragment batch to the newest, one short read at a time. The pause after each read
-//! is that read's share of `Settings::scrub_every`, so a walk takes that long whatever the size of the log.
+//! It walks the index from the oldest fragment batch to the newest, one short read at a time. The pause after
+//! each read is that read's share of `Settings::scrub_every`, so a walk takes that long whatever the size of
+//! the log.
 
 use super::record::Key;
 use super::{DiskPlace, FragmentStore};

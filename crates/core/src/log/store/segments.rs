@@ -84,7 +84,8 @@ impl Segments {
         }
     }
 
-    /// Call it when segments may have become free. Oversized ones go at once, and a surplus by [`Segments::tick`].
+    /// Call it when segments may have become free. Oversized ones go at once, and a surplus by
+    /// [`Segments::tick`].
     pub fn shed(&mut self, cx: &mut Context) {
         for segment in self.free() {
             if self.file(segment).len > 2 * cx.settings.limits.segment_bytes {
@@ -151,8 +152,8 @@ impl Segments {
     }
 }
 
-/// Space is given back at about half a page an epoch, since the pace of epochs reflects how many nodes share the disk.
-/// Random, because they all trim in the same epoch.
+/// Space is given back at about half a page an epoch, since the epoch interval reflects how many nodes share
+/// the disk. Random, because they all trim in the same epoch.
 fn removal_pause(cx: &mut Context) -> Duration {
     let pages = cx.settings.limits.segment_bytes as f64 / ALIGN as f64;
     cx.settings.timing.epoch_interval.mul_f64(4.0 * pages * cx.rng.f64())

@@ -1,8 +1,8 @@
 //! Learning at a start what the disk holds, without reading all of it.
 //!
-//! Each segment opens with a list of what the one before it holds. So it is enough to read the first pages
-//! of each, and the whole of those that nothing lists: usually just the newest. What is only listed may have
-//! rotted, so it counts toward being caught up only after an audit.
+//! Each segment opens with a list of what the one before it holds. So it is enough to read the first pages of
+//! each, and the whole of those that nothing lists: usually just the newest. What is only listed may be
+//! corrupt, so it counts toward being caught up only once it has been read back: the *audit*.
 
 use super::record;
 use super::record::{DiskRecord, Label, Listing, OtherVersion};

@@ -7,13 +7,14 @@ use crate::types::view::Placement;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// For each node, the last process to be given a voter id. It outlasts the node's membership, as a process may.
+/// For each node, the last process to be given a voter id. It outlasts the node's membership, as a process
+/// may.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Generations(pub BTreeMap<NodeId, (Generation, Incarnation)>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RaftLog {
-    /// Each cold start begins a new Raft group, and a new era. Zero is before the cluster was founded.
+    /// Each cold start begins a new Raft group. Zero is before the cluster was founded.
     pub group_number: u64,
     /// The term and index just before the first record.
     pub base_term: u64,
@@ -29,7 +30,7 @@ pub(crate) struct RaftRecord {
     pub term: u64,
     /// Raft must know which entries change its configuration.
     pub changes_voters: bool,
-    /// An [`ClusterEntry`]; or nothing, in a new leader's first.
+    /// A [`ClusterEntry`]; or nothing, in a new leader's first.
     pub data: Value,
 }
 
@@ -55,14 +56,15 @@ pub(crate) struct VoterConfig {
     pub outgoing: Vec<VoterId>,
 }
 
-/// Lists of members are long, so each is kept once: the recovery points here are stripped of theirs.
+/// Lists of members are long, so each is kept once: the recovery points here leave theirs out.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClusterState {
     /// Drawn with the first view. It tells this cluster from another founded on the same addresses.
     pub cluster_id: Option<Incarnation>,
     pub voter_config: VoterConfig,
     pub generations: Generations,
-    /// The voters are other nodes than they were, and a majority of them may not yet know that this is settled.
+    /// The voters are other nodes than they were, and a majority of them may not yet know that this is
+    /// settled.
     pub resizing: bool,
     /// The membership and the last recovery point, as they were when the newest view was assigned.
     pub members_before: Vec<Member>,
@@ -85,7 +87,7 @@ pub(crate) struct Newest {
     /// If the view changes them.
     pub members: Option<Vec<Member>>,
     pub recovery_point: Option<RecoveryPoint>,
-    /// A cold start has ended it.
+    /// Whether a cold start has ended this view.
     pub void: bool,
 }
 

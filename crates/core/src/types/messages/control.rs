@@ -16,7 +16,7 @@ pub(crate) enum ControlMessage {
 
     // From the leader.
     Heartbeat(Heartbeat),
-    /// Take the voter id `to`, with this log; or, if you have the voter id, skip ahead to it.
+    /// Take the voter id `to`, with this log; or, if you have that id already, skip ahead to this log.
     InstallSnapshot {
         from: VoterId,
         to: VoterId,
@@ -25,12 +25,13 @@ pub(crate) enum ControlMessage {
     },
     /// As of this entry, you are no member.
     Dismissed(Position),
-    /// Stand for election now, in my place. The successor may not hear the root, so it is told if that has complained.
+    /// Stand for election now, in my place. The successor may not hear the root, so it is told if that has
+    /// complained.
     TakeOver {
         absentees_in: Option<ViewId>,
     },
-    /// This view is assigned without regard to you: you, or your hub, reach too few. It is said only once. A node that
-    /// misses it holds its clients a little longer.
+    /// This view leaves you out, because you or your hub reach too few nodes. It is said only once. A node
+    /// that misses it keeps its clients waiting a little longer.
     GivenUp(ViewId),
     /// Call these nodes, and tell me which do not reply within `wait`.
     ProbeConnectivity {
@@ -56,7 +57,8 @@ pub(crate) enum ControlMessage {
 
     // To the leader.
     Ack(Ack),
-    /// The answer to a `Heartbeat` from a node with no voter id: please admit me to this one. With that beat's generation.
+    /// The answer to a `Heartbeat` from a node with no voter id: please admit me under this one. It repeats
+    /// that heartbeat's generation.
     JoinRequest(VoterId, Generation),
     /// Are you still there?
     Ping,
@@ -84,10 +86,10 @@ pub(crate) struct Heartbeat {
     pub from: VoterId,
     /// The voter id that the leader knows the receiver by.
     pub to: Option<VoterId>,
-    /// The newest of the receiver's id.
+    /// The newest generation of the receiver's node id.
     pub generation: Generation,
     pub cluster_id: Option<Incarnation>,
-    /// The leader's era and term, and the last entry that it has applied.
+    /// The leader's group number and term, and the last entry that it has applied.
     pub at: Position,
     pub commit: u64,
     pub rank: SuccessionRank,
@@ -97,7 +99,7 @@ pub(crate) struct Heartbeat {
     pub sent_us: u64,
 }
 
-/// "I am still here", for when the link between the two stands still. The follower sends it back the same way.
+/// "I am still here", for when the link between the two is stalled. The follower sends it back the same way.
 /// It carries nothing of Raft's, so all that it can do is to put off a timeout.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct IndirectHeartbeat {
@@ -117,7 +119,7 @@ pub(crate) struct Reach {
 /// A follower's place in the line of succession.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SuccessionRank {
-    /// Watched nodes get fast heartbeats, and all come before those who do not.
+    /// Watched nodes get frequent heartbeats, and rank before all others.
     pub is_watched: bool,
     pub number: u16,
 }
@@ -133,7 +135,7 @@ pub(crate) struct Ack {
     pub heartbeat_sent_us: Option<u64>,
 }
 
-/// Between nodes without a leader and the one that convenes a cold start.
+/// Between nodes without a leader and the bootstrap coordinator, which leads a cold start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ColdMessage {
     /// Who is there? Carries the asker's address.
@@ -143,18 +145,19 @@ pub(crate) enum ColdMessage {
     Verdict(String),
     Fetch,
     Fetched(Arc<RaftLog>),
-    /// Leave your voter id, and draw one for this roll call alone.
+    /// Give up your voter id, and draw a new one for this roll call alone.
     RollCall {
         nonce: u64,
         coordinator: Member,
-        /// The newest of the receiver's id, in the best log.
+        /// The newest generation of the receiver's node id, in the best log.
         generation: Generation,
     },
     Pledged {
         nonce: u64,
         presence: Presence,
     },
-    /// Have you sat nowhere since? With `enrol`, first put it on your disk that you were here.
+    /// Confirm that you have joined no Raft group since the roll call. With `enrol`, first record on disk
+    /// that you took part.
     Confirm {
         voter_id: VoterId,
         enrol: bool,
@@ -188,7 +191,7 @@ pub(crate) enum Complaint {
 }
 
 impl Complaint {
-    /// Any other, if it was made during a recovery, is void once the view is live.
+    /// Any other complaint that was made during a recovery is void once the view is live.
     pub fn outlasts_recovery(&self) -> bool {
         matches!(self, Complaint::Link(_))
     }

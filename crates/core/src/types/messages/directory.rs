@@ -4,7 +4,7 @@ use crate::types::client::{Mode, TxnId};
 use crate::types::ids::{CellId, NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
-/// Names a request for the length of a view. Its hub deals the numbers.
+/// Names a request for the length of a view. Its hub assigns the numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Ticket {
     pub cell: CellId,
@@ -21,7 +21,7 @@ pub(crate) struct Request {
     pub priority: u8,
     /// How long it had waited before it came to this vertex.
     pub age_us: u64,
-    /// The round trip between its member and its hub, of late.
+    /// The recent round trip between its member and its hub.
     pub lag_us: u32,
     /// Set if its transaction holds the priority token, or wants it: the ticket of the first such request.
     pub token_id: Option<Ticket>,

@@ -43,13 +43,13 @@ pub(crate) enum ToFanout {
     CellFragments(CellFragments),
     /// From a hub to the aggregators: how many of its cell have synced each of these epochs.
     Counts(Vec<(Epoch, u16)>, CellState),
-    /// From an aggregator: the watermark, and all cells as one.
+    /// From an aggregator: the watermark, and the sum of all cells' states.
     Sum(Epoch, CellState),
     /// From a member that is new to the view, or may have missed something.
     Hello(Incarnation),
     /// From a member: these epochs are synced. With none, it answers a ping.
     Stored(SmallVec<[Epoch; 2]>),
-    /// From a member: the log start that would make it caught up.
+    /// From a member: it is caught up once the log is trimmed to this epoch.
     Needs(Option<Epoch>),
     /// From a member, for the root.
     Report(Box<RecoveryReport>),
@@ -101,7 +101,7 @@ pub(crate) enum ToLogServer {
         attached: bool,
     },
     Fetch(Box<Fetch>),
-    /// Answers a repeated `RecoveryReport`: enough members have reported, and recovery is making headway.
+    /// Answers a repeated `RecoveryReport`: enough members have reported, and recovery is making progress.
     Recovering,
 }
 
@@ -143,7 +143,8 @@ pub(crate) struct RecoveryReport {
     /// Its disk was found empty, and the log has not yet been trimmed past that time.
     pub wiped: bool,
     pub progress: Progress,
-    /// The epochs of the previous recovery point's history that it holds, in runs small enough to fetch at once.
+    /// The epochs of the previous recovery point's history that it holds, in runs small enough to fetch at
+    /// once.
     pub runs: Vec<Span>,
     /// The shards of which it has a table, each as of some epoch.
     pub tables: Vec<(usize, Epoch)>,

@@ -43,8 +43,8 @@ messages! {
 }
 
 impl Message {
-    /// How often a busy link may carry a packet for this message's sake. What a node pays for is packets in all,
-    /// so the fewer links of a kind it has, the more often each may be used.
+    /// How often a busy link may carry a packet for this message's sake. What a node pays for is packets in
+    /// all, so the fewer links of a kind it has, the more often each may be used.
     pub fn interval(&self, timing: &Timing) -> Duration {
         match self {
             Message::Directory(_) | Message::RootShards(_) => {

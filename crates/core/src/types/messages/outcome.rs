@@ -1,15 +1,16 @@
 //! Which of a member's records a hub accepted.
 //!
 //! A hub logs this as one more write in every epoch in which it changes. So it is durable exactly when the
-//! records are, and after a view change it tells the member which of them made the cut.
+//! records are, and after a view change it tells the member which of them survived recovery.
 
 use crate::types::ids::{Incarnation, Value};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outcome {
-    /// A restarted member numbers from 1 again, and must not take its former self's outcome for its own.
-    /// It is never a later process's: one that has been replaced enters no further view, and so asks no more.
+    /// A restarted member numbers its records from 1 again, and must not take an earlier incarnation's
+    /// outcome for its own. It never sees a later one's: a process that has been replaced enters no further
+    /// view, and so asks no more.
     pub incarnation: Incarnation,
     pub through: u64,
     /// Not accepted: refused, or still waiting for the turn before.

@@ -22,7 +22,7 @@ pub(crate) type Sequence = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RootShardMessage {
     Vertex(ToVertex),
-    /// A part of a batch that has so many places.
+    /// One root shard's part of a batch of this many decisions.
     RootShard(u32, BatchPart),
 }
 

@@ -1,11 +1,12 @@
-//! Custody: what passes between a hub and its members, and between hubs.
+//! Turns: what passes between a hub and its members, and between hubs.
 //!
 //! On its turn a member gets the objects in one `Grant`, runs the body, and sends one `Report` back. The hub
-//! stamps the record, updates its own copy, and passes the objects on without waiting for the disk.
+//! adds the record to its open epoch, updates its own copy, and passes the objects on without waiting for the
+//! disk.
 //!
 //! Invariant: a write counts only once its hub has accepted the record. Whatever else a member does, with
-//! objects that it keeps or handoffs, the hub can undo by refusing records. So the hub can always carry on from
-//! its own copies, and a member's failure is its hub's business alone.
+//! objects that it caches or hands off, the hub can undo by refusing records. So the hub can always carry on
+//! from its own copies, and a member's failure is its hub's business alone.
 
 use super::directory::Destination;
 use super::outcome::Outcome;
@@ -45,13 +46,14 @@ pub(crate) enum ToHub {
         to: Destination,
         transfer: ObjectTransfer,
     },
-    /// From another hub: this object will be handed off to the member that has this turn, ahead of its `Move`.
+    /// From another hub: this object will be handed off to the member that has this turn, ahead of its
+    /// `Move`.
     PreGrant {
         object: ObjectId,
         turn: u64,
         cancel_count: u64,
     },
-    /// From another hub: no pre-grant of an earlier cancel count is to be trusted.
+    /// From another hub: pre-grants with a lower cancel count are void.
     Cancel {
         #[serde(deserialize_with = "crate::types::ids::counter")]
         cancel_count: u64,
@@ -64,13 +66,14 @@ pub(crate) enum ToHub {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMember {
-    /// `accepted` settles every record of earlier sessions in this view: what it does not cover never will be.
+    /// `accepted` settles every record of earlier sessions in this view: what it does not cover never will
+    /// be.
     Attached {
         attempt: u32,
         accepted: Box<Outcome>,
         durable: Box<Outcome>,
     },
-    /// The session is over. Nothing is kept, and no request stands.
+    /// The session is over. The member's cache and requests are void.
     Fenced,
     /// A second grant for one request voids the first, and any record made under it.
     Grant(Box<Grant>),
@@ -81,7 +84,7 @@ pub(crate) enum ToMember {
         member: NodeId,
         to: GrantId,
     },
-    /// An object that a grant left out: handed-off by the member before, or else sent by the hub.
+    /// An object that a grant left out: handed off by the member before, or else sent by the hub.
     Handoff {
         to: GrantId,
         object: ObjectId,
@@ -109,7 +112,8 @@ impl ToHub {
     pub(super) fn interval(&self, timing: &Timing) -> Duration {
         match self {
             ToHub::Move { .. } => timing.transfer_interval,
-            // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
+            // A member sends only when it is awake anyway. Holding its messages back would cost another
+            // wake-up.
             _ => Duration::ZERO,
         }
     }
@@ -158,7 +162,8 @@ pub(crate) struct TurnRequest {
 }
 
 impl TurnRequest {
-    /// If not, all of the member's transactions wait for it.
+    /// If it is not, it asks for the member's logged outcome, and all of the member's transactions wait for
+    /// it.
     pub fn is_for_client(&self) -> bool {
         self.ask.txn != OWN_BUSINESS
     }
@@ -197,9 +202,9 @@ pub(crate) struct Report {
     pub grant: Option<GrantId>,
     /// How many `OrderHandoff` orders the member carried out. The hub makes up for the rest.
     pub handed_off: u32,
-    /// Since the grant came. The rest of the time that the hub saw pass was spent on the link.
+    /// The time since the grant came. The rest of the time that the hub saw pass was spent on the link.
     pub held_us: u64,
-    /// Since the last of its objects came.
+    /// The time since the last of its objects came.
     pub body_us: u32,
     /// `None` if the turn is just handed back.
     pub record: Option<Record>,
@@ -228,7 +233,7 @@ pub(crate) struct ObjectTransfer {
     pub value: Value,
     /// Counts writes, so that a home can order those of one epoch.
     pub version: u64,
-    /// For a copy, the cell that held it. `None` for the exclusive copy.
+    /// For a shared copy, the cell that lent it. `None` for the exclusive copy.
     pub shared_by: Option<CellId>,
     /// Cells that were lent a copy from this one.
     pub lent: Box<[CellId]>,
