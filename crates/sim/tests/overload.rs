@@ -6,7 +6,7 @@ use cast::{cell, port};
 use harbor_core::Rare;
 use harbor_core::client::Failure;
 use harbor_core::{NodeId, Settings};
-use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
+use harbor_sim::{Outcome, Setup, Story, Ticket, ms, named, txn};
 use std::time::Duration;
 
 const WINDOW: usize = 4;
@@ -96,6 +96,31 @@ fn backlogs_on_several_objects_leave_places_to_others() {
     let wait = calm_wait(&mut story, member);
     assert!(wait < ms(50), "{wait:?}");
     flood.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+}
+
+/// As a script's text is read by all who run it, whatever their keys.
+#[test]
+fn backlogs_that_share_an_object_do_not_starve_its_other_users() {
+    let mut names = ["crane", "berth", "tariff"];
+    names.sort_by_key(|name| named(name));
+    for shared in names {
+        let mut story = crowded_port();
+        let (_, [member]) = cell(&story, 3);
+        let mut flood = Vec::new();
+        for hot in names.into_iter().filter(|&name| name != shared) {
+            let lift = || txn().add(hot, 1).work(ms(5));
+            flood.extend((0..PLACES).map(|_| story.submit(member, lift())).collect::<Vec<_>>());
+        }
+        for hot in names.into_iter().filter(|&name| name != shared) {
+            let lift = || txn().read(shared).add(hot, 1).work(ms(5));
+            flood.extend((0..4 * PLACES).map(|_| story.submit(member, lift())).collect::<Vec<_>>());
+        }
+        story.run_for(ms(2500));
+        let ended = story.commit(member, txn().read(shared));
+        let wait = ended.ended_at - ended.submitted_at;
+        assert!(wait < ms(500), "a reader of {shared} waited {wait:?}");
+        flood.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    }
 }
 
 #[test]

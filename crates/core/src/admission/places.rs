@@ -4,12 +4,15 @@
 //! object cannot take them all, its transactions may have only a quarter as many as are free. However many objects
 //! are backlogged, some places so stay free for others. (Switches share their buffers so: the dynamic threshold of
 //! Choudhury and Hahne.) A transaction waits first for its objects' share, and then for a place.
+//!
+//! It waits for one object's share at most, or two backlogs could starve it in turn. So it may take a place beyond its
+//! other objects' shares. That is not held against those who wait for them, or they would starve instead.
 
 use super::deadline_queue::{DeadlineQueue, Term};
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::Rare;
-use crate::types::client::{TxnId, Wants};
+use crate::types::client::{TxnId, Want, Wants};
 use crate::types::{ObjectId, Time};
 
 /// Any object may have so many places. While fewer are taken in all, objects are not even counted.
@@ -19,17 +22,31 @@ const LEAST_SHARE: usize = 32;
 pub(crate) struct Places {
     taken: usize,
     /// For each object, the transactions that declare it and have a place, or wait only for that.
-    users: Map<ObjectId, usize>,
+    users: Map<ObjectId, Users>,
     for_share: Map<ObjectId, DeadlineQueue<Wants>>,
-    for_place: DeadlineQueue<Wants>,
-    /// Objects in `for_share` that have lost a user.
+    for_place: DeadlineQueue<Place>,
+    /// Objects in `for_share` that may have room.
     relieved: Vec<ObjectId>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Users {
+    all: usize,
+    /// Those that came in on another object's share.
+    guests: usize,
 }
 
 /// The right to be open, with what it was given for. Return it with [`Places::leave`].
 pub(crate) struct Place {
     pub declared: Wants,
     is_counted: bool,
+    waited_for: Option<ObjectId>,
+}
+
+impl Place {
+    fn is_guest_of(&self, object: ObjectId) -> bool {
+        self.waited_for.is_some_and(|other| other != object)
+    }
 }
 
 impl Places {
@@ -38,20 +55,25 @@ impl Places {
         let (free, share) = (self.free(cx), self.share(cx));
         let has_room = free > 0 && self.for_place.is_empty();
         if has_room && self.taken < LEAST_SHARE && self.for_share.is_empty() {
-            return Some(self.enter(declared, false));
+            self.taken += 1;
+            return Some(Place { declared, is_counted: false, waited_for: None });
         }
-        let is_full = |object: &ObjectId| self.users(*object) >= share || self.for_share.contains_key(object);
-        if let Some(object) = declared.iter().map(|want| want.object).find(is_full) {
+        let is_full =
+            |want: &&Want| self.users(want.object).all >= share || self.for_share.contains_key(&want.object);
+        // Readers share an object, so the cause of a backlog is more likely one that is written.
+        if let Some(&Want { object, .. }) = declared.iter().filter(is_full).max_by_key(|want| want.mode) {
             cx.reached(Rare::TransactionWaitsForObjectShare);
             self.for_share.entry(object).or_default().push(id, term, declared);
+            self.relieved.push(object);
             return None;
         }
-        self.count(&declared);
+        let place = self.count(declared, None);
         if has_room {
-            return Some(self.enter(declared, true));
+            self.taken += 1;
+            return Some(place);
         }
         cx.reached(Rare::TransactionWaitsForPlace);
-        self.for_place.push(id, term, declared);
+        self.for_place.push(id, term, place);
         None
     }
 
@@ -63,26 +85,28 @@ impl Places {
         if self.free(cx) == 0 {
             return None;
         }
-        let (id, term, declared) = self.for_place.pop(cx.now)?;
-        Some((id, term, self.enter(declared, true)))
+        self.for_place.pop(cx.now).inspect(|_| self.taken += 1)
     }
 
     pub fn leave(&mut self, place: &Place) {
         self.taken -= 1;
         if place.is_counted {
-            self.discount(&place.declared);
+            self.discount(place);
         }
     }
 
     /// Takes out the waiting transactions that are `unwanted`.
     pub fn remove_all(&mut self, unwanted: impl Fn(TxnId, Term) -> bool + Copy) -> Vec<(TxnId, Term)> {
-        let mut removed = self.for_place.remove_all(unwanted);
-        removed.iter().for_each(|(.., declared)| self.discount(declared));
+        let mut removed = Vec::new();
+        for (id, term, place) in self.for_place.remove_all(unwanted) {
+            self.discount(&place);
+            removed.push((id, term));
+        }
         self.for_share.retain(|_, queue| {
-            removed.extend(queue.remove_all(unwanted));
+            removed.extend(queue.remove_all(unwanted).into_iter().map(|(id, term, _)| (id, term)));
             !queue.is_empty()
         });
-        removed.into_iter().map(|(id, term, _)| (id, term)).collect()
+        removed
     }
 
     pub fn is_idle(&self) -> bool {
@@ -93,12 +117,11 @@ impl Places {
         self.for_place.len() + self.for_share.values().map(DeadlineQueue::len).sum::<usize>()
     }
 
-    /// Whoever has waited for one object's share waits for no other, or two backlogs could starve it in turn.
     fn share_out(&mut self, cx: &Context, object: ObjectId) {
-        while self.users(object) < self.share(cx) {
+        while self.users(object).all - self.users(object).guests < self.share(cx) {
             let Some((id, term, declared)) = self.take_first(cx.now, object) else { return };
-            self.count(&declared);
-            self.for_place.push(id, term, declared);
+            let place = self.count(declared, Some(object));
+            self.for_place.push(id, term, place);
         }
     }
 
@@ -111,20 +134,22 @@ impl Places {
         first
     }
 
-    fn enter(&mut self, declared: Wants, is_counted: bool) -> Place {
-        self.taken += 1;
-        Place { declared, is_counted }
+    fn count(&mut self, declared: Wants, waited_for: Option<ObjectId>) -> Place {
+        let place = Place { declared, is_counted: true, waited_for };
+        for object in place.declared.iter().map(|want| want.object) {
+            let users = self.users.entry(object).or_default();
+            users.all += 1;
+            users.guests += usize::from(place.is_guest_of(object));
+        }
+        place
     }
 
-    fn count(&mut self, declared: &Wants) {
-        declared.iter().for_each(|want| *self.users.entry(want.object).or_default() += 1);
-    }
-
-    fn discount(&mut self, declared: &Wants) {
-        for object in declared.iter().map(|want| want.object) {
+    fn discount(&mut self, place: &Place) {
+        for object in place.declared.iter().map(|want| want.object) {
             let users = self.users.get_mut(&object).expect("a counted transaction's objects have users");
-            *users -= 1;
-            if *users == 0 {
+            users.all -= 1;
+            users.guests -= usize::from(place.is_guest_of(object));
+            if users.all == 0 {
                 self.users.remove(&object);
             }
             if self.for_share.contains_key(&object) {
@@ -133,8 +158,8 @@ impl Places {
         }
     }
 
-    fn users(&self, object: ObjectId) -> usize {
-        self.users.get(&object).copied().unwrap_or(0)
+    fn users(&self, object: ObjectId) -> Users {
+        self.users.get(&object).copied().unwrap_or_default()
     }
 
     fn free(&self, cx: &Context) -> usize {
