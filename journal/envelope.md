@@ -49,5 +49,5 @@ within 64 bytes of the size limit, like any other Redis write.
 - A read looks at the clock only if the key has an expiry, and once in a run, so that a key cannot vanish between two reads.
 - A run that meets an expired key deletes it, even if the body then fails. Otherwise a node with a slower clock would show it again.
   A scan of the library's cannot write, and only leaves the key out.
-- A backup has every envelope as it is, expired or not, and no placeholders. So a `WATCH` from before a backup does not notice
-  writes that a restore of that backup has undone.
+- A backup has every key with its expiry, past or not, but no placeholders and no marks.
+  Otherwise a `WATCH` from before the backup would not notice writes that the restore has undone.

@@ -53,6 +53,7 @@ pub(crate) enum Listing {
     /// Placeholders and expired keys too.
     Stored,
     /// Hidden keys too, but no placeholders. Expired keys go with their expiry, so that no clock has a say.
+    /// Marks are left out: one that came back would tell a watcher that its key had not been written.
     Backup,
 }
 
@@ -66,6 +67,8 @@ impl Listing {
                     return Err(Error::Restoring);
                 }
                 if self.shows(key, envelope) {
+                    let mark = envelope.mark.filter(|_| !matches!(self, Listing::Backup));
+                    let envelope = Envelope { mark, ..envelope };
                     entries.push(Entry { key: name.into(), value: bucket[place].into(), envelope, hidden });
                 }
             }

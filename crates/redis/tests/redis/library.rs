@@ -240,3 +240,17 @@ fn a_restore_brings_back_every_envelope() {
     assert_eq!(entries(new.nodes[0].admin().backup()), entries(old.nodes[0].admin().backup()));
     new.client(0).converse("LPOP list -> \"a\"\nHGET hash a -> \"b\"\nEXPIRETIME text -> :9999999999");
 }
+
+#[test]
+fn a_watch_notices_a_write_that_a_restore_has_undone() {
+    let cluster = Cluster::start(1);
+    let (harbor, mut watcher, mut writer) = (&cluster.nodes[0], cluster.client(0), cluster.client(0));
+    writer.converse("SET balance 100 -> +OK");
+    let backup = entries(harbor.admin().backup());
+    watcher.converse("WATCH balance -> +OK");
+    writer.converse("SET balance 900 -> +OK");
+    watcher.converse("GET balance -> \"900\"");
+    let restore = harbor.admin().restore(1);
+    restore.begin().and_then(|()| restore.write(backup)).and_then(|()| restore.finish()).unwrap();
+    assert_eq!(watcher.exec(&["SET balance 870"]), "*-1");
+}
