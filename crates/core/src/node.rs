@@ -156,6 +156,12 @@ impl Node {
         self.member.body_woke(&self.cx, run);
     }
 
+    /// Takes off a running body's time a `span` that the driver spent on its own work.
+    pub fn excuse_body(&mut self, now: Time, run: RunId, span: Duration) {
+        self.cx.advance(now);
+        self.member.excuse_body(&self.cx, run, span);
+    }
+
     /// Lets a transaction whose body has begun add data though the cluster is at its memory limit.
     pub fn ignore_memory_limit(&mut self, txn: TxnId) {
         self.member.ignore_memory_limit(txn);

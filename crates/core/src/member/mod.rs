@@ -34,7 +34,7 @@ use crate::admission::{Budget, Place, Places, Term};
 use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::Rare;
-use crate::types::client::{Call, Failure, MAX_OBJECTS, Mode, Trace, TxnId, Want, Wants};
+use crate::types::client::{Call, Failure, MAX_WANTS, Mode, Trace, TxnId, Want, Wants};
 use crate::types::messages::{
     Allowance, Answer, Ask, Grant, GrantId, OWN_BUSINESS, Outcome, ProbeMessage, Report, ToHub, ToMember,
     TurnRequest,
@@ -92,7 +92,7 @@ impl LocalMember {
         within: Option<Duration>,
     ) -> Result<TxnId, Failure> {
         let declared = txn::tidy(declared);
-        if declared.len() > MAX_OBJECTS {
+        if declared.len() > MAX_WANTS {
             return Err(Failure::TooLarge);
         }
         if within == Some(Duration::ZERO) {

@@ -16,7 +16,7 @@ use crate::admission::BudgetVerdict;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{
-    Failure, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want,
+    Failure, MAX_OBJECT_BYTES, MAX_WANTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want,
 };
 use crate::types::messages::{Grant, GrantId, Record, Report, ToHub, ToMember};
 use crate::types::{ObjectId, Value};
@@ -50,7 +50,7 @@ impl LocalMember {
             self.let_go(cx, id);
             let txn = self.txn(id);
             txn.want_what_its_run_needs();
-            if txn.wants.len() > MAX_OBJECTS {
+            if txn.wants.len() > MAX_WANTS {
                 return self.fail(cx, id, Failure::TooLarge);
             }
         }

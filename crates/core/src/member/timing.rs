@@ -8,6 +8,7 @@ use super::txn::{Run, RunState, TOKEN_FROM};
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{Failure, RunId, TxnId};
+use std::time::Duration;
 
 impl LocalMember {
     pub fn body_begins(&mut self, cx: &mut Context, id: RunId) -> bool {
@@ -26,6 +27,13 @@ impl LocalMember {
     pub fn body_woke(&mut self, cx: &Context, id: RunId) {
         if let Some(run) = self.run(id) {
             run.switch(cx, RunState::Queued);
+        }
+    }
+
+    pub fn excuse_body(&mut self, cx: &Context, id: RunId, span: Duration) {
+        if let Some(run) = self.run(id) {
+            run.book_time(cx);
+            run.spent = run.spent.saturating_sub(span);
         }
     }
 

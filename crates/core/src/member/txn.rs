@@ -10,8 +10,7 @@ use crate::admission::{Place, Term};
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{
-    Call, FREE_CONFIRMATIONS, MAX_OBJECTS, MAX_RETRIES, Mode, Objects, RunId, Thread, Trace, TxnId, Want,
-    Wants,
+    Call, FREE_CONFIRMATIONS, MAX_RETRIES, MAX_WANTS, Mode, Objects, RunId, Thread, Trace, TxnId, Want, Wants,
 };
 use crate::types::messages::{Allowance, Ask, GrantId, TurnRequest};
 use crate::types::planted::Bug;
@@ -164,7 +163,7 @@ impl Txn {
     /// Adds to what it wants whatever its body is likely to discover next.
     pub fn read_ahead(&mut self, cx: &mut Context, read_ahead: &ReadAhead) {
         let Some(Run { state: RunState::NeedsObjects, read, .. }) = &self.run else { return };
-        let guesses = read_ahead.guess(&mut self.walk, read.len(), MAX_OBJECTS - self.wants.len());
+        let guesses = read_ahead.guess(&mut self.walk, read.len(), MAX_WANTS - self.wants.len());
         if !guesses.is_empty() {
             cx.reached(Rare::ObjectsFetchedAhead);
             self.wants = tidy(self.wants.iter().chain(guesses).copied().collect());

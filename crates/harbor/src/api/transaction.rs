@@ -7,7 +7,7 @@ use crate::body::{Tx, nesting};
 use crate::encoding::keys::{Key, Names};
 use crate::error::{Error, Result};
 use crate::runtime::{Input, Outcome, Submission};
-use harbor_core::client::{Mode, Trace, TxnId, Want, Wants};
+use harbor_core::client::{Failure, MAX_OBJECTS, Mode, Trace, TxnId, Want, Wants};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -33,6 +33,8 @@ pub struct Transaction<'a> {
     pub(super) node: &'a Arc<LocalNode>,
     declared: Wants,
     names: Names,
+    /// How many of those are the library's own.
+    hidden: usize,
     deadline: Option<Instant>,
     /// Only a restore's own transactions may enter a half-restored cluster, or pass the memory limit.
     is_restore: bool,
@@ -44,6 +46,7 @@ impl<'a> Transaction<'a> {
             node,
             declared: Wants::new(),
             names: Names::default(),
+            hidden: 0,
             deadline: None,
             is_restore: false,
         }
@@ -76,7 +79,9 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn declare(&mut self, key: Key, mode: Mode) {
         self.declared.push(Want { object: self.node.runtime.hasher.id(key), mode });
-        if !key.hidden {
+        if key.hidden {
+            self.hidden += 1;
+        } else {
             self.names.push(key.name);
         }
     }
@@ -150,6 +155,7 @@ impl<'a> Transaction<'a> {
         if reads_marker {
             self.declare(MARKER, Mode::Read);
         }
+        let (check, most_objects) = ((!self.is_restore).then(|| check.clone()), MAX_OBJECTS + self.hidden);
         let permit = self.node.capacity.take();
         self.node.runtime.inbox.submit(Submission {
             declared: self.declared,
@@ -161,7 +167,15 @@ impl<'a> Transaction<'a> {
                 if reads_marker && read_marker(tx)?.is_some() {
                     return Err(Error::Restoring);
                 }
-                Ok(Box::new(body(tx)?))
+                let result = body(tx);
+                if tx.has_read_more_than(most_objects) {
+                    return Err(Failure::TooLarge.into());
+                }
+                // It may have waited for long, and a restore may have begun since it was submitted.
+                if check.as_ref().is_some_and(|check| !check.has_passed()) && read_marker(tx)?.is_some() {
+                    return Err(Error::Restoring);
+                }
+                Ok(Box::new(result?))
             }),
             done: Box::new(move |outcome: Outcome, trace| {
                 drop(permit);

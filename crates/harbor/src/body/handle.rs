@@ -4,11 +4,13 @@ use crate::encoding::keys::Names;
 use harbor_core::client::{Objects, Step};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 /// Why a body is suspended.
 pub enum Pause {
     /// It waits for the node's answer to this step, for which it has named these keys.
-    Step(Step, Names),
+    /// The body itself has run for so long since its last step, if this is not its first.
+    Step(Step, Names, Option<Duration>),
     /// It waits in [`Tx::block_on`](crate::Tx::block_on). Its handle will say when to resume it, with no objects.
     Waker,
 }

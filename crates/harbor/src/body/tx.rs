@@ -9,6 +9,7 @@ use harbor_core::client::{Failure, MAX_OBJECT_BYTES, Mode, Objects, Step, Want, 
 use harbor_core::{ObjectId, Value};
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 /// One run of a body.
 ///
@@ -22,6 +23,8 @@ pub struct Tx {
     handle: Arc<RunHandle>,
     /// Sorted by id.
     slots: Vec<Slot>,
+    /// When the body went on after its last step.
+    resumed: Option<Instant>,
     pub(super) expiry: Expiry,
     /// A simulator's wall clock and random numbers, in place of the machine's.
     simulated: Option<Box<(WallClock, fastrand::Rng)>>,
@@ -91,7 +94,7 @@ impl Tx {
     /// Only then may a body that talks to the outside show what it read. The run keeps its turn meanwhile.
     /// After [`FREE_CONFIRMATIONS`](crate::FREE_CONFIRMATIONS) calls, the waits count as the body's own time.
     pub fn confirm(&mut self) -> Result<()> {
-        self.pause(Step::Confirm { read: self.read_so_far(), writes: Vec::new() }, std::iter::empty())
+        self.pause(|read| Step::Confirm { read, writes: Vec::new() }, std::iter::empty())
     }
 
     /// Like [`Tx::confirm`], but also commits the writes so far, at most once.
@@ -107,7 +110,7 @@ impl Tx {
                 writes.push((slot.id, value));
             }
         }
-        self.pause(Step::Confirm { read: self.read_so_far(), writes }, std::iter::empty())
+        self.pause(|read| Step::Confirm { read, writes }, std::iter::empty())
     }
 
     /// Forgets this run's writes so far.
@@ -157,6 +160,7 @@ impl Tx {
             hasher,
             handle,
             slots: objects.into_iter().map(Slot::new).collect(),
+            resumed: None,
             expiry: Expiry::default(),
             simulated: None,
         }
@@ -167,6 +171,10 @@ impl Tx {
         // SAFETY: the promise made to `new`. A `Tx` is not `Send`, so this is the run's own thread.
         let objects = unsafe { &*self.yielder }.suspend(pause);
         self.check().map(|()| objects)
+    }
+
+    pub(crate) fn has_read_more_than(&self, objects: usize) -> bool {
+        self.slots.len() > objects && self.read_so_far().len() > objects
     }
 
     pub(crate) fn finish(self) -> Step {
@@ -225,19 +233,25 @@ impl Tx {
     }
 
     fn discover<'a>(&mut self, wants: Wants, names: impl Iterator<Item = &'a [u8]>) -> Result<()> {
-        let step = Step::Need { read: self.read_so_far(), wants };
-        self.pause(step, names)
+        self.pause(|read| Step::Need { read, wants }, names)
     }
 
-    fn pause<'a>(&mut self, step: Step, names: impl Iterator<Item = &'a [u8]>) -> Result<()> {
+    fn pause<'a>(
+        &mut self,
+        step: impl FnOnce(Vec<ObjectId>) -> Step,
+        names: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<()> {
+        let ran = self.resumed.map(|resumed| resumed.elapsed());
         let mut named = Names::default();
         names.for_each(|name| named.push(name));
-        let objects = self.suspend(Pause::Step(step, named))?;
+        let objects = self.suspend(Pause::Step(step(self.read_so_far()), named, ran))?;
         // Both are sorted.
         let mut kept = std::mem::take(&mut self.slots).into_iter().filter(|slot| slot.read).peekable();
         let merge = |(id, given)| kept.next_if(|old| old.id == id).unwrap_or_else(|| Slot::new((id, given)));
         self.slots = objects.into_iter().map(merge).collect();
         assert!(kept.next().is_none(), "a run keeps what it has read");
+        drop(kept);
+        self.resumed = Some(Instant::now());
         Ok(())
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Running {
     pub handle: Arc<RunHandle>,
     /// The worker that has its stack. `None` until it starts.
     pub worker: Option<WorkerId>,
+    /// When that worker last came to it.
+    pub taken_up: Time,
     /// What it is to go on with.
     pub objects: Objects,
     pub waits_for_waker: bool,

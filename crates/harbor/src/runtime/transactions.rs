@@ -36,7 +36,15 @@ impl Driver {
                 let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
                 let inbox = self.inbox.clone();
                 let handle = RunHandle::new(move || inbox.post(Input::Wake(id)));
-                let run = Running { id, handle, worker: None, objects, waits_for_waker: false, woken: false };
+                let run = Running {
+                    id,
+                    handle,
+                    worker: None,
+                    taken_up: now,
+                    objects,
+                    waits_for_waker: false,
+                    woken: false,
+                };
                 assert!(open.running.replace(run).is_none(), "a run starts before the last is abandoned");
                 self.workers.start(id, thread);
             }
@@ -64,6 +72,7 @@ impl Driver {
         self.runs.running(run)?;
         self.guarded(|driver| driver.node_mut().body_begins(now, run)).filter(|&goes_on| goes_on)?;
         let Open { submission, running: Some(running), .. } = self.runs.open_with(run)? else { return None };
+        running.taken_up = now;
         let starts = running.worker.replace(worker).is_none();
         let start = starts.then(|| (submission.body.clone(), running.handle.clone()));
         Some(Task { start, objects: std::mem::take(&mut running.objects) })
@@ -80,8 +89,11 @@ impl Driver {
                 }
                 return;
             }
-            Progress::Paused(Pause::Step(step, names)) => {
+            Progress::Paused(Pause::Step(step, names, ran)) => {
                 names.iter().for_each(|name| open.submission.names.push(name));
+                // Each step goes over all objects so far. For thousands of discoveries that comes to seconds.
+                let took = now - open.running.as_ref().expect("it has this run").taken_up;
+                self.node_mut().excuse_body(now, run, took.saturating_sub(ran.unwrap_or(took)));
                 step
             }
             Progress::Finished(step, outcome) => {

@@ -259,3 +259,11 @@ fn a_flood_with_slow_callbacks_is_pushed_back_on_its_sender() {
         cluster.nodes[0].transaction().submit(|_| Ok(()), done);
     }
 }
+
+/// Each discovery makes us go over all objects so far, which here takes a hundred times as long as the body runs.
+#[test]
+fn a_body_is_not_charged_for_the_work_of_its_discoveries() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(100.0));
+    let transaction = cluster.nodes[0].transaction().reads((0..9000).map(|key| format!("declared {key}")));
+    transaction.run(|tx| (0..900).try_for_each(|key| tx.get_raw(key.to_string()).map(drop))).unwrap();
+}

@@ -5,6 +5,7 @@ use harbor::{
     Entry, Error, Failure, Harbor, MAX_OBJECT_BYTES, MAX_OBJECTS, Mode, Object, Result, Snapshot, Tx,
 };
 use std::collections::BTreeSet;
+use std::sync::RwLock;
 use std::sync::{Arc, mpsc};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
@@ -77,6 +78,37 @@ fn a_wrong_type_and_each_size_limit_are_errors_that_change_nothing() {
     }
     assert_eq!(all(harbor.snapshot()).len(), 1);
     fill(10, MAX_OBJECT_BYTES - 7).unwrap();
+}
+
+#[test]
+fn the_librarys_own_objects_do_not_count_against_the_limit() {
+    let mut cluster = one_node();
+    let keys = Arc::new(Vec::from_iter((0..MAX_OBJECTS).map(|key| key.to_string())));
+    let in_body = keys.clone();
+    let fill = move |tx: &mut Tx| in_body.iter().try_for_each(|key| tx.set_raw(key, "x"));
+    // Its first transaction also looks for an unfinished restore.
+    cluster.nodes[0].halt();
+    cluster.nodes[0] = Harbor::start(cluster.config.clone(), cluster.nodes[0].id()).unwrap();
+    cluster.nodes[0].transaction().writes(keys.iter()).token("once").run(fill).unwrap();
+}
+
+#[test]
+fn a_transaction_that_was_submitted_before_a_restore_does_not_see_part_of_it() {
+    let (old, new) = (one_node(), one_node());
+    old.nodes[0].atomically(|tx| tx.set_raw("berth", "Aurora")).unwrap();
+    let (harbor, gate) = (&new.nodes[0], Arc::new(RwLock::new(())));
+    assert_eq!(read(harbor, "berth"), None);
+    let (closed, in_body) = (gate.write().unwrap(), gate.clone());
+    let early = harbor.transaction().run_async(move |tx| {
+        drop(in_body.read());
+        tx.get_raw("berth").map(|berth| berth.is_some())
+    });
+    let restore = harbor.admin().restore(1);
+    restore.begin().unwrap();
+    restore.write(all(old.nodes[0].admin().backup())).unwrap();
+    drop(closed);
+    let answer = early.wait();
+    assert!(matches!(answer, Err(Error::Restoring)), "{answer:?}");
 }
 
 #[test]

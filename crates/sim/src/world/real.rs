@@ -64,7 +64,7 @@ impl<B: Body> World<B> {
             Progress::Paused(Pause::Waker) => {
                 return self.process_mut(id).expect("the node is up").threads.release(run);
             }
-            Progress::Paused(Pause::Step(step, _)) => step,
+            Progress::Paused(Pause::Step(step, ..)) => step,
             Progress::Finished(step, returned) => {
                 real.returned = Some(returned);
                 let stack = real.run.take().map(|(_, run)| run.into_stack());
