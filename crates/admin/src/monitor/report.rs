@@ -13,9 +13,9 @@ const LATELY: Duration = Duration::from_secs(60);
 pub struct NodeReport {
     pub pid: u32,
     pub status: harbor::internal::Status,
-    /// See [`Harbor::restore_is_unfinished`].
+    /// Whether the cluster holds only part of a backup. `None` until the node knows.
     pub restore_is_unfinished: Option<bool>,
-    /// See [`Harbor::refusal`].
+    /// Why the node and a peer last refused each other, if they have.
     pub refusal: Option<String>,
     /// Totals since the process started.
     pub committed: u64,
