@@ -19,7 +19,7 @@ pub(crate) enum Notice {
 }
 
 pub(crate) struct Context {
-    /// Never goes back, or every timer would stand still for as long as the driver's clock had lost.
+    /// Never goes back. If it did, every timer would be late by as much.
     pub now: Time,
     /// How far the driver's clock has jumped back in all.
     clock_lost: Duration,
@@ -98,7 +98,8 @@ impl Context {
         LinkContext { now: *now, me: *me, settings, rng, counters, effects, outbox }
     }
 
-    /// Sends outside any view, over a link that no data can clog. The message may be lost.
+    /// Sends outside any view, over a link that carries no data, and so has no backlog. The message may be
+    /// lost.
     pub fn send_control(&mut self, to: NodeId, message: ControlMessage) {
         self.effects.push(Effect::Send(to, self.outbox.control(message)));
     }

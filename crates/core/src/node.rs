@@ -35,13 +35,14 @@ pub struct Node {
     /// `None` until the view is live.
     roles: Option<Roles>,
     links: Links,
-    /// Set once a role holder has missed a message, or had one that makes no sense. It then sits out the view.
+    /// Set once a role holder has missed a message, or received an invalid one. It then does nothing until
+    /// the next view.
     halted: bool,
     /// Reasons why the current view cannot go on, on their way to the views.
     complaints: Vec<Complaint>,
     /// From peers that learned before this node that the view is live.
     before_live: Vec<(NodeId, Message)>,
-    /// Both are empty, and kept for their room.
+    /// Both are empty between calls, and kept to reuse their memory.
     to_self: Vec<Message>,
     ahead: Vec<Message>,
 }
@@ -131,8 +132,9 @@ impl Node {
         }
     }
 
-    /// Takes a transaction, however many wait already: it is for the driver to hold its callers back. `declared` may be
-    /// in any order, repeat objects, or be empty. The transaction fails unless it has its objects `within` that time.
+    /// Takes a transaction, however many wait already: it is for the driver to hold its callers back.
+    /// `declared` may be in any order, repeat objects, or be empty. The transaction fails unless it has its
+    /// objects `within` that time.
     pub fn submit(&mut self, now: Time, declared: Wants, within: Option<Duration>) -> Result<TxnId, Failure> {
         self.cx.advance(now);
         self.member.submit(&mut self.cx, declared, within)
@@ -144,7 +146,8 @@ impl Node {
         self.member.withdraw(&mut self.cx, unwanted);
     }
 
-    /// A thread has come to a `Run` or a `Resume`. Returns false if the run is not to go on: its `Abandon` follows.
+    /// A thread has taken up a `Run` or a `Resume`. Returns false if the run must not go on: its `Abandon`
+    /// follows.
     pub fn body_begins(&mut self, now: Time, run: RunId) -> bool {
         self.cx.advance(now);
         self.member.body_begins(&mut self.cx, run)
@@ -361,7 +364,7 @@ impl Node {
     }
 }
 
-/// Looking, without touching.
+/// Read-only inspection.
 impl Node {
     /// Where to reach a node that this one sends to.
     pub fn member(&self, id: NodeId) -> Option<&Member> {
@@ -380,7 +383,7 @@ impl Node {
         self.views.is_leader()
     }
 
-    /// Whether a hot object is passing through. The driver should then put quickness before thrift.
+    /// Whether a hot object is passing through. The driver should then raise its process's priority.
     pub fn wants_priority_boost(&self) -> bool {
         self.member.wants_priority_boost(self.cx.now)
     }

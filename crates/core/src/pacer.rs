@@ -1,8 +1,8 @@
 //! Batching more as the machine fills up.
 //!
-//! Most of what a crowded machine does is waking processes, so longer paces make it able to do more, and shorter
-//! ones make it quicker while it can keep up. Nodes that share their cores read the same load, and so agree on the
-//! paces without a word. `journal/pacing.md` has the measurements.
+//! Most of what a crowded machine does is waking processes, so longer batch intervals raise its throughput,
+//! and shorter ones lower its latency while it can keep up. Nodes that share their cores read the same load,
+//! and so agree on the intervals without a message. `journal/pacing.md` has the measurements.
 
 use crate::types::Time;
 use crate::types::settings::Timing;
@@ -11,17 +11,18 @@ use std::time::Duration;
 const PERIOD: Duration = Duration::from_millis(300);
 /// A node that has woken less often than this since it last looked has nothing to batch, and does not look.
 const WAKEUPS: u64 = 30;
-/// Paces stretch from not at all to the most between these shares of the machine's time.
+/// Intervals stretch from not at all to the most between these shares of the machine's time.
 const COMFORTABLE: f64 = 0.82;
 const FULL: f64 = 0.97;
-/// Hot objects go one step at a time, and each step waits for a core. Under full strain so much more is left spare.
+/// Hot objects go one step at a time, and each step waits for a core. At a full tour backlog, this much more
+/// of the machine is left spare.
 const HEADROOM: f64 = 0.3;
 const MOST_STRETCH: f64 = 4.0;
 const POLLS_IN_AN_INTERVAL: u32 = 7;
 
 /// A driver keeps one beside its node.
 pub struct Pacer {
-    /// `None` if there are no paces, or the operator has set them.
+    /// `None` if there is no batching, or the operator has set the intervals.
     usual: Option<Timing>,
     link_interval: Duration,
     stretch: f64,
@@ -37,8 +38,8 @@ impl Pacer {
 
     /// How long a role holder lets packets gather between two looks at its sockets.
     ///
-    /// On a crowded machine each wake-up finds the caches cold, and costs more than the packet that caused it.
-    /// Unchecked, a hub would have thousands a second.
+    /// On a crowded machine each wake-up finds the caches cold, and costs more than the packet that caused
+    /// it. Unchecked, a hub would have thousands a second.
     pub fn poll_delay(&self) -> Duration {
         self.link_interval / POLLS_IN_AN_INTERVAL
     }
@@ -47,7 +48,8 @@ impl Pacer {
         self.link_interval
     }
 
-    /// Returns new paces, now and then. `busy` reads the share of the machine's time in use since its last call.
+    /// Returns new intervals, now and then. `busy` reads the share of the machine's time in use since its
+    /// last call.
     pub fn review(
         &mut self,
         now: Time,
@@ -58,7 +60,7 @@ impl Pacer {
         let (then, woken) = self.looked;
         let usual = self.usual.as_ref().filter(|_| now - then >= PERIOD && wakeups - woken >= WAKEUPS)?;
         self.looked = (now, wakeups);
-        // Only half way, or the relief that it brings would swing it back.
+        // Only half way, or the relief that it brings would make it oscillate.
         self.stretch = f64::midpoint(self.stretch, stretch_for(busy()? + tour_backlog * HEADROOM));
         let timing = usual.stretched(self.stretch, tour_backlog);
         self.link_interval = timing.link_interval;
@@ -75,7 +77,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn paces_stretch_only_on_a_nearly_full_machine() {
+    fn intervals_stretch_only_on_a_nearly_full_machine() {
         assert_eq!([0.1, 0.8, 1.0].map(stretch_for), [1.0, 1.0, MOST_STRETCH]);
     }
 }

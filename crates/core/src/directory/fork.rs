@@ -1,4 +1,4 @@
-//! The ways down from a vertex, and the arrows that say which of them each object took.
+//! A vertex's children, and the arrows that say which of them has each object.
 
 use super::arrows::{Arrows, Child, Lender};
 use super::tree::{Tree, VertexAddress};
@@ -116,7 +116,8 @@ impl<O: Outlet> Fork<O> {
         }
     }
 
-    /// Drops every arrow for an idle object: "no arrow" at the root means "at home". No two returns share a `number`.
+    /// Drops every arrow for an idle object: "no arrow" at the root means "at home". No two returns share a
+    /// `number`.
     pub fn send_home(&mut self, cx: &mut Context, object: ObjectId, number: u64) {
         if self.arrows.knows(object) {
             self.home_of(object).send_down(cx, Down::Expect { object, number });

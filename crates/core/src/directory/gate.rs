@@ -1,7 +1,8 @@
 //! What every vertex, a hub too, does with a request: send it up, hold it, or admit it.
 //!
-//! Only the root has reservations, precedence and the token. The vertices on the way to a reservation holder merely stop admitting
-//! writers of its objects, who then climb to the root. No other vertex covers those objects for writing.
+//! Only the root has reservations, precedence and the token. The vertices on the way to a reservation holder
+//! merely stop admitting writers of its objects, which then climb to the root. No other vertex covers those
+//! objects for writing.
 
 use super::precedence::Precedence;
 use super::reservations::{Owner, ReservationRank, Reservations, ReservedSet};
@@ -80,7 +81,8 @@ impl Gate {
 
     /// The next held request whose time has come. Carry out each decision before asking for another.
     pub fn release(&mut self, cx: &mut Context, covers: impl Fn(&Claim) -> bool) -> Option<Decision> {
-        // Those who waited may park. Admitted as they came, they would make one long wait queue of long moves.
+        // Requests that waited may now park. Admitted in arrival order, they would make one long wait queue,
+        // with a long trip for the object between turns.
         loop {
             let released =
                 self.reservations.next_released(cx.now).or_else(|| self.precedence.next_released(cx.now));
@@ -103,7 +105,7 @@ impl Gate {
         self.reservations.turn_ended(ticket);
     }
 
-    /// A transaction has no more use for the token. Returns its request, if that still queued.
+    /// A transaction has no more use for the token. Returns its request, if that was still queued.
     pub fn release_token(&mut self, token_id: Ticket) -> Option<Ticket> {
         if self.token.release(token_id) {
             self.reservations.lift(Owner::Token);
@@ -111,7 +113,8 @@ impl Gate {
         self.token.withdraw(token_id).map(|request| request.ticket)
     }
 
-    /// Reservations that are gone. Tell the vertices on the way to their turn, after any admission that was decided.
+    /// Reservations that have ended. Pass them to the vertices on the way to their turn, after any admission
+    /// already decided.
     pub fn next_lifted(&mut self) -> Option<ReservedSet> {
         self.reservations.next_lifted()
     }

@@ -1,7 +1,8 @@
-//! Who goes first: a request that a reservation has held up, or a younger body that would be a reservation holder on its objects.
+//! Keeps reservations from starving other requests.
 //!
-//! A request needs all its objects unreserved at once. If reservation holders could come and go on each of them, that might not
-//! happen until their head start had run out. So no younger body becomes a reservation holder there until it has been admitted.
+//! A request needs all its objects unreserved at once. If reservations could come and go on each of them,
+//! that might not happen until their head start had run out. So once a request is held up, no younger body
+//! may reserve its objects until it has been admitted.
 
 use super::Seniority;
 use crate::table::Map;
@@ -38,7 +39,7 @@ impl Precedence {
         });
     }
 
-    /// Returns a request that would be a reservation holder, unless it must wait.
+    /// Returns a request that wants reservations, unless it must wait.
     pub fn pass(&mut self, now: Time, request: Box<Request>) -> Option<Box<Request>> {
         let seniority = request.seniority(now);
         let is_owed = |object: &ObjectId| self.objects.get(object).is_some_and(|queue| queue.bars(seniority));

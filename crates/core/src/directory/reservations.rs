@@ -1,11 +1,13 @@
 //! The root's protection for bodies that discover their objects.
 //!
 //! Such a body gives its turn back to ask for one more object, and whoever writes in between costs it the
-//! run. So the root makes it a *reservation holder*, and holds back writers of its objects until its latest turn is over. Its
-//! next request travels ahead of that news, so the reservations pass from turn to turn without a gap, and need no timer.
+//! run. So the root makes it a *reservation holder*, and holds back writers of its objects until its latest
+//! turn is over. Its next request travels ahead of that news, so the reservations pass from turn to turn
+//! without a gap, and need no timer.
 //!
-//! Invariant: a request waits only for a reservation holder of higher rank, and claims nothing meanwhile. So reservations cannot
-//! deadlock. Rank is by age, with a fixed head start for reservation holders, so only so many can ever outrank a request.
+//! Invariant: a request waits only for a reservation holder of higher rank, and claims nothing meanwhile. So
+//! reservations cannot deadlock. Rank is by age, with a fixed head start for reservation holders, so only so
+//! many can ever outrank a request.
 
 use super::Seniority;
 use crate::table::Map;
@@ -16,18 +18,19 @@ use crate::types::{NodeId, ObjectId, Time};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
 
-/// A reservation holder ranks as if it were older by so many turn deadlines. Or else it would lose to all who had queued longer.
+/// A holder ranks as if it were older by this many turn deadlines. Otherwise it would lose to all who had
+/// queued longer.
 const HEAD_START: u32 = 5;
 
 pub(super) struct Reservations {
     head_start_us: i64,
     reservers: Map<Owner, ReservationHolder>,
-    /// By each reservation holder's latest request, whose end is the reservation holder's.
+    /// By each holder's latest request. Its reservations end when that turn does.
     latest: Map<Ticket, Owner>,
     objects: Map<ObjectId, ReservedObject>,
-    /// A reservation that they waited for is gone.
+    /// Requests that waited for a reservation that has ended.
     released: BTreeMap<Seniority, Box<Request>>,
-    /// Reservations that are gone, of which the vertices below have yet to hear.
+    /// Reservations that have ended, of which the vertices below have yet to hear.
     lifted: VecDeque<ReservedSet>,
 }
 
@@ -41,7 +44,7 @@ pub(super) enum Owner {
 struct ReservationHolder {
     rank: ReservationRank,
     latest: Ticket,
-    /// Of its last request that was admitted.
+    /// What its last admitted request reserved.
     reserved_set: ReservedSet,
 }
 
@@ -85,7 +88,8 @@ impl Reservations {
             .reserver_of(request)
             .map_or(ReservationRank::Aged(request.seniority(now)), |reserver| reserver.rank);
         request.claims.iter().find_map(|claim| {
-            // A reader harms no reservation holder. But if it is to be a reservation holder itself, it would lose to one that writes.
+            // A reader harms no holder. But a reader that wants reservations itself would lose to a holder
+            // that writes.
             let clashes =
                 |mode| claim.mode == Mode::Write || (mode == Mode::Write && request.reserved.is_some());
             let reservations = self.objects.get(&claim.object)?.by.iter();
@@ -106,7 +110,8 @@ impl Reservations {
         reserved.waiting.push((request.seniority(now), request));
     }
 
-    /// Guards the objects of a request that is being admitted, in place of those of its transaction's last.
+    /// Reserves the objects of a request that is being admitted, in place of those of its transaction's last
+    /// request.
     pub fn reserve(&mut self, now: Time, request: &Request) {
         let owner = owner_of(request).expect("only a request that asks for reservations gets them");
         let rank = match (self.reservers.get(&owner), owner) {
@@ -146,7 +151,7 @@ impl Reservations {
             reserved
                 .by
                 .swap_remove(place.expect("a reservation holder has a reservation on each of its objects"));
-            // Unless it has just posted the same again.
+            // Unless it has just made the same reservation again.
             if !reserved.by.contains(&(rank, claim.mode)) {
                 self.released.extend(reserved.waiting.drain(..));
             }
@@ -213,7 +218,8 @@ mod tests {
         }
     }
 
-    /// The bound on retries rests on this. The token's stories run without reservations, and so meet no reservation holder.
+    /// The bound on retries rests on this. The token's stories run without reservations, and so meet no
+    /// reservation holder.
     #[test]
     fn the_holder_of_the_token_outranks_an_older_reserver() {
         let reserver = |objects| Request { reserved: Some(TxnId(1)), ..request(1, 30_000_000, objects) };

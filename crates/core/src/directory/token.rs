@@ -1,7 +1,7 @@
 //! The root's one priority token: the last resort of a body that discovers its objects.
 //!
-//! Its holder is a reservation holder that outranks everyone, and whose reservations last until it gives the token back. So nobody
-//! can write what it has read, and it cannot lose.
+//! Its holder is a reservation holder that outranks everyone, and whose reservations last until it gives the
+//! token back. So nobody can write what it has read, and it cannot lose.
 //!
 //! Invariant: whoever has waited for one holder is admitted before there is another.
 

@@ -1,4 +1,5 @@
-//! The shape of the tree in one view: root, sites, hubs. A site that would not branch is left out, unless it has root shards to merge.
+//! The shape of the tree in one view: root, sites, hubs. A site that would not branch is left out, unless it
+//! has root shards to merge.
 
 use crate::context::Context;
 use crate::types::messages::{DirectoryMessage, Down, Level, Up};

@@ -1,7 +1,7 @@
 //! What a writer has collected of one object.
 //!
 //! Every holder gives up what it has, and names the cells to which it lent. So the writer knows, without
-//! asking anyone, when the exclusive copy and every copy descended from it are in.
+//! asking anyone, when the exclusive copy and every shared copy have come in.
 
 use crate::types::CellId;
 use crate::types::messages::ObjectTransfer;

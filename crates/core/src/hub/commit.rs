@@ -1,4 +1,5 @@
-//! How a turn ends: checking a member's record, stamping it, and passing its objects on.
+//! How a turn ends: checking a member's record, adding it to the open epoch, and passing its objects on.
+//! [`Hub::accept`] is where a transaction commits.
 
 use super::Hub;
 use super::postponed::PostponedStep;
@@ -150,7 +151,8 @@ impl Hub {
         }
     }
 
-    /// The commit point, provided that the open epoch becomes durable.
+    /// The commit point. From here on other turns see the writes, and the transaction stands if the open
+    /// epoch becomes durable. Only then is it acknowledged, in `log/epochs.rs`.
     fn accept(&mut self, cx: &mut Context, member_index: MemberIndex, record: Record) {
         for (object, value) in record.writes {
             if value.is_empty() {

@@ -10,7 +10,7 @@ use crate::types::{ObjectId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// How long an object that does not exist may rest here: long enough to be created, or looked for again.
+/// How long an object that does not exist may stay here: long enough to be created, or looked for again.
 const ABSENT_STAY: Duration = Duration::from_secs(1);
 /// The clock hand passes over one part of the table per step.
 const STEP: Duration = Duration::from_millis(10);
@@ -39,14 +39,14 @@ impl Eviction {
         parent: VertexAddress,
     ) -> Time {
         if cx.now < self.next_step {
-            // Whatever has been put on the object table meanwhile is looked at then.
+            // Whatever has entered the object table meanwhile is looked at then.
             return self.next_step;
         }
         while let Some((_, object)) = self.absent.pop_front_if(|(due, _)| *due <= cx.now) {
             self.noted.remove(&object);
             if table.is_absent(object) {
                 parent.send_up(cx, Up::Evict(object));
-                // The root may ignore the wish, so look again.
+                // The root may ignore the request, so look again.
                 self.note_absent(cx.now, object);
             }
         }

@@ -1,7 +1,7 @@
 //! A hub as a home: objects leave the shard when first wanted, and come back when evicted.
 //!
-//! Invariant: an object that is on its way back is not sent out again until the exclusive copy and every copy
-//! have been given up, and the shard has applied the last write to it.
+//! Invariant: an object that is on its way back is not sent out again until the exclusive copy and every
+//! shared copy have been given up, and the shard has applied the last write to it.
 
 use super::collected::Collected;
 use super::flow_control::FlowControl;
@@ -21,7 +21,7 @@ pub(super) struct FetchQueue {
     queues: Map<ObjectId, VecDeque<FetchEntry>>,
     /// By the return's number.
     arrivals: Map<u64, Collected>,
-    /// Returns that are whole, and the epoch that the shard must apply before they count.
+    /// Returns of which every copy has arrived, and the epoch that the shard must apply before they count.
     applying: VecDeque<(Epoch, ObjectId)>,
     ready: Vec<ObjectId>,
     fetches: Vec<(ObjectId, Ticket)>,
@@ -92,7 +92,7 @@ impl FetchQueue {
                 FetchEntry::Return(number) => {
                     if self.arrivals.get(&number).is_some_and(Collected::is_complete) {
                         self.arrivals.remove(&number);
-                        // Its last write bears no later stamp than the epoch that is open here now.
+                        // Its last write is in no later epoch than the one that is open here now.
                         *entry = FetchEntry::Applying(epochs.want());
                         self.applying.push_back((epochs.open(), object));
                     }

@@ -15,7 +15,8 @@ use std::sync::Arc;
 
 /// Objects go straight from hub to hub, whatever way their orders came.
 ///
-/// One that waits is overtaken by its sender's later epochs. That is safe: it only must not arrive early.
+/// One that waits is overtaken by its sender's later epochs. That is safe: an object may arrive late, but
+/// never early.
 pub(super) struct FlowControl {
     view: Arc<View>,
     outbound: Map<NodeId, ByteWindow<Shipment>>,
@@ -70,7 +71,7 @@ impl FlowControl {
     pub fn note_arrival(&mut self, cx: &mut Context, from: NodeId, transfer: &ObjectTransfer) {
         let landed = self.landed.entry(from).or_default();
         *landed += transfer.value.len();
-        // Small objects so cost hardly a message.
+        // Receipts are batched, so small objects cost hardly any.
         if *landed >= cx.settings.limits.window_bytes / 4 {
             cx.send(from, ToHub::Landed { bytes: std::mem::take(landed) });
         }
@@ -96,7 +97,7 @@ impl Shipment {
 }
 
 impl<T> ByteWindow<T> {
-    /// Any room is room for one more, however large.
+    /// If there is any room, one more may go, however large.
     pub fn has_room(&self, cx: &Context) -> bool {
         self.bytes < cx.settings.limits.window_bytes
     }

@@ -1,4 +1,4 @@
-//! A hub: the leaf of the directory for one cell, and the keeper of its members' objects.
+//! A hub: the leaf of the directory for one cell, and the holder of its members' objects.
 //!
 //! | part | owns |
 //! |---|---|
@@ -12,7 +12,8 @@
 //! | [`flow_control`] | how many bytes of objects are on their way over each link |
 //! | [`commit`] | (no state) how a turn ends: the commit point |
 //!
-//! It also has an `AdmissionQueue` and a `Throttle`, from the admission module, and its `Epochs`, from the log.
+//! It also has an `AdmissionQueue` and a `Throttle`, from the admission module, and its `Epochs`, from the
+//! log.
 
 mod collected;
 mod commit;
@@ -166,7 +167,7 @@ impl Hub {
         }
     }
 
-    /// Another hub has closed `epoch`. Whatever it sends from now on may bear a later stamp.
+    /// Another hub has closed `epoch`. Whatever it sends from now on may be from a later one.
     pub fn witness(&mut self, cx: &mut Context, from: NodeId, epoch: Epoch) {
         self.epochs.witness(cx, from, epoch);
         // What has waited goes ahead of whatever comes next.
@@ -218,7 +219,8 @@ impl Hub {
                 ToMember::Refused(request.ask, Failure::DeadlineMissed),
             );
         }
-        // Others wait for a reservation holder, and its reservations end if the news of its last turn gets ahead of this request.
+        // A request with reservations skips the queue: others wait for it, and its reservations would end if
+        // the news of its last turn reached the root first.
         let is_slow = self.sessions.is_slow(member_index);
         let is_urgent = request.uses_token || !request.is_for_client() || (request.reserved && !is_slow);
         if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx)) {
@@ -307,7 +309,8 @@ impl Hub {
         }
     }
 
-    /// Fences the silent, revokes the turns of those who answer but are late, and looks after those who wait.
+    /// Fences silent members, revokes the turns of those that answer but are late, and times the links of
+    /// those that wait.
     fn check_timeouts(&mut self, cx: &mut Context) {
         for member_index in self.sessions.probe(cx) {
             cx.reached(Rare::SilentMemberFenced);
@@ -338,7 +341,7 @@ impl Hub {
     }
 }
 
-/// Looking, without touching.
+/// Read-only inspection.
 impl Hub {
     pub fn gate(&self) -> &Gate {
         &self.gate
@@ -364,7 +367,7 @@ impl Hub {
         Sighting { wait_queue: wait_queue.collect(), ..self.table.sighting(object, &self.sessions) }
     }
 
-    /// One entry for each turn in the queue and object that it wants.
+    /// One entry for each waiting turn and object that it wants.
     pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
         self.turns.waits(now)
     }

@@ -1,7 +1,7 @@
 //! What waits for room in an epoch. It is all tried again, oldest first, whenever the epochs have moved on.
 //!
-//! Invariant: what a member says of its cached objects takes effect in the order in which it said it. So once one of its
-//! records waits, its later records and returns wait behind it.
+//! Invariant: what a member says of its cached objects takes effect in the order in which it said it. So once
+//! one of its records waits, its later records and returns wait behind it.
 
 use crate::table::Set;
 use crate::types::messages::Record;
@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 #[derive(Default)]
 pub(super) struct Postponed {
     waiting: VecDeque<PostponedStep>,
-    /// The members of whom something in `waiting` is about cached objects.
+    /// The members that have a step in `waiting` about cached objects.
     member_indexes: Set<MemberIndex>,
     /// To be tried again now.
     due: VecDeque<PostponedStep>,
@@ -22,7 +22,7 @@ pub(super) struct Postponed {
 pub(super) enum PostponedStep {
     /// It is ready to begin or to end.
     Turn(u64),
-    /// Of a run on cached objects.
+    /// The record of a run on cached objects.
     Record(MemberIndex, Record),
     Return(MemberIndex, ObjectId),
 }
@@ -53,7 +53,7 @@ impl Postponed {
         self.due.pop_front()
     }
 
-    /// The member is fenced, so its records never count, and it keeps nothing.
+    /// The member is fenced, so its records never count, and it caches nothing.
     pub fn drop_all_of(&mut self, member_index: MemberIndex) {
         self.waiting.retain(|step| step.member_index() != Some(member_index));
         self.due.retain(|step| step.member_index() != Some(member_index));

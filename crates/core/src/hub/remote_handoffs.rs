@@ -1,16 +1,19 @@
 //! Handoffs from a member of one cell straight to a member of another.
 //!
-//! By way of both hubs, a hot object's step between cells takes ten times as long as a handoff. So its hub may *pre-grant*
-//! the object to the next hub, which grants the turn there without it, and the value *is handed off* from member to member.
-//! The object itself follows from hub to hub as ever, and no record is accepted before it has come.
+//! By way of both hubs, a hot object's step between cells takes ten times as long as a handoff. So its hub
+//! may *pre-grant* the object to the next hub, which grants the turn there without it, and the value is
+//! handed off from member to member. The object itself follows from hub to hub as usual, and no record is
+//! accepted before it has come.
 //!
-//! If a turn falls after it was pre-granted, its hub *cancels*, and every hub voids all grants that wait for a remote handoff.
+//! If a turn is dropped after it was pre-granted, its hub *cancels*, and every hub voids all grants that wait
+//! for a remote handoff.
 //!
-//! Invariant: a hub that cancels, or first hears of it, tells all hubs before it sends them anything else. So what
-//! comes after a turn's fall reaches no hub that still trusts that turn, and no body mixes values from before and after.
+//! Invariant: a hub that cancels, or first hears of it, tells all hubs before it sends them anything else. So
+//! what follows the dropping of a turn reaches no hub that still trusts that turn, and no body mixes values
+//! from before and after.
 //!
-//! The scheduler orders them, by naming a `taker`. The rest is in `turns/remote.rs` and `object_table/remote.rs`.
-//! `journal/leaps.md` has the measurements.
+//! The scheduler orders them, by naming a `taker`. The rest is in `turns/remote.rs` and
+//! `object_table/remote.rs`. `journal/leaps.md` has the measurements.
 
 use crate::context::Context;
 use crate::types::messages::{Ticket, ToHub};
@@ -27,7 +30,7 @@ pub(super) struct RemoteHandoffs {
     cancel_count: CancelCount,
 }
 
-/// Counts the cancellations of this view. A pre-grant is good only in the cancel count in which it was sent.
+/// Counts the cancellations of this view. A pre-grant is good only until the count rises.
 pub(super) type CancelCount = u64;
 
 #[derive(Clone, Copy)]

@@ -14,7 +14,7 @@ use std::time::Duration;
 /// A member that was fenced for silence gets twice as long the next time, or a slow link would never get a
 /// turn. That is forgotten after this many turn deadlines without a fencing.
 const FORGIVE_AFTER: u32 = 100;
-/// A member is slow once all its round trips have been long for so many turn deadlines.
+/// A member is slow once all its round trips have been long for this many turn deadlines.
 const STEADY: u32 = 4;
 const MAX_DOUBLINGS: u32 = 5;
 
@@ -59,7 +59,8 @@ pub(super) struct Debts {
 }
 
 impl MemberSession {
-    /// A round trip that no deadline allows for is added to each. Or else every turn would be lost, and taken again.
+    /// A slow link's round trip, to be added to each deadline. Otherwise every turn would be revoked, and
+    /// taken again.
     fn slowness(&self, timing: &Timing) -> Duration {
         let lag = self.lags[0].min(self.lags[1]);
         if lag > timing.turn_deadline / 2 { lag.min(timing.longest_round_trip()) } else { Duration::ZERO }
@@ -178,14 +179,15 @@ impl SessionTable {
     pub fn note_lag(&mut self, cx: &Context, member_index: MemberIndex, lag: Duration) {
         let (member, deadline) = (self.at_mut(member_index), cx.settings.timing.turn_deadline);
         (member.lags, member.timed, member.unanswered) = ([lag, member.lags[0]], cx.now, None);
-        // Distance is no fault. It never ends, so neither would the refusals.
+        // Distance is not slowness: it never ends, so the member would be refused for ever.
         let is_long = lag > deadline / 2 + cx.settings.timing.widest_rtt;
         member.lagging_since = is_long.then(|| member.lagging_since.unwrap_or(cx.now));
         member.is_slow = member.lagging_since.is_some_and(|since| cx.now - since >= deadline * STEADY);
     }
 
-    /// Otherwise slow members would be found out one after another, each by the turns with which it holds up the rest.
-    /// And one that is held `in_admission_queue` would have no way to show that its link has recovered.
+    /// Probes the links of members that wait. Otherwise slow members would be found one by one, each by the
+    /// turns with which it holds up the rest. And one that is held `in_admission_queue` could never show that
+    /// its link has recovered.
     pub fn time_waiting_members(
         &mut self,
         cx: &mut Context,
@@ -212,8 +214,8 @@ impl SessionTable {
         last.min(before).as_micros().try_into().unwrap_or(u32::MAX)
     }
 
-    /// The member has found its link slow when it attached. That is known before any turn could show it.
-    /// So a silence just before was no stall, and the backlog that follows must not get in ahead of the verdict.
+    /// The member found its link slow when it attached, before any turn could show it. So a silence just
+    /// before was not a passing stall, and the member counts as slow before its backlog of requests arrives.
     pub fn set_lag(&mut self, cx: &Context, member_index: MemberIndex, lag: Duration) {
         let member = self.at_mut(member_index);
         member.lagging_since = member.lagging_since.or(member.unanswered);
@@ -260,8 +262,8 @@ impl SessionTable {
         self.at(member_index).probed.is_some()
     }
 
-    /// Pings quiet debtors, and returns those who have not answered. Asking first means that a hub that was
-    /// itself stalled accuses nobody.
+    /// Pings quiet members that owe something, and returns those that have not answered. Asking first means
+    /// that a hub that was itself stalled accuses nobody.
     pub fn probe(&mut self, cx: &mut Context) -> Vec<MemberIndex> {
         let deadline = cx.settings.timing.turn_deadline;
         let mut silent = Vec::new();

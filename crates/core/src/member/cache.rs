@@ -38,7 +38,7 @@ impl Cache {
     ) {
         if self.objects.len() >= cx.settings.limits.cached_objects || self.bytes >= MAX_BYTES {
             cx.reached(Rare::CachedObjectsEvicted);
-            // A random sixteenth. Those that are still in use come back after one turn.
+            // Evicts a random sixteenth. Those that are still in use come back after one turn.
             let victims: Vec<_> = self.objects.keys().copied().filter(|_| cx.rng.u8(..16) == 0).collect();
             victims.into_iter().for_each(|victim| self.give_back(cx, session, victim));
         }

@@ -1,6 +1,8 @@
-//! How one transaction meets contention. This is all that the rest of the member knows of the rival schedulers.
+//! How one transaction meets contention. This is all that the rest of the member knows of the rival
+//! schedulers.
 //!
-//! As a rule a body runs inside its turn. It loses a run only if it had to give that turn up, and then runs again.
+//! As a rule a body runs inside its turn. It loses a run only if it had to give that turn up, and then runs
+//! again.
 
 use super::rivals::{self, RivalVerdict};
 use crate::context::Context;

@@ -1,15 +1,16 @@
 //! When a member gives up on its open transactions.
 //!
-//! It must do so within `give_up_after` of being cut off, and should not much sooner. But commits also pause for
-//! others' faults. So while nothing commits it notes when it was last *in touch*, with both its hub and a leader
-//! that has a majority, and if it loses touch during the pause, it counts from there. If it is back in touch after
-//! it was lost, it counts afresh: once, or a link that flaps could keep it waiting on a stuck cluster for ever.
+//! It must do so within `give_up_after` of being cut off, and should not much sooner. But commits also pause
+//! for others' faults. So while nothing commits it notes when it was last *in touch*, with both its hub and a
+//! leader that has a majority, and if it loses touch during the pause, it counts from there. If it is back in
+//! touch after it was lost, it counts afresh: once, or a link that flaps could keep it waiting on a stuck
+//! cluster for ever.
 
 use crate::types::ViewId;
 use std::time::Duration;
 
-/// A run of faults may end many views before any commits. But if more than this fail in a row, something is
-/// probably ending each in the same way, and will go on doing so.
+/// A run of faults may end many views before any commits. But if more than this fail in a row, they probably
+/// share a cause that will last.
 const FRUITLESS_VIEWS: u32 = 16;
 
 #[derive(Default)]
@@ -46,8 +47,9 @@ impl Lease {
         }
     }
 
-    /// Commits wait for large values that are still moving. Early in a stall that says little: a node that has just
-    /// been cut off, with its hub, still has a leader's name, and their links have yet to drain.
+    /// Commits wait for large values that are still moving. Early in a stall that proves little: a node that
+    /// has just been cut off, together with its hub, still believes in a leader, and its links have yet to
+    /// drain.
     pub fn note_transfer(&mut self, view: ViewId, limit: Duration) {
         if self.stalled > limit / 2 {
             self.note_recovery(view);
@@ -62,8 +64,8 @@ impl Lease {
         self.leader_heard = self.stalled;
     }
 
-    /// The leader has given this node up as cut off. If it still hears its old hub, the two have been cut off together
-    /// all along.
+    /// The leader has given this node up as cut off. If it still hears its old hub, the two have been cut off
+    /// together all along.
     pub fn discount_hub(&mut self, limit: Duration) {
         if self.stalled - self.hub_heard < limit / 16 {
             (self.hub_heard, self.in_touch) = (Duration::ZERO, Duration::ZERO);
@@ -95,7 +97,7 @@ impl Lease {
         if self.stalled > limit / 2 && self.stalled - heard_both > limit / 8 {
             (self.was_lost, self.regained) = (true, None);
         } else if self.may_restart() && heard_both > *self.regained.get_or_insert(self.stalled) {
-            // Both have been heard once more, since the first word may have come from a hub that it no longer has.
+            // Wait to hear both once more, since the first message may have come from a former hub.
             *self = Lease { has_restarted: true, views: self.views, ..Lease::default() };
             return true;
         }
@@ -107,9 +109,12 @@ impl Lease {
         self.was_lost && !self.ran_out && !self.has_restarted
     }
 
-    /// Only words in the first half of the limit earn time, and late ones take none back. A node that stays in touch
-    /// gets none: the cluster is at fault. A leader learns a little late that it has lost its majority, hence
-    /// the thirty-second. The cap is the longest wait that is promised.
+    /// How far into the stall it gives up.
+    ///
+    /// A node that never lost touch gets just `limit`: the cluster is at fault. One that did gets `limit`
+    /// from when it was last in touch, less 1/32 because a leader learns a little late that it has lost its
+    /// majority. Only contact in the first half of the limit counts. The cap, 23/16, is the longest wait that
+    /// is promised.
     fn end(&self, limit: Duration) -> Duration {
         let earned = (self.in_touch + limit * 31 / 32).clamp(limit, limit * 23 / 16);
         if self.was_lost { earned } else { limit }

@@ -1,4 +1,4 @@
-//! A member: runs this node's transactions, on objects that its hub grants or that it keeps.
+//! A member: runs this node's transactions, on objects that its hub grants or that it caches.
 //!
 //! | part | owns |
 //! |---|---|
@@ -12,7 +12,7 @@
 //! | [`tour_backlog`] | how far the tour has fallen behind |
 //! | [`priority_boost`] | whether a hot object is passing through |
 //! | [`scans`] | the pages of scans that it has asked for |
-//! | [`lease`] | when to take itself for cut off, and give up |
+//! | [`lease`] | when to conclude that it is cut off, and give up |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
 //! hub, or after a view change the log, has said that its record never will be.
@@ -63,15 +63,15 @@ pub(crate) struct LocalMember {
     read_ahead: ReadAhead,
     budget: Budget,
     places: Places,
-    /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or such
-    /// requests could pile up there without bound.
+    /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or
+    /// such requests could pile up there without bound.
     orphans: Map<TxnId, (Ask, Place)>,
     lease: Lease,
     /// They share the session and the lease with the transactions.
     scans: Asker,
-    /// That of its cell in the current view, live or not.
+    /// The hub of its cell in the current view, live or not.
     hub: Option<NodeId>,
-    /// Whose grant each of the hub's turns is.
+    /// The transaction that each granted turn belongs to.
     grants: Map<u64, TxnId>,
     /// Handoffs that came before their grant, or after its end. The hub makes up for any that are dropped.
     stray_handoffs: Map<GrantId, Vec<(ObjectId, Value)>>,
@@ -140,7 +140,8 @@ impl LocalMember {
         self.scans.receive(cx, answer);
     }
 
-    /// There is no session until the view is live. `is_given_up`: the leader has taken this node for cut off.
+    /// There is no session until the view is live. `is_given_up`: the leader has judged this node to be cut
+    /// off.
     pub fn enter(&mut self, cx: &Context, view: &View, is_given_up: bool) {
         self.hub = view.cell_of(cx.me).map(|cell| view.cells[cell].hub);
         self.session.leave_view();
@@ -159,7 +160,7 @@ impl LocalMember {
         self.lease.note_recovery(cx.outbox.view());
     }
 
-    /// One that has a majority.
+    /// Notes a message from a leader that has a majority.
     pub fn hear_leader(&mut self) {
         self.lease.hear_leader();
     }
@@ -217,7 +218,8 @@ impl LocalMember {
                 if let Some(turn) = self.turn_of(from).and_then(|id| self.txns.get_mut(&id)?.hold.turn_mut())
                 {
                     turn.handoff_orders.push((object, member, to));
-                    // Opening a link takes longer than the handoff saves, so do it while the object is on its way.
+                    // Opening a link takes longer than the handoff saves, so do it while the object is on its
+                    // way.
                     if !cx.outbox.has_link(member) {
                         cx.send_now(member, ToMember::Ping);
                     }
@@ -272,7 +274,8 @@ impl LocalMember {
         self.proceed(cx, id);
     }
 
-    /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake anyway.
+    /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake
+    /// anyway.
     fn check_timeouts(&mut self, cx: &mut Context) -> Time {
         if self.places.is_idle() && !self.scans.is_waiting() && !self.lease.has_run_out() {
             self.last_check = None;
@@ -461,13 +464,13 @@ impl LocalMember {
     }
 }
 
-/// Looking, without touching.
+/// Read-only inspection.
 impl LocalMember {
     pub fn is_serving(&self) -> bool {
         self.session.stage() == SessionStage::Serving && !self.lease.has_run_out()
     }
 
-    /// With those that wait for room.
+    /// Including those that wait for room.
     pub fn open_count(&self) -> usize {
         self.txns.len() + self.places.waiting()
     }

@@ -1,10 +1,11 @@
 //! Fetching ahead for a body that discovers the same objects as others did, in the same order.
 //!
-//! Each discovery takes a turn on all the objects so far, so walking a list of n costs n trips and n² / 2 claims.
-//! But many bodies walk the same list. So the member notes which discovery followed which, and once that has twice
-//! foretold a body's next, it asks for those that came after too.
+//! Each discovery takes a turn on all the objects so far, so walking a list of n costs n trips and n² / 2
+//! claims. But many bodies walk the same list. So the member notes which discovery followed which, and once
+//! that has twice predicted a body's next discovery, it asks for those that came after too.
 //!
-//! These are only further objects in an ordinary turn. A wrong guess costs a needless fetch, and never a retry.
+//! These are only further objects in an ordinary turn. A wrong guess costs a needless fetch, and never a
+//! retry.
 
 use crate::table::Map;
 use crate::types::ObjectId;
@@ -12,11 +13,11 @@ use crate::types::client::Want;
 
 /// How many guesses in a row must have been right.
 const PROOF: u8 = 2;
-/// It fetches at most so many objects for each that the run has read.
+/// It fetches at most this many objects for each that the run has read.
 const FACTOR: usize = 8;
-/// A walk of so many objects is long.
+/// A walk of this many objects is long.
 const LONG: usize = 8;
-/// Beyond so many, all are forgotten.
+/// Beyond this many, all are forgotten.
 const MOST_NOTED: usize = 4096;
 
 #[derive(Default)]
@@ -32,7 +33,7 @@ pub(super) struct Walk {
     /// What was fetched ahead of `latest`, in order.
     ahead: Vec<Want>,
     has_stopped_guessing: bool,
-    /// It has been on the heels of others for a long way.
+    /// It has followed other bodies closely for a long way.
     pub trails: bool,
 }
 
@@ -63,7 +64,7 @@ impl ReadAhead {
 }
 
 impl Walk {
-    /// For good. Returns whether anything had been fetched ahead.
+    /// Stops for the rest of the transaction. Returns whether anything had been fetched ahead.
     pub fn stop_guessing(&mut self) -> bool {
         self.has_stopped_guessing = true;
         !std::mem::take(&mut self.ahead).is_empty()

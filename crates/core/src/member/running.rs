@@ -4,9 +4,9 @@
 //! back and asks for the larger set, so it never holds one object while it waits for another.
 //!
 //! The bound on retries: a turn is revoked twice at most, and a handoff is risked only on a first try. A wait
-//! for the budget may cost one more. Every other retry is of a body that strayed, or was held up on its thread,
-//! and retry [`TOKEN_FROM`] runs under the priority token.
-//! `journal/discovery.md` has the whole argument.
+//! for the budget may cost one more. Every other retry is of a body that discovered objects, or was held up
+//! on its thread, and retry [`TOKEN_FROM`] runs under the priority token. `journal/discovery.md` has the
+//! whole argument.
 
 use super::LocalMember;
 use super::contention::AfterConflict;
@@ -307,7 +307,8 @@ impl LocalMember {
         self.proceed(cx, id);
     }
 
-    /// The body is left to run: if nothing has changed when the transaction next has a turn, it has lost nothing.
+    /// The body is left to run: if nothing has changed when the transaction next has a turn, it has lost
+    /// nothing.
     pub(super) fn revoked(&mut self, cx: &mut Context, id: TxnId) {
         cx.reached(Rare::TurnRevoked);
         let txn = self.txns.get_mut(&id).expect("a current request is of an open transaction");

@@ -1,5 +1,5 @@
-//! The node that wants a page. Its questions wait as its transactions do: they outlast views, are put again in
-//! each new session with a hub, and fail only when the node takes itself for cut off.
+//! Asking for pages of scans. Questions wait as transactions do: they outlast views, are sent again in each
+//! new session with a hub, and fail only when the node concludes that it is cut off.
 
 use crate::context::Context;
 use crate::types::messages::{Answer, Question, Scanning};
@@ -46,12 +46,12 @@ impl Asker {
         if self.open.remove(&id).is_some() {
             cx.effects.push(Effect::Page(id, page.ok_or(ScanFailure::SnapshotLost)));
         } else if let Some(snapshot_id) = snapshot_id.filter(|_| page.is_some()) {
-            // The question was given up, or was put twice and began two snapshots.
+            // The question was given up, or was sent twice and began two snapshots.
             self.send(cx, Scanning::Release(snapshot_id));
         }
     }
 
-    /// On those that have waited the whole time.
+    /// Fails the questions that have waited the whole time.
     pub fn give_up(&mut self, cx: &mut Context) {
         let (now, limit) = (cx.now, cx.settings.timing.give_up_after);
         let old = self.open.extract_if(.., |_, (asked, _)| now - *asked >= limit);

@@ -140,8 +140,8 @@ impl Session {
         taken.map(|(_, txn)| txn).collect()
     }
 
-    /// Open transactions may just be waiting in a long wait queue, so it is an empty record, which waits for nothing but
-    /// the log, that tests the cluster.
+    /// Tests whether the cluster still commits. Open transactions may just be in a long wait queue, so the
+    /// test is an empty record, which waits for nothing but the log.
     pub fn test_cluster(&mut self, cx: &mut Context) {
         if self.stage == SessionStage::Serving {
             let record = self.record(None, Vec::new(), false);

@@ -1,7 +1,7 @@
 //! Bodies that run too long, and bodies that wait too long for a thread.
 //!
-//! Only running counts against the time limit. But a body that waits for a thread holds its objects, so that wait
-//! has a limit too, after which it lets them go. The longest turn outlasts both limits together.
+//! Only running counts against the time limit. But a body that waits for a thread holds its objects, so that
+//! wait has a limit too, after which it lets them go. The longest turn outlasts both limits together.
 
 use super::LocalMember;
 use super::txn::{Run, RunState, TOKEN_FROM};
@@ -46,8 +46,8 @@ impl LocalMember {
             let remedy: fn(&mut LocalMember, &mut Context, TxnId) = match run.state {
                 RunState::Queued | RunState::Running if run.spent > limit => LocalMember::stop,
                 RunState::Queued if !run.has_begun && run.queued > limit => LocalMember::stand_aside,
-                // Starting over early frees bodies that all turn out to be long, and that began on one thread.
-                // Doing so each time would send a long chain of discoveries to the priority token.
+                // Starting over early frees bodies that all turn out to be long, and that began on one
+                // thread. Doing so each time would send a long chain of discoveries to the priority token.
                 RunState::Queued if run.has_begun && !txn.uses_token => {
                     if run.queued <= if txn.trace.retries == 0 { soon } else { limit } {
                         continue;

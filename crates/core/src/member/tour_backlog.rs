@@ -1,14 +1,15 @@
-//! How far the tour has fallen behind, as a member sees it. The driver leaves more of the machine spare if it has.
+//! How far the tour has fallen behind, as a member sees it. The driver leaves more of the machine spare if it
+//! has.
 //!
-//! The sign is a turn that waited long, and then takes a handoff. A stall makes turns late but not handed-off, and a storm
-//! or one slow object makes too few of them.
+//! The sign is a turn that waited long, and then takes a handoff. A stall makes turns late but brings no
+//! handoff, and a storm or one slow object makes too few of them.
 
 use crate::types::settings::Settings;
 use std::time::Duration;
 
-/// It remembers about so many turns. Each member's late ones come together, once a lap.
+/// It remembers about this many turns. Each member's late ones come together, once a lap.
 const MEMORY: f64 = 512.0;
-/// The shares of such turns at which strain begins, and at which it is full.
+/// The shares of such turns at which the backlog begins, and at which it is full.
 const SLIGHT: f64 = 0.01;
 const FULL: f64 = 0.04;
 
@@ -37,7 +38,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_long_lap_strains_and_a_stall_or_a_storm_does_not() {
+    fn a_long_lap_is_a_backlog_and_a_stall_or_a_storm_is_not() {
         let after = |turns: usize, is_handed_off: fn(usize) -> bool| {
             let mut tour_backlog = TourBacklog::default();
             (0..turns).for_each(|turn| {

@@ -18,7 +18,8 @@ use crate::types::{Effect, NodeId, ObjectId, Time, Value};
 use std::cmp::Reverse;
 use std::time::Duration;
 
-/// After this many conflicts, the root reserves what a straying body has read. Sooner, and reservations get in the way.
+/// After this many conflicts, the root reserves what a discovering body has read. Any sooner, and
+/// reservations get in the way.
 const RESERVED_FROM: u32 = 2;
 /// From this retry on, no turn is revoked.
 pub(super) const UNHURRIED_FROM: u8 = 5;
@@ -149,7 +150,8 @@ impl Txn {
         place.is_ok_and(|place| self.wants[place].mode >= want.mode)
     }
 
-    /// From now on it wants what it declared, and what its run has read or needs. The rest is of an older run.
+    /// From now on it wants what it declared, and what its run has read or needs. The rest is of an older
+    /// run.
     pub fn want_what_its_run_needs(&mut self) {
         let more = self.run.iter().flat_map(|run| run.needed.iter().copied());
         let read = self.run.iter().flat_map(|run| &run.read).map(|&object| {
@@ -193,14 +195,14 @@ impl Txn {
         }
     }
 
-    /// Writers who walk one list would take each step in turn, none ever far enough ahead for the rest to read ahead.
-    /// Under guards they go one after the other.
+    /// Writers that walk one list would take each step in turn, and none would get far enough ahead for the
+    /// rest to read ahead. With reservations they go one after the other.
     fn needs_reservations(&self) -> bool {
         let writes = || self.wants.iter().any(|want| want.mode == Mode::Write);
         self.strayed && self.contention.conflicts() >= RESERVED_FROM || self.walk.trails && writes()
     }
 
-    /// No earlier request stands from here on. A late word about one must not void a record made on kept
+    /// No earlier request stands from here on. A late message about one must not void a record made on cached
     /// objects, which the hub accepts whatever became of that turn.
     pub fn use_cached(&mut self, objects: Objects) {
         self.asks += 1;
@@ -271,8 +273,8 @@ impl Txn {
         cx.effects.push(Effect::Client(call));
     }
 
-    /// Takes the writes of a run that waits for a confirmation. From here on the run is judged as if it had read
-    /// them. So if their record is lost, it starts over, and they are never recorded twice.
+    /// Takes the writes of a run that waits for a confirmation. From here on the run is judged as if it had
+    /// read them. So if their record is lost, it starts over, and they are never recorded twice.
     pub fn take_early_writes(&mut self) -> Vec<(ObjectId, Value)> {
         let (
             Some(Run { state: RunState::NeedsConfirmation(writes), given, .. }),
@@ -355,7 +357,7 @@ impl Run {
         matches!(self.state, RunState::Queued) && !self.has_begun && self.timed_until.is_some()
     }
 
-    /// Whether the next word is the driver's.
+    /// Whether the next step is the driver's to report.
     pub fn is_with_driver(&self) -> bool {
         matches!(self.state, RunState::Queued | RunState::Overdue | RunState::Running)
     }

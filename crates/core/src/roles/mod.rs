@@ -1,4 +1,4 @@
-//! The roles that a live view deals to this node. They hold nothing that outlasts the view.
+//! The roles that a live view assigns to this node. They hold nothing that outlasts the view.
 
 mod prefetch;
 

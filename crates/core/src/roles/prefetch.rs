@@ -1,4 +1,5 @@
-//! A role holder reads its messages a little ahead, and has their objects fetched into the cache side by side.
+//! A role holder reads its messages a little ahead, and has their objects fetched into the cache side by
+//! side.
 
 use super::Roles;
 use crate::directory::Vertex;
@@ -30,7 +31,7 @@ impl Roles {
         }
     }
 
-    /// The same for what can be found only once that has come.
+    /// The second step: prefetches what can be found only once the first step's data is in the cache.
     fn prefetch_further(&self, message: &Message) {
         match (message, &self.hub) {
             (Message::Directory(DirectoryMessage::Down(Level::Hub, Down::Give(object, _))), Some(hub)) => {

@@ -1,8 +1,9 @@
 //! A hash table of objects that can be told which one will be wanted next.
 //!
-//! Role holders' tables are far larger than the cache, and a miss costs more than all else that a message asks for.
-//! The standard table must read one place to learn of the next, and has no way to fetch either ahead. Here an
-//! object lies at, or just after, a place that follows from its id. `journal/cache-misses.md` has the measurements.
+//! Role holders' tables are far larger than the cache, and a miss costs more than all else that a message
+//! asks for. The standard table must read one place to learn of the next, and has no way to fetch either
+//! ahead. Here an object lies at, or just after, a place that follows from its id. `journal/cache-misses.md`
+//! has the measurements.
 //!
 //! Invariant: no cell is vacant between an object's first choice and its place, and some cell always is.
 
@@ -102,7 +103,7 @@ impl<V> ObjectMap<V> {
         cell
     }
 
-    /// Moves back those who had passed over a cell that is now vacant.
+    /// Moves back the entries that had passed over a cell that is now vacant.
     fn close_gap(&mut self, mut gap: usize) {
         let mut place = self.after(gap);
         while let Some((object, _)) = self.cells[place] {

@@ -1,4 +1,5 @@
-//! The unusual paths through the protocol that are counted: for metrics, and for tests to show that they get there.
+//! The unusual paths through the protocol that are counted: for metrics, and for tests to show that they get
+//! there.
 
 macro_rules! rare_events {
     ($($name:ident: $text:literal,)*) => {

@@ -1,14 +1,14 @@
 //! The cold start: founding a Raft group when there is none, or too few of its voter ids are left alive.
 //!
-//! The member with the lowest id convenes it, in three steps:
+//! The member with the lowest id coordinates it, in three steps:
 //! 1. A *census* finds the most advanced log, and waits until all of that log's members are here. It disturbs
 //!    nothing, and refuses to go on if too many disks are blank.
-//! 2. A *roll call* has each leave its voter id and draw one that only the bootstrap coordinator knows.
+//! 2. A *roll call* has each give up its voter id and draw one that only the bootstrap coordinator knows.
 //! 3. Each *confirms* that it still has that voter id and no other.
 //!
-//! Between steps 2 and 3, then, there was a moment when no member sat in any group, and all logs were as
+//! Between steps 2 and 3, then, there was a moment when no member was in any group, and all logs were as
 //! reported. Every committed entry was on a majority of disks, of which only a minority can have been lost or
-//! put back, so the most advanced log has them all. It opens the next era.
+//! put back, so the most advanced log has them all. The new group starts from it.
 
 use super::context::ControlContext;
 use crate::types::Rare;
@@ -18,7 +18,7 @@ use crate::types::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// Every node without a leader has one, so that it can convene should it turn out to be the one.
+/// Every node without a leader has one, in case it turns out to be the coordinator.
 #[derive(Default)]
 pub(super) struct BootstrapCoordinator {
     present: BTreeMap<NodeId, (Presence, Time)>,
@@ -65,8 +65,8 @@ impl Best {
         electorates.push(log.state.members().iter().map(|member| member.id).collect());
         electorates.retain(|nodes| !nodes.is_empty());
         needed.extend(electorates.iter().flatten());
-        // All the members of a small cluster may be a minority of what it grew into, and their disks put back to
-        // before it grew, or to when the others were only joining. Only the settings can tell.
+        // A cluster may have grown so much that its first members are a minority, and their disks may have
+        // been restored from before it grew. Only the settings can tell.
         needed
             .extend(configured.iter().map(|member| member.id).filter(|&node| !log.state.has_seen_off(node)));
         Best { log, electorates, needed }
@@ -78,7 +78,7 @@ impl BootstrapCoordinator {
         self.best.as_ref()?.log.state.address(node)
     }
 
-    /// Whose task it is, as far as this node knows.
+    /// Which node should coordinate, as far as this one knows.
     pub fn rightful(&self) -> Option<NodeId> {
         Some(self.best.as_ref()?.log.state.members()[0].id)
     }
@@ -127,7 +127,8 @@ impl BootstrapCoordinator {
         self.consider(cx, own);
         self.present.retain(|_, (_, heard)| cx.now - *heard < 4 * cx.timeouts.timeout);
         self.present.insert(cx.node.me, (me(cx), cx.now));
-        // Nobody is asked during a fetch. Were that time counted, a forced start could leave the best disk out.
+        // Nobody is asked during a fetch. Were that time counted, a forced start could leave the best disk
+        // out.
         let fetching = self.fetch_better_log(cx);
         self.forced_since = (force && !fetching).then(|| self.forced_since.unwrap_or(cx.now));
         if !fetching {
@@ -136,7 +137,7 @@ impl BootstrapCoordinator {
         self.next_decision
     }
 
-    /// Returns whether there is one.
+    /// Returns whether there is a better log to fetch.
     fn fetch_better_log(&mut self, cx: &mut ControlContext) -> bool {
         let have = self.best.as_ref().map_or(Position::default(), |best| best.log.end());
         let furthest = self.present.iter().max_by_key(|(_, (presence, _))| presence.position);

@@ -72,7 +72,7 @@ pub(super) struct Timeouts {
     pub timeout: Duration,
     /// The same, once there is other evidence against it. Also the gap between two ranks' campaigns.
     pub grace: Duration,
-    /// How long a link may stand still before it is taken for dead, though both its ends are well.
+    /// How long a link may be stalled before it counts as dead, though both its ends are up.
     pub longest_stall: Duration,
     /// A node whose round trips are longer by this much than most is on a slow link.
     pub lag: Duration,

@@ -26,20 +26,22 @@ pub(super) struct Control {
     prober: Prober,
     /// With the term that it leads.
     leader: Option<(u64, Leader)>,
-    /// Where every link is slow, each leader finds that it lags. One that gave way for that will not soon again.
+    /// If every link is slow, each leader finds that it lags. One that has stepped down for that will not do
+    /// so again until this time.
     stays_until: Time,
     /// Only while there is no leader.
     coordinator: Option<BootstrapCoordinator>,
     next_presence: Time,
     /// What the bootstrap coordinator last said, and when.
     verdict: Option<(String, Time)>,
-    /// Addresses that the log does not have: of former members, and of a leader that a newcomer has yet to join.
+    /// Addresses that the log does not have: of former members, and of a leader that a newcomer has yet to
+    /// join.
     strangers: Map<NodeId, Member>,
     /// Set whenever the state may have changed. Whoever acts on it clears it.
     pub changed: bool,
-    /// Set by word from a leader that has a majority, be it this node. Cleared in the same way.
+    /// Set by a message from a leader that has a majority, be it this node. Cleared in the same way.
     pub heard_leader: bool,
-    /// The last view in which the leader took this node for cut off.
+    /// The last view in which the leader judged this node to be cut off.
     pub given_up_in: ViewId,
     /// As the log last said. Connectivity probes ask for it.
     pub is_caught_up: bool,
@@ -206,7 +208,7 @@ impl Control {
             self.follower.start_over(cx, place.unwrap_or_default());
         }
         if from == to {
-            // It has convened a cold start, and so has links to everybody.
+            // It has coordinated a cold start, and so has links to everybody.
             self.follower.campaign_now(cx.now);
         }
     }

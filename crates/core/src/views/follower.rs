@@ -19,9 +19,10 @@ const DOUBTS: usize = 4;
 /// once, with TLS, takes so long that the next in line would start doing the same.
 const PREPARED: u16 = 3;
 const LARGE: usize = 100;
-/// Links opened at each heartbeat, the first time round. Later rounds, for nodes that restart, open one.
+/// Links opened at each heartbeat, on the first pass over the members. Later passes, for nodes that restart,
+/// open one.
 const HELLOS: usize = 8;
-/// Over how many turns those who have waited for one election are spread.
+/// Over how many slots the campaigns of those who have waited for one election are spread.
 const STAGGER: u16 = 8;
 
 #[derive(Default)]
@@ -109,8 +110,9 @@ impl Follower {
         self.next_campaign = now;
     }
 
-    /// A candidate has found this node's log to be better than its own. But it may be the only one that reaches
-    /// a majority, so it gets the log too: just what it could have got, late, from the leader that wrote it.
+    /// A candidate has found this node's log to be better than its own. But it may be the only one that
+    /// reaches a majority, so it gets the log too: just what it could have got, late, from the leader that
+    /// wrote it.
     pub fn hear_nomination(&mut self, cx: &mut ControlContext, group: &Group, candidate: NodeId) {
         let Some(to) = group.state().voter_config.voter_id_of(candidate).filter(|_| !self.is_led(cx.now))
         else {
@@ -154,7 +156,8 @@ impl Follower {
                 return;
             }
             RaftKind::PreVote => {
-                // Another candidate would most likely do no better. But this one may be deaf, so not for ever.
+                // Another candidate would most likely do no better. But this one may be deaf, so not for
+                // ever.
                 let wait = turn(cx.timeouts, self.rank).mul_f32(cx.timeouts.size).max(2 * cx.timeouts.grace);
                 let limit = *self.campaign_by.get_or_insert(self.next_campaign + 8 * wait);
                 self.hold_off(cx.timeouts, (cx.now + wait).min(limit));
@@ -172,8 +175,8 @@ impl Follower {
         group.step(message);
     }
 
-    /// Gives an election that is under way the time to finish. If it fails, those who waited must not all stand at
-    /// once: with a bare majority, any two candidates split the vote.
+    /// Gives an election that is under way the time to finish. If it fails, those who waited must not all
+    /// stand at once: with a bare majority, any two candidates split the vote.
     fn hold_off(&mut self, timeouts: Timeouts, until: Time) {
         self.next_campaign =
             self.next_campaign.max(until + timeouts.grace * u32::from(self.rank.number % STAGGER));

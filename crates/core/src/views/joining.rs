@@ -1,17 +1,17 @@
 //! A node's way into the Raft group, and out of it.
 //!
 //! ```text
-//!            Heartbeat, JoinRequest, InstallSnapshot; its voter id is settled, and its log saved
-//! outside ───────────────────────► seated ─────────────────────────────────────────► admitted
-//!    ▲      or a cold start's Welcome                                                    │
-//!    └──────────────── a restart, a roll call, or the news that its voter id is gone ────────┘
+//!   Heartbeat, JoinRequest, InstallSnapshot     its voter id is settled, and its log saved
+//! outside ───────────────────────► joined ─────────────────────────────────────────► admitted
+//!    ▲      or a cold start's InstallSnapshot                                            │
+//!    └──────────────── a restart, a roll call, or the news that its voter id is gone ────┘
 //! ```
 //!
 //! A node is admitted by an entry that was made after it started. So it then knows of every view that an
 //! earlier incarnation of it can have entered, whatever its disk has forgotten.
 //!
-//! That makes it the newest [`Generation`] of its id. It may change voter ids after that, but once another process has
-//! had one under its id, it is *replaced*, and stops.
+//! That makes it the newest [`Generation`] of its id. It may change voter ids after that, but once another
+//! process has had one under its id, it is *replaced*, and stops.
 
 use super::consensus::{Group, LARGEST, RaftStore, voters};
 use super::context::ControlContext;
@@ -221,8 +221,8 @@ impl Joining {
 
     /// Follows the log and the disk. Returns whether the node has just been admitted.
     pub fn tick(&mut self, cx: &mut ControlContext, store: &RaftStore) -> bool {
-        // Safety rests on this check alone, which comes before any view of this log is entered. Those of heartbeats
-        // and roll calls only spare the other process.
+        // Safety rests on this check alone, which comes before any view of this log is entered. The checks at
+        // heartbeats and roll calls only keep a replaced process from disturbing the newer one.
         let generations = &self.log().state.generations;
         let trusted = cx.node.planted(Bug::TrustRestartedNode).then(|| generations.newest(cx.node.me));
         let logged = generations.of(cx.node.me, cx.node.incarnation).or(trusted);

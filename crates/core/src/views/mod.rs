@@ -1,4 +1,5 @@
-//! Views: one Raft group of all nodes decides who the members are, who plays which role, and each recovery point.
+//! Views: one Raft group of all nodes decides who the members are, who plays which role, and each recovery
+//! point.
 //!
 //! | | |
 //! |---|---|
@@ -134,7 +135,8 @@ impl Views {
         self.act(node_cx, |control, _, _| control.requests.complain(view, complaint));
     }
 
-    /// Asks for `recovery_point` to open `view`. It commits only while that view is the newest. Retried until then.
+    /// Asks for `recovery_point` to open `view`. It commits only while that view is the newest. Retried until
+    /// then.
     pub fn propose_recovery_point(
         &mut self,
         node_cx: &mut Context,
@@ -218,7 +220,7 @@ impl Views {
         self.control.joining.generation.unwrap_or_default()
     }
 
-    /// Whether the leader, in dealing that view, took this node for cut off from most others.
+    /// Whether the leader, in assigning that view, judged this node to be cut off from most others.
     pub fn is_given_up_in(&self, view: ViewId) -> bool {
         self.control.given_up_in == view
     }
@@ -257,7 +259,7 @@ impl Views {
         let live = self.live && admitted && is_newest;
         let changing = || match is_newest {
             true => format!("view {} has not finished its recovery", self.view.0),
-            false => "waiting for the leader to deal a view".into(),
+            false => "waiting for the leader to assign a view".into(),
         };
         ViewStatus {
             view: self.view,

@@ -1,5 +1,5 @@
-//! A node's part in a *connectivity probe*: it calls the nodes that the leader names, and says which did not answer.
-//! The leader's `connectivity` has the purpose.
+//! A node's part in a *connectivity probe*: it calls the nodes that the leader names, and says which did not
+//! answer. `leader/connectivity.rs` says why.
 
 use super::context::ControlContext;
 use crate::types::messages::{ControlMessage, Reach};

@@ -1,4 +1,5 @@
-//! What this node wants of the leader. Each wish is repeated, to whoever leads, until it has had its effect.
+//! What this node wants of the leader. Each request is repeated, to whoever leads, until it has had its
+//! effect.
 
 use super::context::ControlContext;
 use crate::types::membership::Command;

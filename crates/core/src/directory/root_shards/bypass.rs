@@ -1,6 +1,8 @@
-//! Which requests a site puts into batches. A tour needs every request for its object, so those must go to the root one by one.
+//! Which requests a site puts into batches. A tour needs every request for its object, so those must go to
+//! the root one by one.
 //!
-//! A wrong guess costs only time. Reservations do not rely on it: while any stands, the root opens every batch.
+//! A wrong guess costs only time. Reservations do not rely on it: while any stands, the root opens every
+//! batch.
 
 use crate::context::Context;
 use crate::table::Set;
@@ -9,7 +11,8 @@ use crate::types::messages::{DecisionBatch, Down, Request, RootShardMessage, ToV
 use crate::types::{NodeId, ObjectId, Time};
 use std::time::Duration;
 
-/// The root times requests to size its windows, so it gets one at least this often. A quiet cluster has no batches.
+/// The root times requests to size its windows, so it gets one at least this often. A quiet cluster has no
+/// batches.
 const SAMPLE_EVERY: Duration = Duration::from_millis(1);
 /// An object is taken to be hot for once to twice this long after an order said so. That is several laps.
 const MEMORY: Duration = Duration::from_millis(500);
@@ -35,7 +38,8 @@ impl Bypass {
         }
     }
 
-    /// Returns the request if the root should see it, as it should any that the site's scheduler finds remarkable.
+    /// Returns the request if the root should see it, as it should any that the site's scheduler finds
+    /// remarkable.
     pub fn offer(
         &mut self,
         cx: &mut Context,

@@ -1,6 +1,7 @@
 //! Puts the orders of all root shards back into the root's order.
 //!
-//! It holds only orders for requests that are open, and a root shard that stands still ends the view, so it stays small.
+//! It holds only orders for requests that are open, and a root shard that stands still ends the view, so it
+//! stays small.
 
 use crate::context::Context;
 use crate::types::NodeId;
@@ -29,8 +30,8 @@ impl Merger {
         }
     }
 
-    /// Returns the orders that no root shard can now get ahead of. Carry them all out before admitting anything: the orders of one
-    /// place are one step.
+    /// Returns the orders that no root shard can now get ahead of. Carry them all out before admitting
+    /// anything: the orders of one place are one step.
     pub fn advance(&mut self, cx: &mut Context, from: NodeId, before: Sequence) -> Vec<(Sequence, Down)> {
         self.hear(cx, from, before);
         let complete = self.0.iter().map(|stream| stream.complete_before);

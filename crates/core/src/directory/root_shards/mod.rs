@@ -1,7 +1,8 @@
-//! A root whose work is split among several nodes. It is off unless `root_shards` is set: `journal/slices.md` says when it pays.
+//! A root whose work is split among several nodes. It is off unless `root_shards` is set: `journal/slices.md`
+//! says when it pays.
 //!
-//! The root's arrows go to *root shards*, each with a range of objects. The root keeps its gate, and decides the order, but
-//! mostly of *batches* that it does not open:
+//! The root's arrows go to *root shards*, each with a range of objects. The root keeps its gate, and decides
+//! the order, but mostly of *batches* that it does not open:
 //!
 //! ```text
 //! site --batch--> root --one part each--> root shards --numbered orders--> sites, which merge them by number
@@ -15,8 +16,9 @@
 //! | [`root_shard`] | root shard | turns arrows |
 //! | [`merger`] | site | puts the root shards' orders back into the root's order |
 //!
-//! Invariant: every root shard gets a part of every batch, so all count the same *places*. A site carries out an order only
-//! when every root shard has gone past its place. So it sees just what a whole root would have sent it.
+//! Invariant: every root shard gets a part of every batch, so all count the same *places*. A site carries out
+//! an order only when every root shard has gone past its place. So it sees just what an unsplit root would
+//! have sent it.
 
 mod bypass;
 mod decision_batch;

@@ -1,5 +1,5 @@
-//! A site or the root: a gate that decides, and a fork that carries it out. It never sees a value, and holds nothing
-//! durable.
+//! A site or the root: a gate that decides, and a fork that carries it out. It never sees a value, and holds
+//! nothing durable.
 
 mod prefetch;
 mod sharded;

@@ -1,11 +1,12 @@
 //! The objects that are at this hub, and the wait queue for each.
 //!
-//! A wait queue holds what the directory sent down, in that order: turns of this cell's members, and orders to give
-//! or lend. A turn is *cleared* on an object once only turns that can hand it on are ahead: readers run side
-//! by side, and anyone may follow a writer by handoff, even a writer in another cell.
+//! A wait queue holds what the directory sent down, in that order: turns of this cell's members, and orders
+//! to give or lend. A turn is *cleared* on an object once only turns that can hand it on are ahead: readers
+//! run side by side, and anyone may follow a writer by handoff, even a writer in another cell.
 //!
-//! Invariant: a writer is cleared only when no copy exists, and the exclusive copy is here or is pre-granted. An object that a
-//! member keeps is recalled before anything in its wait queue may conflict with that.
+//! Invariant: a writer is cleared only when no shared copy exists, and the exclusive copy is here or is
+//! pre-granted. An object that a member caches is recalled before anything in its wait queue may conflict
+//! with that.
 
 mod remote;
 
@@ -23,7 +24,7 @@ use crate::types::{CellId, MemberIndex, ObjectId, Value};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry as MapEntry;
 
-/// Larger objects rest at the hub, so that a member stays small.
+/// Larger objects stay at the hub, so that a member stays small.
 const MAX_CACHED_BYTES: usize = 16 << 10;
 /// What a slot costs beyond its value, roughly.
 const SLOT_BYTES: usize = 100;
@@ -38,7 +39,7 @@ pub(super) struct ObjectTable {
     slots: Table<Slot>,
     /// Only those that are not empty.
     wait_queues: ObjectMap<WaitQueue>,
-    /// The queues of wait queues that have ended. Nearly every turn begins a wait queue on each of its objects.
+    /// Empty queues, kept for reuse. Nearly every turn begins a wait queue on each of its objects.
     spare_queues: Vec<VecDeque<QueueEntry>>,
     /// By object and turn. Objects travel by other links than admissions, so they may come first.
     arrivals: Map<(ObjectId, u64), Collected>,
@@ -55,7 +56,7 @@ struct Slot {
     reach: Option<Mode>,
     transfer: Option<ObjectTransfer>,
     last_user: Option<MemberIndex>,
-    /// How `last_user` keeps it, and in which session. Fencing so frees any number of objects at a stroke.
+    /// How `last_user` caches it, and in which session. So ending a session frees all its objects at once.
     cached: Option<(Mode, u32)>,
     /// Whether it has had a turn since eviction last came by.
     used: bool,
@@ -85,7 +86,7 @@ pub(super) enum QueueStep {
 
 pub(super) enum Ahead {
     Turn(u64),
-    /// In another cell, by a pre-grant of that cancel count.
+    /// In another cell, by a pre-grant that was sent at that cancel count.
     Afar(CancelCount),
 }
 
@@ -138,7 +139,8 @@ impl ObjectTable {
         let has_wait_queue = self.wait_queues.contains(object);
         if has_wait_queue || slot.cached_by(sessions).is_some() {
             slot.reach = None;
-            // Having waited in one wait queue, it does not also wait for a packet: such waits add up along a chain.
+            // Having waited in one wait queue, it does not also wait for a packet: such waits add up along a
+            // chain.
             self.append(
                 object,
                 QueueEntry::Give(Delivery { hot: delivery.hot || has_wait_queue, ..delivery }),
@@ -336,7 +338,7 @@ impl ObjectTable {
         }
     }
 
-    /// Whether anyone is in the queue behind that turn.
+    /// Whether anyone is in the wait queue behind that turn.
     pub fn is_awaited_after(&self, object: ObjectId, turn: u64) -> bool {
         let last = self.wait_queues.get(object).and_then(|wait_queue| wait_queue.entries.back());
         last.is_some_and(|last| !matches!(last, QueueEntry::Turn { number, .. } if *number == turn))
@@ -378,7 +380,7 @@ impl ObjectTable {
         wants.iter().filter(again).count() * 2 > wants.len()
     }
 
-    /// A member has committed a turn on the object. If nobody waits, it may keep what it is likely to reuse.
+    /// A member has committed a turn on the object. If nobody waits, it may cache what it is likely to reuse.
     pub fn offer_to_cache(
         &mut self,
         want: Want,
@@ -438,7 +440,7 @@ impl ObjectTable {
     }
 }
 
-/// Looking, without touching.
+/// Read-only inspection.
 impl ObjectTable {
     pub fn len(&self) -> usize {
         self.slots.len()

@@ -15,7 +15,8 @@ impl ObjectTable {
         self.mark_ready(object);
     }
 
-    /// A writer at the head of its wait queue need not wait for an object whose value will be handed off to it.
+    /// A writer at the head of its wait queue need not wait for an object whose value will be handed off to
+    /// it.
     pub(super) fn clear_on_pre_grant(&mut self, object: ObjectId) -> Option<QueueStep> {
         if self.pre_grants.is_empty() || self.has(object) {
             return None;
@@ -27,7 +28,7 @@ impl ObjectTable {
         Some(QueueStep::Cleared { turn: number, object, after: Some(Ahead::Afar(cancel_count)) })
     }
 
-    /// Of the order that follows the cleared turns. Each order remote handoffs once at most.
+    /// The remote handoff of the order that follows the cleared turns. Each order gives one at most.
     pub(super) fn take_remote_handoff(&mut self, object: ObjectId) -> Option<RemoteHandoff> {
         let is_small = self.size(object) <= MAX_REMOTE_HANDOFF_BYTES;
         let wait_queue = self.wait_queues.get_mut(object)?;

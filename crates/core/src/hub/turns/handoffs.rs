@@ -1,8 +1,8 @@
-//! Turns that run on what others have not yet had accepted.
+//! Handoffs: turns that run on writes that the hub has not yet accepted.
 //!
-//! A turn may be granted while the writers ahead of it still run. Their members are told to *pass* each
-//! object straight to its member, which saves the way through the hub. That is only a hint: the hub accepts
-//! records in the queue order, and supplies whatever was not passed.
+//! A turn may be granted while the writers ahead of it still run. Their members are told to *hand off* each
+//! object straight to its member, which saves the trip through the hub. That is only a hint: the hub accepts
+//! records in the wait queue's order, and supplies whatever was not handed off.
 //!
 //! Invariant: a grant that may have been fed by a turn that is dropped is void, and so are those that it may
 //! have fed. Each is granted afresh under a new id, so no body ever mixes values from before and after.
@@ -21,7 +21,8 @@ use std::time::Duration;
 const HANDOFF_GRACE: Duration = Duration::from_millis(5);
 
 impl Turns {
-    /// Lets the followers of a closed turn go on, of which the first `handed_off` have had their handoff sent.
+    /// Lets the followers of a finished turn go on. The first `handed_off` of them have been sent their
+    /// handoff.
     pub fn hand_on(
         &mut self,
         cx: &mut Context,

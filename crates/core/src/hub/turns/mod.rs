@@ -29,9 +29,9 @@ pub(super) struct Turns {
     /// By member: the objects that are out with it, and the turns that wait for some to come back.
     windows: Map<MemberIndex, ByteWindow<u64>>,
     deadlines: BTreeSet<(Time, u64)>,
-    /// Handoffs to make up for, if their turn is still open by then.
+    /// Handoffs that the hub will send itself, if their turn is still open by then.
     handoffs: VecDeque<(Time, GrantId, ObjectId)>,
-    /// Turns whose deadline stands still until an epoch is durable.
+    /// Turns whose deadline is paused until an epoch is durable.
     confirming: VecDeque<(Epoch, u64)>,
 }
 
@@ -48,7 +48,8 @@ pub(super) struct Turn {
     awaited: SmallVec<[ObjectId; 1]>,
     /// Turns that have this one in `after`.
     followers: SmallVec<[u64; 1]>,
-    /// The `OrderHandoff` orders given under the current grant, in order. A remote handoff has no grant in this cell.
+    /// The `OrderHandoff` orders given under the current grant, in order. A remote handoff has no grant in
+    /// this cell.
     handoff_orders: SmallVec<[(ObjectId, Option<GrantId>); 1]>,
     /// To be ordered once it is granted.
     remote_handoffs: Vec<RemoteHandoff>,
@@ -75,7 +76,8 @@ enum TurnStage {
     Granted,
     /// Held until the turns ahead are accepted.
     Reported(Report),
-    /// It runs empty. It must still wait for its objects and their copies, or the next writer never gets them.
+    /// It runs empty. It must still wait for its objects and their copies, or the next writer never gets
+    /// them.
     Dropped,
 }
 
@@ -208,7 +210,7 @@ impl Turns {
         self.ready.pop_front()
     }
 
-    /// Those of its record, if that has come.
+    /// The writes of its record, if that has come.
     pub fn writes(&self, number: u64) -> &[(ObjectId, Value)] {
         match &self.turns[&number].stage {
             TurnStage::Reported(Report { record: Some(record), .. }) => &record.writes,
@@ -237,7 +239,8 @@ impl Turns {
         }
     }
 
-    /// Lets a slow member's turn run empty, if it is ready and others wait for it. Returns its request, to be made anew.
+    /// Lets a slow member's turn run empty, if it is ready and others wait for it. Returns its request, to be
+    /// made anew.
     pub fn give_way(
         &mut self,
         cx: &mut Context,
@@ -420,8 +423,8 @@ impl Turns {
     }
 
     /// A member that has been probed is left for the session table to judge: it may be silent, not slow.
-    /// While its link is busy the grant or the report may still be on its way, and to start again would only add to that.
-    /// The member itself ends a body that overruns its limit.
+    /// While its link is busy the grant or the report may still be on its way, and to start again would only
+    /// add to that. The member itself ends a body that overruns its limit.
     pub fn revoke_overdue(&mut self, cx: &mut Context, sessions: &mut SessionTable) {
         let overdue: Vec<u64> =
             self.deadlines.range(..=(cx.now, u64::MAX)).map(|&(_, number)| number).collect();
@@ -455,7 +458,7 @@ impl Turns {
     }
 }
 
-/// Looking, without touching.
+/// Read-only inspection.
 impl Turns {
     pub fn waiter(
         &self,

@@ -64,7 +64,7 @@ impl Turns {
         }
     }
 
-    /// Some turn has fallen, here or elsewhere, and any remote handoff may be of its making.
+    /// A turn has been dropped, here or elsewhere, and any remote handoff may carry its writes.
     pub fn cancel(&mut self, cx: &mut Context, cancel_count: CancelCount, sessions: &mut SessionTable) {
         if !self.remote_handoffs.enter(cx, cancel_count) {
             return;

@@ -1,9 +1,10 @@
 //! Generations: the order in which processes have held each node's id.
 //!
-//! Incarnations are random, so of two processes under one id, neither can tell which is the later. The log can.
+//! Incarnations are random, so of two processes under one id, neither can tell which is the later. The log
+//! can.
 //!
-//! Invariant: a process acts in one generation only. What it remembers, such as being caught up, is true only while no
-//! other process has acknowledged anything in its name. `journal/generations.md` has the argument.
+//! Invariant: a process acts in one generation only. What it remembers, such as being caught up, is true only
+//! while no other process has acknowledged anything in its name. `journal/generations.md` has the argument.
 
 use crate::types::membership::Generation;
 use crate::types::messages::Generations;

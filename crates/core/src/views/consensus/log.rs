@@ -1,4 +1,4 @@
-//! The Raft log with its snapshot, as one small value: what a node saves, and what it is welcomed with.
+//! The Raft log with its snapshot, as one small value: what a node saves, and what it is sent when it joins.
 
 use super::state::ClusterEntry;
 use crate::types::membership::Member;
@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 /// Applied records that are kept for followers who lag. One that is further behind gets the whole log.
 const KEPT_RECORDS: u64 = 8;
-/// No honest term, index or era comes near this, and arithmetic below it cannot overflow.
+/// No real term, index or group number comes near this, and arithmetic below it cannot overflow.
 pub(crate) const LARGEST: u64 = 1 << 60;
 
 impl RaftLog {

@@ -77,7 +77,7 @@ impl Group {
         *self = Group::with_vote(self.voter_id(), term, vote, log);
     }
 
-    /// Tells the leader, once it is saved, that this node has the whole log that it was welcomed with.
+    /// Tells the leader, once it is saved, that this node has the whole log that it was sent.
     pub fn acknowledge_log(&mut self, leader: VoterId) {
         let mut appended = self.message(MessageType::MsgAppendResponse, self.voter_id(), self.term());
         (appended.to, appended.index) = (leader.0, self.log().end().index);
@@ -104,7 +104,7 @@ impl Group {
         self.node.raft.raft_log.committed
     }
 
-    /// This node's era and term, and the last entry that it has applied.
+    /// This node's group number and term, and the last entry that it has applied.
     pub fn at(&self) -> Position {
         Position { group_number: self.log().group_number, term: self.term(), index: self.log().applied }
     }

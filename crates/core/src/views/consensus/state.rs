@@ -198,7 +198,8 @@ impl ClusterState {
         self.newest = Some(Newest { placement, members, recovery_point: None, void: false });
     }
 
-    /// Only the newest view takes a recovery point, and only one: a later view's recovery may already rely on that.
+    /// Only the newest view takes a recovery point, and only one: a later view's recovery may already rely on
+    /// that.
     fn apply_recovery_point(&mut self, view: ViewId, recovery_point: RecoveryPoint) {
         if !self.awaits_recovery_point(view) || !recovery_point.fits(self.view_members().len()) {
             return;
@@ -236,7 +237,8 @@ impl ClusterState {
         self.leaving.extend(known);
     }
 
-    /// Starts a new era with the voter ids of those who are here. Only a forced start can lack any member.
+    /// Starts a new Raft group with the voter ids of those who are here. Only a forced start can lack any
+    /// member.
     pub fn refound(&mut self, voter_id_of: impl Fn(NodeId) -> Option<VoterId>, forced: bool) {
         let members = || self.members().iter().map(|member| member.id);
         let absent: Vec<NodeId> = members().filter(|&node| voter_id_of(node).is_none()).collect();

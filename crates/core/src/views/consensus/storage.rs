@@ -44,7 +44,7 @@ impl Storage for RaftStorage {
         Ok(self.log.end().index)
     }
 
-    /// A follower that needs a snapshot is sent a `InstallSnapshot` instead.
+    /// A follower that needs a snapshot is sent an `InstallSnapshot` instead.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }

@@ -1,8 +1,8 @@
 //! The log on disk: two files, each with a whole copy, overwritten in turn.
 //!
 //! A torn write spoils only the older copy. Soon after each save the other file is brought up to date too,
-//! so that later damage to either loses nothing. Terms and votes are not saved: they belong to a voter id, and
-//! a voter id does not outlive its process.
+//! so that later damage to either loses nothing. Terms and votes are not saved: they belong to a voter id,
+//! and a voter id does not outlive its process.
 
 use super::log::LARGEST;
 use crate::context::Context;

@@ -1,7 +1,7 @@
 //! Voter ids: Raft's voters are not nodes, but single stretches of a node's life.
 //!
-//! Invariant: a voter id is taken at most once, and dies with the process that took it. To Raft, then, no server
-//! ever comes back with less than it had; a restart is one server's death and another's joining.
+//! Invariant: a voter id is taken at most once, and dies with the process that took it. To Raft, then, no
+//! server ever comes back with less than it had; a restart is one server's death and another's joining.
 
 use crate::types::NodeId;
 use crate::types::messages::{VoterConfig, VoterId};
@@ -22,7 +22,8 @@ impl VoterId {
     }
 }
 
-/// The difference between two voter configurations. It is what the log holds, being so much smaller than either.
+/// The difference between two voter configurations. It is what the log holds, being so much smaller than
+/// either.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VoterChange {
     pub voters: Vec<VoterId>,

@@ -17,7 +17,7 @@ const KINDS: [(RaftKind, MessageType); 6] = [
 ];
 
 impl RaftMessage {
-    /// `None` for the library's answers to heartbeats, which Harbor gives in its own words.
+    /// `None` for the library's answers to heartbeats, which Harbor replaces with its own.
     pub(super) fn from_library(message: &Message) -> Option<RaftMessage> {
         Some(RaftMessage {
             from: VoterId(message.from),

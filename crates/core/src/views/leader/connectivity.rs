@@ -1,12 +1,13 @@
 //! Partial partitions: who reaches whom, and so who may hold a role.
 //!
-//! The leader sees only its own links. So before it assigns on complaints, or merely to improve a view, it takes a
-//! *connectivity probe*: a sample of the members all call each other. If any link is dead, **roles go only to nodes that reach
-//! everybody.** Then any layout works, and the leader, who has heard from them all, always qualifies.
+//! The leader sees only its own links. So before it assigns on complaints, or merely to improve a view, it
+//! takes a *connectivity probe*: a sample of the members all call each other. If any link is dead, **roles go
+//! only to nodes that reach everybody.** Then any layout works, and the leader, who has heard from them all,
+//! always qualifies.
 //!
-//! It also sounds while a recovery waits for absentees. They may be parted from their hubs, which the next view mends;
-//! or from the leader, and then the connectivity matrix names the node that is best placed to lead.
-//! `journal/partial-partitions.md` has the reasons.
+//! It also probes while a recovery waits for absentees. They may be cut off from their hubs, which the next
+//! view mends; or from the leader, and then the connectivity matrix names the node that is best placed to
+//! lead. `journal/partial-partitions.md` has the reasons.
 
 use super::detector::{FailureDetector, Peer};
 use crate::types::Rare;
@@ -34,7 +35,8 @@ pub(super) struct ConnectivityMatrix {
     reaches: BTreeMap<NodeId, Reach>,
     /// Since when the leader has known that the view's recovery waits for absentees.
     pub absentees_since: Option<Time>,
-    /// Whether the last connectivity probe found members that the current view leaves out, and another would serve.
+    /// Whether the last connectivity probe found members that the current view leaves out, and another would
+    /// serve.
     pub has_strays: bool,
 }
 
@@ -71,8 +73,8 @@ impl ConnectivityMatrix {
         self.trouble.as_ref().is_none_or(|trouble| trouble.fit.contains(&node))
     }
 
-    /// A recovery that waits is suspect if any role holder has dead links; a view that has opened, only if a member
-    /// cannot reach its hub.
+    /// A recovery that waits is suspect if any role holder has dead links; a view that has opened, only if a
+    /// member cannot reach its hub.
     fn finds_strays(&self, me: NodeId, state: &ClusterState) -> bool {
         let (Some(trouble), Some(placement)) = (&self.trouble, state.placement()) else { return false };
         let is_unfit = |holder: NodeId| holder != me && trouble.unfit.contains(&holder);
@@ -101,7 +103,8 @@ impl ConnectivityMatrix {
         self.absentees_since.is_some_and(|since| self.probed >= Some(since))
     }
 
-    /// Greater for a node that, as the leader, would give that recovery more of the reports that it waits for.
+    /// Greater for a node that, as the leader, would give that recovery more of the reports that it waits
+    /// for.
     pub fn placing(&self, node: NodeId) -> Option<impl Ord> {
         let reach = self.reaches.get(&node).filter(|_| self.shows_absentees())?;
         Some((reach.caught_up, Reverse(reach.unheard.len())))
@@ -113,7 +116,7 @@ impl ConnectivityMatrix {
         up - up * given_up.len() / (fit.len() + unfit.len())
     }
 
-    /// Whether it shows the links as they have been `since` then. If not, it sets about that.
+    /// Whether it shows the links as they have been `since` then. If not, it starts a new probe.
     pub fn update(
         &mut self,
         cx: &mut ControlContext,
@@ -165,7 +168,8 @@ impl ConnectivityMatrix {
         })
     }
 
-    /// Returns whether a connectivity probe has just ended. Trouble and absentees are looked at again after each calm spell.
+    /// Returns whether a connectivity probe has just ended. Trouble and absentees are looked at again after
+    /// each calm period.
     pub fn tick(
         &mut self,
         cx: &mut ControlContext,
@@ -211,8 +215,8 @@ fn spread_over(nodes: Vec<NodeId>) -> impl Iterator<Item = NodeId> {
     nodes.into_iter().step_by(step)
 }
 
-/// Of so many `sampled`. Half the margin over a majority is kept for nodes that are up, but not caught up.
-/// After a view that never opened, nobody: recovery may need them all, and they have waited long enough.
+/// How many of the `sampled` may be left out as cut off. Half the margin over a majority is kept for nodes
+/// that are up, but not caught up. After a view that never went live, none: recovery may need them all.
 fn may_give_up(state: &ClusterState, detector: &FailureDetector, sampled: usize) -> usize {
     let (up, majority) = (detector.count_up(state.view_members()), state.view_members().len() / 2 + 1);
     if state.is_live() { sampled * up.saturating_sub(majority) / (2 * up).max(1) } else { 0 }
@@ -239,8 +243,8 @@ impl ConnectivityProbe {
 }
 
 impl Trouble {
-    /// One node that reaches hardly anybody would leave no other fit. So those that miss over two thirds are given
-    /// up as cut off, if they are few enough.
+    /// One node that reaches hardly anybody would leave no other fit. So those that miss over two thirds are
+    /// given up as cut off, if they are few enough.
     fn find(reaches: &BTreeMap<NodeId, Reach>, may_give_up: usize) -> Option<Trouble> {
         let parted_from =
             |a: NodeId| reaches[&a].unheard.iter().copied().filter(move |&b| are_parted(reaches, a, b));

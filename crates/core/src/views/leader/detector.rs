@@ -1,11 +1,12 @@
 //! The leader's failure detector. Silence counts from a question that went unanswered, so it tests the link
 //! both ways, and blames nobody for a heartbeat that the leader was late to send.
 //!
-//! The leader sees everybody through its own links, which may be the slow ones. So it judges each node against
-//! the *usual* delay, the median of all voters', and if that is long, it is the leader that lags.
+//! The leader sees everybody through its own links, which may be the slow ones. So it judges each node
+//! against the *usual* delay, the median of all voters', and if that is long, it is the leader that lags.
 //!
-//! A link may also stand still for a second, with both its ends well. So the leader sends *indirect heartbeats* to a silent node by way of
-//! others, long before its time is up. That delays no verdict on a node that is really gone.
+//! A link may also stall for a second, with both its ends up. So the leader sends *indirect heartbeats* to a
+//! silent node by way of others, long before its time is up. That delays no verdict on a node that is really
+//! gone.
 
 use super::lag::Lag;
 use crate::types::Rare;
@@ -21,7 +22,8 @@ use std::time::Duration;
 
 /// Followers without a role who are made watched nodes, to be first in line for the leadership.
 const SUCCESSORS: usize = 6;
-/// By how many ways a watched node is sent indirect heartbeats at each heartbeat. Others, who are many, are sent indirect heartbeats by one.
+/// Through how many other nodes a watched node is sent each indirect heartbeat. The rest, who are many, get
+/// one route.
 const WAYS: usize = 3;
 
 #[derive(Default)]
@@ -40,7 +42,7 @@ pub(super) struct Peer {
     /// Who it last said it was.
     pub identity: Option<(Incarnation, VoterId)>,
     pub standing: Standing,
-    /// If it is knocking: the generation that it knew to be the newest.
+    /// If it asks to join: the generation that it knew to be the newest.
     pub requested_after: Generation,
     pub answered: Option<Time>,
     /// The first question since its last answer, by whatever way.
@@ -51,7 +53,7 @@ pub(super) struct Peer {
     hinted: bool,
     /// About its slowest answer of the last few hundred.
     pub slowest: Duration,
-    /// That of the last heartbeat that it answered.
+    /// The round trip of the last heartbeat that it answered.
     round_trip: Duration,
     lag: Lag,
     pub down_since: Option<Time>,
@@ -145,7 +147,8 @@ impl FailureDetector {
     }
 
     /// Members without a role, one from each cell if there are enough, and outside the leader's site first.
-    /// Their order does not otherwise depend on who leads, so that they keep the use of links they have opened.
+    /// Their order does not otherwise depend on who leads, so that they keep the use of links they have
+    /// opened.
     fn successors(&self, me: NodeId, state: &ClusterState) -> Vec<NodeId> {
         let site = |node: NodeId| state.address(node).map(|member| member.site);
         let may_lead = |node: &NodeId| {
@@ -170,8 +173,8 @@ impl FailureDetector {
         line.into_iter().take(SUCCESSORS).map(|(.., node)| node).collect()
     }
 
-    /// Successors come first, then the other watched nodes, then the rest. Neighbours in the line are far apart in
-    /// the cluster, so that no failure of a rack or a site takes many in a row.
+    /// Successors come first, then the other watched nodes, then the rest. Neighbours in the line are far
+    /// apart in the cluster, so that no failure of a rack or a site takes many in a row.
     fn rank(&mut self, me: NodeId, state: &ClusterState) {
         let successors = self.successors(me, state);
 
@@ -264,7 +267,7 @@ impl FailureDetector {
         true
     }
 
-    /// The ways are tried in the order of succession: the first have links open to everybody, and neighbours in
+    /// Routes are tried in the order of succession: the first have links open to everybody, and neighbours in
     /// the line are far apart.
     pub fn indirect_heartbeat(&self, cx: &mut ControlContext, term: u64) {
         let (me, now, timeouts) = (cx.node.me, cx.now, cx.timeouts);
@@ -272,7 +275,7 @@ impl FailureDetector {
         if cx.node.settings.timing.reroute_after.is_none() || !self.peers.values().any(wanted) {
             return;
         }
-        // By a slow way, no answer could come in time.
+        // By a slow route, no answer could come in time.
         let is_quick = |peer: &Peer| peer.round_trip.max(peer.link_silent_for(now)) < timeouts.grace;
         let is_a_way = |peer: &Peer| peer.rank.is_watched && peer.is_up() && is_quick(peer);
         let mut ways =

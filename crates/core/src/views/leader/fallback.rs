@@ -1,6 +1,8 @@
-//! Views that keep failing for no reason that the `connectivity` shows: a link that carries calls and no data, say.
+//! Views that keep failing for no reason that a connectivity probe shows: a link that carries calls and no
+//! data, say.
 //!
-//! The leader then retreats step by step. The last step, every role on itself, leaves no link between roles.
+//! The leader then falls back step by step to simpler placements. The last step, every role on itself, leaves
+//! no link between roles.
 
 use crate::types::NodeId;
 use crate::types::messages::Complaint;
@@ -21,7 +23,8 @@ pub(super) struct Fallback {
 }
 
 impl Fallback {
-    /// Notes a view that ended on these complaints alone. Nobody is blamed if they are `explained` by dead links.
+    /// Notes a view that ended on these complaints alone. Nobody is blamed if they are `explained` by dead
+    /// links.
     pub fn fail(&mut self, complaints: &BTreeMap<NodeId, Vec<Complaint>>, explained: bool) {
         self.failures += 1;
         self.stalls += u32::from(complaints.values().flatten().any(|&c| c == Complaint::Stalled));
@@ -51,12 +54,12 @@ impl Fallback {
         (self.stalls >= SHUN).then(|| up >> (2 * self.stalls).min(16))
     }
 
-    /// How long a view gets to find its feet before a complaint of a stall ends it.
+    /// How long a view gets to recover before a complaint of a stall ends it.
     pub fn time_to_recover(&self, timeout: Duration) -> Duration {
         timeout * (1 << self.failures.min(3))
     }
 
-    /// Forgets, once a view has served for long enough.
+    /// Forgets past failures, once a view has served for long enough.
     pub fn note_calm(&mut self, served: Duration, calm: Duration) {
         if !self.is_on() && served >= calm {
             *self = Fallback { returns: self.returns, ..Fallback::default() };

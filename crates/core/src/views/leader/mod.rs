@@ -1,4 +1,5 @@
-//! The Raft leader's duties: watching everybody, admitting nodes, dealing views, and committing recovery points.
+//! The Raft leader's duties: watching everybody, admitting nodes, assigning views, and committing recovery
+//! points.
 //!
 //! It keeps nothing that matters: a new leader learns it all again from the log and from its heartbeats.
 
@@ -152,7 +153,8 @@ impl Leader {
         }
         let has_sent_heartbeats = self.detector.tick(cx, group);
         if !self.view_changer.is_content() {
-            // Raft takes no reroutes, so a node whose link stands still would only hold up the next view.
+            // Raft's messages are not rerouted, so a node whose link is stalled would only hold up the next
+            // view.
             self.detector.forget_indirect_heartbeats();
         } else if has_sent_heartbeats {
             self.detector.indirect_heartbeat(cx, group.term());
@@ -165,7 +167,7 @@ impl Leader {
         }
         self.detector.backed = self.hears_majority(cx, group, cx.timeouts.grace);
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
-        // Where links are known to be dead, silence is more likely another cut than a backlog.
+        // Where links are known to be dead, silence is more likely another partition than a backlog.
         let lingers =
             2 * if self.view_changer.connectivity.is_clear() { timeout } else { cx.timeouts.timeout };
         let has_majority = self.detector.backed || self.hears_majority(cx, group, lingers);
@@ -215,8 +217,8 @@ impl Leader {
         })
     }
 
-    /// Unless the leader `gives_way` anyhow, a successor must be better placed to open the view. So the lead comes to
-    /// rest, even if the absentees are really gone.
+    /// Unless the leader `gives_way` anyhow, a successor must be better placed to open the view. So
+    /// leadership stops moving, even if the absentees are really gone.
     fn successor(&self, cx: &ControlContext, group: &Group, gives_way: bool) -> Option<NodeId> {
         let (state, connectivity) = (group.state(), &self.view_changer.connectivity);
         let misses_some = connectivity.shows_absentees() && self.detector.peers.values().any(Peer::is_down);
@@ -297,11 +299,13 @@ impl Leader {
         let (state, mut next) = (group.state(), VoterConfig::default());
         let (voter_config, me) = (&state.voter_config, group.voter_id().node());
         for (&node, peer) in &self.detector.peers {
-            // Any other join request is from before the newest process was seated, maybe from one that is long dead.
+            // Any other join request is from before the newest process joined, maybe from one that is long
+            // dead.
             let requests_join = peer.standing == Standing::Requesting
                 && peer.requested_after == state.generations.newest(node);
             let asked_for = peer.identity.filter(|_| requests_join).map(|(_, voter_id)| voter_id);
-            // A removed leader leaves the unseating to its successor, but may first have to voter id one that restarted.
+            // A removed leader leaves its own removal from Raft to its successor, but may first have to admit
+            // a node that restarted.
             let votes_still = !state.is_member(me) && voters::find(&voter_config.voters, node).is_some();
             if state.is_member(node) || votes_still {
                 // Only a forced start leaves a member without a voter id, and that one is on its way out.

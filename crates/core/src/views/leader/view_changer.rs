@@ -1,7 +1,7 @@
-//! When to end a view, and whom to deal the next to.
+//! When to end a view, and who gets the roles of the next.
 //!
-//! Most members are asked only now and then whether they are up. So at the first doubt about a view the leader
-//! takes a *poll* of everybody, and by the time the doubt is certain it knows who is left.
+//! Most members are asked only now and then whether they are up. So at the first doubt about a view the
+//! leader takes a *poll* of everybody, and by the time the doubt is certain it knows who is left.
 
 use super::connectivity::ConnectivityMatrix;
 use super::detector::{FailureDetector, Peer, Standing};
@@ -18,9 +18,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Each view change adds half to the leader's timeout, this many times at most, or the backlog that one
-/// leaves would cause the next. Each calm spell takes one such step back.
+/// leaves would cause the next. Each calm period takes one such step back.
 const BACKOFF_STEPS: u32 = 8;
-/// How many calm spells a standby is given to load its shard, before the shard may move to it.
+/// How many calm periods a standby is given to load its shard, before the shard may move to it.
 const WARM_UP: u32 = 8;
 const COMPLAINTS_A_NODE: usize = 8;
 
@@ -135,8 +135,8 @@ impl ViewChanger {
         self.knows_the_links(cx, reason, state, detector).then(|| self.assign(cx, reason, state, detector))?
     }
 
-    /// Takes a connectivity probe, if one is needed. Not before the poll is done: most complaints are about a node that has
-    /// died, and replacing that cannot wait.
+    /// Takes a connectivity probe, if one is needed. Not before the poll is done: most complaints are about a
+    /// node that has died, and replacing that cannot wait.
     fn knows_the_links(
         &mut self,
         cx: &mut ControlContext,
@@ -233,7 +233,8 @@ impl ViewChanger {
         members.iter().filter(|member| is_up(member) && !self.is_slow(cx, member.id, detector)).count()
     }
 
-    /// A leader that lags itself leaves this to its successor. In a fallback or a partition, there may be no quicker node.
+    /// A leader that lags itself leaves this to its successor. In a fallback or a partition, there may be no
+    /// quicker node.
     fn is_slow(&self, cx: &ControlContext, node: NodeId, detector: &FailureDetector) -> bool {
         detector.lag_of(node).exceeds(cx.timeouts.lag, 2 * self.timeout(cx.timeouts))
             && !detector.lag_of(cx.node.me).exceeds(cx.timeouts.lag, Duration::ZERO)

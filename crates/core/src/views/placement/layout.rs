@@ -9,7 +9,8 @@ const TINY: usize = 8;
 const USUAL_RACK: usize = 25;
 /// Every epoch costs packets between all pairs of hubs, so beyond this many groups each has just one.
 const FEW_GROUPS: usize = 3;
-/// Each turn keeps its objects for a round trip to its hub. Between sites this far apart that is too long for any group.
+/// Each turn keeps its objects for a round trip to its hub. Between sites this far apart that is too long for
+/// any group.
 const FAR: Duration = Duration::from_millis(100);
 
 /// In tree order. It depends on the membership and the settings alone.
@@ -41,8 +42,8 @@ pub(super) fn groups(
     groups
 }
 
-/// Whether a hub for each group would leave most of the cluster's cores idle: a hub is one thread, and a few of
-/// them are full long before their members are. `journal/small-clusters.md` has the layouts that we tried.
+/// Whether a hub for each group would leave most of the cluster's cores idle: a hub is one thread, and a few
+/// of them are full long before their members are. `journal/small-clusters.md` has the layouts that we tried.
 pub(super) fn lacks_hubs(groups: &[Vec<&Member>]) -> bool {
     let members: usize = groups.iter().map(Vec::len).sum();
     groups.len() <= FEW_GROUPS && members > TINY && members <= USUAL_RACK

@@ -1,9 +1,9 @@
-//! Dealing out the roles of a view: a pure function of who is up and who had them before.
+//! Assigning the roles of a view: a pure function of who is up and who had them before.
 //!
 //! Homes and standbys hold shards in memory, which take long to rebuild, so they are assigned first and move
-//! only when they must. Every home is a hub: when a standby takes over, its group is split between it and
-//! the hub that was there. The other roles hold nothing, and go to whoever has the least to do.
-//! In a small cluster every holder of a role is a hub as well.
+//! only when they must. Every home is a hub: when a standby takes over, its group is split between it and the
+//! hub that was there. The other roles hold nothing, and go to whoever has the least to do. In a small
+//! cluster every holder of a role is a hub as well.
 
 mod layout;
 mod loads;
@@ -17,7 +17,7 @@ use loads::Loads;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// All that a deal depends on.
+/// All that a placement depends on.
 pub(super) struct PlacementInput<'a> {
     pub id: ViewId,
     pub members: &'a [Member],
@@ -70,8 +70,8 @@ pub(super) fn assign(table: &PlacementInput) -> Placement {
     placement
 }
 
-/// Part of the margin over f goes to coding, and the rest is slack for members that fail or lag: a third of it,
-/// but in a small cluster half. Every byte is written N / k times, so k is worth much.
+/// Part of the margin over f goes to coding, and the rest is slack for members that fail or lag: a third of
+/// it, but in a small cluster half. Every byte is written N / k times, so k is worth much.
 fn choose_k(table: &PlacementInput) -> usize {
     const AMPLE_SLACK: usize = 64;
     let margin = table.up.saturating_sub((table.members.len() - 1) / 2);
@@ -87,7 +87,7 @@ struct Assigner<'a> {
     players: BTreeMap<NodeId, Player>,
     /// How many roles each group has. A group is often one machine, so roles are spread over them.
     group_roles: Vec<usize>,
-    /// The loss of any holder ends the view, so making them all hubs makes no failure dearer.
+    /// The loss of any role holder ends the view, so making them all hubs makes no failure cost more.
     holders_are_hubs: bool,
 }
 
@@ -130,7 +130,8 @@ impl<'a> Assigner<'a> {
         Some(self.give(best.id))
     }
 
-    /// A site's vertex goes with its last cell, which is its largest: so plain members have no extra hop to it.
+    /// A site's vertex goes with its last cell, which is its largest: so plain members have no extra hop to
+    /// it.
     fn make_holders_hubs(&self, placement: &mut Placement, groups: &[Vec<&Member>]) {
         let mut hubs = vec![Vec::new(); groups.len()];
         placement.holders.keys().for_each(|&holder| hubs[self.players[&holder].group].push(holder));
@@ -212,7 +213,8 @@ impl<'a> Assigner<'a> {
         let (mut sites, all) = (Vec::new(), cells.len());
         for of_site in cells.chunk_by_mut(|a, b| a.0 == b.0) {
             let (site, hub, count) = (of_site[0].0, of_site[0].1.hub, of_site.len());
-            // A site does almost as much as a whole root, so root shards would gain little without more of those too.
+            // A site does almost as much as a whole root, so root shards would gain little without more of
+            // those too.
             let vertices = (count * self.table.root_shards).div_ceil(all).clamp(1, count);
             for (at, (_, cell)) in of_site.iter_mut().enumerate() {
                 cell.vertex = sites.len() + at * vertices / count;

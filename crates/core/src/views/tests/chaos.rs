@@ -84,7 +84,7 @@ fn rage(seed: u64, garbling: f64) -> Chaos {
 fn recovers(seed: u64) {
     let mut chaos = rage(seed, 0.0);
     chaos.cluster.settle(ms(15_000));
-    // Commands lapse, retreats end and the homes spread; and then nothing more must happen.
+    // Commands lapse, fallbacks end and the homes spread; and then nothing more must happen.
     if seed.is_multiple_of(16) {
         chaos.cluster.run(ms(700_000));
         let views = chaos.cluster.views.len();

@@ -1,6 +1,8 @@
-//! The control plane alone, on a lossy network and tearing disks, with a log that recovery points every view at once.
+//! The control plane alone, on a lossy network and tearing disks, with a stand-in log that recovers every
+//! view at once.
 //!
-//! It checks at every event that all nodes agree on each view and each recovery point, and that no view or recovery point is lost.
+//! It checks at every event that all nodes agree on each view and each recovery point, and that no view or
+//! recovery point is lost.
 
 use crate::context::Context;
 use crate::types::Rare;
