@@ -19,6 +19,16 @@ could take a snapshot, but could not write the file that `harbor restore` reads.
 
 Packets are the same in both builds, so they can share a cluster.
 
+## Is it slower?
+Not that we could see. `workloads/small.toml`, which injects delay, with and without these changes alone, in turn, on seeds 1 to 4. A 32-core Xeon, loaded by other work.
+
+| | p50, ms | p99, ms | Processor time for a commit, µs |
+|---|---|---|---|
+| Before | 14.8, 13.9, 13.9, 14.1 | 25.2, 18.1, 17.5, 19.4 | 515, 600, 605, 579 |
+| After | 14.1, 14.3, 13.9, 13.9 | 19.0, 22.4, 17.1, 17.8 | 592, 564, 603, 599 |
+
+We did not measure the path without injection, nor a caller that blocks.
+
 ## Libraries
 | Our code | Verdict |
 |---|---|
