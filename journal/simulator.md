@@ -82,7 +82,7 @@ All were caught the first time that we tried, by these seeds:
 | Write despite copies | 101 | a stale read |
 
 Two more put back the faults behind [large values](large-values.md#the-simulator).
-A later one lets a heralded turn fall with no word to other hubs. Ordinary seeds caught it only 3 times in 18,000, so `tests/remote_handoffs_that_fall.rs` hunts it in storms.
+A later one lets a heralded turn fall with no word to other hubs. Ordinary seeds caught it only 3 times in 18,000, so `tests/cancelled_handoffs.rs` hunts it in storms.
 
 ## Bugs found
 
@@ -288,7 +288,7 @@ A reader of the code found a transaction that could be applied twice, which over
 overruns its turn, strays, and commits on kept objects while the revocation is still on its way. That takes a
 body that reads before it finds what to write, and ends within one link's delay of its deadline; we drew
 neither. Both are drawn now, but 2,000 such seeds on the unfixed code still did not find it, since the objects
-must be kept in just the right modes too. Its story in `tests/custody.rs` is what guards it. Random runs test
+must be kept in just the right modes too. Its story in `tests/turns.rs` is what guards it. Random runs test
 what their author thought of drawing, and do not replace reading.
 
 ## Our wrong guesses

@@ -145,7 +145,7 @@ impl SimArgs {
         settings.root_shards = tuning.root_shards.map_or(settings.root_shards, usize::from);
         settings.handoff &= !tuning.no_handoff;
         settings.cache &= !tuning.no_cache;
-        setup.fixed_paces |= tuning.link_interval_us.or(tuning.epoch_interval_us).is_some();
+        setup.fixed_intervals |= tuning.link_interval_us.or(tuning.epoch_interval_us).is_some();
         let timing = &mut settings.timing;
         timing.link_interval = tuning.link_interval_us.map_or(timing.link_interval, Duration::from_micros);
         timing.epoch_interval = tuning.epoch_interval_us.map_or(timing.epoch_interval, Duration::from_micros);

@@ -215,7 +215,7 @@ fn the_history_of_a_minority_that_is_wiped_for_good_is_still_checked() {
 }
 
 #[test]
-fn a_sliced_root_survives_the_loss_of_a_slice() {
+fn a_sharded_root_survives_the_loss_of_a_root_shard() {
     let experiment = Experiment::new(3, &[(1.0, "kill", "role:root-shard", Some(0.5))]);
     let flags = ["--root-shards", "2", "--cell-size", "2"];
     let report = experiment.report(experiment.bench().args(flags).output().unwrap());

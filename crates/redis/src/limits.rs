@@ -60,8 +60,8 @@ pub const SCRIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// A `WATCH` on a missing key holds for at least half of this. After that its `EXEC` may fail without cause.
 pub const PLACEHOLDER_LEASE: Duration = Duration::from_secs(600);
 /// How long, in all, a `WATCH` turn waits for its client...
-pub const TURN_PATIENCE: Duration = Duration::from_millis(500);
+pub const TURN_WAIT: Duration = Duration::from_millis(500);
 /// ...and for that client's commands on other keys, whose commits may be slow through no fault of its own.
-pub const TURN_PATIENCE_ASIDE: Duration = Duration::from_secs(2);
+pub const TURN_WAIT_ASIDE: Duration = Duration::from_secs(2);
 /// The keys that one connection watches.
 pub const WATCH_BYTES: usize = MIB;

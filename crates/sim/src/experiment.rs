@@ -1,7 +1,8 @@
 //! Runs a workload file in a world, and reports as the benchmark does.
 //!
-//! On ideal machines, latencies are what the protocol, the network and the disk must cost, and the report's processor
-//! time is zero. [`Setup::on`] gives machines that charge, though not for the load or the census. Memory is always zero.
+//! On ideal machines, latencies are what the protocol, the network and the disk must cost, and the report's
+//! processor time is zero. [`Setup::on`] gives machines that charge, though not for the load or the census.
+//! Memory is always zero.
 
 use crate::clients::{Clients, Job, Quirks};
 use crate::stopping::Stopping;
@@ -17,7 +18,7 @@ use std::time::Duration;
 const BATCH_OBJECTS: usize = 250;
 const BATCH_BYTES: usize = 4 << 20;
 /// How long the cluster may take to start serving, and to answer the last transactions.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How far a run has come.
 #[derive(Clone, Copy, Debug)]
@@ -297,7 +298,7 @@ impl Experiment<'_> {
     }
 
     fn wait_until(&mut self, condition: impl Fn(&World<Job>) -> bool) {
-        let end: Time = self.world.now() + PATIENCE;
+        let end: Time = self.world.now() + TIMEOUT;
         while !condition(&self.world) && self.world.now() < end {
             self.world.run_for(ms(10));
         }
@@ -330,7 +331,7 @@ impl Observer for Experiment<'_> {
     }
 }
 
-/// What only grows, so that the warm-up's share can be taken off.
+/// Counters that only grow, so that the warm-up's share can be subtracted.
 #[derive(Default)]
 struct Totals {
     view: u64,

@@ -1,5 +1,5 @@
-//! Nodes that have been asked to end. Each takes the steps of the real driver's graceful shutdown: it finishes its
-//! open transactions, hands over its roles, and exits.
+//! Nodes that have been asked to end. Each takes the steps of the real driver's graceful shutdown: it
+//! finishes its open transactions, hands over its roles, and exits.
 
 use crate::{Body, World};
 use harbor_core::views::Command;

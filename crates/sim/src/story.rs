@@ -35,7 +35,7 @@ pub struct Story {
 }
 
 impl Story {
-    /// One rack of nodes with default settings, all serving and whole.
+    /// One rack of nodes with default settings, all serving and caught up.
     pub fn new(nodes: usize) -> Story {
         Story::with(Setup::new(nodes))
     }
@@ -69,13 +69,13 @@ impl Story {
         self.happens_within(span, |_| false);
     }
 
-    /// Runs until every member that is up and not paused is whole, and serves in the newest view.
+    /// Runs until every member that is up and not paused is caught up, and serves in the newest view.
     #[track_caller]
     pub fn settle(&mut self) {
         self.run_until("the cluster has settled", |story| {
             story.world.view().is_some_and(|view| {
                 let mut awake = view.members.iter().map(|member| member.id).filter(|&id| story.is_awake(id));
-                awake.all(|id| story.serves_newest(id) && story.is_whole(id))
+                awake.all(|id| story.serves_newest(id) && story.is_caught_up(id))
             })
         });
     }
@@ -230,7 +230,8 @@ impl Txn {
         self.then(Action::Compare(named(one), named(other)))
     }
 
-    /// Waits until what it has read is confirmed, and then shows the outside world what it found in the object.
+    /// Waits until what it has read is confirmed, and then shows the outside world what it found in the
+    /// object.
     pub fn reveal(self, name: &str) -> Txn {
         self.then(Action::Reveal(named(name)))
     }

@@ -57,7 +57,7 @@ fn waiting_for_the_budget_costs_one_retry_at_most_and_holds_nobody_up() {
 
 /// The world checks the size of every frame, queue and epoch.
 #[test]
-fn large_writes_to_kept_objects_wait_for_room_in_an_epoch() {
+fn large_writes_to_cached_objects_wait_for_room_in_an_epoch() {
     let mut story = Story::with(narrow().with(|settings| settings.limits.epochs_in_flight = 1));
     let writers = story.nodes().into_iter().flat_map(|node| (0..5).map(move |client| (node, client)));
     let small: Vec<_> =
@@ -72,7 +72,7 @@ fn large_writes_to_kept_objects_wait_for_room_in_an_epoch() {
 }
 
 #[test]
-fn a_kept_object_goes_to_another_member_only_after_the_record_that_waits() {
+fn a_cached_object_goes_to_another_member_only_after_the_record_that_waits() {
     let mut story = Story::with(narrow());
     let (hub, member) = story.hub_and_member();
     for _ in 0..3 {
@@ -92,7 +92,7 @@ fn a_kept_object_goes_to_another_member_only_after_the_record_that_waits() {
 }
 
 #[test]
-fn nobody_gives_up_behind_an_epoch_that_takes_longer_than_their_patience() {
+fn nobody_gives_up_behind_an_epoch_that_takes_longer_than_their_lease() {
     let mut story = Story::with(narrow());
     let (_, member) = story.hub_and_member();
     story.nodes().into_iter().for_each(|node| story.slow(node, ms(40)));
@@ -104,7 +104,7 @@ fn nobody_gives_up_behind_an_epoch_that_takes_longer_than_their_patience() {
         longest = longest.max(story.now() - began);
     }
     story.expect_commit(large);
-    assert!(longest > ms(10_000), "the round took only {longest:?}");
+    assert!(longest > ms(10_000), "the epoch took only {longest:?}");
 }
 
 /// A window crosses in 60 ms, so these take many times as long as a turn, a ping or a probe may.

@@ -1,4 +1,5 @@
-//! A hub's window and a member's places: what waits for them, and what must not. Only a deadline refuses anybody.
+//! A hub's window and a member's places: what waits for them, and what must not. Only a deadline refuses
+//! anybody.
 
 mod cast;
 
@@ -50,7 +51,7 @@ fn parked_requests_leave_the_window_to_others() {
 }
 
 #[test]
-fn requests_in_line_behind_slow_bodies_keep_the_window_only_for_a_while() {
+fn requests_queued_behind_slow_bodies_keep_the_window_only_for_a_while() {
     let mut story = narrow_port();
     let ((_, [holder]), (_, [waiter])) = (cell(&story, 1), cell(&story, 3));
     let cranes = Vec::from_iter((0..WINDOW).map(|n| format!("crane {n}")));
@@ -136,7 +137,8 @@ fn a_transaction_that_misses_its_deadline_changes_nothing_and_one_that_has_begun
     story.expect("crane", 1);
 }
 
-/// First come, first served would admit each transaction just as its time ran out, and next to none would commit.
+/// First come, first served would admit each transaction just as its time ran out, and next to none would
+/// commit.
 #[test]
 fn lasting_overload_with_deadlines_commits_as_much_as_without() {
     let commits_in_the_last_second = |within: Duration, places: usize| {

@@ -90,7 +90,7 @@ fn two_halves_with_the_leader_between_all_serve_after_one_view_and_spread_out_ag
 }
 
 #[test]
-fn a_new_leader_deals_no_role_across_a_cut_that_it_has_never_seen() {
+fn a_new_leader_assigns_no_role_across_a_cut_that_it_has_never_seen() {
     let mut story = port(9);
     let leader = story.leader().unwrap();
     let between = [leader, all_but(&story, &[leader])[0]];
@@ -126,7 +126,7 @@ fn a_hub_that_reaches_only_the_leader_refuses_in_time_and_the_roles_stay_spread(
 }
 
 #[test]
-fn a_plain_member_that_a_sounding_finds_parted_from_its_hub_gets_another() {
+fn a_plain_member_that_a_connectivity_probe_finds_parted_from_its_hub_gets_another() {
     let mut story = paused_port();
     expect_all_serve(&mut story, 1, ONE_PAUSE);
     let member = bystander(&story);
@@ -190,7 +190,7 @@ fn expect_refusal_on_time(story: &mut Story, ticket: Ticket, cut_at: Time) {
 }
 
 #[test]
-fn a_node_that_is_cut_off_just_as_a_view_is_dealt_around_others_dead_links_counts_from_its_own_cut() {
+fn a_node_that_is_cut_off_just_as_a_view_is_assigned_around_others_dead_links_counts_from_its_own_cut() {
     let mut story = paused_port();
     let (member, first) = (bystander(&story), story.view().id);
     let ticket = story.submit(member, txn().add("berth", 1));
@@ -237,18 +237,18 @@ fn a_leader_that_knows_of_dead_links_does_not_linger_once_it_has_lost_its_majori
     let mut story = paused_port();
     let (leader, first) = (story.leader().unwrap(), story.view().id);
     story.submit(leader, txn().add("berth", 1));
-    story.run_until("a view is dealt around the link", |story| story.view().id > first);
+    story.run_until("a view is assigned around the link", |story| story.view().id > first);
     story.isolate(&[leader]);
     assert!(story.happens_within(ms(1000), |story| !story.node(leader).unwrap().is_leader()));
 }
 
 #[test]
-fn a_sounding_that_outlasts_its_survey_is_not_taken_twice() {
+fn a_connectivity_probe_that_outlasts_its_poll_is_not_taken_twice() {
     let mut story = port(9);
     let leader = story.leader().unwrap();
     let holder = *story.view().holders.keys().find(|&&holder| holder != leader).unwrap();
     cut_in_halves(&mut story, &[leader]);
-    // Its slowness starts the survey early, and makes the connectivity probe long.
+    // Its slowness starts the poll early, and makes the connectivity probe long.
     let Toll { views, longest_wait, refusers, .. } = toll_with(&mut story, |story| {
         for pause in [360, 800] {
             story.pause(holder);
@@ -281,7 +281,7 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
         story.wipe(node);
         story.start(node);
     }
-    // Readmitted but not yet whole, the wiped ones keep the leader in office, and cannot open a view.
+    // Readmitted but not yet caught up, the wiped ones keep the leader in office, and cannot open a view.
     story.run_for(ms(50));
     story.partition(&[leader], &others[..2]);
     let Toll { refusers, .. } = toll(&mut story);
@@ -290,25 +290,25 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
     assert!(refusers.is_empty(), "{refusers:?} refused");
 }
 
-/// The root comes back with an empty disk. It has a vote long before it is whole.
+/// The root comes back with an empty disk. It has a vote long before it is caught up.
 fn port_with_a_wiped_root(nodes: usize) -> (Story, NodeId) {
     let mut story = port(nodes);
     let root = story.view().root;
     (0..100).for_each(|n| _ = story.commit(root, txn().set(&format!("ship {n}"), 1).padded_to(100_000)));
     story.wipe(root);
     story.start(root);
-    story.run_until("it has a seat", |story| {
+    story.run_until("it is admitted", |story| {
         story.node(root).is_some_and(|node| node.status().views.admitted)
     });
     (story, root)
 }
 
 #[test]
-fn an_heir_that_reaches_the_absentees_deals_again_though_it_misses_another_node() {
+fn a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node() {
     let (mut story, root) = port_with_a_wiped_root(7);
     let leader = story.leader().unwrap();
     let others = all_but(&story, &[leader, root]);
-    // The leader keeps a bare majority, in which one is not whole. Only `between` can do better.
+    // The leader keeps a bare majority, in which one is not caught up. Only `between` can do better.
     let (between, near, far) = (others[0], others[1], &others[2..]);
     story.partition(&[leader, root, near], far);
     story.partition(&[near], &[between, root]);
@@ -330,7 +330,7 @@ fn the_lead_goes_straight_to_the_one_node_that_reaches_the_absentees() {
         let handovers = story.reached(Rare::HandedOverLeadership);
         assert!(refusers.is_empty() && handovers == 1, "{handovers} handovers; {refusers:?} refused");
         assert_eq!(story.leader(), Some(between));
-        // The view may open at once under the heir, with some still parted from their hubs.
+        // The view may open at once under the successor, with some still parted from their hubs.
         assert!(longest_wait < ms(4500), "a wait of {longest_wait:?}");
     }
 }
@@ -360,7 +360,7 @@ fn a_leader_that_loses_its_majority_to_a_cut_and_to_wipes_is_replaced() {
         story.wipe(node);
         story.start(node);
     }
-    story.run_until("they have seats", |story| others[2..4].iter().all(|&id| is_admitted(story, id)));
+    story.run_until("they are admitted", |story| others[2..4].iter().all(|&id| is_admitted(story, id)));
     // Four nodes have failed, the leader among them. Without the two, it cannot readmit the wiped ones.
     story.partition(&[leader], &others[..2]);
     story.wipe(root);

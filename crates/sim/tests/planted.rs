@@ -35,8 +35,8 @@ macro_rules! caught {
             is_caught(Bug::$bug, Skew::None, [$($signs,)? &[""][..]][0]);
         })*
 
-        /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those named here,
-        /// so skewed ones, `remote_handoffs_that_fall.rs` and `root_shards.rs` hunt those.
+        /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those
+        /// named here, so skewed ones, `cancelled_handoffs.rs` and `root_shards.rs` hunt those.
         const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipCancel | Bug::MergeEarly => {} };
     };
 }
@@ -54,7 +54,7 @@ caught! {
     rerunning_without_settling: RerunWithoutSettling => APPLIED_TWICE,
     waiting_on_threads: WaitOnThreads => &["Failed(TimeLimit) with no excuse"],
     refusing_for_no_reason: RefuseHalf => &["with no excuse"],
-    overfilling_an_epoch: OverfillEpoch => &["a round is over the limit"],
+    overfilling_an_epoch: OverfillEpoch => &["an epoch is over the limit"],
     never_splitting_a_packet: NeverSplit => &["a frame is over the limit"],
     writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
     answering_a_watch_before_its_marks_are_durable: WatchWithoutConfirming => NO_ORDER,

@@ -1,4 +1,4 @@
-//! A hot object's object is handed off remotely from cell to cell, ahead of the hubs.
+//! A hot object's value is handed off from cell to cell, ahead of the hubs.
 
 mod cast;
 
@@ -70,7 +70,7 @@ fn remote_handoffs_that_are_lost_are_made_up_for_by_the_hubs() {
     assert_eq!(story.view().id, view);
 }
 
-/// A tour is on its way to cells 3, 4 and 5, where a story puts its own turns in line.
+/// A tour is on its way to cells 3, 4 and 5, where a story puts its own turns in the wait queues.
 struct Chain {
     story: Story,
     hubs: [NodeId; 3],
@@ -91,7 +91,7 @@ impl Chain {
         Chain { story, hubs: cells.map(|cell| cell.0), members: cells.map(|cell| cell.1), bookings }
     }
 
-    /// The first in the chain. It handoffs what it writes, but its hub never hears of that.
+    /// The first in the chain. It hands off what it writes, but its hub never hears of that.
     fn doom_giver(&mut self) -> NodeId {
         let giver = self.members[0][0];
         self.story.hold_from(giver, self.hubs[0], MessageKind::Record);
@@ -115,7 +115,8 @@ impl Chain {
     /// And a little longer, for the values to be used.
     #[track_caller]
     fn run_until_handed_off(&mut self, member: NodeId) {
-        self.story.run_until("it has relayed", |story| story.node(member).unwrap().counters().handoffs > 0);
+        self.story
+            .run_until("it has handed off", |story| story.node(member).unwrap().counters().handoffs > 0);
         self.story.run_for(ms(5));
     }
 
@@ -203,7 +204,7 @@ fn a_fall_is_cancelled_though_it_was_only_a_follower_that_was_pre_granted() {
 }
 
 #[test]
-fn no_body_sees_one_value_that_leapt_before_the_fall_and_one_that_came_after() {
+fn no_body_sees_one_value_that_was_handed_off_before_a_cancel_and_one_that_came_after() {
     let mut chain = Chain::new();
     let [[_, follower], [taker, _], _] = chain.members;
     let giver = chain.doom_giver();
@@ -238,7 +239,7 @@ fn a_turn_that_is_pre_granted_again_after_another_has_fallen_is_cancelled_too() 
 }
 
 #[test]
-fn what_has_leapt_is_not_confirmed_before_its_object_has_come() {
+fn what_was_handed_off_is_not_confirmed_before_its_object_has_come() {
     let mut chain = Chain::new();
     let (giver, taker) = (chain.doom_giver(), chain.members[1][0]);
     let watcher = chain.book(taker, booking().reveal("berth"));
@@ -265,7 +266,7 @@ fn a_slow_taker_has_its_turn_revoked_like_any_other() {
 }
 
 #[test]
-fn nothing_remote_handoffs_between_role_holders_since_a_failure_of_their_link_would_end_the_view() {
+fn no_remote_handoff_goes_between_role_holders_since_a_failure_of_their_link_would_end_the_view() {
     let mut chain = Chain::new();
     let [giver, taker, _] = chain.hubs;
     chain.story.hold_from(giver, taker, MessageKind::Handoff);

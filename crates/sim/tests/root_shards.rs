@@ -15,7 +15,8 @@ fn sharded(root_shards: usize) -> Setup {
     port().with(|settings| settings.root_shards = root_shards)
 }
 
-/// Every node adds to five objects, twice. With `overlap`, each object is wanted by two nodes in different sites.
+/// Every node adds to five objects, twice. With `overlap`, each object is wanted by two nodes in different
+/// sites.
 fn crowd(story: &mut Story, overlap: bool) -> Vec<Ticket> {
     let asks = story.nodes().into_iter().flat_map(|node| [(node, 0), (node, 1)]);
     let submit = |(node, number): (NodeId, u16)| {
@@ -51,9 +52,9 @@ fn cold_requests_pass_the_root_unread_and_a_storm_still_goes_on_tour() {
     story.expect("berth", 480);
 }
 
-/// Each site's vertex has one cell here, so only a slice can order a remote handoff.
+/// Each site's vertex has one cell here, so only a root shard can order a remote handoff.
 #[test]
-fn hot_objects_still_remote_handoff() {
+fn hot_objects_are_still_handed_off_between_cells() {
     let mut story = Story::with(sharded(6));
     let storm = story.nodes().into_iter().flat_map(|node| [node; 8]);
     let tickets = storm.map(|node| story.submit(node, txn().add("berth", 1))).collect();
@@ -61,13 +62,14 @@ fn hot_objects_still_remote_handoff() {
     assert!(story.reached(Rare::ObjectHandedOffRemotely) > 0);
 }
 
-/// If the end of one turn's guards overtook the next turn's admission, the hub would let a writer in between.
+/// If the end of one turn's reservations overtook the next turn's admission, the hub would let a writer in
+/// between.
 #[test]
-fn a_guard_holds_against_writers_whom_their_hub_could_admit_by_itself() {
+fn a_reservation_holds_against_writers_whom_their_hub_could_admit_by_itself() {
     let mut story = Story::with(sharded(3));
     let (_, [alice, bob, carol]) = cell(&story, 0);
-    let slice = story.view().root_shards[0];
-    story.slow(slice, ms(2));
+    let root_shard = story.view().root_shards[0];
+    story.slow(root_shard, ms(2));
     let start = txn().discover().add("tide", 1);
     let chase = (0..20).fold(start, |body, link| body.work(ms(2)).add(&format!("link {link}"), 1));
     let chase = story.submit(alice, chase);
@@ -89,7 +91,7 @@ fn idle_objects_go_home_through_their_root_shards_and_come_back_unchanged() {
 }
 
 #[test]
-fn a_site_waits_for_a_slice_that_is_behind() {
+fn a_site_waits_for_a_root_shard_that_is_behind() {
     let mut story = Story::with(sharded(3));
     let view = story.view();
     story.hold(view.root_shards[1], view.sites[2], Lane::Data);
@@ -102,7 +104,7 @@ fn a_site_waits_for_a_slice_that_is_behind() {
 }
 
 #[test]
-fn losing_a_slice_costs_a_view_and_nothing_else() {
+fn losing_a_root_shard_costs_a_view_and_nothing_else() {
     let mut story = Story::with(sharded(3));
     let (lost, nodes) = (story.view().root_shards[0], story.nodes());
     let tickets = crowd(&mut story, true);
@@ -117,7 +119,7 @@ fn losing_a_slice_costs_a_view_and_nothing_else() {
 
 /// The rivals count nothing, so their writers all go in batches, however hot the object.
 #[test]
-fn no_batch_gets_past_the_pin_token() {
+fn no_batch_gets_past_the_priority_token() {
     let fifo = sharded(3).with(|settings| settings.scheduler = harbor_core::settings::Scheduler::Fifo);
     let mut story = Story::with(fifo);
     let (_, [alice]) = cell(&story, 0);
@@ -138,7 +140,7 @@ fn no_batch_gets_past_the_pin_token() {
 }
 
 #[test]
-fn random_runs_catch_a_site_that_does_not_wait_for_every_slice() {
+fn random_runs_catch_a_site_that_does_not_wait_for_every_root_shard() {
     let run = |seed, planted| {
         random::run(seed, Skew::None, |setup| {
             (setup.settings.root_shards, setup.settings.planted) = (3, planted)

@@ -22,8 +22,8 @@ fn is_pinned(story: &Story, name: &str) -> bool {
     story.node(story.view().root).unwrap().sighting(named(name)).held_by_token
 }
 
-/// With no guards, a slow reader of a busy object keeps losing until it has the token.
-fn unguarded_port() -> Setup {
+/// With no reservations, a slow reader of a busy object keeps losing until it has the token.
+fn port_without_reservations() -> Setup {
     port().with(|settings| settings.reservations = false)
 }
 
@@ -92,7 +92,7 @@ fn unrelated_hot_spots_do_not_wait_for_each_other() {
 }
 
 #[test]
-fn a_member_that_is_paused_in_line_costs_one_deadline_and_is_then_skipped() {
+fn a_member_that_is_paused_in_a_wait_queue_costs_one_deadline_and_is_then_skipped() {
     let mut story = Story::with(port());
     let (_, [sleeper]) = cell(&story, 3);
     let mut tickets = storm(&mut story, "berth", 4);
@@ -120,8 +120,8 @@ fn trap_8_a_parked_request_whose_object_has_left_climbs() {
 }
 
 #[test]
-fn a_body_that_keeps_losing_takes_the_pin_token_and_commits_within_the_bound() {
-    let mut story = Story::with(unguarded_port());
+fn a_body_that_keeps_losing_takes_the_priority_token_and_commits_within_the_bound() {
+    let mut story = Story::with(port_without_reservations());
     let (_, [alice]) = cell(&story, 0);
     let chase = story.submit(alice, chaser());
     let writes = churn(&mut story, |story| story.outcome(chase).is_some());
@@ -132,8 +132,8 @@ fn a_body_that_keeps_losing_takes_the_pin_token_and_commits_within_the_bound() {
 }
 
 #[test]
-fn trap_11_the_pins_and_the_token_of_a_fenced_holder_are_released() {
-    let mut story = Story::with(unguarded_port());
+fn trap_11_the_reservations_and_the_token_of_a_fenced_holder_are_released() {
+    let mut story = Story::with(port_without_reservations());
     let ((_, [alice]), (_, [carol])) = (cell(&story, 0), cell(&story, 2));
     story.submit(alice, chaser());
     let mut writes = churn(&mut story, |story| is_pinned(story, "tide"));
@@ -246,7 +246,7 @@ fn a_stall_of_a_second_is_worked_off_with_no_refusal() {
 }
 
 #[test]
-fn a_body_that_has_lost_twice_is_guarded_and_needs_no_token() {
+fn a_body_that_has_lost_twice_gets_reservations_and_needs_no_token() {
     let mut story = Story::with(port());
     let ((_, [alice]), (_, [bob, carol]), (_, [dave])) = (cell(&story, 0), cell(&story, 3), cell(&story, 5));
     let chase = story.submit(alice, chaser());
@@ -271,8 +271,9 @@ fn a_body_commits_within_the_bound_against_one_writer_that_never_pauses() {
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }
 
-/// A chaser runs against writers of the tide. It may lose two runs before it asks for guards, and one as it does.
-fn expect_guards_to_hold(mut story: Story, chaser_at: NodeId, writers: &[NodeId]) {
+/// A chaser runs against writers of the tide. It may lose two runs before it asks for reservations, and one
+/// as it does.
+fn expect_reservations_to_hold(mut story: Story, chaser_at: NodeId, writers: &[NodeId]) {
     let chase = story.submit(chaser_at, chaser());
     let writes = churn_from(&mut story, writers, |story| story.outcome(chase).is_some());
     assert_eq!(story.expect_commit(chase).trace.retries, 3);
@@ -281,22 +282,22 @@ fn expect_guards_to_hold(mut story: Story, chaser_at: NodeId, writers: &[NodeId]
 }
 
 #[test]
-fn a_guard_holds_against_a_crowd() {
+fn a_reservation_holds_against_a_crowd() {
     let story = Story::with(port());
     let ((_, [alice]), crowd) = (cell(&story, 0), [1, 3, 4, 5].map(|index| cell::<3>(&story, index).1));
-    expect_guards_to_hold(story, alice, &crowd.concat());
+    expect_reservations_to_hold(story, alice, &crowd.concat());
 }
 
 #[test]
-fn a_guard_holds_against_writers_whom_their_hub_could_admit_by_itself() {
+fn a_reservation_holds_against_writers_whom_their_hub_could_admit_by_itself() {
     let story = Story::with(port());
     let (_, [alice, bob, carol]) = cell(&story, 0);
-    expect_guards_to_hold(story, alice, &[bob, carol]);
+    expect_reservations_to_hold(story, alice, &[bob, carol]);
 }
 
 #[test]
 fn those_who_waited_for_the_token_are_served_on_a_tour() {
-    let mut story = Story::with(unguarded_port());
+    let mut story = Story::with(port_without_reservations());
     let (_, [alice]) = cell(&story, 0);
     story.submit(alice, chaser());
     churn(&mut story, |story| is_pinned(story, "tide"));
@@ -317,10 +318,11 @@ fn those_who_waited_for_the_token_are_served_on_a_tour() {
 }
 
 #[test]
-fn guards_that_overlap_without_end_do_not_starve_a_writer() {
+fn reservations_that_overlap_without_end_do_not_starve_a_writer() {
     let mut story = Story::with(port());
     let (nodes, start, mut write) = (story.nodes(), story.now(), None);
-    // Each loses runs over a tide of its own, and is a reservation holder by the time that it comes to the chart.
+    // Each loses runs over a tide of its own, and is a reservation holder by the time that it comes to the
+    // chart.
     let reader = |number: usize| {
         let link = |link| if link == 8 { "chart".into() } else { format!("link {number}.{link}") };
         let start = txn().discover().read(&format!("tide {number}"));
@@ -341,7 +343,7 @@ fn guards_that_overlap_without_end_do_not_starve_a_writer() {
         assert!(story.now() - start < ms(5000), "the writer starves");
     }
     let waited = story.expect_commit(write.unwrap()).trace.directory;
-    assert!(waited > ms(900), "the guards left a gap after {waited:?}");
+    assert!(waited > ms(900), "the reservations left a gap after {waited:?}");
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn expect_no_office(story: &Story, slow: &[NodeId]) {
     assert!(slow.iter().all(|&id| story.roles(id).is_empty()), "{slow:?} are slow\n{}", story.describe());
 }
 
-/// Half of what a node waits before it takes itself for cut off.
+/// Half of what a node waits before it concludes that it is cut off.
 const BEARABLE: Duration = Duration::from_secs(4);
 
 #[test]
@@ -131,7 +131,7 @@ fn contended(rng: &mut fastrand::Rng) -> Txn {
 }
 
 #[test]
-fn slow_members_with_many_clients_do_not_jam_the_lines() {
+fn slow_members_with_many_clients_do_not_jam_the_wait_queues() {
     for cell_size in [9, 3] {
         let setup = Setup::new(9).spread(3, 1).with(|settings| settings.cell_size = Some(cell_size));
         let mut story = Story::with(Setup { thorough: false, ..setup });
@@ -168,7 +168,7 @@ fn slow_members_with_many_clients_do_not_jam_the_lines() {
 }
 
 #[test]
-fn a_member_whose_link_has_recovered_is_served_though_lines_stay_long() {
+fn a_member_whose_link_has_recovered_is_served_though_wait_queues_stay_long() {
     let mut story = Story::with(Setup::new(9).spread(3, 1).with(|settings| settings.cell_size = Some(3)));
     let mut nodes = story.nodes();
     nodes.sort_by_key(|&id| story.roles(id).len());
@@ -207,7 +207,7 @@ fn where_nothing_is_in_its_way_a_slow_member_may_take_as_many_trips_as_it_needs(
 }
 
 #[test]
-fn a_member_that_turns_slow_in_a_long_line_is_answered_by_its_deadline() {
+fn a_member_that_turns_slow_in_a_long_wait_queue_is_answered_by_its_deadline() {
     let mut story = Story::with(Setup::new(9).spread(3, 1));
     let [member, holder, ..] = story.plain_members()[..] else { panic!("nine nodes have plain members") };
     // A long body loses two runs. Its third has a turn that is not taken away.

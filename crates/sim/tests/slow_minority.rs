@@ -1,4 +1,5 @@
-//! The largest minority of plain members turns very slow at once, again and again, under the audit's kind of load.
+//! The largest minority of plain members turns very slow at once, again and again, under the audit's kind of
+//! load.
 
 use fastrand::Rng;
 use harbor_core::{NodeId, Time};
@@ -88,7 +89,8 @@ impl Crowd {
                     Some(ticket) => self.take_answer(ticket),
                     None => {}
                 }
-                // Only a deadline answers a client of a slow node before the link recovers. No other may miss it.
+                // Only a deadline answers a client of a slow node before the link recovers. No other may miss
+                // it.
                 let body = self.draw().deadline_in(BEARABLE * 3 / 4);
                 self.clients[number] = Some(self.story.submit(nodes[number % nodes.len()], body));
             }

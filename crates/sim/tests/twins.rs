@@ -13,7 +13,7 @@ fn await_stop(story: &mut Story, node: NodeId) {
 
 fn stand_in_for(story: &mut Story, node: NodeId) {
     story.start_stand_in(node, Files::default());
-    story.run_until("the stand-in serves", |story| story.serves_newest(node) && story.is_whole(node));
+    story.run_until("the stand-in serves", |story| story.serves_newest(node) && story.is_caught_up(node));
 }
 
 #[test]
@@ -46,7 +46,7 @@ fn commit_without_the_third(story: &mut Story, hub: NodeId, member: NodeId) -> O
     story.outcome(booking)
 }
 
-/// Once every running node says that it is whole, the cluster must survive the loss of any one disk.
+/// Once every running node says that it is caught up, the cluster must survive the loss of any one disk.
 fn lose_the_disk_of(story: &mut Story, hub: NodeId) {
     story.settle();
     story.nodes().into_iter().for_each(|node| story.cut_power(node));
@@ -97,13 +97,13 @@ fn whatever_its_role_a_process_that_returns_stops_and_its_stand_in_goes_on() {
         story.fall_back_on_twin(node);
         story.commit(node, txn().add("berth", 1));
         story.run_for(ms(5000));
-        assert!(story.is_whole(node));
+        assert!(story.is_caught_up(node));
         story.expect("berth", 3);
     }
 }
 
 #[test]
-fn a_process_that_returns_after_many_others_and_a_spell_outside_the_cluster_stops() {
+fn a_process_that_returns_after_many_others_and_a_time_outside_the_cluster_stops() {
     let mut story = Story::new(5);
     let (hub, node) = story.hub_and_member();
     stand_in_for(&mut story, node);
@@ -141,7 +141,7 @@ fn a_replaced_process_takes_no_part_in_a_cold_start_but_its_disk_does() {
 }
 
 #[test]
-fn a_stand_in_that_a_cold_start_has_seated_replaces_the_frozen_process_too() {
+fn a_stand_in_that_a_cold_start_has_admitted_replaces_the_frozen_process_too() {
     let mut story = Story::new(3);
     let node = NodeId(2);
     story.commit(node, txn().add("berth", 1));
@@ -176,17 +176,17 @@ fn a_process_that_froze_before_it_was_admitted_returns_as_if_restarted() {
 }
 
 #[test]
-fn a_late_knock_from_a_dead_process_stops_nobody() {
+fn a_late_join_request_from_a_dead_process_stops_nobody() {
     let mut story = Story::new(5);
     let (leader, node) = (story.leader().unwrap(), story.plain_members()[0]);
     story.restart(node);
     story.hold_from(node, leader, MessageKind::JoinRequest);
-    story.run_until("it knocks", |story| story.is_holding(node, leader));
-    let knock = story.copy_held(node, leader, Lane::Control);
+    story.run_until("it asks to join", |story| story.is_holding(node, leader));
+    let join_request = story.copy_held(node, leader, Lane::Control);
     story.restart(node);
     story.heal();
     story.settle();
-    story.deliver(node, leader, knock);
+    story.deliver(node, leader, join_request);
     story.run_for(ms(5000));
-    assert!(story.is_whole(node), "{}", story.describe());
+    assert!(story.is_caught_up(node), "{}", story.describe());
 }

@@ -25,19 +25,19 @@ fn await_members(story: &mut Story, count: usize) {
 }
 
 #[test]
-fn trap_1_a_cut_that_comes_after_a_newer_view_is_not_committed() {
+fn trap_1_a_recovery_point_that_comes_after_a_newer_view_is_not_committed() {
     let mut story = port();
     let (leader, first) = (story.leader().unwrap(), story.view());
     story.commit(NodeId(59), txn().add("berth", 1));
     story.hold_from(first.root, leader, MessageKind::RecoveryPoint);
     story.kill(first.cells[3].hub);
-    story.run_until("the root's cut is on its way", |story| story.is_holding(first.root, leader));
+    story.run_until("the root's recovery point is on its way", |story| story.is_holding(first.root, leader));
     let overtaken = story.view().id;
     story.run_until("the silent root is replaced", |story| story.view().id > overtaken);
     story.release(first.root, leader);
     story.commit(NodeId(59), txn().add("berth", 1));
-    let first_cut = story.view().previous.clone().expect("the first view had a cut");
-    assert!(first_cut.first_epoch.0 <= 1, "the overtaken view was cut");
+    let first_point = story.view().previous.clone().expect("the first view had a recovery point");
+    assert!(first_point.first_epoch.0 <= 1, "the overtaken view got a recovery point");
     story.expect("berth", 2);
 }
 
@@ -143,7 +143,7 @@ fn two_sites_that_cannot_reach_each_other_all_serve_through_the_third() {
     let mut story = port();
     story.partition(&nodes(20..40), &nodes(40..60));
     for node in nodes(0..60) {
-        // Until a view is dealt around the cut, a node may refuse.
+        // Until a view is assigned around the cut, a node may refuse.
         let commits = (0..3).any(|_| {
             let ticket = story.submit(node, txn().read("berth"));
             story.wait_for(ticket).outcome == Outcome::Committed
@@ -219,7 +219,7 @@ fn a_slow_minority_with_the_leader_in_it_gives_up_the_lead_and_gets_no_roles() {
     story.run_for(ms(3000));
     let before = story.view().id;
     story.restart(hub);
-    story.run_until("the next view is dealt", |story| story.view().id > before);
+    story.run_until("the next view is assigned", |story| story.view().id > before);
     assert!(slow.iter().all(|id| !story.view().holders.contains_key(id)), "{}", story.describe());
     let quick = story.nodes().into_iter().find(|id| !slow.contains(id) && *id != hub).unwrap();
     story.commit(quick, txn().add("berth", 1));

@@ -119,7 +119,7 @@ impl Tuning {
         settings.limits.open_txns = self.open_txns.unwrap_or(settings.limits.open_txns);
     }
 
-    pub(crate) fn fixes_paces(&self) -> bool {
+    pub(crate) fn fixes_intervals(&self) -> bool {
         self.link_interval_ms.or(self.transfer_interval_ms).or(self.epoch_interval_ms).is_some()
     }
 

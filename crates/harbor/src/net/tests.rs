@@ -163,7 +163,7 @@ fn role_holders_that_both_have_something_to_say_share_one_connection() {
     let config = cluster();
     let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
     (a.net.holds_role, b.net.holds_role) = (true, true);
-    // The clock of the one that gives way stands still, so that no slow machine can wear out its patience.
+    // The clock of the one that gives way stands still, so that no slow machine can make it time out.
     b.clock = Clock::starting_in(Duration::from_secs(3600));
     b.send(2);
     a.send(1);

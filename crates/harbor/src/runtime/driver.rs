@@ -96,7 +96,7 @@ impl Driver {
             watchers: Watchers::default(),
             state_log: StateLog::default(),
             poll_at: Time(0),
-            pacer: Pacer::new(&timing, config.settings.fixes_paces()),
+            pacer: Pacer::new(&timing, config.settings.fixes_intervals()),
             cpu_load: CpuLoad::new(),
             effects: Vec::new(),
             inputs: Vec::new(),
@@ -244,10 +244,10 @@ impl Driver {
     }
 
     /// Adapts the batch intervals to the load on the machine.
-    pub(super) fn review_paces(&mut self, link_pace_us: &AtomicU64, now: Time) {
+    pub(super) fn review_intervals(&mut self, link_interval_us: &AtomicU64, now: Time) {
         let busy = || self.cpu_load.read(now);
         if let Some(timing) = self.pacer.review(now, self.workers.wakeups, self.node.tour_backlog(), busy) {
-            link_pace_us.store(timing.link_interval.as_micros() as u64, Ordering::Relaxed);
+            link_interval_us.store(timing.link_interval.as_micros() as u64, Ordering::Relaxed);
             self.node.set_timing(timing);
         }
     }

@@ -1,6 +1,6 @@
 //! Bodies and callbacks that block, overrun, or pull the node from under themselves.
 
-use crate::{Cluster, PATIENCE, add, eventually, one_node, read};
+use crate::{Cluster, TIMEOUT, add, eventually, one_node, read};
 use harbor::{Error, Failure, Harbor, MAX_BUSY_BODIES, MAX_RETRIES, Object, Pending, Tx};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock, mpsc};
@@ -51,7 +51,7 @@ fn bodies_that_block_take_few_threads_and_those_go_away() {
     eventually(|| blocked.load(SeqCst) == MAX_BUSY_BODIES);
     let (fired, timer) = mpsc::channel();
     harbor.internal().at(Instant::now(), Duration::ZERO, move || fired.send(()).unwrap());
-    timer.recv_timeout(PATIENCE).unwrap();
+    timer.recv_timeout(TIMEOUT).unwrap();
     assert_eq!(harbor.inspect().usage().threads, MAX_BUSY_BODIES + 1);
 
     drop(closed);
@@ -124,13 +124,13 @@ fn a_body_that_waits_past_the_limit_or_past_its_node_is_wound_up() {
     let in_body = door.clone();
     let wait = move |tx: &mut Tx| tx.block_on(in_body.wait()).inspect_err(|_| ended.send(()).unwrap());
     assert!(matches!(harbor.atomically(wait.clone()), Err(Error::Failed(Failure::TimeLimit))));
-    ends.recv_timeout(PATIENCE).unwrap();
+    ends.recv_timeout(TIMEOUT).unwrap();
 
     let pending = harbor.transaction().run_async(wait);
     eventually(|| door.waiters() == 2);
     harbor.halt();
     pending.wait().unwrap_err();
-    ends.recv_timeout(PATIENCE).unwrap();
+    ends.recv_timeout(TIMEOUT).unwrap();
 }
 
 #[test]
@@ -153,7 +153,7 @@ fn a_body_whose_thread_is_taken_for_ever_starts_over_on_another() {
             tell.send(shares).unwrap();
             drop(shares.then(|| gate.read()));
         });
-        let shares = told.recv_timeout(PATIENCE).unwrap();
+        let shares = told.recv_timeout(TIMEOUT).unwrap();
         door.open();
         victim.wait().unwrap();
         if shares {
@@ -192,8 +192,8 @@ fn a_callback_may_submit_but_not_wait() {
         answer.send(harbor.atomically(increment)).unwrap();
         harbor.transaction().submit(increment, move |result, _| answer.send(result).unwrap());
     });
-    assert!(matches!(answered.recv_timeout(PATIENCE), Ok(Err(Error::WouldBlockNode))));
-    assert!(matches!(answered.recv_timeout(PATIENCE), Ok(Ok(2))));
+    assert!(matches!(answered.recv_timeout(TIMEOUT), Ok(Err(Error::WouldBlockNode))));
+    assert!(matches!(answered.recv_timeout(TIMEOUT), Ok(Ok(2))));
 }
 
 #[test]
@@ -207,7 +207,7 @@ fn a_callback_may_hold_the_last_handle() {
     });
     drop(harbor);
     go.send(()).unwrap();
-    dropped.recv_timeout(PATIENCE).unwrap();
+    dropped.recv_timeout(TIMEOUT).unwrap();
     Harbor::open(dir.path()).unwrap();
 }
 

@@ -1,6 +1,6 @@
 //! Several nodes, joined by real sockets.
 
-use crate::{Cluster, PATIENCE, add, eventually, read};
+use crate::{Cluster, TIMEOUT, add, eventually, read};
 use harbor::config::{Network, RoundTrips};
 use harbor::internal::Fault;
 use harbor::{Config, Error, Failure, Harbor, NodeId, Object, tls};
@@ -101,7 +101,7 @@ fn a_rolling_restart_under_load_refuses_nothing_on_other_nodes() {
                 .collect();
             let outcome =
                 leaving.shutdown().and_then(|()| Harbor::start(cluster.config.clone(), leaving.id()));
-            let outcome = outcome.and_then(|node| node.wait_until_serving(PATIENCE).map(|()| node));
+            let outcome = outcome.and_then(|node| node.wait_until_serving(TIMEOUT).map(|()| node));
             restarted.store(true, SeqCst);
             cluster.nodes[index] = outcome.unwrap();
             open.into_iter().for_each(|pending| _ = pending.wait().unwrap());
@@ -154,9 +154,9 @@ fn a_watcher_is_told_of_the_present_view_and_the_next() {
     let (tell, told) = std::sync::mpsc::channel();
     let root = usize::from(first.root.0);
     cluster.nodes[(root + 1) % 3].internal().watch_views(move |view, _| _ = tell.send(view.root));
-    assert_eq!(told.recv_timeout(PATIENCE), Ok(first.root));
+    assert_eq!(told.recv_timeout(TIMEOUT), Ok(first.root));
     cluster.nodes[root].halt();
-    while told.recv_timeout(PATIENCE).unwrap() == first.root {}
+    while told.recv_timeout(TIMEOUT).unwrap() == first.root {}
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Bursts of large objects: more than fit in one packet, or in one link's queue.
 
-use crate::{Cluster, PATIENCE};
+use crate::{Cluster, TIMEOUT};
 use harbor::{Error, Failure, Harbor, Result, Tx};
 use std::sync::mpsc;
 
@@ -11,7 +11,7 @@ const BYTES: usize = 1_000_000;
 fn cluster() -> (Cluster, Vec<Harbor>) {
     let cluster = Cluster::start(4, |config, _| {
         config.settings.cell_size = Some(2);
-        // With a long patience, only an overflowing link ends the view, and no slow machine does.
+        // With a long timeout, only an overflowing link ends the view, and no slow machine does.
         config.settings.suspect_after_ms = Some(10_000.0);
     });
     let view = cluster.nodes[0].internal().view().unwrap();
@@ -38,7 +38,7 @@ fn burst(
         let (transaction, tell) = (node.transaction().writes([key(number)]), tell.clone());
         transaction.submit(move |tx| body(tx, number), move |result, _| _ = tell.send((number, result)));
     }
-    objects.iter().map(|_| told.recv_timeout(PATIENCE).expect("the cluster is stuck")).collect()
+    objects.iter().map(|_| told.recv_timeout(TIMEOUT).expect("the cluster is stuck")).collect()
 }
 
 fn write(tx: &mut Tx, number: usize) -> Result<()> {

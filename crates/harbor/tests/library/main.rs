@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 /// Far more than anything here needs, so that a slow machine fails no test.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Nodes in this process. They are dropped before their directory.
 struct Cluster {
@@ -46,7 +46,7 @@ impl Cluster {
             .iter()
             .map(|node| Harbor::start(self.config.clone(), node.id).unwrap())
             .collect();
-        self.nodes.iter().for_each(|node| node.wait_until_serving(PATIENCE).unwrap());
+        self.nodes.iter().for_each(|node| node.wait_until_serving(TIMEOUT).unwrap());
     }
 }
 
@@ -69,7 +69,7 @@ fn read(node: &Harbor, key: &str) -> Option<i64> {
 fn eventually(holds: impl Fn() -> bool) {
     let start = Instant::now();
     while !holds() {
-        assert!(start.elapsed() < PATIENCE, "it never came true");
+        assert!(start.elapsed() < TIMEOUT, "it never came true");
         std::thread::sleep(Duration::from_millis(5));
     }
 }

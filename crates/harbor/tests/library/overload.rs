@@ -1,6 +1,6 @@
 //! A full node makes its callers wait, and refuses only those who set a deadline.
 
-use crate::{Cluster, PATIENCE, add, eventually, one_node, read};
+use crate::{Cluster, TIMEOUT, add, eventually, one_node, read};
 use harbor::{Error, Failure, Harbor, Pending};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -79,7 +79,7 @@ fn a_full_node_keeps_nothing_that_nobody_waits_for() {
 fn a_transaction_that_misses_its_deadline_is_not_applied() {
     let mut cluster = stalled();
     let (node, has_run) = (cluster.nodes[0].clone(), Arc::new(AtomicBool::new(false)));
-    let patient = node.transaction().deadline(Instant::now() + PATIENCE).run_async(|tx| add(tx, "crane", 1));
+    let patient = node.transaction().deadline(Instant::now() + TIMEOUT).run_async(|tx| add(tx, "crane", 1));
     let (deadline, running) = (Instant::now() + Duration::from_millis(50), has_run.clone());
     let hasty = node.transaction().writes(["crane"]).deadline(deadline).run(move |tx| {
         running.store(true, SeqCst);

@@ -1,6 +1,6 @@
 //! What one node does with keys and results.
 
-use crate::{Cluster, PATIENCE, add, eventually, one_node, read};
+use crate::{Cluster, TIMEOUT, add, eventually, one_node, read};
 use harbor::{
     Entry, Error, Failure, Harbor, MAX_OBJECT_BYTES, MAX_OBJECTS, Mode, Object, Result, Snapshot, Tx,
 };
@@ -149,7 +149,7 @@ fn a_future_wakes_its_executor() {
     let waker = Waker::from(Arc::new(Signal(signal)));
     assert!(future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
     drop(release);
-    woken.recv_timeout(PATIENCE).unwrap();
+    woken.recv_timeout(TIMEOUT).unwrap();
     assert!(matches!(future.as_mut().poll(&mut Context::from_waker(&waker)), Poll::Ready(Ok(4))));
 }
 
@@ -205,7 +205,7 @@ fn dropped_snapshots_hold_up_no_other() {
     // Any that were kept would be freed only by lying idle, for a minute each time that the room is full.
     let (tell, told) = mpsc::channel();
     std::thread::spawn(move || tell.send((0..64).all(|_| harbor.snapshot().next().unwrap().is_ok())));
-    assert_eq!(told.recv_timeout(PATIENCE), Ok(true));
+    assert_eq!(told.recv_timeout(TIMEOUT), Ok(true));
 }
 
 #[test]

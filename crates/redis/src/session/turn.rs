@@ -124,14 +124,14 @@ impl Drop for Turn {
 
 impl State {
     fn is_overrun(&self) -> bool {
-        self.waited >= limits::TURN_PATIENCE || self.waited_aside >= limits::TURN_PATIENCE_ASIDE
+        self.waited >= limits::TURN_WAIT || self.waited_aside >= limits::TURN_WAIT_ASIDE
     }
 
     /// How much longer the body may wait for what it waits for now.
-    fn patience(&self) -> Duration {
+    fn wait_left(&self) -> Duration {
         match self.aside {
-            true => limits::TURN_PATIENCE_ASIDE.saturating_sub(self.waited_aside),
-            false => limits::TURN_PATIENCE.saturating_sub(self.waited),
+            true => limits::TURN_WAIT_ASIDE.saturating_sub(self.waited_aside),
+            false => limits::TURN_WAIT.saturating_sub(self.waited),
         }
     }
 }
@@ -184,9 +184,9 @@ impl Mailbox {
             if state.vacant || state.is_overrun() {
                 return Ok(None);
             }
-            let (began, aside, patience) = (self.clock.now(), state.aside, state.patience());
+            let (began, aside, wait_left) = (self.clock.now(), state.aside, state.wait_left());
             drop(state);
-            let waited = tx.block_on(or(changed, self.clock.sleep(patience)));
+            let waited = tx.block_on(or(changed, self.clock.sleep(wait_left)));
             let mut state = self.state.lock();
             *(if aside { &mut state.waited_aside } else { &mut state.waited }) += self.clock.now() - began;
             waited?;

@@ -1,9 +1,9 @@
 //! A workload's transaction as a body for the world.
 //!
 //! The checker needs every write to follow a read, and every value to name its writer, which rules out blind
-//! writes and deletions. *Shadows* bring those back. An object's shadow is a second object, whose value, often
-//! absent, follows from the first one's. Writers set it blindly. Whoever reads both compares them on the spot,
-//! which also shows that a run that is later abandoned saw a consistent state.
+//! writes and deletions. *Shadows* bring those back. An object's shadow is a second object, whose value,
+//! often absent, follows from the first one's. Writers set it blindly. Whoever reads both compares them on
+//! the spot, which also shows that a run that is later abandoned saw a consistent state.
 
 use crate::{Body, Missing, Tx, object_id};
 use harbor_core::client::{Mode, Want, Wants};
@@ -50,7 +50,7 @@ pub(crate) struct Quirks {
     pub may_fail: bool,
     /// It declares only what it will not write, and asks to read the rest, as a plain `get` and `set` do.
     pub hides_writes: bool,
-    /// It does all its work first, and so may end the moment it has strayed.
+    /// It does all its work first, and so may end the moment it has discovered an object.
     pub works_first: bool,
     /// It reveals what it has read after this many objects, as a Redis client in a `WATCH` turn does.
     pub confirms_after: Option<usize>,

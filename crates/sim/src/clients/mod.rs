@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// How long a load or a census may go without any of its transactions committing.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Clients {
     objects: u32,
@@ -151,7 +151,7 @@ impl Clients {
         let edge = |share: usize| (u64::from(self.objects) * share as u64 / nodes.len() as u64) as u32;
         let shares = nodes.iter().enumerate().map(|(index, &node)| (node, edge(index)..edge(index + 1)));
         let mut idle: Vec<(NodeId, Range<u32>)> = shares.collect();
-        let (mut busy, mut done, mut deadline) = (BTreeMap::new(), 0, world.now() + PATIENCE);
+        let (mut busy, mut done, mut deadline) = (BTreeMap::new(), 0, world.now() + TIMEOUT);
         while done < self.objects && world.now() < deadline {
             for (node, left) in idle.drain(..).filter(|(_, left)| !left.is_empty()) {
                 let next = left.start..left.end.min(left.start.saturating_add(batch));
@@ -168,7 +168,7 @@ impl Clients {
                 );
                 if ended.outcome == Outcome::Committed {
                     (left.start, done, deadline) =
-                        (next.end, done + next.len() as u32, ended.ended_at + PATIENCE);
+                        (next.end, done + next.len() as u32, ended.ended_at + TIMEOUT);
                 }
                 idle.push((ended.node, left));
             });

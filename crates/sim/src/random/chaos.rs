@@ -1,6 +1,7 @@
 //! Draws faults, keeps them within the run's [`Severity`], and undoes them.
 //!
-//! Each run uses only a few kinds of fault: with all at once, the harsh ones would hide what the mild ones do.
+//! Each run uses only a few kinds of fault: with all at once, the harsh ones would hide what the mild ones
+//! do.
 
 use super::dice::Dice;
 use super::membership::{Membership, Nodes};
@@ -27,7 +28,7 @@ pub(super) struct Chaos {
     active: Vec<Active>,
     /// Down for good.
     gone: Nodes,
-    /// Their disks were lost, damaged, put back or never written, and they have not been whole since.
+    /// Their disks were lost, damaged, put back or never written, and they have not caught up since.
     emptied: Nodes,
     /// Ever a fault's target, or a newcomer.
     touched: Nodes,
@@ -137,7 +138,8 @@ impl Chaos {
         self.membership.everyone().into_iter().filter(|id| !self.gone.contains(id)).collect()
     }
 
-    /// Whether the node has been a member of a working majority all along, and was not cut off `at` that time.
+    /// Whether the node has been a member of a working majority all along, and was not cut off `at` that
+    /// time.
     pub fn stayed_with_majority(&self, id: NodeId, at: Time) -> bool {
         self.keeps_majority() && self.is_member(id) && self.has_spared(id) && !self.stranded.excuses(id, at)
     }
@@ -176,7 +178,7 @@ impl Chaos {
                 let failing = &self.impaired(world) | &self.emptied;
                 let newcomers = self.membership.grow(world, &mut self.rng, &failing);
                 self.touched.extend(&newcomers);
-                // Until it is whole, nobody can tell a newcomer's empty disk from a wiped one.
+                // Until it is caught up, nobody can tell a newcomer's empty disk from a wiped one.
                 self.emptied.extend(newcomers);
             }
             Kind::Shrink => {
@@ -355,10 +357,10 @@ impl Chaos {
     fn impaired(&self, world: &World<impl Body>) -> Nodes {
         let struck = self.active.iter().flat_map(|fault| &fault.nodes).chain(&self.gone).copied();
         let struck = struck.chain(self.twins.nodes());
-        // A newcomer counts from when it is dealt into a view, since that may go live at any moment.
-        let dealt = world.view().into_iter().flat_map(|view| &view.members).map(|member| member.id);
-        let members = self.membership.members.iter().copied().chain(dealt);
-        struck.chain(members.filter(|&id| !world.is_whole(id))).collect()
+        // A newcomer counts from when it is assigned into a view, since that may go live at any moment.
+        let assigned = world.view().into_iter().flat_map(|view| &view.members).map(|member| member.id);
+        let members = self.membership.members.iter().copied().chain(assigned);
+        struck.chain(members.filter(|&id| !world.is_caught_up(id))).collect()
     }
 
     /// Undoes the faults whose time is up, and does an operator's chores. Call it often.
@@ -369,10 +371,11 @@ impl Chaos {
             self.undo(world, fault);
         }
         self.tend_twins(world);
-        // A node with a rotten disk takes itself for whole, until a scrub or its restart finds the rot.
+        // A node with a corrupt disk believes that it is caught up, until a scrub or its restart finds the
+        // damage.
         let is_struck = |id| self.active.iter().any(|fault| fault.nodes.contains(&id));
         let twins = self.twins.nodes();
-        self.emptied.retain(|&id| is_struck(id) || twins.contains(&id) || !world.is_whole(id));
+        self.emptied.retain(|&id| is_struck(id) || twins.contains(&id) || !world.is_caught_up(id));
         for id in self.membership.observe(world, self.evicts) {
             assert!(!self.evicts || self.gone.contains(&id), "node {id} was evicted, though it never failed");
             // A removed node that is left running must do no harm.

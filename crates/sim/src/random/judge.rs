@@ -21,7 +21,8 @@ impl Judge<'_> {
             Job::Work(work) => {
                 (work.transaction.work > self.settings.timing.body_limit, work.record.writes > 0)
             }
-            // A `WATCH` turn may wait too long for its client. Any other overrun is an error that a client gets.
+            // A `WATCH` turn may wait too long for its client. Any other overrun is an error that a client
+            // gets.
             Job::Real(_) => (true, true),
             _ => return,
         };

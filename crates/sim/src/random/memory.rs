@@ -1,7 +1,7 @@
 //! Runs with a memory limit.
 //!
-//! The limit is more than the workload can ever hold, and less than one further object, the *ballast*. So whether it
-//! has been reached is known without asking Harbor: exactly while the ballast is there.
+//! The limit is more than the workload can ever hold, and less than one further object, the *ballast*. So
+//! whether it has been reached is known without asking Harbor: exactly while the ballast is there.
 
 use super::dice::Dice;
 use crate::clients::Job;

@@ -1,9 +1,10 @@
-//! Random runs: a seed decides the cluster, its limits, the traffic and the faults, and every promise is checked.
+//! Random runs: a seed decides the cluster, its limits, the traffic and the faults, and every promise is
+//! checked.
 //!
 //! | Promise | Where it is checked |
 //! |---|---|
 //! | Acknowledged writes survive; a refused transaction changed nothing | the history, with its final census |
-//! | They would survive any minority that is yet to fail | each time that all are whole, in `redundancy.rs` |
+//! | They would survive any minority that is yet to fail | each time that all are caught up, in `redundancy.rs` |
 //! | Strict serializability, and consistent snapshots | the history |
 //! | No body sees an inconsistent state | shadows, in `clients/job.rs` |
 //! | At most one writable version | every step, in `world/writable.rs` |

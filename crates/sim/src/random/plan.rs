@@ -15,7 +15,7 @@ const MICRO: Duration = Duration::from_micros(1);
 pub enum Severity {
     /// No faults, though nodes may join, leave, or step down and restart.
     Calm,
-    /// A majority is always up, whole and connected. The others may stay down for good.
+    /// A majority is always up, caught up and connected. The others may stay down for good.
     Minority,
     /// Anything, power cuts of the whole cluster included, but at most a minority of disks is lost at once.
     Rough,
@@ -81,14 +81,14 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     if seed.is_multiple_of(4) {
         settings.scrub_every = settings.timing.suspect_after * 10;
     }
-    // Guards leave little work for the priority token.
+    // Reservations leave little work for the priority token.
     settings.reservations = !seed.is_multiple_of(5);
     setup.threads = [1, 2, 3, 4].get((seed % 7) as usize).copied().unwrap_or(setup.threads);
     (setup, severity)
 }
 
-/// Shrinks all the limits on bytes together, and may set one on memory. That is done once the workload is known, so that
-/// a window holds about as many of its values as a real one does of the largest.
+/// Shrinks all the limits on bytes together, and may set one on memory. That is done once the workload is
+/// known, so that a window holds about as many of its values as a real one does of the largest.
 pub(super) fn fit_to(traffic: &mut Traffic, setup: &mut Setup, severity: Severity) -> Option<Memory> {
     let (mut rng, settings) = (Rng::with_seed(crate::object_id(!setup.seed).0), &mut setup.settings);
     let (nodes, workload) = (settings.members.len(), &traffic.workload);
@@ -99,7 +99,7 @@ pub(super) fn fit_to(traffic: &mut Traffic, setup: &mut Setup, severity: Severit
             (16 * workload.value_bytes[1] as u64).max(settings.memory_limit.unwrap_or(0) / 4).max(2 << 10);
         settings.limits.window_bytes = rng.scale(least..=4 * least) as usize;
         if rng.bool() {
-            traffic.write_kept_objects();
+            traffic.write_cached_objects();
         }
     }
     memory
@@ -107,8 +107,8 @@ pub(super) fn fit_to(traffic: &mut Traffic, setup: &mut Setup, severity: Severit
 
 /// Puts some clusters on modelled machines, where inputs come in bursts and whole processes stall.
 ///
-/// A body's limit counts its waits for a core, and the judge cannot tell those from a wrong stop. So this is only for
-/// runs whose bodies are all short, and leaves them the usual limit.
+/// A body's limit counts its waits for a core, and the judge cannot tell those from a wrong stop. So this is
+/// only for runs whose bodies are all short, and leaves them the usual limit.
 pub(super) fn draw_machines(traffic: &Traffic, setup: &mut Setup) {
     let mut rng = Rng::with_seed(crate::object_id(setup.seed.rotate_left(32)).0);
     let bodies_are_short = traffic.workload.streams.iter().all(|stream| stream.work_us <= 500.0);

@@ -4,16 +4,16 @@ use crate::{Body, World};
 use harbor_core::inspect::Holdings;
 use harbor_core::{Epoch, Node};
 
-/// Call it when every member that is up says that it is whole. Each durable epoch that the log still needs must then
-/// be on so many of them that k remain, whichever minority is lost.
+/// Call it when every member that is up says that it is caught up. Each durable epoch that the log still
+/// needs must then be on so many of them that k remain, whichever minority is lost.
 pub(super) fn check(world: &World<impl Body>) {
     let view = world.view().expect("a cluster that has settled has a view");
     let nodes = Vec::from_iter(view.members.iter().filter_map(|member| world.node(member.id)));
     let may_yet_fail = view.f().saturating_sub(view.members.len() - nodes.len());
     let durable = nodes.iter().map(|node| node.status().log.watermark).max().unwrap_or_default();
     let holdings: Vec<Holdings> = nodes.into_iter().map(Node::holdings).collect();
-    let base = holdings.iter().map(|held| held.log_start).max().unwrap_or_default();
-    for epoch in (base.0..=durable.0).map(Epoch) {
+    let log_start = holdings.iter().map(|held| held.log_start).max().unwrap_or_default();
+    for epoch in (log_start.0..=durable.0).map(Epoch) {
         let copies = Vec::from_iter(holdings.iter().filter_map(|held| held.epochs.get(&epoch)));
         let needed = copies.first().map_or(1, |&&k| k) + may_yet_fail;
         assert!(

@@ -1,5 +1,6 @@
-//! Walks over all objects while the traffic runs, and enters what each walk shows in the history. A snapshot is
-//! one large reader. A live page is a reader for each object in its range, between its question and its answer.
+//! Walks over all objects while the traffic runs, and enters what each walk shows in the history. A snapshot
+//! is one large reader. A live page is a reader for each object in its range, between its question and its
+//! answer.
 
 use super::chaos::Chaos;
 use super::dice::Dice;

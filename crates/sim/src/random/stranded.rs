@@ -1,10 +1,12 @@
-//! Who a partial partition really cuts off. No member has a second way to hub or leader, so a node that reaches no
-//! leader, or not its hub, for about `give_up_after` on end may give up, until it is back. No other may.
+//! Who a partial partition really cuts off. No member has a second way to hub or leader, so a node that
+//! reaches no leader, or not its hub, for about `give_up_after` on end may give up, until it is back. No
+//! other may.
 //!
-//! A node also lacks them while nobody leads, or while one of them is down or cut off itself. But that alone is no excuse,
-//! since the cluster must soon mend it. So partial partitions must account for at least half of the outage.
-//! A outage may begin before the first of them, if it is unbroken until then and the node commits nothing. It ends with the last,
-//! unless another follows before the node could have had an answer from its hub.
+//! A node also lacks them while nobody leads, or while one of them is down or cut off itself. But that alone
+//! is no excuse, since the cluster must soon mend it. So partial partitions must account for at least half of
+//! the outage. An outage may begin before the first of them, if it is unbroken until then and the node
+//! commits nothing. It ends with the last, unless another follows before the node could have had an answer
+//! from its hub.
 
 use crate::world::{Body, World};
 use harbor_core::{NodeId, Time};
@@ -12,15 +14,17 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// How often a link is crossed before the first answer comes over it: each way is dialled, and then carries a packet.
+/// How often a link is crossed before the first answer comes over it: each way is dialled, and then carries a
+/// packet.
 const FIRST_ANSWER: u32 = 6;
 
 pub(super) struct Stranded {
-    /// "About": a node that waits tests the cluster once in each eighth of its patience, and counts from there.
-    patience: Duration,
+    /// "About": a node that waits tests the cluster once in each eighth of its lease, and counts from there.
+    lease: Duration,
     /// How long a node that is no longer cut off may take to find that out.
     time_to_return: Duration,
-    /// To have both for less than this ends no outage: the node looks for its hub only so often. A slowed link adds to it.
+    /// Having hub and leader for less than this ends no outage: the node looks for its hub only so often. A
+    /// slowed link adds to it.
     glimpse: Duration,
     cuts: Vec<PartialPartition>,
     /// When the last of all cuts so far ends.
@@ -49,7 +53,7 @@ struct PartialPartition {
 impl Stranded {
     pub fn new(give_up_after: Duration) -> Stranded {
         Stranded {
-            patience: give_up_after * 7 / 8,
+            lease: give_up_after * 7 / 8,
             time_to_return: give_up_after / 4,
             glimpse: give_up_after / 32,
             cuts: Vec::new(),
@@ -106,7 +110,7 @@ impl Stranded {
                 outage.parted += elapsed.min(now - outage.since);
             }
             outage.until = now;
-            let from = outage.since + self.patience;
+            let from = outage.since + self.lease;
             if !self.cuts.is_empty() && now >= from && 2 * outage.parted >= now - outage.since {
                 self.excused.insert(id, from..=now + self.time_to_return);
             }
@@ -120,7 +124,8 @@ mod tests {
     use crate::{Story, ms, txn};
     use std::ops::Range;
 
-    /// When a member is excused that has no leader for 30 s, and is parted from its hub in the `cut`. All in ms.
+    /// When a member is excused that has no leader for 30 s, and is parted from its hub in the `cut`. All in
+    /// ms.
     fn excused(cut: Range<u64>, hub_dies: bool) -> Option<RangeInclusive<u64>> {
         let (mut story, mut stranded) = (Story::new(7), Stranded::new(ms(8000)));
         let member = story.plain_members()[0];
@@ -141,7 +146,7 @@ mod tests {
     }
 
     #[test]
-    fn a_spell_begins_before_the_cut_and_its_excuse_ends_soon_after() {
+    fn an_outage_begins_before_the_cut_and_its_excuse_ends_soon_after() {
         assert_eq!(excused(1200..12_000, false), Some(7000..=13_900));
     }
 
@@ -188,7 +193,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_gap_that_is_too_short_for_an_answer_ends_no_spell() {
+    fn only_a_gap_that_is_too_short_for_an_answer_ends_no_outage() {
         assert!(excused_despite(350, 20, false).is_some_and(|at| at < 7100));
         for (gap, slowness, commits) in [(350, 0, false), (400, 20, false), (350, 20, true)] {
             assert!(excused_despite(gap, slowness, commits) > Some(12_000), "{gap}, {slowness}, {commits}");

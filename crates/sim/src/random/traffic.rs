@@ -16,7 +16,8 @@ pub(super) struct Traffic {
     has_deadlines: bool,
     confirms: bool,
     hides_writes: bool,
-    /// The streams before this one have quick bodies. The others would clog every line if they were common.
+    /// The streams before this one have quick bodies. The others would clog every wait queue if they were
+    /// common.
     slow_from: u16,
     due: Agenda<(NodeId, u16)>,
     sent: u64,
@@ -69,8 +70,8 @@ impl Traffic {
         }
     }
 
-    /// Makes the first stream write many objects that its members keep, which no turn holds back.
-    pub fn write_kept_objects(&mut self) {
+    /// Makes the first stream write many objects that its members cache, which no turn holds back.
+    pub fn write_cached_objects(&mut self) {
         let (range, affinity) = ([0, self.workload.objects], Affinity::Node);
         let own = Pick { share: 1.0, range, affinity, ..Pick::default() };
         self.workload.streams[0] =
@@ -121,7 +122,8 @@ impl Traffic {
     }
 }
 
-/// Bodies that end, or stray, just as their turn is revoked, mostly on objects that their member keeps.
+/// Bodies that end, or discover an object, just as their turn is revoked, mostly on objects that their member
+/// caches.
 fn tardy_stream(rng: &mut Rng, objects: u32, deadline: Duration) -> Stream {
     let own =
         Pick { share: 1.0, range: [0, objects], zipf: 1.5, affinity: Affinity::Node, ..Pick::default() };
@@ -157,7 +159,8 @@ fn quick_stream(rng: &mut Rng, objects: u32) -> Stream {
             Stream { writes: [0, 0], reads: [1, rng.scale(1..=objects.min(64).into()) as usize], ..plain },
         ),
         3 => ("single", Stream { writes: [0, 1], reads: [0, 0], always: vec![rng.u32(..2)], ..plain }),
-        // Few objects, each found from the last: whatever commits sends every other body astray.
+        // Few objects, each found from the last: whatever commits changes which objects every other body
+        // needs.
         4 => ("chase", Stream { access: AccessKind::Discovered, writes: [2, 5], picks: vec![hot], ..plain }),
         5 => ("browse", Stream { access: AccessKind::Discovered, writes: [0, 2], reads: [1, 5], ..plain }),
         _ => ("plan", plain),

@@ -160,12 +160,12 @@ impl Trial {
         self.begin_scans();
     }
 
-    /// Returns in a burst of Redis errands, just as a block is under way, with a victim: its node, or that node's hub.
-    /// Such a write may be lost after others have seen it.
+    /// Returns in a burst of Redis actions, just as a block is under way, with a victim: its node, or that
+    /// node's hub. Such a write may be lost after others have seen it.
     fn stir_redis(&mut self) -> Option<NodeId> {
         let blocks_sent = |trial: &Trial| trial.redis.as_ref().map(Redis::blocks_sent);
         let enough = blocks_sent(self)?.0 + self.rng.u64(2..16);
-        self.add_errands(40);
+        self.add_actions(40);
         let step = self.settings.timing.widest_rtt / 2 + Duration::from_micros(100);
         self.run_until(self.world.now() + 400 * step, step, |trial| {
             blocks_sent(trial).is_some_and(|sent| sent.0 >= enough)
@@ -176,9 +176,9 @@ impl Trial {
         Some(if self.rng.one_in(3) { node } else { view.cells[view.cell_of(node)?].hub })
     }
 
-    fn add_errands(&mut self, most: u32) {
+    fn add_actions(&mut self, most: u32) {
         let is_calm = self.calm_since != Time::NEVER;
-        self.redis.iter_mut().for_each(|redis| redis.add_errands(most, is_calm));
+        self.redis.iter_mut().for_each(|redis| redis.add_actions(most, is_calm));
     }
 
     /// Strikes just after some node has entered a view or taken a rare path. Those windows are too short to
@@ -198,10 +198,10 @@ impl Trial {
         self.chaos.strike(&mut self.world, victim.filter(|_| self.rng.bool()));
     }
 
-    /// Waits until every member serves and is whole, and every transaction has had its answer.
+    /// Waits until every member serves and is caught up, and every transaction has had its answer.
     fn settle(&mut self, after: &str) {
         self.run_until(Time::NEVER, ms(50), |trial| trial.chaos.next_undo() == Time::NEVER);
-        // A hot object on a slow network may need longer, but then its line gets shorter meanwhile.
+        // A hot object on a slow network may need longer, but then its wait queue gets shorter meanwhile.
         let mut open = usize::MAX;
         while !self.run_until(self.deadline(), ms(10), Trial::is_settled) {
             let still_open = self.chaos.living().into_iter().map(|id| self.world.open_txns(id).len()).sum();
@@ -219,7 +219,7 @@ impl Trial {
     fn is_settled(&self) -> bool {
         let world = &self.world;
         let is_ready =
-            |id: NodeId| world.serves_newest(id) && world.is_whole(id) && world.open_txns(id).is_empty();
+            |id: NodeId| world.serves_newest(id) && world.is_caught_up(id) && world.open_txns(id).is_empty();
         self.traffic.next_due() == Time::NEVER
             && self.chaos.is_over()
             && self.redis.as_ref().is_none_or(Redis::is_idle)
@@ -270,7 +270,7 @@ impl Trial {
     fn work_in_peace(&mut self) {
         let span = self.rng.span(ms(1)..=ms(100));
         self.add_wave(span, 300);
-        self.add_errands(30);
+        self.add_actions(30);
         self.settle("a wave of traffic with no faults");
     }
 
@@ -325,7 +325,7 @@ impl Trial {
         }
     }
 
-    /// An operator's word may lose anything, but it must give a cluster that works.
+    /// A forced start may lose anything, but it must give a cluster that works.
     fn force_a_start(&mut self) {
         let living = self.chaos.living();
         let count = if self.rng.bool() { living.len() } else { self.rng.usize(1..=living.len()) };

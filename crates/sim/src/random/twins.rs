@@ -1,7 +1,7 @@
 //! Plays an operator who starts a stand-in for a node that has only frozen, and all that may follow.
 //!
-//! The two machines take turns under the name, until one is killed or stops itself. All that time the node counts
-//! against the budget of faults, as one that has lost its disk.
+//! The two machines take turns under the name, until one is killed or stops itself. All that time the node
+//! counts against the budget of faults, as one that has lost its disk.
 
 use super::dice::Dice;
 use super::membership::Nodes;
@@ -16,7 +16,8 @@ pub(super) struct Twins {
     rng: Rng,
     suspect_after: Duration,
     pairs: BTreeMap<NodeId, Pair>,
-    /// The one that is left may have been replaced and not know it yet. With when nothing else was last amiss.
+    /// The twin that is left may have been replaced and not know it yet. Each with the time since which there
+    /// has been no other fault.
     in_doubt: BTreeMap<NodeId, Time>,
     /// When each last lost its twin. No process that has started since can have been replaced.
     parted_at: BTreeMap<NodeId, Time>,
@@ -106,7 +107,7 @@ impl Twins {
         replaced
     }
 
-    /// A dead twin's last request for a seat may still be on its way. So a node is trusted again only once it has
+    /// A dead twin's last join request may still be on its way. So a node is trusted again only once it has
     /// served for a while with no `other_faults`.
     pub fn review_doubts(&mut self, world: &World<impl Body>, living: &[NodeId], other_faults: bool) {
         let (now, is_calm) = (world.now(), !other_faults && self.pairs.is_empty());

@@ -1,7 +1,8 @@
 //! Watches the bounds on bytes: in a frame, in a link's queue, and in an epoch.
 //!
-//! A real driver would break the link. Here that is a panic, with or without a fault, since the core promises to stay
-//! within these bounds whatever happens. The control lane is left out: what it carries does not grow with the data.
+//! A real driver would break the link. Here that is a panic, with or without a fault, since the core promises
+//! to stay within these bounds whatever happens. The control lane is left out: what it carries does not grow
+//! with the data.
 
 use harbor_core::client::Step;
 use harbor_core::settings::Limits;
@@ -67,7 +68,7 @@ impl Bytes {
         let bytes = node.open_epoch_bytes();
         assert!(
             bytes <= self.window_bytes / 2 + self.largest_record,
-            "a round is over the limit: {bytes} bytes, at node {id}"
+            "an epoch is over the limit: {bytes} bytes, at node {id}"
         );
     }
 }

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 /// Processes and machines.
 impl<B: Body> World<B> {
-    /// Gives the nodes the default time to wait for a majority, if they had less. A setup with less is for making
-    /// refusals common, and may not outlast a healthy recovery.
+    /// Gives the nodes the default time to wait for a majority, if they had less. A setup with less is for
+    /// making refusals common, and may not outlast a healthy recovery.
     pub fn be_patient(&mut self) {
         let timing = &mut self.setup.settings.timing;
         timing.give_up_after =
@@ -36,7 +36,7 @@ impl<B: Body> World<B> {
         let (now, clock, mut settings) = (self.now, self.clock(id), self.setup.settings.clone());
         let (incarnation, seed) = (Incarnation(self.rng.u64(..)), self.rng.u64(..));
         let threads = Threads::new(self.setup.threads, self.setup.settings.has_planted(Bug::WaitOnThreads));
-        let event_loop = EventLoop::new(Pacer::new(&settings.timing, self.setup.fixed_paces));
+        let event_loop = EventLoop::new(Pacer::new(&settings.timing, self.setup.fixed_intervals));
         let machine = self.machine_mut(id);
         settings.id = id;
         if let Some(members) = &machine.joins {

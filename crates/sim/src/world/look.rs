@@ -1,4 +1,4 @@
-//! Looking at a world, without touching it.
+//! Read-only inspection of a world.
 
 use super::{Body, Open, Ticket, World};
 use harbor_core::inspect::{Counters, Status};
@@ -76,7 +76,7 @@ impl<B: Body> World<B> {
     }
 
     /// Whether the node has been admitted since its start, and holds all that it may have acknowledged.
-    pub fn is_whole(&self, id: NodeId) -> bool {
+    pub fn is_caught_up(&self, id: NodeId) -> bool {
         self.node(id).map(Node::status).is_some_and(|status| status.views.admitted && status.log.caught_up)
     }
 
@@ -162,7 +162,7 @@ fn summary(Status { serving, open_txns, views, log, .. }: Status) -> String {
         (views.admitted, " admitted"),
         (views.live, " live"),
         (serving, " serving"),
-        (log.caught_up, " whole"),
+        (log.caught_up, " caught-up"),
     ];
     let flags: String = flags.into_iter().filter_map(|(is_set, name)| is_set.then_some(name)).collect();
     let (view, watermark, leader) = (views.view.0, log.watermark.0, views.leader.map(|leader| leader.0));

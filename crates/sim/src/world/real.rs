@@ -1,6 +1,7 @@
 //! Real bodies: closures on the library's own [`Tx`](harbor::Tx), each run on a stack of its own.
 //!
-//! They take no time, but may wait for things outside the world. The Redis connections' bodies are of this kind.
+//! They take no time, but may wait for things outside the world. The Redis connections' bodies are of this
+//! kind.
 
 use super::bodies::Open;
 use super::threads::Task;

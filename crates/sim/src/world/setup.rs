@@ -17,8 +17,8 @@ pub struct Setup {
     pub disk: DiskModel,
     /// What each rack runs on. With `None`, every node has an ideal machine, which charges nothing.
     pub machines: Option<MachineModel>,
-    /// Keeps the paces from stretching on a busy machine, as setting one by hand does.
-    pub fixed_paces: bool,
+    /// Keeps the batch intervals from stretching on a busy machine, as setting one by hand does.
+    pub fixed_intervals: bool,
     /// A node polls at most once in this span, so a busy one takes its inputs in batches.
     pub loop_time: Duration,
     /// How many bodies may work at once on a node.
@@ -42,7 +42,7 @@ impl Setup {
             network: NetworkModel::default(),
             disk: DiskModel::default(),
             machines: None,
-            fixed_paces: false,
+            fixed_intervals: false,
             loop_time: Duration::from_micros(10),
             threads: MAX_BUSY_BODIES,
             thorough: true,
@@ -54,7 +54,7 @@ impl Setup {
         Setup { seed, ..self }
     }
 
-    /// Deals the nodes evenly, in order, to sites and then racks.
+    /// Assigns the nodes evenly, in order, to sites and then racks.
     pub fn spread(mut self, sites: usize, racks_per_site: usize) -> Setup {
         let nodes = self.settings.members.len();
         for (index, member) in self.settings.members.iter_mut().enumerate() {
@@ -64,7 +64,7 @@ impl Setup {
         self
     }
 
-    /// Puts each rack on one such machine, with the paces that its nodes would choose there.
+    /// Puts each rack on one such machine, with the batch intervals that its nodes would choose there.
     pub fn on(mut self, model: MachineModel) -> Setup {
         let (members, network) = (&self.settings.members, &mut self.network);
         let racks = members.chunk_by(|a, b| (a.site, a.rack) == (b.site, b.rack));

@@ -1,7 +1,7 @@
-//! One node's threads for bodies, as the real driver deals them out.
+//! One node's threads for bodies, as the real driver assigns them.
 //!
-//! A body holds a thread while it works, even once it is abandoned, and none while it waits for the node. It goes on
-//! only on the thread that began it.
+//! A body holds a thread while it works, even once it is abandoned, and none while it waits for the node. It
+//! goes on only on the thread that began it.
 
 use harbor_core::client::{self, Objects, RunId};
 use rustc_hash::FxHashMap;

@@ -1,7 +1,7 @@
 //! Two machines under one node's name, as when an operator starts a stand-in for one that has only frozen.
 //!
-//! One has the name, and the other is frozen and off the network. Swapping them often plays two that run at once and
-//! take the links from each other. Faults, traffic and looks all go to the one that has the name.
+//! One has the name, and the other is frozen and off the network. Swapping them often plays two that run at
+//! once and take the links from each other. Faults, traffic and looks all go to the one that has the name.
 
 use super::disk::Disk;
 use super::network::Ends;
@@ -58,7 +58,8 @@ impl<B: Body> World<B> {
         self.poll_soon(id);
     }
 
-    /// Kills the machine that has the name, and gives that to the other for good. Returns the dead one's disk.
+    /// Kills the machine that has the name, and gives that to the other for good. Returns the dead one's
+    /// disk.
     pub fn fall_back_on_twin(&mut self, id: NodeId) -> Files {
         self.kill(id);
         let files = self.save_disk(id);

@@ -1,4 +1,4 @@
-//! The cluster that the stories of custody and scheduling are set in.
+//! The cluster that the stories of turns and scheduling are set in.
 
 use harbor_core::NodeId;
 use harbor_sim::{Setup, Story};

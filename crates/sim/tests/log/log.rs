@@ -12,8 +12,9 @@ fn a_lone_transaction_waits_for_one_sync_and_no_timer() {
         let network = &setup.network;
         let hop =
             (network.rack_rtt / 2).mul_f64(1.0 + network.jitter) + network.per_packet + 2 * setup.loop_time;
-        // Request, grant, record, bundle, acknowledgement, outcome.
-        // Nine nodes have several hubs: add root, home and back for the object, and home, hubs and their counts.
+        // Request, grant, record, fragment batch, acknowledgement, outcome.
+        // Nine nodes have several hubs: add root, home and back for the object, and home, hubs and their
+        // counts.
         let allowed = setup.disk.sync + if nodes < 9 { 6 } else { 12 } * hop;
         let mut story = Story::with(setup);
         story.commit(NodeId(0), txn().add("crane", 1));
@@ -66,21 +67,21 @@ fn a_paused_member_is_sent_only_a_window_of_epochs() {
     (0..200).for_each(|_| _ = story.commit(hub, txn().add("berth", 1).padded_to(50_000)));
     story.resume(member);
     story.run_for(ms(500));
-    // Each bundle brings the watermark, so this shows the last that was queued for it.
+    // Each fragment batch brings the watermark, so this shows the last that was queued for it.
     let window = harbor_core::settings::Limits::default().epochs_in_flight;
     assert!(status(&story, member).watermark.0 <= paused_at.0 + window);
     assert!(status(&story, hub).watermark.0 >= paused_at.0 + 200);
-    assert!(story.is_whole(member), "it never acknowledged what it missed");
+    assert!(story.is_caught_up(member), "it never acknowledged what it missed");
 }
 
 #[test]
-fn a_restarted_member_that_missed_nothing_is_whole_without_a_pass() {
+fn a_restarted_member_that_missed_nothing_is_caught_up_without_a_checkpoint() {
     let mut story = Story::new(5);
     let (hub, member) = story.hub_and_member();
     fill(&mut story, hub, 100);
     story.run_for(ms(50));
     story.restart(member);
-    story.run_until("it is whole", |story| story.is_whole(member));
+    story.run_until("it is caught up", |story| story.is_caught_up(member));
     assert_eq!(story.reached(Rare::CheckpointFinished), 0);
 }
 

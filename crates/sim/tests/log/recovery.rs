@@ -167,7 +167,7 @@ fn fragments_that_rot_under_running_nodes_are_fetched_from_others() {
     let view = story.view();
     fill(&mut story, view.root, 400);
     story.run_for(ms(100));
-    let (home, standby) = (view.shards[0].home, view.shards[0].standby.expect("the shard has a deputy"));
+    let (home, standby) = (view.shards[0].home, view.shards[0].standby.expect("the shard has a standby"));
     for node in story.nodes().into_iter().filter(|node| ![home, standby].contains(node)).take(3) {
         (0..10).for_each(|_| story.rot(node));
     }
@@ -202,7 +202,7 @@ fn clients_are_not_held_for_ever_by_a_recovery_that_stands_still() {
     // An epoch that only may be durable, which the next view must carry.
     others.iter().for_each(|&node| story.hold_from(node, hub, MessageKind::Stored));
     story.submit(hub, txn().add("berth", 1));
-    story.run_until("the round is on the disks", |story| {
+    story.run_until("the epoch is on the disks", |story| {
         others.iter().all(|&node| story.is_holding(node, hub))
     });
     let view = story.view().id;
@@ -228,7 +228,7 @@ fn clients_are_not_held_for_ever_by_views_that_all_fail() {
         story.pause(view.root);
         story.run_until("the view has ended", |story| story.view().id > view.id);
         story.resume(view.root);
-        // Every member is welcomed to the next, and no report gets through.
+        // Every member joins the next, and no report gets through.
         story.heal();
         story.run_for(std::time::Duration::from_micros(50));
         let hub = story.view().root;

@@ -1,4 +1,4 @@
-//! Rot under running nodes, which nobody has any other reason to read.
+//! Corruption on running nodes, in data that nobody has any other reason to read.
 
 use crate::*;
 use harbor_core::Rare;
@@ -25,7 +25,7 @@ fn a_node_that_finds_rot_counts_as_lost_until_it_is_mended() {
     let (member, view) = (story.plain_members()[0], story.view().id);
     spoil(&mut story, member);
     assert!(story.happens_within(ms(2 * PERIOD_MS), |story| status(story, member).damaged_batches > 0));
-    assert!(!story.is_whole(member));
+    assert!(!story.is_caught_up(member));
     story.settle();
     assert_eq!(story.view().id, view);
 }

@@ -11,7 +11,7 @@ fn anyone_serves(story: &Story) -> bool {
 }
 
 #[test]
-fn trap_1_blocks_beyond_a_cut_stay_dead() {
+fn trap_1_blocks_beyond_a_recovery_point_stay_dead() {
     let mut story = Story::new(5);
     let (home, others) = hub_and_others(&story);
     story.commit(home, txn().set("berth", 1));
@@ -93,7 +93,7 @@ fn trap_4_growing_makes_old_writes_durable_among_the_new_members() {
 }
 
 #[test]
-fn trap_5_an_epoch_that_reached_one_shard_only_is_cut_from_both() {
+fn trap_5_an_epoch_that_reached_one_shard_only_is_dropped_from_both() {
     let mut story = Story::with(three_cells());
     let hubs: Vec<_> = story.view().cells.iter().map(|cell| cell.hub).collect();
     let (reached, missed) = (story.name_at(hubs[1], "berth"), story.name_at(hubs[2], "crane"));
@@ -120,7 +120,7 @@ fn trap_10_an_epoch_that_cannot_reach_k_plus_f_is_coded_again() {
     doomed.iter().for_each(|&node| story.wipe(node));
     let booking = story.submit(hub, txn().add("berth", 1).padded_to(5000));
     assert!(!story.happens_within(ms(30), |story| story.outcome(booking).is_some()));
-    assert_eq!(story.expect_commit(booking).trace.retries, 0, "the round was carried, not run again");
+    assert_eq!(story.expect_commit(booking).trace.retries, 0, "the epoch was carried, not run again");
     assert!(story.view().k < k);
 
     // The log now has two encodings, and both are needed.
@@ -135,7 +135,7 @@ fn trap_15_a_checkpoint_never_overtakes_a_write_on_its_way() {
     let mut story = Story::with(small_log(Setup::new(3)));
     let (hub, _) = hub_and_others(&story);
     fill(&mut story, hub, 300);
-    // Several epochs are always in flight, and each touches an object that a pass is about to find old.
+    // Several epochs are always in flight, and each touches an object that a checkpoint is about to find old.
     let mut tickets = Vec::new();
     for number in 0..300 {
         let name = format!("stack{number}");
@@ -174,7 +174,7 @@ fn trap_16_a_home_that_returns_does_not_serve_from_its_old_table() {
 fn trap_18_a_standby_fetches_the_acknowledged_blocks_that_it_missed() {
     let mut story = Story::with(three_cells());
     let view = story.view();
-    let (home, standby) = (view.shards[0].home, view.shards[0].standby.expect("the shard has a deputy"));
+    let (home, standby) = (view.shards[0].home, view.shards[0].standby.expect("the shard has a standby"));
     let berth = story.name_at(home, "berth");
     story.commit(home, txn().set(&berth, 10));
     story.run_for(ms(100));
@@ -191,12 +191,12 @@ fn trap_18_a_standby_fetches_the_acknowledged_blocks_that_it_missed() {
 }
 
 #[test]
-fn trap_19_a_wiped_node_is_not_whole_while_it_lacks_an_epoch_that_it_acknowledged() {
+fn trap_19_a_wiped_node_is_not_caught_up_while_it_lacks_an_epoch_that_it_acknowledged() {
     wipe_a_node_that_acknowledged(false);
 }
 
 #[test]
-fn trap_19_a_wiped_node_is_not_whole_though_it_is_readmitted_with_the_epoch_in_flight() {
+fn trap_19_a_wiped_node_is_not_caught_up_though_it_is_readmitted_with_the_epoch_in_flight() {
     wipe_a_node_that_acknowledged(true);
 }
 
@@ -211,11 +211,12 @@ fn wipe_a_node_that_acknowledged(readmitted_in_flight: bool) {
     story.run_for(ms(10));
 
     story.wipe(wiped);
-    // It is welcomed, and then sent none of the epochs that would trim the one that it lost.
+    // Its hello is answered, and then it is sent none of the epochs that would trim the one that it lost.
     let readmit = |story: &mut Story| {
         story.hold_from(hub, wiped, MessageKind::Store);
         story.start(wiped);
-        story.run_until("it is readmitted", |story| story.is_whole(wiped) || story.is_holding(hub, wiped));
+        story
+            .run_until("it is readmitted", |story| story.is_caught_up(wiped) || story.is_holding(hub, wiped));
     };
     if readmitted_in_flight {
         readmit(&mut story);
@@ -226,7 +227,7 @@ fn wipe_a_node_that_acknowledged(readmitted_in_flight: bool) {
         readmit(&mut story);
     }
     story.run_for(ms(50));
-    assert!(!story.is_whole(wiped));
+    assert!(!story.is_caught_up(wiped));
 
     // The ones that never stored the epoch are a majority with it, and must not go on by themselves.
     let holders = [&[hub], &others[..need - 2]].concat();
@@ -249,7 +250,7 @@ fn trap_20_two_of_three_restarting_in_turn_do_not_leave_the_cluster_stuck() {
     story.hold_from(hub, first, MessageKind::Store);
     story.start(first);
     story.run_until("it is readmitted", |story| story.node(first).is_some_and(|node| node.view().is_some()));
-    assert!(!story.is_whole(first));
+    assert!(!story.is_caught_up(first));
 
     story.restart(hub);
     story.heal();

@@ -34,7 +34,7 @@ pub(super) struct Habits {
     /// How many nodes they use.
     pub spread: usize,
     hot_keys: Key,
-    /// Of ten errands, how many are `WATCH` loops. Of ten attempts, how many dawdle until their turn is lost.
+    /// Of ten actions, how many are `WATCH` loops. Of ten attempts, how many dawdle until their turn is lost.
     loops: u32,
     dawdling: u32,
     expires: bool,
@@ -45,7 +45,7 @@ pub(super) struct Habits {
 
 #[derive(Default)]
 pub(super) struct Orders {
-    pub errands: u32,
+    pub actions: u32,
     pub loops_are_bounded: bool,
     /// How many blocks have been sent, and to which node the last.
     pub blocks_sent: (u64, Option<NodeId>),
@@ -88,10 +88,10 @@ impl Client {
         Client { rng, habits, runtime, orders, history, connection: None, timeout: None }
     }
 
-    /// Runs errands until none is left.
+    /// Runs actions until none is left.
     pub async fn work(&mut self) {
-        while self.orders.borrow().errands > 0 {
-            self.orders.borrow_mut().errands -= 1;
+        while self.orders.borrow().actions > 0 {
+            self.orders.borrow_mut().actions -= 1;
             let is_impatient = self.habits.times_out && self.rng.bool();
             self.timeout = is_impatient.then(|| self.rng.span(ms(1)..=self.habits.suspect_after));
             self.connection.take_if(|_| self.rng.one_in(10));
@@ -186,7 +186,8 @@ impl Client {
         if may_dawdle && (met_a_fault || self.rng.u32(..10) < self.habits.dawdling) {
             let deadline = self.habits.turn_deadline;
             let long_gone = self.runtime.sleep(self.rng.span(2 * deadline..=8 * deadline));
-            // An `EXEC` that crosses the word of its revocation is handed off to the next in the queue, and yet not accepted.
+            // An `EXEC` that crosses the news of its revocation is handed off to the next in the wait queue,
+            // and yet not accepted.
             match self.connection.as_ref().filter(|_| !met_a_fault && !self.rng.one_in(3)) {
                 Some(connection) => or(long_gone, self.runtime.next_revocation(connection.server.node)).await,
                 None => long_gone.await,

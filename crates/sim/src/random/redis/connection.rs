@@ -36,8 +36,8 @@ impl RedisConnection {
         RedisConnection { session: Session::new(&server.service), server }
     }
 
-    /// Sends these lines in one piece. `None` if the node dies or the time is up first: the session then goes on
-    /// alone with what it has been sent.
+    /// Sends these lines in one piece. `None` if the node dies or the time is up first: the session then goes
+    /// on alone with what it has been sent.
     pub async fn ask(
         mut self,
         runtime: &Handle,

@@ -1,7 +1,7 @@
 //! What the clients saw, and the search for one order of it that a single Redis server could have answered.
 //!
-//! The search is Wing and Gong's, with Lowe's cache of dead ends. It uses nothing that Harbor knows. So that it stays
-//! small, every value is unique, and every write in doubt is settled beforehand:
+//! The search is Wing and Gong's, with Lowe's cache of dead ends. It uses nothing that Harbor knows. So that
+//! it stays small, every value is unique, and every write in doubt is settled beforehand:
 //!
 //! | A job that got | Is |
 //! |---|---|
@@ -214,8 +214,8 @@ mod tests {
     use super::*;
     use Command::*;
 
-    /// Each operation is sent and answered at these milliseconds, and finds this, `-` if nothing, or is in doubt: `?`.
-    /// One that begins with `!` is guarded by attempt 0 on key 0.
+    /// Each operation is sent and answered at these milliseconds, and finds this, `-` if nothing, or is in
+    /// doubt: `?`. One that begins with `!` is guarded by attempt 0 on key 0.
     fn is_explained(operations: &[(u64, u64, Command, &str)]) -> bool {
         let mut history = History::new(Duration::ZERO, false);
         for &(sent, answered, command, found) in operations {

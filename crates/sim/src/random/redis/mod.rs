@@ -65,10 +65,10 @@ impl Redis {
         Some(Redis { rng, runtime, habits, orders, history, idle, clients, bounds_retries })
     }
 
-    /// Gives the clients up to `most` errands more.
-    pub fn add_errands(&mut self, most: u32, is_calm: bool) {
+    /// Gives the clients up to `most` more actions.
+    pub fn add_actions(&mut self, most: u32, is_calm: bool) {
         let mut orders = self.orders.borrow_mut();
-        orders.errands = orders.errands.max(self.rng.u32(most / 2..=most));
+        orders.actions = orders.actions.max(self.rng.u32(most / 2..=most));
         self.runtime.set_mishaps(!is_calm && self.rng.one_in(4));
         orders.loops_are_bounded = is_calm && self.bounds_retries;
         for mut client in self.idle.take() {
@@ -110,7 +110,8 @@ impl Redis {
         world.step_before(end.min(due)) || due <= end
     }
 
-    /// Panics unless what the clients saw is strictly serializable. Returns how often they met each rare case.
+    /// Panics unless what the clients saw is strictly serializable. Returns how often they met each rare
+    /// case.
     pub fn check(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
         assert!(self.is_idle(), "a Redis client is still at work");
         let history = self.history.borrow();

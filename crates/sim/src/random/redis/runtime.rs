@@ -143,7 +143,8 @@ impl Runtime {
         }
     }
 
-    /// Has some transactions refused, and some answers lost. Real faults do that too seldom for what follows it.
+    /// Has some transactions refused, and some answers lost. Real faults do that too seldom for what follows
+    /// it.
     pub fn set_mishaps(&self, has_mishaps: bool) {
         self.handle.shared.0.lock().has_mishaps = has_mishaps;
     }

@@ -1,5 +1,5 @@
-//! A node's loop on a modelled machine. It follows `harbor::driver`: it sleeps until an input or a timer, waits for
-//! a core, takes all that has come, runs the bodies, and only then sends.
+//! A node's loop on a modelled machine. It follows the library's `runtime`: it sleeps until an input or a
+//! timer, waits for a core, takes all that has come, runs the bodies, and only then sends.
 
 use super::cores::Priority;
 use super::model::{price, price_of};
@@ -26,7 +26,7 @@ pub(in crate::world) struct EventLoop<B> {
     is_awake: bool,
     /// Something has happened since it last polled.
     is_wanted: bool,
-    nap_until: Time,
+    next_poll: Time,
     pacer: Pacer,
     wakeups: u64,
     /// When it last read how busy its machine is, and the time for which that had held cores.
@@ -35,7 +35,8 @@ pub(in crate::world) struct EventLoop<B> {
     paid: f64,
 }
 
-/// The pass through its loop that one node is making now. Passes never overlap, since each is worked out at once.
+/// The pass through its loop that one node is making now. Passes never overlap, since each is worked out at
+/// once.
 #[derive(Default)]
 pub(super) struct Pass {
     node: Option<NodeId>,
@@ -50,7 +51,7 @@ impl<B> EventLoop<B> {
             bodies: VecDeque::new(),
             is_awake: false,
             is_wanted: false,
-            nap_until: Time(0),
+            next_poll: Time(0),
             pacer,
             wakeups: 0,
             gauge: None,
@@ -94,7 +95,7 @@ impl<B: Body> World<B> {
         event_loop.is_wanted = true;
         if !std::mem::replace(&mut event_loop.is_awake, true) {
             event_loop.wakeups += 1;
-            let at = now.max(event_loop.nap_until);
+            let at = now.max(event_loop.next_poll);
             self.hosts.wake(host, Runnable::Loop(id, life), at);
         }
     }
@@ -144,11 +145,11 @@ impl<B: Body> World<B> {
             self.event_loop(id).expect("the node is up").is_wanted = false;
             return 0.0;
         }
-        self.review_paces(id);
+        self.review_intervals(id);
         let now = self.now;
         let process = self.process_mut(id).expect("the node is up");
         let event_loop = &mut process.event_loop;
-        event_loop.nap_until =
+        event_loop.next_poll =
             if holds_role(&process.node, id) { now + event_loop.pacer.poll_delay() } else { now };
         let mut inbox = std::mem::take(&mut event_loop.inbox);
         (self.hosts.pass.node, self.hosts.pass.price) = (Some(id), if is_cold { price::WAKEUP } else { 0.0 });
@@ -227,11 +228,12 @@ impl<B: Body> World<B> {
         (micros, has_more)
     }
 
-    /// Its pass is over. Returns whether it makes another at once; if not, it sleeps or naps.
+    /// Its pass is over. Returns whether it makes another at once; if not, it sleeps, or waits out its poll
+    /// delay.
     pub(super) fn loop_has_more(&mut self, id: NodeId) -> bool {
         let (now, is_wanted) = (self.now, self.loop_is_wanted(id));
         let event_loop = self.event_loop(id).expect("the node is up");
-        if is_wanted && event_loop.nap_until <= now {
+        if is_wanted && event_loop.next_poll <= now {
             return true;
         }
         event_loop.is_awake = false;
@@ -249,7 +251,7 @@ impl<B: Body> World<B> {
         }
     }
 
-    fn review_paces(&mut self, id: NodeId) {
+    fn review_intervals(&mut self, id: NodeId) {
         let (now, held) = (self.now, self.hosts.all[self.host_of(id)].cores.held);
         let cores = self.setup.machines.as_ref().map_or(1, |model| model.cores) as f64;
         let process = self.process_mut(id).expect("the node is up");

@@ -1,8 +1,10 @@
-//! Modelled machines: the nodes of a rack share a few cores, a disk and a tunnel, and pay for all that they do.
+//! Modelled machines: the nodes of a rack share a few cores, a disk and a tunnel, and pay for all that they
+//! do.
 //!
-//! Without a [`MachineModel`] none of this runs, and a node acts on each input the moment it comes. With one, a thread
-//! that is woken waits for a core. All that it then does is worked out at once and priced. It keeps the core for that
-//! long, and its packets leave as their turn comes. `journal/machines.md` compares the outcome with real machines.
+//! Without a [`MachineModel`] none of this runs, and a node acts on each input the moment it comes. With one,
+//! a thread that is woken waits for a core. All that it then does is worked out at once and priced. It keeps
+//! the core for that long, and its packets leave as their turn comes. `journal/machines.md` compares the
+//! outcome with real machines.
 
 mod cores;
 mod event_loop;

@@ -1,6 +1,7 @@
 //! What a modelled machine charges. `journal/machines.md` says where each figure comes from.
 //!
-//! Prices are for work that any protocol does. None names a message or a role, so they hold when those change.
+//! Prices are for work that any protocol does. None names a message or a role, so they hold when those
+//! change.
 
 use harbor_core::inspect::Counters;
 use std::time::Duration;
@@ -47,7 +48,8 @@ impl MachineModel {
 
 /// Machines of one kind are up to this much quicker or slower than their mean.
 pub(super) const SPREAD: f64 = 0.25;
-/// From an event until the thread that it wakes can run: the least, and the mean of the rest, in microseconds.
+/// From an event until the thread that it wakes can run: the least, and the mean of the rest, in
+/// microseconds.
 pub(super) const WAKEUP_DELAY: (f64, f64) = (30.0, 25.0);
 /// A machine's disk begins one operation in this span.
 pub(super) const DISK_GAP: Duration = Duration::from_micros(25);

@@ -1,6 +1,7 @@
-//! Storms on two hot objects, in which turns keep falling while links between hubs stand still.
+//! Storms on two hot objects, in which turns keep being dropped while links between hubs stall.
 //!
-//! The ordinary random runs seldom have a chain of remote handoffs under way when a turn falls. These have little else.
+//! The ordinary random runs seldom have a chain of remote handoffs under way when a turn is dropped. These
+//! have little else.
 
 use fastrand::Rng;
 use harbor_core::Rare;
@@ -21,7 +22,7 @@ fn no_body_mixes_values_and_no_update_is_lost() {
     let try_seed =
         |seed| catch_unwind(|| storm(seed, None)).unwrap_or_else(|_| panic!("storm {seed} failed"));
     let cancelled: u64 = (0..STORMS).into_par_iter().map(try_seed).sum();
-    assert!(cancelled > STORMS / 2, "only {cancelled} leaps were recanted");
+    assert!(cancelled > STORMS / 2, "only {cancelled} remote handoffs were cancelled");
 }
 
 #[test]
@@ -48,7 +49,7 @@ fn storm(seed: u64, planted: Option<Bug>) -> u64 {
             held.push((step + rng.usize(4..60), link));
         }
         for (_, (from, to)) in held.extract_if(.., |(until, _)| *until == step) {
-            // Meanwhile a chain has formed on what the member has handed-off.
+            // Meanwhile a chain has formed on what the member has handed off.
             if to == story.hub_of(from) && from != to && plain.contains(&from) {
                 story.break_link(from, to, Lane::Data);
             }

@@ -10,7 +10,7 @@ use harbor_core::{Lane, NodeId};
 use harbor_sim::{Outcome, Setup, Story, ms, named, txn};
 
 /// Two turns in a row earn a member the object.
-fn let_keep(story: &mut Story, member: NodeId, name: &str) {
+fn let_cache(story: &mut Story, member: NodeId, name: &str) {
     story.commit(member, txn().add(name, 1));
     story.commit(member, txn().add(name, 1));
     assert!(story.node(story.hub_of(member)).unwrap().sighting(named(name)).cached);
@@ -20,7 +20,7 @@ fn let_keep(story: &mut Story, member: NodeId, name: &str) {
 fn a_member_runs_on_what_it_keeps_without_asking() {
     let mut story = Story::with(port());
     let (_, [alice]) = cell(&story, 0);
-    let_keep(&mut story, alice, "stack");
+    let_cache(&mut story, alice, "stack");
     let hops = story.counters().object_hops;
     story.commit(alice, txn().add("stack", 1));
     assert_eq!(story.counters().object_hops, hops);
@@ -31,7 +31,7 @@ fn a_member_runs_on_what_it_keeps_without_asking() {
 fn a_paused_server_is_fenced_with_no_view_change() {
     let mut story = Story::with(port());
     let ((_, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 5));
-    let_keep(&mut story, alice, "stack");
+    let_cache(&mut story, alice, "stack");
     let view = story.view().id;
     story.pause(alice);
     assert_eq!(story.commit(bob, txn().add("stack", 10)).body.saw("stack"), 2);
@@ -42,10 +42,10 @@ fn a_paused_server_is_fenced_with_no_view_change() {
 }
 
 #[test]
-fn a_fenced_members_record_on_kept_objects_is_refused() {
+fn a_fenced_members_record_on_cached_objects_is_refused() {
     let mut story = Story::with(port());
     let (hub, [alice, bob]) = cell(&story, 0);
-    let_keep(&mut story, alice, "stack");
+    let_cache(&mut story, alice, "stack");
     story.hold(alice, hub, Lane::Data);
     let late = story.submit(alice, txn().add("stack", 100));
     story.commit(bob, txn().add("stack", 10));
@@ -114,12 +114,12 @@ fn trap_7_what_was_run_on_a_handed_off_write_falls_with_it() {
     story.run_for(ms(15));
     story.hold_from(alice, hub, MessageKind::Record);
     story.submit(alice, txn().add("berth", 10).add("crane", 10));
-    story.run_until("alice is next in line", |story| {
+    story.run_until("alice is next in the wait queue", |story| {
         story.node(hub).unwrap().sighting(named("berth")).wait_queue.len() == 2
     });
     let by_alice = story.submit(alice, txn().add("crane", 100));
     let by_bob = story.submit(bob, txn().add("berth", 1000));
-    story.run_until("alice has relayed the berth", |story| story.counters().handoffs >= 2);
+    story.run_until("alice has handed off the berth", |story| story.counters().handoffs >= 2);
     story.run_for(ms(20));
     assert_eq!((story.outcome(by_alice), story.outcome(by_bob)), (None, None));
     story.kill(alice);
@@ -204,7 +204,7 @@ fn a_body_past_the_time_limit_fails_and_changes_nothing() {
 fn trap_14_a_recall_is_answered_after_the_record_that_used_the_object() {
     let mut story = Story::with(port());
     let ((_, [alice]), (_, [reader])) = (cell(&story, 0), cell(&story, 4));
-    let_keep(&mut story, alice, "stack");
+    let_cache(&mut story, alice, "stack");
     let local = story.submit(alice, txn().add("stack", 10).work(ms(40)));
     assert_eq!(story.read_on(reader, "stack"), 12);
     assert_eq!(story.expect_commit(local).trace.retries, 0);
@@ -245,22 +245,22 @@ fn idle_objects_go_home_when_a_hub_is_full_and_come_back_unchanged() {
 }
 
 #[test]
-fn a_late_revocation_does_not_void_a_record_made_on_kept_objects() {
+fn a_late_revocation_does_not_void_a_record_made_on_cached_objects() {
     let mut story = Story::with(port());
     let (hub, [alice]) = cell(&story, 0);
-    let_keep(&mut story, alice, "stack");
+    let_cache(&mut story, alice, "stack");
     story.commit(alice, txn().add("tariff", 1));
     story.expect("tariff", 1);
     story.commit(alice, txn().read("tariff"));
     story.commit(alice, txn().read("tariff"));
-    // Another body has borrowed the tariff, so this one asks for a turn. It overruns that, finds that it needs
-    // the stack too, and commits on what Alice keeps while the revocation is still on its way.
+    // Another body has borrowed the tariff, so this one asks for a turn. It overruns that, finds that it
+    // needs the stack too, and commits on what Alice caches while the revocation is still on its way.
     story.submit(alice, txn().read("tariff").work(ms(10)));
     let slow = story.submit(alice, txn().read("tariff").work(ms(260)).discover().add("stack", 100));
     story.hold_from(hub, alice, MessageKind::Revoked);
     story.run_until("the revocation is on its way", |story| story.is_holding(hub, alice));
     let local_commits = story.counters().local_commits;
-    story.run_until("it has committed on kept objects", |story| {
+    story.run_until("it has committed on cached objects", |story| {
         story.counters().local_commits > local_commits
     });
     story.release(hub, alice);
