@@ -177,3 +177,19 @@ fn a_node_that_has_given_up_commits_what_is_submitted_as_the_partition_ends() {
     story.mend(cut);
     story.commit(member, txn().add("berth", 1));
 }
+
+/// Requests that miss their deadline in the directory still cost it their turns, so only few may be there.
+#[test]
+fn a_backlog_waits_at_the_hubs_and_not_at_the_root() {
+    let mut story = narrow_port();
+    let nodes = story.nodes();
+    let lift = || txn().add("crane", 1).work(ms(2)).deadline_in(ms(1000));
+    let lifts = Vec::from_iter((0..12_000).map(|number| story.submit(nodes[number % nodes.len()], lift())));
+    story.run_for(ms(500));
+    let root = story.node(story.view().root).unwrap();
+    let parked = root.sighting(harbor_sim::named("crane")).parked.len();
+    assert!((50..1000).contains(&parked), "{parked}");
+    let wait = calm_wait(&mut story, nodes[59]);
+    assert!(wait < ms(50), "{wait:?}");
+    lifts.into_iter().for_each(|ticket| _ = story.wait_for(ticket));
+}

@@ -49,9 +49,9 @@ impl<T> DeadlineQueue<T> {
     }
 
     /// Takes out all that are `unwanted`. It looks at each.
-    pub fn remove_all(&mut self, unwanted: impl Fn(TxnId, Term) -> bool) -> Vec<(TxnId, Term, T)> {
-        let waiting = self.waiting.extract_if(.., |&id, (term, _)| unwanted(id, *term));
-        let late = self.late.extract_if(.., |&(_, id), (term, _)| unwanted(id, *term));
+    pub fn remove_all(&mut self, unwanted: impl Fn(TxnId, Term, &T) -> bool) -> Vec<(TxnId, Term, T)> {
+        let waiting = self.waiting.extract_if(.., |&id, (term, item)| unwanted(id, *term, item));
+        let late = self.late.extract_if(.., |&(_, id), (term, item)| unwanted(id, *term, item));
         let all = waiting.chain(late.map(|((_, id), entry)| (id, entry)));
         all.map(|(id, (term, item))| (id, term, item)).collect()
     }

@@ -7,16 +7,17 @@
 //! | [`queue`] | hub | requests under way |
 //! | [`throttle`] | hub | the turns of members on slow links |
 //!
-//! What waits for room does so in a [`deadline_queue`].
+//! What waits for room does so in a [`deadline_queue`]. At both, [`shares`] keeps one object from taking all the room.
 
 mod budget;
 mod deadline_queue;
 mod places;
 mod queue;
+mod shares;
 mod throttle;
 
 pub(crate) use budget::{Budget, BudgetVerdict};
 pub(crate) use deadline_queue::Term;
 pub(crate) use places::{Place, Places};
-pub(crate) use queue::AdmissionQueue;
+pub(crate) use queue::{AdmissionQueue, Waiting};
 pub(crate) use throttle::Throttle;

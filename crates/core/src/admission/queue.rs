@@ -1,18 +1,23 @@
 //! Requests that wait to be let into the directory.
 //!
 //! A cluster that is handed more than it can do does less. Each request holds some objects while it queues for
-//! the rest, wait queues form on objects that are not hot at all, and the scheduler takes them for hot. So a hub has only
-//! a *window* of requests under way. The rest wait here, where they claim nothing and cost nobody else anything.
+//! the rest, wait queues form on objects that are not hot at all, and the scheduler takes them for hot. So a hub has
+//! only a *window* of requests under way. The rest wait here, where they claim nothing and cost nobody else anything.
 //!
-//! The window is for work, not for waiting. A request gives up its place once it has its objects, or a scheduler
-//! parks it, or it has taken so long that something other than load must be holding it up.
-//! `journal/overload.md` has the measurements.
+//! The window is for work, not for waiting. A request leaves it once it has its objects, or a scheduler parks it, or
+//! it has taken so long that something other than load must be holding it up. But those that wait in the directory
+//! are bounded too, by a few windows, of which one object may have only its [share](super::shares). Otherwise lasting
+//! overload would fill the root with requests that miss their deadlines there.
+//! `journal/overload.md` and `journal/push-back.md` have the measurements.
 
 use super::deadline_queue::{DeadlineQueue, Term};
+use super::shares::{LEAST_SHARE, Shares};
 use crate::context::Context;
+use crate::table::Map;
+use crate::types::client::{TxnId, Want};
 use crate::types::messages::TurnRequest;
 use crate::types::settings::Timing;
-use crate::types::{MemberIndex, Time};
+use crate::types::{MemberIndex, ObjectId, Rare, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -26,132 +31,205 @@ const MOST_SHARE: f32 = 4.0;
 /// would hold the oldest transactions up behind the younger, so it opens from this part, over so many trips.
 const FIRST_PART: f32 = 0.125;
 const OPENING_TRIPS: u32 = 16;
+/// So many windows of requests may be in the directory, under way or waiting.
+const WINDOWS: f32 = 4.0;
 
 pub(crate) struct AdmissionQueue {
     /// Members with requests that wait, in the order in which they may each send one. So none can crowd out the
     /// others. Each has its oldest transaction first, and bounds its own queue by how many it has open.
     queues: VecDeque<(MemberIndex, DeadlineQueue<Waiting>)>,
-    /// For the latest turns, by number: when each was let in, if it still has its place in the window.
-    places: VecDeque<Option<Time>>,
+    /// Requests that came to the front of those, and found their object's share taken. They are numbered as they come.
+    shares: Shares<Waiting>,
+    set_aside: u64,
+    /// The turns that have been let in and do not have their objects yet, and how `shares` counts each.
+    in_directory: Map<u64, Counted>,
+    /// For the latest turns, by number: when each was let in, if it is still in the window.
+    window: VecDeque<Option<Time>>,
     first_number: u64,
-    taken: usize,
+    in_window: usize,
     share: f32,
     opened: Time,
 }
 
-struct Waiting {
+/// A request, from when it comes until it is let in.
+pub(crate) struct Waiting {
+    pub member_index: MemberIndex,
+    pub request: TurnRequest,
     since: Time,
-    request: TurnRequest,
+    waited_for: Option<ObjectId>,
+}
+
+#[derive(Default)]
+struct Counted {
+    wants: Vec<Want>,
+    waited_for: Option<ObjectId>,
+}
+
+impl Waiting {
+    pub fn new(now: Time, member_index: MemberIndex, request: TurnRequest) -> Waiting {
+        Waiting { member_index, request, since: now, waited_for: None }
+    }
+
+    fn term(&self) -> Term {
+        let age = Duration::from_micros(self.request.age_us);
+        let left = self.request.deadline_ms.map(|ms| Duration::from_millis(ms.into()).saturating_sub(age));
+        Term {
+            submitted: Time(self.since.0.saturating_sub(self.request.age_us)),
+            deadline: left.map_or(Time::NEVER, |left| self.since + left),
+        }
+    }
 }
 
 impl AdmissionQueue {
     pub fn new(now: Time, cells: usize) -> AdmissionQueue {
-        let share = (USUAL_CELLS / cells as f32).clamp(1.0, MOST_SHARE);
         AdmissionQueue {
             queues: VecDeque::new(),
-            places: VecDeque::new(),
+            shares: Shares::default(),
+            set_aside: 0,
+            in_directory: Map::default(),
+            window: VecDeque::new(),
             first_number: 1,
-            taken: 0,
-            share,
+            in_window: 0,
+            share: (USUAL_CELLS / cells as f32).clamp(1.0, MOST_SHARE),
             opened: now,
         }
     }
 
-    pub fn has_nobody_ahead(&self, cx: &Context) -> bool {
-        self.queues.is_empty() && self.has_room(cx)
+    pub fn has_nobody_ahead(&self, cx: &Context, request: &TurnRequest) -> bool {
+        self.queues.is_empty()
+            && self.has_room(cx)
+            && !(self.is_counting(cx) && self.shares.obstacle(&request.wants, self.free(cx)).is_some())
     }
 
-    pub fn wait(&mut self, now: Time, member_index: MemberIndex, request: TurnRequest) {
-        let place =
-            self.queues.iter().position(|(waiting, _)| *waiting == member_index).unwrap_or_else(|| {
-                self.queues.push_back((member_index, DeadlineQueue::default()));
-                self.queues.len() - 1
-            });
-        let submitted = Time(now.0.saturating_sub(request.age_us));
-        let left =
-            |ms: u32| Duration::from_millis(ms.into()).saturating_sub(Duration::from_micros(request.age_us));
-        let term = Term { submitted, deadline: request.deadline_ms.map_or(Time::NEVER, |ms| now + left(ms)) };
-        self.queues[place].1.push(request.ask.txn, term, Waiting { since: now, request });
+    pub fn wait(&mut self, waiting: Waiting) {
+        let member_index = waiting.member_index;
+        let place = self.queues.iter().position(|(other, _)| *other == member_index).unwrap_or_else(|| {
+            self.queues.push_back((member_index, DeadlineQueue::default()));
+            self.queues.len() - 1
+        });
+        self.queues[place].1.push(waiting.request.ask.txn, waiting.term(), waiting);
     }
 
     pub fn holds_any(&self) -> bool {
-        !self.queues.is_empty()
+        !self.queues.is_empty() || self.shares.has_waiters()
     }
 
     pub fn holds_any_of(&self, member_index: MemberIndex) -> bool {
         self.queues.iter().any(|(waiting, _)| *waiting == member_index)
     }
 
-    /// A request that has missed its deadline here.
-    pub fn next_expired(&mut self, now: Time) -> Option<(MemberIndex, TurnRequest)> {
-        let mut queues = self.queues.iter_mut();
-        let expired = queues
-            .find_map(|(member_index, queue)| Some((*member_index, queue.pop_expired(now)?.request)))?;
-        self.queues.retain(|(_, queue)| !queue.is_empty());
-        Some(expired)
+    /// Takes out requests that have missed their deadline here.
+    pub fn take_expired(&mut self, now: Time) -> Vec<Waiting> {
+        let mut expired = Vec::new();
+        let mut take =
+            |queue: &mut DeadlineQueue<_>| expired.extend(std::iter::from_fn(|| queue.pop_expired(now)));
+        self.shares.prune(&mut take);
+        self.queues.retain_mut(|(_, queue)| {
+            take(queue);
+            !queue.is_empty()
+        });
+        expired
     }
 
-    /// The next request for which the window has room, of a member that is not barred.
-    pub fn next(
-        &mut self,
-        cx: &Context,
-        is_barred: impl Fn(MemberIndex) -> bool,
-    ) -> Option<(MemberIndex, TurnRequest)> {
-        if self.queues.is_empty() || !self.has_room(cx) {
-            return None;
+    /// The next request for which there is room, of a member that is not barred.
+    pub fn next(&mut self, cx: &mut Context, is_barred: impl Fn(MemberIndex) -> bool) -> Option<Waiting> {
+        while self.holds_any() && self.has_room(cx) {
+            if let Some((object, (.., waiting))) = self.shares.next(cx.now, self.free(cx)) {
+                return Some(Waiting { waited_for: Some(object), ..waiting });
+            }
+            let first = self.queues.iter().position(|&(member_index, _)| !is_barred(member_index))?;
+            let (member_index, mut queue) = self.queues.remove(first)?;
+            let (_, term, waiting) = queue.pop(cx.now).expect("an empty queue is dropped");
+            if !queue.is_empty() {
+                self.queues.push_back((member_index, queue));
+            }
+            let Some(object) = self.shares.obstacle(&waiting.request.wants, self.free(cx)) else {
+                return Some(waiting);
+            };
+            cx.reached(Rare::RequestWaitsForObjectShare);
+            self.set_aside += 1;
+            self.shares.wait(object, TxnId(self.set_aside), term, waiting);
         }
-        let first = self.queues.iter().position(|&(member_index, _)| !is_barred(member_index))?;
-        let (member_index, mut queue) = self.queues.remove(first)?;
-        let (.., Waiting { since, mut request }) = queue.pop(cx.now).expect("an empty queue is dropped");
-        if !queue.is_empty() {
-            self.queues.push_back((member_index, queue));
-        }
+        None
+    }
+
+    /// Lets a request in. Returns the number of its turn, and the request with its age up to date.
+    pub fn enter(&mut self, cx: &Context, waiting: Waiting) -> (u64, TurnRequest) {
+        let Waiting { mut request, since, waited_for, .. } = waiting;
         request.age_us = request.age_us.saturating_add(cx.now.0.saturating_sub(since.0));
-        Some((member_index, request))
+        let mut counted = Counted::default();
+        if self.is_counting(cx) {
+            self.shares.count(&request.wants, waited_for);
+            counted = Counted { wants: request.wants.clone(), waited_for };
+        }
+        let number = self.first_number + self.window.len() as u64;
+        self.in_directory.insert(number, counted);
+        self.window.push_back(Some(cx.now));
+        self.in_window += 1;
+        (number, request)
     }
 
-    /// Takes a place in the window, and returns the number of the new turn.
-    pub fn enter(&mut self, now: Time) -> u64 {
-        self.places.push_back(Some(now));
-        self.taken += 1;
-        self.first_number + self.places.len() as u64 - 1
-    }
-
-    /// Frees that turn's place, if it still has one.
-    pub fn leave(&mut self, number: u64) {
+    /// That turn waits for something other than work, if it is still in the window.
+    pub fn leave_window(&mut self, number: u64) {
         let place =
-            number.checked_sub(self.first_number).and_then(|index| self.places.get_mut(index as usize));
-        self.taken -= usize::from(place.and_then(Option::take).is_some());
+            number.checked_sub(self.first_number).and_then(|index| self.window.get_mut(index as usize));
+        self.in_window -= usize::from(place.and_then(Option::take).is_some());
+    }
+
+    /// That turn has its objects, or is over.
+    pub fn leave(&mut self, number: u64) {
+        if let Some(Counted { wants, waited_for }) = self.in_directory.remove(&number) {
+            self.shares.discount(&wants, waited_for);
+            self.leave_window(number);
+        }
     }
 
     pub fn drop_all_of(&mut self, member_index: MemberIndex) {
         self.queues.retain(|(waiting, _)| *waiting != member_index);
+        self.shares
+            .prune(|queue| drop(queue.remove_all(|_, _, waiting| waiting.member_index == member_index)));
     }
 
-    /// Frees the places that have been held for too long.
+    /// Frees the places in the window that have been held for too long.
     pub fn expire(&mut self, cx: &Context) {
         let stay = longest_stay(&cx.settings.timing);
         let is_over = |place: &mut Option<Time>| place.is_none_or(|since| cx.now - since >= stay);
-        while let Some(place) = self.places.pop_front_if(is_over) {
+        while let Some(place) = self.window.pop_front_if(is_over) {
             self.first_number += 1;
-            self.taken -= usize::from(place.is_some());
+            self.in_window -= usize::from(place.is_some());
         }
     }
 
     /// When the next place expires, if anybody waits for it.
     pub fn next_expiry(&self, cx: &Context) -> Time {
-        if self.queues.is_empty() {
+        if !self.holds_any() {
             return Time::NEVER;
         }
-        let oldest = self.places.iter().flatten().next();
+        let oldest = self.window.iter().flatten().next();
         oldest.map_or(Time::NEVER, |&since| since + longest_stay(&cx.settings.timing))
     }
 
     fn has_room(&self, cx: &Context) -> bool {
-        let stretch = (trip(&cx.settings.timing).div_duration_f32(USUAL_TRIP) * self.share).max(1.0);
         let opening = (cx.now - self.opened).div_duration_f32(trip(&cx.settings.timing) * OPENING_TRIPS);
         let part = (FIRST_PART + opening).min(1.0);
-        self.taken < (cx.settings.limits.window as f32 * stretch * part).ceil() as usize
+        self.in_window < (self.window_size(cx) * part).ceil() as usize && self.free(cx) > 0
+    }
+
+    /// Half a window cannot be a backlog, and is not worth counting.
+    fn is_counting(&self, cx: &Context) -> bool {
+        self.shares.has_waiters() || self.in_directory.len() as f32 >= self.window_size(cx) / 2.0
+    }
+
+    fn free(&self, cx: &Context) -> usize {
+        // However narrow the window, there is room for the least shares of several objects.
+        ((self.window_size(cx) * WINDOWS) as usize)
+            .max(8 * LEAST_SHARE)
+            .saturating_sub(self.in_directory.len())
+    }
+
+    fn window_size(&self, cx: &Context) -> f32 {
+        let stretch = (trip(&cx.settings.timing).div_duration_f32(USUAL_TRIP) * self.share).max(1.0);
+        cx.settings.limits.window as f32 * stretch
     }
 }
 

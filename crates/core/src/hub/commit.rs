@@ -4,6 +4,7 @@
 use super::Hub;
 use super::postponed::PostponedStep;
 use super::turns::{Next, Turn};
+use crate::admission::Waiting;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::Mode;
@@ -101,7 +102,9 @@ impl Hub {
             Next::Grant => {
                 self.admission_queue.leave(number);
                 match self.turns.give_way(cx, number, &self.table, &mut self.sessions, &self.throttle) {
-                    Some((member_index, request)) => self.admission_queue.wait(cx.now, member_index, request),
+                    Some((member_index, request)) => {
+                        self.admission_queue.wait(Waiting::new(cx.now, member_index, request))
+                    }
                     None => self.turns.offer(cx, number, &self.table, &mut self.sessions),
                 }
             }

@@ -27,7 +27,7 @@ mod remote_handoffs;
 mod sessions;
 mod turns;
 
-use crate::admission::{AdmissionQueue, Throttle};
+use crate::admission::{AdmissionQueue, Throttle, Waiting};
 use crate::context::Context;
 use crate::directory::{Decision, Gate, Tree, VertexAddress};
 use crate::log::{Epochs, Log};
@@ -158,7 +158,7 @@ impl Hub {
                 self.admission_queue.leave(ticket.number);
                 self.turns.withdraw(cx, ticket.number, &mut self.sessions);
             }
-            Down::Held(ticket) => self.admission_queue.leave(ticket.number),
+            Down::Held(ticket) => self.admission_queue.leave_window(ticket.number),
             Down::Give(object, delivery) => self.table.give(cx, object, delivery, &self.sessions),
             Down::Lend { object, to, hot } => self.table.lend(cx, object, to, hot),
             Down::Unreserve { claims, .. } => self.gate.unreserve(&claims),
@@ -223,16 +223,18 @@ impl Hub {
         // the news of its last turn reached the root first.
         let is_slow = self.sessions.is_slow(member_index);
         let is_urgent = request.uses_token || !request.is_for_client() || (request.reserved && !is_slow);
-        if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx)) {
-            self.let_in(cx, member_index, request);
+        if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx, &request)) {
+            self.let_in(cx, Waiting::new(cx.now, member_index, request));
         } else {
             cx.reached(Rare::RequestWaitsInAdmissionQueue);
-            self.admission_queue.wait(cx.now, member_index, request);
+            self.admission_queue.wait(Waiting::new(cx.now, member_index, request));
         }
     }
 
-    fn let_in(&mut self, cx: &mut Context, member_index: MemberIndex, request: TurnRequest) {
-        let ticket = Ticket { cell: self.cell, number: self.admission_queue.enter(cx.now) };
+    fn let_in(&mut self, cx: &mut Context, waiting: Waiting) {
+        let member_index = waiting.member_index;
+        let (number, request) = self.admission_queue.enter(cx, waiting);
+        let ticket = Ticket { cell: self.cell, number };
         // Everyone who would write what the token's holder has touched is waiting for it.
         let hot = request.uses_token;
         let claims = request.wants.iter().map(|want| Claim { object: want.object, mode: want.mode, hot });
@@ -252,7 +254,7 @@ impl Hub {
         self.turns.open(cx.now, ticket.number, member_index, request);
         match self.gate.arrive(cx, climbing, |claim| self.table.covers(claim)) {
             Some(decision) => self.carry_out(cx, decision),
-            None => self.admission_queue.leave(ticket.number),
+            None => self.admission_queue.leave_window(ticket.number),
         }
     }
 
@@ -295,18 +297,22 @@ impl Hub {
                 self.try_again(cx, step);
             } else if let Some(number) = self.turns.next_ready() {
                 self.advance_turn(cx, number);
-            } else if let Some((member_index, request)) = self
-                .admission_queue
-                .next(cx, |member_index| self.sessions.is_slow(member_index) && self.throttle.is_on(cx.now))
-            {
-                if self.sessions.is_slow(member_index) {
-                    self.throttle.let_through(cx);
-                }
-                self.let_in(cx, member_index, request);
+            } else if let Some(waiting) = self.next_to_let_in(cx) {
+                self.let_in(cx, waiting);
             } else {
                 return;
             }
         }
+    }
+
+    fn next_to_let_in(&mut self, cx: &mut Context) -> Option<Waiting> {
+        let is_throttling = self.throttle.is_on(cx.now);
+        let waiting =
+            self.admission_queue.next(cx, |member| is_throttling && self.sessions.is_slow(member))?;
+        if self.sessions.is_slow(waiting.member_index) {
+            self.throttle.let_through(cx);
+        }
+        Some(waiting)
     }
 
     /// Fences silent members, revokes the turns of those that answer but are late, and times the links of
@@ -317,7 +323,7 @@ impl Hub {
             self.fence(cx, member_index);
         }
         self.turns.revoke_overdue(cx, &mut self.sessions);
-        while let Some((member_index, request)) = self.admission_queue.next_expired(cx.now) {
+        for Waiting { member_index, request, .. } in self.admission_queue.take_expired(cx.now) {
             cx.reached(Rare::RequestMissesDeadlineInAdmissionQueue);
             cx.send(self.sessions.id(member_index), ToMember::Refused(request.ask, Failure::DeadlineMissed));
         }

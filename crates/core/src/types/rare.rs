@@ -30,6 +30,7 @@ rare_events! {
     RecordOnCachedObjectsWaitsForRoomInEpoch: "hub: a record on cached objects waits for room in an epoch",
     RemoteHandoffCancelled: "hub: a remote handoff is cancelled",
     RequestMissesDeadlineInAdmissionQueue: "hub: a request misses its deadline in the admission queue",
+    RequestWaitsForObjectShare: "hub: a request waits for its object's share",
     RequestWaitsInAdmissionQueue: "hub: a request waits in the admission queue",
     SilentMemberFenced: "hub: a silent member is fenced",
     SlowMemberThrottled: "hub: a slow member is throttled",

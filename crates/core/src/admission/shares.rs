@@ -1,0 +1,117 @@
+//! Keeps a backlog on one object from taking all of a limited number of places.
+//!
+//! The transactions on an object may have only a quarter as many places as are free. However many objects are
+//! backlogged, some places so stay free for others. (Switches share their buffers so: the dynamic threshold of
+//! Choudhury and Hahne.)
+//!
+//! A transaction waits for one object's share at most, or two backlogs could starve it in turn. So it may take a place
+//! beyond its other objects' shares. That is not held against those who wait for them, or they would starve instead.
+
+use super::deadline_queue::{DeadlineQueue, Term};
+use crate::table::Map;
+use crate::types::client::{TxnId, Want};
+use crate::types::{ObjectId, Time};
+
+/// Any object may have so many places, however few are free.
+pub(super) const LEAST_SHARE: usize = 32;
+
+pub(super) struct Shares<T> {
+    users: Map<ObjectId, Users>,
+    waiting: Map<ObjectId, DeadlineQueue<T>>,
+    /// Objects in `waiting` that may have room.
+    relieved: Vec<ObjectId>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Users {
+    all: usize,
+    /// Those that came in on another object's share.
+    guests: usize,
+}
+
+impl<T> Shares<T> {
+    /// The object for whose share a newcomer must wait, if any.
+    pub fn obstacle(&self, wants: &[Want], free: usize) -> Option<ObjectId> {
+        let is_full = |want: &&Want| {
+            self.users(want.object).all >= share(free) || self.waiting.contains_key(&want.object)
+        };
+        // Readers share an object, so the cause of a backlog is more likely one that is written.
+        wants.iter().filter(is_full).max_by_key(|want| want.mode).map(|want| want.object)
+    }
+
+    pub fn wait(&mut self, object: ObjectId, id: TxnId, term: Term, item: T) {
+        self.waiting.entry(object).or_default().push(id, term, item);
+        if self.relieved.last() != Some(&object) {
+            self.relieved.push(object);
+        }
+    }
+
+    /// The next whose object has room, with that object. [`Shares::count`] it before asking again.
+    pub fn next(&mut self, now: Time, free: usize) -> Option<(ObjectId, (TxnId, Term, T))> {
+        while let Some(&object) = self.relieved.last() {
+            let Users { all, guests } = self.users(object);
+            if let Some(queue) = self.waiting.get_mut(&object).filter(|_| all - guests < share(free)) {
+                let first = queue.pop(now).expect("an empty queue is dropped");
+                if queue.is_empty() {
+                    self.waiting.remove(&object);
+                }
+                return Some((object, first));
+            }
+            self.relieved.pop();
+        }
+        None
+    }
+
+    pub fn count(&mut self, wants: &[Want], waited_for: Option<ObjectId>) {
+        for want in wants {
+            let users = self.users.entry(want.object).or_default();
+            users.all += 1;
+            users.guests += usize::from(waited_for.is_some_and(|other| other != want.object));
+        }
+    }
+
+    /// Undoes [`Shares::count`].
+    pub fn discount(&mut self, wants: &[Want], waited_for: Option<ObjectId>) {
+        for &Want { object, .. } in wants {
+            let users = self.users.get_mut(&object).expect("a counted transaction's objects have users");
+            users.all -= 1;
+            users.guests -= usize::from(waited_for.is_some_and(|other| other != object));
+            if users.all == 0 {
+                self.users.remove(&object);
+            }
+            if self.waiting.contains_key(&object) {
+                self.relieved.push(object);
+            }
+        }
+    }
+
+    /// Lets `take` remove waiters from each object's queue.
+    pub fn prune(&mut self, mut take: impl FnMut(&mut DeadlineQueue<T>)) {
+        self.waiting.retain(|_, queue| {
+            take(queue);
+            !queue.is_empty()
+        });
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn waiters(&self) -> usize {
+        self.waiting.values().map(DeadlineQueue::len).sum()
+    }
+
+    fn users(&self, object: ObjectId) -> Users {
+        self.users.get(&object).copied().unwrap_or_default()
+    }
+}
+
+impl<T> Default for Shares<T> {
+    fn default() -> Shares<T> {
+        Shares { users: Map::default(), waiting: Map::default(), relieved: Vec::new() }
+    }
+}
+
+fn share(free: usize) -> usize {
+    (free / 4).max(LEAST_SHARE)
+}
