@@ -3,20 +3,23 @@
 One entry for each key decision: the problem, the options with their numbers, what we chose, and what we got wrong.
 Figures name their machine. Their data, and the commands that repeat them, are in [`results/`](../results/README.md).
 
+Older entries, and their file names, use older words and paths: *round* for epoch, *ledger* for log, *relay* for handoff.
+[A table](structure.md#words-that-older-entries-use) translates them.
+
 | The protocol | |
 |---|---|
 | [The directory](directory.md) | One tree and all objects at once, against Arrow, Ivy and a home per object |
 | [Hubs](hubs.md) | Why objects do not go node to node, and how large a cell should be |
-| [Custody](custody.md) | What a record names, what a member keeps, and how a relay can fail |
+| [Custody](custody.md) | Turns: what a record names, what a member caches, and how a handoff can fail |
 | [The scheduler](scheduler.md) | Three designs of the sweep, and its four rivals |
 | [Discovery](discovery.md) | Bodies that name nothing ahead, and the bound on retries |
-| [Large values](large-values.md) | Bounding the bytes of every frame, link and round, by waiting |
-| [Stamps](stamps.md) | Rounds in place of clocks |
-| [The ledger](ledger.md) | Erasure coding over every node, with checkpoints as ordinary writes |
-| [Recovery](recovery.md) | The cut, and why it loses nothing |
+| [Large values](large-values.md) | Bounding the bytes of every frame, link and epoch, by waiting |
+| [Stamps](stamps.md) | Epochs in place of clocks |
+| [The ledger](ledger.md) | The log: erasure coding over every node, with checkpoints as ordinary writes |
+| [Recovery](recovery.md) | The recovery point, and why it loses nothing |
 | [Generations](generations.md) | Two processes under one node's id |
-| [Scans](scans.md) | Why every page waits for a round |
-| [Scrubbing](scrubbing.md) | Finding rot before the data is needed |
+| [Scans](scans.md) | Why every page waits for an epoch |
+| [Scrubbing](scrubbing.md) | Finding corruption before the data is needed |
 | [Views](views.md), [Raft](raft.md), [noticing failures](failure-detection.md), [slow nodes](slow-nodes.md), [stalls](stalls.md) | Agreeing among 1,000 voters when no disk can be trusted |
 
 | Speed | |
@@ -25,17 +28,17 @@ Figures name their machine. Their data, and the commands that repeat them, are i
 | [Many machines](many-machines.md) | The main job on 24, stage by stage |
 | [Peers](peers.md), [small clusters](small-clusters.md) | Nine nodes against PostgreSQL and Redis |
 | [Three copies](three-copies.md) | What the first promise costs, measured |
-| [Pacing](pacing.md) | Naps, Unix sockets, and batching more as a machine fills |
+| [Pacing](pacing.md) | Poll delays, Unix sockets, and batching more as a machine fills |
 | [Overload](overload.md), [push-back](push-back.md) | A window at each hub; callers that wait, and deadlines |
 | [Slow tours](slow-tours.md) | Why the peaked job collapsed on real machines, and three wrong guesses |
-| [Haste](haste.md) | Putting a hot object's neighbourhood first |
-| [Leaps](leaps.md) | Relaying between cells, and taking it back |
+| [Haste](haste.md) | The priority boost: putting a hot object's neighbourhood first |
+| [Leaps](leaps.md) | Handoffs between cells, and cancelling them |
 | [Cache misses](cache-misses.md) | A cheaper root, which was not the cure |
 | [Scaling](scaling.md) | What stops 48 machines, and what we tried |
-| [Slices](slices.md) | Splitting the root, by ordering what it does not read |
-| [Detours](detours.md) | Going round a link that stands still |
-| [Partial partitions](partial-partitions.md) | Asking who reaches whom before dealing |
-| [Hails](hails.md) | A stalled link must not end a view |
+| [Slices](slices.md) | Root shards: splitting the root, by ordering what it does not read |
+| [Detours](detours.md) | Rerouting around a stalled link |
+| [Partial partitions](partial-partitions.md) | Asking who reaches whom before assigning roles |
+| [Hails](hails.md) | Indirect heartbeats: a stalled link must not end a view |
 | [Running bodies](running-bodies.md) | A stack for each run, and few threads |
 | [Syncing](syncing.md), [the process profile](process-profile.md) | What a sync and an allocation cost |
 | [Crates](crates.md) | What a production build leaves out, and the test against cycles of modules |

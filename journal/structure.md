@@ -18,6 +18,9 @@
 | Root shards | `directory/root_shards/`, `directory/vertex/sharded.rs` | `Settings::root_shards` |
 | Prefetching | Each `prefetch.rs` | `IS_ON` in `types/prefetch.rs` |
 
+The glossary keeps 35 terms, of 79. A test in `crates/tidy` checks every link in the documents and, outside the journal,
+every path and `file.rs::function` that they name, so that the map cannot go stale unnoticed.
+
 ## The problem
 A review found 13 of the 19 modules in one cycle, 33 type names with two or more meanings, and some 160 words of our own.
 The context had five fields through which parts signalled to each other, and the node drove the member's lease and half of the reroutes.
@@ -55,3 +58,6 @@ and the log's loops. An optimistic rival still needs the member to give up a tur
 | post; detour; hail | outbox; reroute; indirect heartbeat | sounding; chart; retreat | connectivity probe; matrix; fallback |
 | deal; convener; seat | placement; bootstrap coordinator; voter id | patience; pace | timeout or lease; interval |
 | haste; strain | priority boost; tour backlog | slice; convoy | root shard; batch |
+| custody | turns: the hub and the member | original; copy | exclusive copy; shared copy |
+| nap; temper | poll delay; process profile | heir; era | successor; group number |
+| knock; welcome | join request; snapshot | freight; doorstep; roster | flow control; fetch queue; session table |
