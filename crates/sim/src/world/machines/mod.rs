@@ -141,7 +141,7 @@ impl<B: Body> World<B> {
             }
             HostEvent::Done(thread) => self.run_on_core(host, thread, false),
             HostEvent::Yield(thread) => self.yield_core(host, thread),
-            HostEvent::Send(frame) => self.enter_tunnel(host, Direction::Out, frame),
+            HostEvent::Send(frame) => self.enter_tunnel(host, Direction::Out, *frame),
             HostEvent::Deliver(frame) => self.leave_tunnel(*frame),
         }
     }

@@ -15,7 +15,7 @@ pub(super) enum Direction {
 
 #[derive(Default)]
 pub(super) struct Tunnel {
-    queue: Vec<Box<Frame>>,
+    queue: Vec<Frame>,
     is_awake: bool,
 }
 
@@ -35,14 +35,10 @@ impl<B: Body> World<B> {
             return self.give(ends.to, input(ends, packet));
         }
         let (life, bytes) = (self.machine(ends.to).life, packet.as_ref().map_or(0, wire::size));
-        self.enter_tunnel(
-            self.host_of(ends.to),
-            Direction::In,
-            Box::new(Frame { ends, life, packet, bytes }),
-        );
+        self.enter_tunnel(self.host_of(ends.to), Direction::In, Frame { ends, life, packet, bytes });
     }
 
-    pub(super) fn enter_tunnel(&mut self, host: usize, direction: Direction, frame: Box<Frame>) {
+    pub(super) fn enter_tunnel(&mut self, host: usize, direction: Direction, frame: Frame) {
         let tunnel = &mut self.hosts.all[host].tunnels[direction as usize];
         tunnel.queue.push(frame);
         if !std::mem::replace(&mut tunnel.is_awake, true) {
@@ -60,7 +56,7 @@ impl<B: Body> World<B> {
                 .work(price::TUNNEL_PACKET + frame.bytes as f64 * price::TUNNEL_BYTE);
             let at = after(self.now, elapsed);
             match direction {
-                Direction::In => self.hosts.agenda.add(at, (host, HostEvent::Deliver(frame))),
+                Direction::In => self.hosts.agenda.add(at, (host, HostEvent::Deliver(Box::new(frame)))),
                 Direction::Out if self.is_living(frame.ends.from, frame.life) => {
                     self.network.send(at, frame.ends, frame.packet.expect("only packets are sent"));
                 }
