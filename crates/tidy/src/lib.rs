@@ -6,7 +6,10 @@
 //!
 //! Code under `#[cfg(test)]` is exempt. Only names are seen: a method call on a value whose type is never
 //! written is not.
+//!
+//! [`documents`] checks the Markdown files.
 
+pub mod documents;
 mod module;
 mod resolve;
 
