@@ -141,7 +141,7 @@ fn trap_11_the_reservations_and_the_token_of_a_fenced_holder_are_released() {
     let second = story.submit(carol, chaser());
     writes.extend(churn(&mut story, |story| story.outcome(second).is_some()));
     story.expect_commit(second);
-    assert_eq!(story.reached(Rare::FencedMemberPinsReleased), 1);
+    assert_eq!(story.reached(Rare::FencedMemberTokenReleased), 1);
     assert_eq!(story.reached(Rare::BodyResortsToPriorityToken), 2);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);

@@ -218,7 +218,7 @@ impl Gate {
             self.precedence.note_delayed(cx.now, &request);
         }
         if rank == ReservationRank::Token {
-            cx.reached(Rare::RequestWaitsForPin);
+            cx.reached(Rare::RequestWaitsForTokenHolder);
             self.token.note_delayed(request.ticket);
         } else {
             cx.reached(Rare::WriterWaitsForReservation);

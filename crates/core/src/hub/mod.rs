@@ -341,7 +341,7 @@ impl Hub {
             self.table.mark_ready(object);
         }
         for token_id in debts.tokens.into_values() {
-            cx.reached(Rare::FencedMemberPinsReleased);
+            cx.reached(Rare::FencedMemberTokenReleased);
             self.parent.send_up(cx, Up::ReleaseToken(token_id));
         }
     }

@@ -9,11 +9,11 @@ use super::scan::{Page, ScanFailure, ScanId};
 #[derive(Debug)]
 pub enum Effect {
     /// Packets on one lane must not be reordered or duplicated. Whenever some may have been lost, or the
-    /// peer cannot be reached, call [`Node::link_broken`].
+    /// peer cannot be reached, call [`Node::link_broken`](crate::Node::link_broken).
     Send(NodeId, Packet),
     Disk(OpId, File, Op),
     Client(Call),
-    /// The answer to [`Node::scan`].
+    /// The answer to [`Node::scan`](crate::Node::scan).
     Page(ScanId, Result<Page, ScanFailure>),
     /// Memory that would take long to free. Drop it on another thread.
     Discard(Box<dyn std::any::Any + Send>),

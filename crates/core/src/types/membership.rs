@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation(pub(crate) u64);
 
-/// An operator's command. It is passed on to the leader; watch [`ViewStatus`] for its effect, and repeat it
+/// An operator's command. It is passed on to the leader; watch `ViewStatus` for its effect, and repeat it
 /// if it has none. It is dropped if it would undo a command that its node had not yet seen carried out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {

@@ -30,7 +30,7 @@ pub(crate) struct RaftRecord {
     pub term: u64,
     /// Raft must know which entries change its configuration.
     pub changes_voters: bool,
-    /// A [`ClusterEntry`]; or nothing, in a new leader's first.
+    /// A `ClusterEntry`; or nothing, in a new leader's first.
     pub data: Value,
 }
 
