@@ -140,8 +140,8 @@ impl Gate {
     }
 
     /// Whether the root would want to count a request that climbs, as far as this vertex can tell.
-    pub fn finds_remarkable(&mut self, request: &Request) -> bool {
-        self.scheduler.finds_remarkable(request)
+    pub fn finds_remarkable(&mut self, now: Time, request: &Request) -> bool {
+        self.scheduler.finds_remarkable(now, request)
     }
 
     pub fn prefetch(&self, claims: &[Claim]) {

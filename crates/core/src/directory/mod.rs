@@ -12,6 +12,7 @@ mod fork;
 mod gate;
 mod precedence;
 mod reservations;
+mod ring;
 mod root_shards;
 mod scheduler;
 mod token;

@@ -112,6 +112,8 @@ impl Optimizations {
 pub enum Scheduler {
     #[default]
     Sweep,
+    /// Parks requests for hot objects, and admits them in sorted batches, one cell after another.
+    Ring,
     Fifo,
     Naive,
     Backoff,

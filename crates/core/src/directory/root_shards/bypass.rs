@@ -116,7 +116,7 @@ mod tests {
         }
 
         fn shows_root(&mut self, request: Request) -> bool {
-            let is_remarkable = self.1.finds_remarkable(&request);
+            let is_remarkable = self.1.finds_remarkable(self.2.now, &request);
             self.0.offer(&mut self.2, Box::new(request), is_remarkable).is_some()
         }
     }

@@ -61,6 +61,8 @@ const LAG: Duration = Duration::from_millis(5);
 pub(crate) struct TourScheduler {
     /// Under a rival it admits every request at once, and counts none.
     is_on: bool,
+    /// If it is set, it does all the work.
+    ring: Option<super::ring::Ring>,
     orders_remote_handoffs: bool,
     repeats: Repeats,
     wait_queues: QueueEstimates,
@@ -110,7 +112,9 @@ impl TourScheduler {
         let timing = &cx.settings.timing;
         let across = if level == Level::Root { timing.widest_rtt * 3 / 2 } else { Duration::ZERO };
         TourScheduler {
-            is_on: cx.settings.scheduler == Scheduler::Sweep,
+            is_on: matches!(cx.settings.scheduler, Scheduler::Sweep | Scheduler::Ring),
+            ring: (cx.settings.scheduler == Scheduler::Ring)
+                .then(|| super::ring::Ring::new(timing, sites.len())),
             orders_remote_handoffs: cx.settings.optimizations.remote_handoffs,
             repeats: Repeats::default(),
             wait_queues: QueueEstimates::new(timing.widest_rtt),
@@ -126,6 +130,9 @@ impl TourScheduler {
     }
 
     pub fn offer(&mut self, cx: &mut Context, mut request: Box<Request>) -> Offer {
+        if let Some(ring) = &mut self.ring {
+            return ring.offer(cx, request);
+        }
         if !self.is_on {
             return Offer::Uncounted(request);
         }
@@ -157,6 +164,9 @@ impl TourScheduler {
 
     /// The next parked request to admit. Report its end with [`TourScheduler::done`] or [`TourScheduler::withdraw`].
     pub fn sweep(&mut self, cx: &mut Context) -> Option<Box<Request>> {
+        if let Some(ring) = &mut self.ring {
+            return ring.release(cx);
+        }
         if cx.now < self.next_look {
             return None;
         }
@@ -192,11 +202,17 @@ impl TourScheduler {
 
     /// When [`TourScheduler::sweep`] next needs a call, if nothing else happens.
     pub fn next_look(&self) -> Time {
+        if let Some(ring) = &self.ring {
+            return ring.next_look();
+        }
         self.next_look
     }
 
     /// `body` is how long the member took, once it had all the objects.
     pub fn done(&mut self, now: Time, ticket: Ticket, body: Duration) {
+        if let Some(ring) = &mut self.ring {
+            return ring.done(now, ticket, Some(body));
+        }
         let Some(in_flight) = self.in_flight.remove(&ticket) else { return };
         let took = now - in_flight.admitted;
         if in_flight.undisturbed {
@@ -210,6 +226,9 @@ impl TourScheduler {
 
     /// Forgets a request that [`TourScheduler::sweep`] gave and the vertex could not admit.
     pub fn withdraw(&mut self, now: Time, ticket: Ticket) {
+        if let Some(ring) = &mut self.ring {
+            return ring.done(now, ticket, None);
+        }
         if let Some(in_flight) = self.in_flight.remove(&ticket) {
             self.land(now, &in_flight);
         }
@@ -217,16 +236,25 @@ impl TourScheduler {
 
     /// Starts to fetch what an offer of these will need.
     pub fn prefetch(&self, claims: &[Claim]) {
+        if let Some(ring) = &self.ring {
+            return ring.prefetch(claims);
+        }
         self.wait_queues.prefetch(claims);
     }
 
     /// The same for [`TourScheduler::done`].
     pub fn prefetch_in_flight(&self, ticket: Ticket) {
+        if let Some(ring) = &self.ring {
+            return ring.prefetch_in_flight(ticket);
+        }
         self.in_flight.get(&ticket).inspect(|in_flight| self.prefetch(&in_flight.claims));
     }
 
     /// Whether its hot objects should come straight from the member before. Only a first try takes handoffs.
     pub fn wants_remote_handoffs(&self, request: &Request) -> bool {
+        if let Some(ring) = &self.ring {
+            return ring.wants_remote_handoffs(request) && self.orders_remote_handoffs;
+        }
         let mut hot = request.claims.iter().filter(|claim| claim.hot && claim.mode == Mode::Write);
         self.orders_remote_handoffs
             && request.priority == 0
@@ -234,6 +262,9 @@ impl TourScheduler {
     }
 
     pub fn is_wanted(&self, object: ObjectId) -> bool {
+        if let Some(ring) = &self.ring {
+            return ring.is_wanted(object);
+        }
         self.wait_queues.knows(object)
     }
 
@@ -243,11 +274,17 @@ impl TourScheduler {
     }
 
     pub fn lags(&self, request: &Request) -> bool {
+        if let Some(ring) = &self.ring {
+            return ring.lags(request);
+        }
         self.lag_of(request).is_some()
     }
 
     /// Whether the root would want to count a request that climbs, as far as this vertex can tell.
-    pub fn finds_remarkable(&mut self, request: &Request) -> bool {
+    pub fn finds_remarkable(&mut self, now: Time, request: &Request) -> bool {
+        if let Some(ring) = &mut self.ring {
+            return ring.finds_remarkable(now, request);
+        }
         self.is_on && (self.repeats(request) || self.lags(request))
     }
 
@@ -381,18 +418,22 @@ impl TourScheduler {
 /// Looking, without touching.
 impl TourScheduler {
     pub fn parked_for(&self, now: Time, object: ObjectId) -> impl Iterator<Item = Waiter> {
-        self.parked().filter_map(move |parked| {
-            let mode: Mode = parked.request.claims.iter().find(|claim| claim.object == object)?.mode;
-            Some(Waiter { node: parked.request.member, mode, running: false, waited: parked.age(now) })
-        })
+        self.parked()
+            .filter_map(move |parked| {
+                let mode: Mode = parked.request.claims.iter().find(|claim| claim.object == object)?.mode;
+                Some(Waiter { node: parked.request.member, mode, running: false, waited: parked.age(now) })
+            })
+            .chain(self.ring.iter().flat_map(move |ring| ring.parked_for(now, object)))
     }
 
     /// One entry for each parked request and hot object that it wants.
     pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
-        self.parked().flat_map(move |parked| {
-            let hot = parked.request.claims.iter().filter(|claim| claim.hot);
-            hot.map(move |claim| HotObject::awaited(claim.object, claim.mode, parked.age(now)))
-        })
+        self.parked()
+            .flat_map(move |parked| {
+                let hot = parked.request.claims.iter().filter(|claim| claim.hot);
+                hot.map(move |claim| HotObject::awaited(claim.object, claim.mode, parked.age(now)))
+            })
+            .chain(self.ring.iter().flat_map(move |ring| ring.waits(now)))
     }
 
     fn parked(&self) -> impl Iterator<Item = &Parked> {

@@ -43,7 +43,7 @@ impl Sharded {
         request: Box<Request>,
     ) -> Option<Box<Request>> {
         let Sharded::Site(bypass, _) = self else { return Some(request) };
-        let is_remarkable = gate.finds_remarkable(&request);
+        let is_remarkable = gate.finds_remarkable(cx.now, &request);
         bypass.offer(cx, request, is_remarkable)
     }
 }

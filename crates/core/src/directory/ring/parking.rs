@@ -1,0 +1,145 @@
+//! One cell's parked requests, and the choice of its next batch.
+//!
+//! Each request is parked under one object, the most contended that it wants. The objects take turns to fill a batch,
+//! so that one's backlog never keeps another's requests out.
+
+use super::Scales;
+use super::wait_queues::QueueEstimates;
+use crate::types::messages::Request;
+use crate::types::{CellId, ObjectId, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// A request is moved so often to another of its objects, which is late. Then it goes regardless, so none starves.
+const MOST_MOVES: u8 = 3;
+/// After a visit to slow members a cell's are left out for this many round trips, up to a limit.
+const REST: u32 = 32;
+const LONGEST_REST: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Parking {
+    /// Oldest first in each. None is empty.
+    queues: BTreeMap<ObjectId, VecDeque<Parked>>,
+    /// Slow members' requests for hot objects. They join the queues together, after each rest.
+    resting: Vec<Parked>,
+    rested: Time,
+}
+
+pub(super) struct Parked {
+    pub request: Box<Request>,
+    pub under: ObjectId,
+    pub since: Time,
+    moves: u8,
+}
+
+/// One object's queue, while a batch is filled.
+struct Source {
+    queue: VecDeque<Parked>,
+    /// How many more it may give, before their bodies would take too long.
+    allowance: usize,
+}
+
+impl Parked {
+    pub fn age(&self, now: Time) -> Duration {
+        (now - self.since) + Duration::from_micros(self.request.age_us)
+    }
+}
+
+impl Parking {
+    pub fn park(&mut self, now: Time, request: Box<Request>, under: ObjectId, must_rest: bool) {
+        let parked = Parked { request, under, since: now, moves: 0 };
+        if must_rest { self.resting.push(parked) } else { self.enqueue(parked) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty() && self.resting.is_empty()
+    }
+
+    /// When slow members' requests are due.
+    pub fn end_of_rest(&self) -> Time {
+        if self.resting.is_empty() { Time::NEVER } else { self.rested }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Parked> {
+        self.queues.values().flatten().chain(&self.resting)
+    }
+
+    /// The requests are in no order, and `wait_queues` still counts them as parked.
+    pub fn take_batch(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        wait_queues: &mut QueueEstimates,
+        scales: &Scales,
+    ) -> Vec<Parked> {
+        self.wake(now);
+        let mut sources = self.take_sources(cell, wait_queues, scales);
+        let (mut batch, mut moved, mut room) = (Vec::new(), Vec::new(), scales.batch);
+        while let Some(Source { mut queue, allowance }) = sources.pop_front() {
+            let is_free = |next: &mut Parked| !next.request.wants_hot_object();
+            let Some(mut parked) = queue.pop_front_if(|next| allowance > 0 && (room > 0 || is_free(next)))
+            else {
+                self.queues.extend(queue.front().map(|next| next.under).map(|under| (under, queue)));
+                continue;
+            };
+            let mut claims = parked.request.claims.iter().filter(|_| parked.moves < MOST_MOVES);
+            match claims
+                .find(|claim| wait_queues.get(claim.object).is_some_and(|queue| queue.is_late(claim.mode)))
+            {
+                Some(claim) => {
+                    wait_queues.park(claim.object);
+                    wait_queues.unpark(std::mem::replace(&mut parked.under, claim.object));
+                    parked.moves += 1;
+                    moved.push(parked);
+                    sources.push_front(Source { queue, allowance });
+                }
+                None => {
+                    room -= usize::from(!is_free(&mut parked));
+                    batch.push(parked);
+                    sources.push_back(Source { queue, allowance: allowance - 1 });
+                }
+            }
+        }
+        moved.into_iter().for_each(|parked| self.enqueue(parked));
+        batch
+    }
+
+    /// The queues of the objects that have room, the one with the oldest request first.
+    fn take_sources(
+        &mut self,
+        cell: CellId,
+        wait_queues: &mut QueueEstimates,
+        scales: &Scales,
+    ) -> VecDeque<Source> {
+        let mut sources = Vec::new();
+        self.queues.retain(|&object, queue| {
+            let wait_queue = wait_queues.of_parked(object);
+            let mode =
+                queue[0].request.mode_of(object).expect("a request is parked under one of its objects");
+            let is_full = wait_queue.is_late(mode) || wait_queue.work() >= scales.work;
+            if is_full || wait_queue.resume_at.is_some_and(|first| first != cell) {
+                wait_queue.resume_at.get_or_insert(cell);
+                return true;
+            }
+            wait_queue.resume_at = None;
+            let allowance = scales.work.div_duration_f32(wait_queue.body()).ceil() as usize;
+            sources.push(Source { queue: std::mem::take(queue), allowance });
+            false
+        });
+        sources.sort_by_key(|source| source.queue[0].since);
+        sources.into()
+    }
+
+    fn wake(&mut self, now: Time) {
+        if now >= self.end_of_rest() {
+            let lag_us = self.resting.iter().map(|parked| parked.request.lag_us).max().unwrap_or(0);
+            self.rested = now + LONGEST_REST.min(Duration::from_micros(lag_us.into()) * REST);
+            std::mem::take(&mut self.resting).into_iter().for_each(|parked| self.enqueue(parked));
+        }
+    }
+
+    fn enqueue(&mut self, parked: Parked) {
+        let queue = self.queues.entry(parked.under).or_default();
+        queue.insert(queue.partition_point(|other| other.since <= parked.since), parked);
+    }
+}
