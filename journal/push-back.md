@@ -20,6 +20,7 @@ always. A hub planted to refuse half of all requests passed 1,000 seeds of 1,000
 **How many places may one object have?** A fixed share of an eighth lets eight backlogs fill the node. One budget for all contended work makes unrelated hot spots wait for each other.
 We took the rule by which switches share a buffer: a quarter of what is *free*. One backlog then gets a fifth of the places, n of them get 1 / (4 + n) each, and some are always left.
 We did not build the first two. Only declared objects are counted, so undeclared bodies on one hot key can still fill a node.
+A transaction waits for one object's share at most, and is not charged to the shares of its other objects. When it was, two backlogs that read the same object shut out all its other readers.
 
 ## Deadlines
 A transaction that still waits for objects at its deadline is given up. The time that its body runs is added, or a long body would miss it for losing its first turn.
@@ -51,9 +52,11 @@ The question was how to keep it from starving. The longest wait on a *quick* nod
 | Each slow member has one turn every 2 s that does not give way | 10.9; 22.3 | 23.6; 39.2 |
 | One such turn for the whole cell | 4.8; 8.4 | 11.2; 20.6 |
 | Every turn gives way, so some may starve | 3.8; 5.0 | 5.5; 9.1 |
-| **Every turn gives way, unless its transaction is 20 s old** | 3.8; 6.6 | 5.7; 8.2 |
+| Every turn gives way, unless its transaction is 20 s old | 3.8; 6.6 | 5.7; 8.2 |
 
 In the last row every client had a deadline of 9 s, so none grew that old; in the three before, those of slow nodes had one of 4 s that ended when the body began.
+That hid a fault. With no deadlines and a link that stays slow they *all* grow old, and jam the others together: quick nodes waited 21.9 s (`slow_links.rs`, cells of three).
+**So only one old transaction keeps its turn every 2 s, and only if it is as old as any that gave way since the last.** The longest wait there is now 2.0 s, and every slow member is still served.
 The price is paid by a slow member's clients that set no deadline: they wait for as long as the link is slow and the lines are long.
 
 ## When does a failure stop?

@@ -3,7 +3,7 @@
 use harbor_core::NodeId;
 use harbor_core::Rare;
 use harbor_core::client::Failure;
-use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
+use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, ms, txn};
 use std::time::Duration;
 
 /// The longest that a quick node waits for a commit, while all nodes contend for a few objects.
@@ -130,40 +130,64 @@ fn contended(rng: &mut fastrand::Rng) -> Txn {
     })
 }
 
+/// Four nodes of nine turn slow. Each of 800 clients looks every 20 ms whether it has had its answer, and then asks
+/// again. Those of the slow nodes set this `deadline`. Returns the slow nodes too.
+fn crowd(cell_size: usize, steps: usize, deadline: Option<Duration>) -> (Story, Vec<NodeId>, Vec<Ticket>) {
+    let setup = Setup::new(9).spread(3, 1).with(|settings| settings.cell_size = Some(cell_size));
+    let mut story = Story::with(Setup { thorough: false, ..setup });
+    let (nodes, mut rng) = (story.nodes(), fastrand::Rng::with_seed(1));
+    let mut slow = nodes.clone();
+    slow.sort_by_key(|&id| story.roles(id).len());
+    slow.truncate(4);
+    let (mut clients, mut tickets) = ([None; 800], Vec::new());
+    for step in 0..steps {
+        if step == 50 {
+            slow.iter().for_each(|&id| story.slow(id, ms(155)));
+        }
+        for (number, open) in clients.iter_mut().enumerate() {
+            if open.is_none_or(|ticket| story.outcome(ticket).is_some()) {
+                let (node, body) = (nodes[number % 9], contended(&mut rng));
+                let body = deadline.filter(|_| slow.contains(&node)).into_iter().fold(body, Txn::deadline_in);
+                tickets.push(*open.insert(story.submit(node, body)));
+            }
+        }
+        story.run_for(ms(20));
+    }
+    (story, slow, tickets)
+}
+
 #[test]
 fn slow_members_with_many_clients_do_not_jam_the_wait_queues() {
     for cell_size in [9, 3] {
-        let setup = Setup::new(9).spread(3, 1).with(|settings| settings.cell_size = Some(cell_size));
-        let mut story = Story::with(Setup { thorough: false, ..setup });
-        let (nodes, mut rng) = (story.nodes(), fastrand::Rng::with_seed(1));
-        let mut slow = nodes.clone();
-        slow.sort_by_key(|&id| story.roles(id).len());
-        slow.truncate(4);
-        // Each of 800 clients looks every 20 ms whether it has had its answer, and then asks again.
-        let (mut clients, mut tickets) = ([None; 800], Vec::new());
-        for step in 0..1000 {
-            if step == 50 {
-                slow.iter().for_each(|&id| story.slow(id, ms(155)));
-            }
-            for (number, open) in clients.iter_mut().enumerate() {
-                if open.is_none_or(|ticket| story.outcome(ticket).is_some()) {
-                    let (node, body) = (nodes[number % 9], contended(&mut rng));
-                    let body = if slow.contains(&node) { body.deadline_in(ms(4000)) } else { body };
-                    tickets.push(*open.insert(story.submit(node, body)));
-                }
-            }
-            story.run_for(ms(20));
-        }
+        let (mut story, slow, tickets) = crowd(cell_size, 1000, Some(ms(4000)));
         for ticket in tickets {
             let ended = story.wait_for(ticket);
             let wait = ended.ended_at - ended.submitted_at;
             assert!(wait < ms(10_000), "{wait:?} in cells of {cell_size}");
-            assert!(ended.outcome == Outcome::Committed || slow.contains(&ended.node));
+            let is_late = ended.outcome == Outcome::Failed(Failure::DeadlineMissed) && wait >= ms(4000);
+            assert!(ended.outcome == Outcome::Committed || (slow.contains(&ended.node) && is_late));
         }
 
         slow.iter().for_each(|&id| story.slow(id, Duration::ZERO));
         story.run_for(ms(2000));
         slow.iter().for_each(|&id| _ = story.commit(id, txn().add("key 0", 1)));
+    }
+}
+
+/// In a minute nearly all of their transactions grow old.
+#[test]
+fn nor_do_they_if_they_set_no_deadlines_and_none_of_them_starves() {
+    for cell_size in [9, 3] {
+        let (mut story, slow, tickets) = crowd(cell_size, 3000, None);
+        let (healed, mut starved) = (story.now(), slow.clone());
+        slow.iter().for_each(|&id| story.slow(id, Duration::ZERO));
+        for ticket in tickets {
+            let ended = story.expect_commit(ticket);
+            let wait = ended.ended_at - ended.submitted_at;
+            assert!(wait < ms(10_000) || slow.contains(&ended.node), "{wait:?} in cells of {cell_size}");
+            starved.retain(|&id| !(id == ended.node && wait > ms(20_000) && ended.ended_at < healed));
+        }
+        assert_eq!(starved, [], "no old transaction of theirs was served, in cells of {cell_size}");
     }
 }
 

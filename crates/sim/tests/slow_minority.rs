@@ -2,6 +2,7 @@
 //! load.
 
 use fastrand::Rng;
+use harbor_core::client::Failure;
 use harbor_core::{NodeId, Time};
 use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, ms, txn};
 use std::collections::BTreeMap;
@@ -23,10 +24,23 @@ fn nobody_waits_long_when_a_minority_turns_very_slow_at_once() {
     }
 }
 
+/// As Redis clients have none. The slow nodes' transactions then stay, and come back to the wait queues.
+#[test]
+fn with_no_deadlines_all_commit_and_the_quick_do_not_wait_long() {
+    for (nodes, cell_size, clients) in [(9, 9, 300), (15, 5, 600)] {
+        for seed in 0..3 {
+            let tally = Crowd { deadline: None, ..Crowd::new(nodes, cell_size, clients, seed) }.endure(3);
+            assert!(tally.longest_of_the_quick < BEARABLE * 3 / 4, "{nodes} nodes, seed {seed}: {tally:?}");
+        }
+    }
+}
+
 /// Clients that each look every step whether they have had their answer, and then ask again.
 struct Crowd {
     story: Story,
     rng: Rng,
+    /// Only this answers a client of a slow node before the link recovers. No other may miss it.
+    deadline: Option<Duration>,
     clients: Vec<Option<Ticket>>,
     /// By slot.
     writes: Vec<u32>,
@@ -50,6 +64,7 @@ impl Crowd {
         Crowd {
             story: Story::with(Setup { thorough: false, ..setup }),
             rng: Rng::with_seed(seed),
+            deadline: Some(BEARABLE * 3 / 4),
             clients: vec![None; clients],
             writes: vec![0; 10_000],
             slow_until: BTreeMap::new(),
@@ -89,9 +104,7 @@ impl Crowd {
                     Some(ticket) => self.take_answer(ticket),
                     None => {}
                 }
-                // Only a deadline answers a client of a slow node before the link recovers. No other may miss
-                // it.
-                let body = self.draw().deadline_in(BEARABLE * 3 / 4);
+                let body = self.deadline.into_iter().fold(self.draw(), Txn::deadline_in);
                 self.clients[number] = Some(self.story.submit(nodes[number % nodes.len()], body));
             }
             self.story.run_for(STEP);
@@ -110,7 +123,9 @@ impl Crowd {
         }
         // A hub needs a round trip to learn that a link has recovered.
         let was_slow = slow_until.is_some_and(|until| ended.submitted_at - until < ms(1000));
-        assert!(committed || was_slow, "{:?} on {:?}", ended.outcome, ended.node);
+        let is_late = ended.outcome == Outcome::Failed(Failure::DeadlineMissed)
+            && self.deadline.is_some_and(|deadline| wait >= deadline);
+        assert!(committed || (was_slow && is_late), "{:?} on {:?}", ended.outcome, ended.node);
     }
 
     fn draw(&mut self) -> Txn {

@@ -3,7 +3,8 @@
 //! Each of their turns keeps its objects for a round trip. If they ask for more such turns than fit, wait queues grow
 //! without limit, and move so slowly that no object looks hot. So for a spell after any long wait their requests
 //! stay in the admission queue, and those of their turns, already in the queue, that others wait for go back there. The wait queues then
-//! empty, and the tours catch up. In each spell one request is let through, and an old one keeps its turn, so none starves.
+//! empty, and the tours catch up. In each spell one request is let through, and one of the very oldest
+//! keeps its turn, so none starves.
 //! `journal/slow-nodes.md` has the measurements.
 
 use crate::context::Context;
@@ -16,7 +17,7 @@ use std::time::Duration;
 /// A turn that waits so long for others is a sign of a jam.
 const JAM: u32 = 2;
 const PERIOD: u32 = 10;
-/// A transaction of this age gives way no more.
+/// A transaction of this age may keep its turn.
 const OLD: u32 = 100;
 
 #[derive(Default)]
@@ -24,6 +25,9 @@ pub(crate) struct Throttle {
     until: Time,
     /// When a slow member's request may next be let through, jam or no jam.
     next_exception: Time,
+    /// When an old one may next keep its turn, and the greatest age at which any has given way since the last did.
+    next_kept: Time,
+    oldest_passed_over: Duration,
 }
 
 impl Throttle {
@@ -48,10 +52,26 @@ impl Throttle {
     }
 
     /// Whether a slow member's turn that could be granted now must give way to any who wait behind it.
-    pub fn must_give_way(&self, cx: &Context, request: &TurnRequest, admitted: Time) -> bool {
-        let is_old = Duration::from_micros(request.age_us) >= cx.settings.timing.turn_deadline * OLD;
+    /// Its transaction is of this `age`.
+    pub fn must_give_way(
+        &mut self,
+        cx: &Context,
+        request: &TurnRequest,
+        age: Duration,
+        admitted: Time,
+    ) -> bool {
         let is_jammed = cx.now < self.until || is_long(cx, cx.now - admitted);
-        is_jammed && request.is_for_client() && !request.uses_token && !is_old
+        if !is_jammed || !request.is_for_client() || request.uses_token {
+            return false;
+        }
+        // While the link stays slow they all grow old, and would jam the wait queues together.
+        let unit = cx.settings.timing.turn_deadline;
+        if cx.now >= self.next_kept && age >= self.oldest_passed_over.max(unit * OLD) {
+            (self.next_kept, self.oldest_passed_over) = (cx.now + unit * PERIOD, Duration::ZERO);
+            return false;
+        }
+        self.oldest_passed_over = self.oldest_passed_over.max(age);
+        true
     }
 }
 

@@ -101,7 +101,7 @@ impl Hub {
             }
             Next::Grant => {
                 self.admission_queue.leave(number);
-                match self.turns.give_way(cx, number, &self.table, &mut self.sessions, &self.throttle) {
+                match self.turns.give_way(cx, number, &self.table, &mut self.sessions, &mut self.throttle) {
                     Some((member_index, request)) => {
                         self.admission_queue.wait(Waiting::new(cx.now, member_index, request))
                     }

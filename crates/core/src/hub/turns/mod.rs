@@ -247,17 +247,18 @@ impl Turns {
         number: u64,
         table: &ObjectTable,
         sessions: &mut SessionTable,
-        throttle: &Throttle,
+        throttle: &mut Throttle,
     ) -> Option<(MemberIndex, TurnRequest)> {
         let turn = self
             .turns
             .get(&number)
             .filter(|turn| sessions.is_slow(turn.member_index) && turn.attempt == 0)?;
-        if !throttle.must_give_way(cx, &turn.request, turn.admitted) || !turn.is_awaited(number, table) {
+        let age_us = turn.request.age_us.saturating_add(cx.now.0 - turn.opened.0);
+        let age = Duration::from_micros(age_us);
+        if !turn.is_awaited(number, table) || !throttle.must_give_way(cx, &turn.request, age, turn.admitted) {
             return None;
         }
         cx.reached(Rare::SlowMemberTurnGivesWay);
-        let age_us = turn.request.age_us.saturating_add(cx.now.0 - turn.opened.0);
         let again = (turn.member_index, TurnRequest { age_us, ..turn.request.clone() });
         self.drop_turn(cx, number, sessions);
         Some(again)
