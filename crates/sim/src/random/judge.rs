@@ -6,7 +6,7 @@ use crate::clients::Job;
 use crate::{Body, Ended, Outcome};
 use harbor_core::client::{Failure, MAX_RETRIES};
 use harbor_core::settings::Scheduler;
-use harbor_core::{Settings, Time};
+use harbor_core::{NodeId, Settings, Time};
 
 pub(super) struct Judge<'a> {
     pub settings: &'a Settings,
@@ -16,6 +16,12 @@ pub(super) struct Judge<'a> {
 }
 
 impl Judge<'_> {
+    /// Whether the node had no excuse to refuse what it was asked then.
+    pub fn is_spared(&self, node: NodeId, asked_at: Time, answered_at: Time) -> bool {
+        (asked_at >= self.calm_since && self.chaos.is_member(node))
+            || self.chaos.stayed_with_majority(node, answered_at)
+    }
+
     pub fn examine(&self, ended: &Ended<Job>) {
         let (overruns, writes) = match &ended.body {
             Job::Work(work) => {
@@ -28,12 +34,13 @@ impl Judge<'_> {
         };
         let Ended { ticket, node, outcome, runs, .. } = *ended;
         let is_calm = ended.submitted_at >= self.calm_since;
-        let is_spared =
-            (is_calm && self.chaos.is_member(node)) || self.chaos.stayed_with_majority(node, ended.ended_at);
+        let is_spared = self.is_spared(node, ended.submitted_at, ended.ended_at);
         let allowed = match outcome {
             Outcome::Committed => true,
             Outcome::Failed(Failure::DeadlineMissed) => {
-                let has_jumped = !is_calm && self.chaos.struck.contains_key(&Kind::ClockJump);
+                let has_jumped = !is_calm
+                    && !self.chaos.has_spared(node)
+                    && self.chaos.struck.contains_key(&Kind::ClockJump);
                 let is_over = |span| ended.ended_at - ended.submitted_at >= span || has_jumped;
                 ended.body.within().is_some_and(is_over)
             }

@@ -118,6 +118,11 @@ pub(super) fn draw_machines(traffic: &Traffic, setup: &mut Setup) {
     }
 }
 
+/// How long a node must wait for a majority, to outlast a run of faults.
+pub(super) fn ample_wait(suspect_after: Duration) -> Duration {
+    Timing::default().give_up_after.max(20 * suspect_after)
+}
+
 fn network(rng: &mut Rng) -> NetworkModel {
     let rack_rtt = rng.span(20 * MICRO..=400 * MICRO);
     let site_rtt = rack_rtt * rng.u32(1..=4);
@@ -155,7 +160,7 @@ fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
         suspect_after,
         // Where no majority is ever lost, nobody on its side may give up, so it must outlast a run of faults.
         give_up_after: match severity {
-            Severity::Calm | Severity::Minority => usual.give_up_after.max(20 * suspect_after),
+            Severity::Calm | Severity::Minority => ample_wait(suspect_after),
             Severity::Rough | Severity::Beyond => suspect_after * rng.u32(5..=20),
         },
     }

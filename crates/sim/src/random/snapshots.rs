@@ -2,8 +2,8 @@
 //! is one large reader. A live page is a reader for each object in its range, between its question and its
 //! answer.
 
-use super::chaos::Chaos;
 use super::dice::Dice;
+use super::judge::Judge;
 use crate::World;
 use crate::clients::{Clients, Job, ballast, check_shadow, id_of, shadow_of};
 use fastrand::Rng;
@@ -27,6 +27,7 @@ struct Walk {
     process: Time,
     scan: Scan,
     asked: ScanId,
+    asked_at: Time,
     /// When the snapshot was asked for, or this page of a live walk.
     since: Micros,
     found: BTreeMap<ObjectId, Value>,
@@ -55,11 +56,19 @@ impl Snapshots {
             let (asked, since) =
                 (world.scan(node, scan.clone(), self.page_size()), clients.micros(world.now()));
             let process = world.started_at(node);
-            self.walks.push(Walk { node, process, scan, asked, since, found: BTreeMap::new() });
+            self.walks.push(Walk {
+                node,
+                process,
+                scan,
+                asked,
+                asked_at: world.now(),
+                since,
+                found: BTreeMap::new(),
+            });
         }
     }
 
-    pub fn tend(&mut self, world: &mut World<Job>, clients: &mut Clients, chaos: &Chaos) {
+    pub fn tend(&mut self, world: &mut World<Job>, clients: &mut Clients, judge: &Judge) {
         for walk in std::mem::take(&mut self.walks) {
             let node = walk.node;
             if !world.is_up(node) || world.started_at(node) != walk.process {
@@ -72,7 +81,7 @@ impl Snapshots {
                     assert!(!matches!(walk.scan, Scan::Live { .. }), "a live walk has no snapshot to lose");
                 }
                 Some(Err(ScanFailure::Unavailable)) => assert!(
-                    !chaos.stayed_with_majority(node, world.now()),
+                    !judge.is_spared(node, walk.asked_at, world.now()),
                     "{:?} is refused with no excuse, on node {node}",
                     walk.scan
                 ),
@@ -102,6 +111,7 @@ impl Snapshots {
             _ => walk.scan = Scan::SnapshotFrom { cursor },
         }
         walk.asked = world.scan(walk.node, walk.scan.clone(), self.page_size());
+        walk.asked_at = world.now();
         self.walks.push(walk);
     }
 

@@ -84,6 +84,7 @@ impl Trial {
             self.work_as_faults_stop();
         }
         self.settle("the faults stop");
+        self.world.set_give_up_after(self.settings.timing.give_up_after);
         if self.severity == Severity::Beyond {
             self.overstep();
         } else {
@@ -262,9 +263,11 @@ impl Trial {
             self.settle("the faults stop");
         }
         self.world.say(format_args!("!! from here on, everything must commit"));
-        self.world.be_patient();
+        // A short time is drawn to make refusals common, and may not outlast a healthy recovery.
+        self.world.set_give_up_after(plan::ample_wait(self.settings.timing.suspect_after));
         self.calm_since = self.world.now() + Duration::from_micros(1);
         self.add_wave(ms(100), 100);
+        self.begin_scans();
     }
 
     fn work_in_peace(&mut self) {
@@ -377,7 +380,7 @@ impl Trial {
                 judge.examine(ended);
                 memory.inspect(|memory| memory.note(ended));
             });
-            self.snapshots.tend(&mut self.world, &mut self.clients, &self.chaos);
+            self.snapshots.tend(&mut self.world, &mut self.clients, &judge);
         }
         true
     }

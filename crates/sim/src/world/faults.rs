@@ -8,7 +8,6 @@ use harbor_core::client::Trace;
 use harbor_core::disk::File;
 use harbor_core::pacer::Pacer;
 use harbor_core::planted::Bug;
-use harbor_core::settings::Timing;
 use harbor_core::views::Member;
 use harbor_core::{Boot, Incarnation, Lane, Node, NodeId, Packet, Time};
 use rustc_hash::FxHashMap;
@@ -16,12 +15,10 @@ use std::time::Duration;
 
 /// Processes and machines.
 impl<B: Body> World<B> {
-    /// Gives the nodes the default time to wait for a majority, if they had less. A setup with less is for
-    /// making refusals common, and may not outlast a healthy recovery.
-    pub fn be_patient(&mut self) {
+    /// Changes how long every node waits for a majority.
+    pub fn set_give_up_after(&mut self, span: Duration) {
         let timing = &mut self.setup.settings.timing;
-        timing.give_up_after =
-            timing.give_up_after.max(Timing::default().give_up_after).max(20 * timing.suspect_after);
+        timing.give_up_after = span;
         for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
             process.node.set_timing(timing.clone());
         }
