@@ -7,7 +7,7 @@
 - **A lack of descriptors is no failure of the disk.** Opening a file waits, for the program around a node can use them up too.
 - **All that passes before a Redis login is charged**, in both directions: 4 KiB each, and 4 MiB that strangers share among themselves.
 - **Nothing that can be overheard lets anyone act.** On plain TCP, peers answer a challenge. The operator signs each change.
-- **Replies that wait for their commits share 512 MiB.** A body that finds no room gives up, and its connection waits for some.
+- **Running scripts and replies that wait for their commits share 1 GiB.** A body that finds no room gives up, and its connection waits for some. It is never refused.
 
 Figures are from a 32-core Xeon virtual machine, loaded by other work.
 

@@ -20,6 +20,7 @@
 //! errors too, so inside a transaction an error is an ordinary result, and waits for the commit.
 
 mod allowance;
+mod budget;
 mod commands;
 mod error;
 mod keyspace;

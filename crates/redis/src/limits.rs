@@ -19,8 +19,12 @@ pub const LINE_BYTES: usize = 64 << 10;
 pub const REQUEST_BYTES: usize = 32 * MIB;
 /// The replies to one command, block or script.
 pub const REPLY_BYTES: usize = 64 * MIB;
-/// All large replies that wait for their commits. Beyond this, a command with a large reply waits to be run again.
-pub const PENDING_REPLY_BYTES: usize = 512 * MIB;
+/// What a transaction may hold in a script or in replies that wait for its commit, whatever the others do...
+pub const OWN_BODY_BYTES: usize = 256 << 10;
+/// ...and all of a node's together beyond that. One that wants more waits, and is run again.
+pub const SHARED_BODY_BYTES: usize = 1024 * MIB;
+/// The writes that a body may pile up. The library has the exact limit, but counts only at the end.
+pub const PENDING_WRITE_BYTES: usize = 2 * harbor::MAX_WRITE_BYTES;
 /// With more than this unsent, a connection's commands wait for the client to read...
 pub const UNSENT_BYTES: usize = 64 * MIB;
 /// ...for this long, and then it is closed.
@@ -42,10 +46,6 @@ pub const BATCH_TIME: Duration = Duration::from_millis(5);
 /// Compiling cannot be interrupted, and its worst case is quadratic.
 pub const SCRIPT_BYTES: usize = 128 << 10;
 pub const SCRIPT_MEMORY: usize = 64 * MIB;
-/// What a script may hold while it waits for keys, whatever the others do...
-pub const OWN_SCRIPT_MEMORY: usize = 256 << 10;
-/// ...and all scripts of a process together beyond that.
-pub const SHARED_SCRIPT_MEMORY: usize = 1024 * MIB;
 /// Not counting time spent waiting for objects.
 pub const SCRIPT_TIME: Duration = Duration::from_secs(1);
 /// How often a script gets a dry run to find its undeclared keys, for how long, and how many it may guess each time.

@@ -13,10 +13,12 @@ pub use harbor::Kind;
 pub use key_set::KeySet;
 pub use packed::Packed;
 
+use crate::budget::Budget;
 use crate::error::{Outcome, WRONG_TYPE};
 use crate::limits;
-use harbor::{MAX_OBJECT_BYTES, MAX_WRITE_BYTES, Mode, Tx};
+use harbor::{MAX_OBJECT_BYTES, Mode, Tx};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 /// Keys that begin so hold scripts and receipts. Clients can neither name nor list them.
@@ -32,6 +34,8 @@ pub struct Keyspace<'a> {
     pub read_only: bool,
     /// Whether scripts may guess at their undeclared keys.
     pub allows_dry_runs: bool,
+    /// What its scripts' memory is charged to.
+    pub budget: Option<Arc<Budget>>,
     /// Writes that the library has not been given yet: one layer, and one more for each open `attempt`.
     layers: Vec<Layer>,
 }
@@ -51,6 +55,7 @@ impl<'a> Keyspace<'a> {
             tx,
             read_only: false,
             allows_dry_runs: false,
+            budget: None,
             layers: vec![Layer::default()],
         }
     }
@@ -159,6 +164,11 @@ impl<'a> Keyspace<'a> {
         self.now.saturating_add(span.as_millis() as i64)
     }
 
+    /// Charges the budget for a script's memory, and for the writes so far.
+    pub fn hold(&self, script_bytes: usize) -> harbor::Result<()> {
+        self.budget.iter().try_for_each(|budget| budget.grow_to(script_bytes + self.written_bytes()))
+    }
+
     pub fn written_bytes(&self) -> usize {
         self.layers.iter().map(|layer| layer.bytes).sum()
     }
@@ -189,8 +199,7 @@ impl<'a> Keyspace<'a> {
     fn write(&mut self, key: &[u8], entry: Option<Entry>) -> Outcome<()> {
         self.top().insert(key.to_vec(), entry);
         self.top().noticeable = true;
-        // The library has the exact count, but only at the end. A script must be stopped sooner.
-        if self.written_bytes() > 2 * MAX_WRITE_BYTES {
+        if self.written_bytes() > limits::PENDING_WRITE_BYTES {
             return Err(harbor::Error::from(harbor::Failure::TooLarge).into());
         }
         Ok(())

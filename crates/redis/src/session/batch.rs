@@ -4,7 +4,7 @@
 //! cannot tell, except that nobody gets in between: each job still succeeds or fails by itself.
 
 use super::host::{Clock, Host};
-use super::reply_budget::ReplyBudget;
+use crate::budget::Budget;
 use crate::commands::Request;
 use crate::error::{Outcome, REPLY_TOO_LARGE, settle};
 use crate::keyspace::{Entry, KeySet, Keyspace, Kind, Mark, reserved_key};
@@ -24,7 +24,7 @@ pub struct Batch {
     pub read_only: bool,
     pub allows_dry_runs: bool,
     pub clock: Arc<dyn Clock>,
-    pub room: Arc<ReplyBudget>,
+    pub budget: Arc<Budget>,
 }
 
 /// What the client expects to be atomic.
@@ -91,12 +91,11 @@ impl Batch {
         let mut keyspace = Keyspace::new(tx);
         keyspace.read_only = self.read_only;
         keyspace.allows_dry_runs = self.allows_dry_runs;
+        keyspace.budget = Some(self.budget.clone());
         let (began, mut answers, mut answered_bytes) = (self.clock.now(), Vec::new(), 0);
         for job in self.jobs() {
             let answer = job.run(&mut keyspace).or_else(|error| settle(Err(error)).map(Answer::Reply))?;
-            if let Answer::Reply(reply) = &answer {
-                answered_bytes += reply.weight();
-            }
+            answered_bytes += answer.weight();
             answers.push(answer);
             if answered_bytes + keyspace.written_bytes() > limits::BATCH_BYTES
                 || self.clock.now() - began > limits::BATCH_TIME
@@ -104,8 +103,14 @@ impl Batch {
                 break;
             }
         }
-        self.room.resize(answered_bytes).map_err(harbor::Error::abort)?;
+        self.budget.grow_to(answered_bytes)?;
         Ok((answers, keyspace.finish()?))
+    }
+}
+
+impl Answer {
+    pub fn weight(&self) -> usize {
+        if let Answer::Reply(reply) = self { reply.weight() } else { 0 }
     }
 }
 

@@ -5,7 +5,6 @@ mod batch_width;
 mod handshake;
 pub mod host;
 mod pipeline;
-mod reply_budget;
 mod turn;
 mod watch;
 
@@ -46,7 +45,7 @@ pub struct Service {
     host: Box<dyn Host>,
     clock: Arc<dyn Clock>,
     contention: Contention,
-    reply_budget: Arc<Semaphore>,
+    budget: Arc<Semaphore>,
     sessions_begun: AtomicUsize,
     sessions_open: AtomicUsize,
 }
@@ -77,7 +76,7 @@ impl Service {
             clock: host.clock(),
             host: Box::new(host),
             contention: Contention::default(),
-            reply_budget: Semaphore::new(limits::PENDING_REPLY_BYTES).into(),
+            budget: Semaphore::new(limits::SHARED_BODY_BYTES).into(),
             sessions_begun: 0.into(),
             sessions_open: 0.into(),
         })

@@ -3,7 +3,7 @@
 use super::Session;
 use super::batch::{Answer, Batch, Job};
 use super::host::Output;
-use super::reply_budget::{OverBudget, ReplyBudget};
+use crate::budget::{Budget, OverBudget};
 use crate::error::{Error, is_interruption};
 use crate::limits;
 use crate::resp::Reply;
@@ -55,13 +55,14 @@ impl Session {
             read_only: self.is_read_only(),
             allows_dry_runs: true,
             clock: self.service.clock.clone(),
-            room: ReplyBudget::new(&self.service.reply_budget).into(),
+            budget: Budget::new(&self.service.budget).into(),
         };
         let mut answers = Vec::new().into_iter();
         for reply in replies {
             out.has_room().await?;
             if reply.is_none() && answers.len() == 0 {
                 answers = self.run_some(&batch, &mut width, out).await.into_iter();
+                batch.budget.shrink_to(answers.as_slice().iter().map(Answer::weight).sum());
             }
             let reply = reply.unwrap_or_else(|| {
                 let job = &batch.jobs[batch.range.next().expect("each gap has its job")];
@@ -87,7 +88,7 @@ impl Session {
             };
             match self.watch.run(&batch, &keys, alone, out.has_hung_up()).await {
                 Ok(answers) => return answers,
-                Err(harbor::Error::Aborted(reason)) if reason.is::<OverBudget>() => rest.room.wait().await,
+                Err(harbor::Error::Aborted(reason)) if reason.is::<OverBudget>() => rest.budget.wait().await,
                 Err(harbor::Error::Failed(Failure::TooLarge)) if count == 1 && rest.allows_dry_runs => {
                     rest.allows_dry_runs = false
                 }

@@ -1,7 +1,10 @@
 //! Scripts can reach nothing outside, cannot go on for ever, and change nothing if they fail.
 
+use crate::client::encode;
 use crate::cluster::Cluster;
 use harbor_core::Rare;
+use std::sync::{Arc, RwLock, mpsc};
+use std::time::Duration;
 
 /// Runs each script on a connection of its own, after a write that must then be undone.
 fn expect_failures(scripts: &[&str], error: &str) {
@@ -269,4 +272,35 @@ fn a_seed_does_not_outlast_its_run() {
     assert_eq!(draw("math.randomseed(7)"), seeded);
     assert_ne!(draw("if not redis.call('get', 'a') then return math.randomseed(7) end"), seeded);
     assert_eq!(undeclared(&cluster, "return math.random(3, 3) + math.random(1) + math.random()").0, ":4");
+}
+
+#[test]
+fn scripts_that_together_hold_too_much_memory_wait_and_none_is_refused() {
+    let cluster = Cluster::start_with(1, |config, _| {
+        (config.settings.turn_deadline_ms, config.settings.body_limit_ms) = (Some(60_000.0), Some(60_000.0));
+        // Otherwise the later scripts are held up before they have taken their memory.
+        config.settings.widest_rtt_ms = Some(1000.0);
+    });
+    let (gate, (entered, has_entered)) = (Arc::new(RwLock::new(())), mpsc::channel());
+    let (closed, in_body) = (gate.write().unwrap(), gate.clone());
+    let holder = cluster.nodes[0].transaction().writes(["crane"]).run_async(move |_| {
+        entered.send(()).unwrap();
+        drop(in_body.read());
+        Ok(())
+    });
+    has_entered.recv().unwrap();
+    // Each holds 56 MiB while it waits for the crane. The keys before that use up its dry runs.
+    let script = "for i = 1, 40 do redis.call('get', ARGV[1] .. i) end
+        local load, part = {}, string.rep('x', 2^20)
+        for i = 1, 56 do load[i] = i .. part end
+        redis.call('get', 'crane')
+        return #load";
+    let mut clients = Vec::from_iter((0..24).map(|_| cluster.client(0)));
+    for (number, client) in clients.iter_mut().enumerate() {
+        client.send(&encode(&["EVAL_RO", script, "0", &format!("{number}.")]));
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    drop(closed);
+    holder.wait().unwrap();
+    clients.iter_mut().for_each(|client| assert_eq!(client.reply(), ":56"));
 }

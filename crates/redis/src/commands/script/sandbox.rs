@@ -6,7 +6,6 @@
 use super::caller::{Caller, Raised};
 use super::guard::{Guard, OUT_OF_MEMORY};
 use super::{cjson, convert, digest, pattern};
-use crate::allowance::Pool;
 use crate::error::Outcome;
 use crate::limits;
 use crate::resp::{Arg, Protocol};
@@ -15,7 +14,6 @@ use mlua::{Function, HookTriggers, Lua, LuaOptions, LuaString, StdLib, Table, Va
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
-use std::sync::{Arc, LazyLock};
 
 const NAME: &str = "@user_script";
 /// Few, because one instruction may copy many megabytes.
@@ -25,11 +23,6 @@ const KEPT_BYTES: usize = 1 << 20;
 const KEPT_SCRIPTS: usize = 64;
 /// On one thread. A script that waits for a key keeps its own, while the thread runs others.
 const KEPT_SANDBOXES: usize = 64;
-const NO_SHARED_MEMORY: &str =
-    "OOM this node's scripts together are over their memory limit, and this one changed nothing";
-
-static WAITING_SCRIPTS: LazyLock<Arc<Pool>> =
-    LazyLock::new(|| Pool::new(limits::OWN_SCRIPT_MEMORY, limits::SHARED_SCRIPT_MEMORY));
 
 pub struct Sandbox {
     /// What the prelude returned: it calls a script with globals of its own.
@@ -127,10 +120,8 @@ impl Sandbox {
             Ok::<_, mlua::Error>(table)
         };
         // Any command may wait for a key, and thousands of scripts may wait at once.
-        let allowance = RefCell::new(WAITING_SCRIPTS.allowance());
         let may_wait = |lua: &Lua| {
-            let held = lua.used_memory() + caller.keyspace.borrow().written_bytes();
-            allowance.borrow_mut().resize(held).map_err(|_| guard.stop(NO_SHARED_MEMORY.into()))
+            caller.keyspace.borrow().hold(lua.used_memory()).map_err(|error| guard.stop(error.into()))
         };
         lua.scope(|scope| {
             let call = scope.create_function(|lua, args| {

@@ -1,0 +1,85 @@
+//! A bound on the memory that open transactions hold: scripts that may wait for keys, and replies that wait for
+//! their commits.
+//!
+//! A request of a few bytes can ask for 64 MiB, and thousands of transactions may be open. A body cannot wait for
+//! room while it holds its keys. So one that finds none gives up, having changed nothing, and its connection waits
+//! until it has room for anything. That happens once at most.
+
+use crate::limits;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// The most that one body holds: a script with its writes, which is more than any reply.
+const LARGEST: usize = limits::BATCH_BYTES + limits::SCRIPT_MEMORY + limits::PENDING_WRITE_BYTES;
+
+/// One pipeline's part of the memory, in bytes.
+pub struct Budget {
+    shared: Arc<Semaphore>,
+    taken: Mutex<Option<OwnedSemaphorePermit>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("there is no room for the script or its reply")]
+pub struct OverBudget;
+
+impl Budget {
+    pub fn new(shared: &Arc<Semaphore>) -> Budget {
+        Budget { shared: shared.clone(), taken: Mutex::default() }
+    }
+
+    /// Makes its part enough for `bytes`. A body never gives any back, for it may be run again.
+    pub fn grow_to(&self, bytes: usize) -> harbor::Result<()> {
+        let mut taken = self.taken.lock();
+        let lacking = borrowed(bytes).saturating_sub(taken.as_ref().map_or(0, |had| had.num_permits()));
+        if lacking > 0 {
+            let more = self.shared.clone().try_acquire_many_owned(lacking as u32);
+            let more = more.map_err(|_| harbor::Error::abort(OverBudget))?;
+            match &mut *taken {
+                Some(had) => had.merge(more),
+                None => *taken = Some(more),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn shrink_to(&self, bytes: usize) {
+        let mut taken = self.taken.lock();
+        *taken = taken.take().map(|mut had| had.split(borrowed(bytes)).unwrap_or(had));
+    }
+
+    /// Waits its turn, holding nothing, until it has room for any body.
+    pub async fn wait(&self) {
+        self.shrink_to(0);
+        let room = self.shared.clone().acquire_many_owned(LARGEST as u32).await;
+        *self.taken.lock() = room.ok();
+    }
+}
+
+fn borrowed(bytes: usize) -> usize {
+    bytes.saturating_sub(limits::OWN_BODY_BYTES).min(LARGEST)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_lite::future::{block_on, poll_once};
+    use std::pin::pin;
+
+    #[test]
+    fn a_large_body_waits_for_room_once_and_a_small_one_never() {
+        let shared = Arc::new(Semaphore::new(LARGEST));
+        let (first, second) = (Budget::new(&shared), Budget::new(&shared));
+        first.grow_to(limits::REPLY_BYTES).unwrap();
+        second.grow_to(limits::OWN_BODY_BYTES).unwrap();
+        second.grow_to(limits::REPLY_BYTES).unwrap_err();
+        let mut waiting = pin!(second.wait());
+        assert!(block_on(poll_once(&mut waiting)).is_none());
+        first.shrink_to(limits::OWN_BODY_BYTES);
+        block_on(waiting);
+        // A run that needs little must leave the room to the next, which may need much.
+        second.grow_to(0).unwrap();
+        first.grow_to(limits::REPLY_BYTES).unwrap_err();
+        second.grow_to(usize::MAX).unwrap();
+    }
+}
