@@ -59,5 +59,6 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Modelled machines](machines.md) | Charging for processors in the simulator, and how near that comes to the real cluster |
 | [Redis in the simulator](redis-simulation.md) | Real sessions under random faults, and a search for the order that explains them |
 | [The checker](checker.md), [measuring](measuring.md) | Verifying every answer of a benchmark without disturbing it |
+| [A second reading](review-of-fixes.md) | What the fixes of sixteen bugs had missed, and whether the changed tests are as strict |
 | [The audit](audit.md) | The promises, checked from outside |
 | [Fuzzing](fuzzing.md) | Clients, peers and disks that lie |
