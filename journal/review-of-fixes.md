@@ -12,6 +12,7 @@ that had changed. Whatever broke a promise is fixed, with a test that failed fir
 | A transaction that was submitted before a restore saw part of it | The restore was looked for only on submitting | Also when the body ends | `a_transaction_that_was_submitted_before_a_restore...` |
 | 10,000 objects were too many for a node's first transaction, or with a token | The library's own objects counted | They do not | `the_librarys_own_objects...` |
 | A body that only discovered objects could get `TimeLimit` | Each discovery goes over all objects so far, on the body's time | The body's own time is measured | `a_body_is_not_charged...` |
+| A jump of a hub's clock refused its members' transactions before their deadlines | The hub judged them, and the random runs excused it | The member's clock decides | `a_jump_of_its_hubs_clock...` |
 | Scripts got `-OOM` when others held much memory | Their pool refused | They wait, on one budget with large replies | `scripts_that_together_hold...` |
 
 ## Left as it is, and documented
@@ -25,7 +26,7 @@ that had changed. Whatever broke a promise is fixed, with a test that failed fir
 |---|---|
 | Random runs: refusals | Stricter: no excuse for overload, and a wave as the last fault ends. A removed node is rightly excused |
 | Random runs: the time to give up | **Too lax.** It stayed raised to the end. It is now raised only until the cluster has recovered |
-| Random runs: deadlines | **Too lax.** Any node's jump of the clock excused an early refusal on every node. Now never on a node that no fault struck |
+| Random runs: deadlines | **Too lax.** Any node's jump of the clock excused an early refusal on every node. Now never on a node that no fault struck, which found the bug above |
 | Random runs: scans | Stricter, but **too lax**: a scan could be refused after the faults. Now judged like a transaction |
 | Random runs: stand-ins | New. A stop is excused only for a node that had a twin |
 | `slow_links.rs`, `slow_minority.rs` | **Too lax.** A deadline made the bound on waiting true by itself, and a slow node could fail in any way. Now only a deadline that has passed is accepted, and both also run with none |

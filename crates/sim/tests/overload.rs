@@ -193,3 +193,14 @@ fn a_backlog_waits_at_the_hubs_and_not_at_the_root() {
     assert!(wait < ms(50), "{wait:?}");
     lifts.into_iter().for_each(|ticket| _ = story.wait_for(ticket));
 }
+
+#[test]
+fn a_jump_of_its_hubs_clock_costs_no_transaction_its_deadline() {
+    let mut story = Story::with(port().with(|settings| settings.limits.window = WINDOW));
+    let (hub, [member]) = cell(&story, 3);
+    let lift = |n: usize| txn().add(&format!("box {n}"), 1).deadline_in(ms(60_000));
+    let flood = Vec::from_iter((0..1000).map(|n| story.submit(member, lift(n))));
+    story.run_for(ms(20));
+    story.jump_clock(hub, 61_000_000);
+    flood.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+}

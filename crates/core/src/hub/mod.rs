@@ -325,7 +325,7 @@ impl Hub {
         self.turns.revoke_overdue(cx, &mut self.sessions);
         for Waiting { member_index, request, .. } in self.admission_queue.take_expired(cx.now) {
             cx.reached(Rare::RequestMissesDeadlineInAdmissionQueue);
-            cx.send(self.sessions.id(member_index), ToMember::Refused(request.ask, Failure::DeadlineMissed));
+            cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
         }
         self.sessions
             .time_waiting_members(cx, |member_index| self.admission_queue.holds_any_of(member_index));

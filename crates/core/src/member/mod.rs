@@ -226,6 +226,7 @@ impl LocalMember {
                 }
             }
             ToMember::Revoked(ask) if self.is_current(ask) => self.revoked(cx, ask.txn),
+            ToMember::Withdrawn(ask) if self.is_current(ask) => self.withdrawn(cx, ask.txn),
             ToMember::Refused(ask, failure) if self.is_current(ask) => {
                 self.refused(cx, ask.txn, failure);
                 self.forget(ask);

@@ -297,6 +297,16 @@ impl LocalMember {
         }
     }
 
+    /// The hub took its request for expired. But only this node's clock can say so.
+    pub(super) fn withdrawn(&mut self, cx: &mut Context, id: TxnId) {
+        self.let_go(cx, id);
+        if self.txn(id).is_overdue(cx.now) {
+            self.fail(cx, id, Failure::DeadlineMissed)
+        } else {
+            self.proceed(cx, id)
+        }
+    }
+
     pub(super) fn refused(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
         if failure != Failure::TooLarge || !self.txn(id).walk.stop_guessing() {
             return self.fail(cx, id, failure);

@@ -94,7 +94,7 @@ pub(crate) enum ToMember {
     Revoked(Ask),
     /// The request gets no turn: its deadline has passed, or its objects together are too large.
     Refused(Ask, Failure),
-    /// The request is gone, since its transaction had ended.
+    /// The request is gone: its transaction had ended, or its deadline had passed by the hub's clock.
     Withdrawn(Ask),
     Cache(ObjectId, Mode, Value),
     Recall(ObjectId),
