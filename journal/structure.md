@@ -56,7 +56,7 @@ and the log's loops. An optimistic rival still needs the member to give up a tur
 | herald; recant | pre-grant; cancel | lobby; curfew; laggard | admission queue; throttle; straggler |
 | guard; ward; pin token | reservation; its holder; priority token | exile; helping | separate tour; quantum |
 | post; detour; hail | outbox; reroute; indirect heartbeat | sounding; chart; retreat | connectivity probe; matrix; fallback |
-| deal; convener; seat | placement; bootstrap coordinator; voter id | patience; pace | timeout or lease; interval |
+| deal; convener; seat | placement; bootstrap coordinator; voter id | patience; pace | timeout or give-up timer; interval |
 | haste; strain | priority boost; tour backlog | slice; convoy | root shard; batch |
 | custody | turns: the hub and the member | original; copy | exclusive copy; shared copy |
 | nap; temper | poll delay; process profile | heir; era | successor; group number |

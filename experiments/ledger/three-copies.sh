@@ -35,5 +35,5 @@ for _ in 1 2 3; do
     measure coded default
     measure copies default
     # The default pace is set for 600 syncs a round. With 72, rounds can be closer together.
-    measure copies 12ms --round-pace-us 12000
+    measure copies 12ms --epoch-interval-us 12000
 done

@@ -26,7 +26,6 @@ pub struct WorkloadFlags {
     warmup: Option<f64>,
 }
 
-// The aliases are the spellings that the commands in `results/` use.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Changes to the nodes' settings")]
 pub struct SettingFlags {
@@ -40,19 +39,19 @@ pub struct SettingFlags {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub max_k: Option<u16>,
     /// Split the root's work among this many nodes
-    #[arg(long, alias = "slices")]
+    #[arg(long)]
     pub root_shards: Option<u8>,
     /// Members never hand an object straight to each other
-    #[arg(long, alias = "no-relay")]
+    #[arg(long)]
     pub no_handoff: bool,
     /// Members return every object to their hub
-    #[arg(long, alias = "no-keep")]
+    #[arg(long)]
     pub no_cache: bool,
     /// The least time between two packets on a busy link
-    #[arg(long, alias = "link-pace-us", value_name = "MICROSECONDS")]
+    #[arg(long, value_name = "MICROSECONDS")]
     pub link_interval_us: Option<u64>,
     /// The least time between two epochs of the log
-    #[arg(long, alias = "round-pace-us", value_name = "MICROSECONDS")]
+    #[arg(long, value_name = "MICROSECONDS")]
     pub epoch_interval_us: Option<u64>,
 }
 

@@ -33,7 +33,7 @@ fn packets() {
 }
 
 #[test]
-fn packets_of_a_root_shardd_root() {
+fn packets_of_a_sharded_root() {
     survives("root-shards", 100_000);
 }
 

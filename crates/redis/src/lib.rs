@@ -6,7 +6,10 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 //!
-//! This crate uses only the public library. From the socket inward:
+//! Commands run on the library's public transactions. Only walks over all keys (`commands/walks.rs`) and the expirer
+//! use `harbor::internal`, for stored entries and the view; the simulator's planted bugs come from there too.
+//!
+//! From the socket inward:
 //!
 //! | Part | Does |
 //! |---|---|

@@ -92,7 +92,7 @@ fn a_cached_object_goes_to_another_member_only_after_the_record_that_waits() {
 }
 
 #[test]
-fn nobody_gives_up_behind_an_epoch_that_takes_longer_than_their_lease() {
+fn nobody_gives_up_behind_an_epoch_that_takes_longer_than_they_would_wait() {
     let mut story = Story::with(narrow());
     let (_, member) = story.hub_and_member();
     story.nodes().into_iter().for_each(|node| story.slow(node, ms(40)));

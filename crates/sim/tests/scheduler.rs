@@ -148,7 +148,7 @@ fn trap_11_the_reservations_and_the_token_of_a_fenced_holder_are_released() {
 }
 
 #[test]
-fn readers_share_copies_and_the_original_stays() {
+fn readers_share_copies_and_the_exclusive_copy_stays() {
     let mut story = Story::with(port());
     let (hub, [alice]) = cell(&story, 0);
     story.commit(alice, txn().add("tides", 5));

@@ -17,7 +17,7 @@ fn let_cache(story: &mut Story, member: NodeId, name: &str) {
 }
 
 #[test]
-fn a_member_runs_on_what_it_keeps_without_asking() {
+fn a_member_runs_on_what_it_has_cached_without_asking() {
     let mut story = Story::with(port());
     let (_, [alice]) = cell(&story, 0);
     let_cache(&mut story, alice, "stack");
@@ -28,7 +28,7 @@ fn a_member_runs_on_what_it_keeps_without_asking() {
 }
 
 #[test]
-fn a_paused_server_is_fenced_with_no_view_change() {
+fn a_paused_member_is_fenced_with_no_view_change() {
     let mut story = Story::with(port());
     let ((_, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 5));
     let_cache(&mut story, alice, "stack");
@@ -80,7 +80,7 @@ fn trap_6_one_record_is_refused_and_the_next_accepted_and_then_the_view_changes(
 fn trap_6_the_answer_is_lost_with_the_link() {
     let mut story = Story::with(port());
     let (hub, [alice]) = cell(&story, 0);
-    story.hold_from(hub, alice, MessageKind::Committed);
+    story.hold_from(hub, alice, MessageKind::Durable);
     let booking = story.submit(alice, txn().add("berth", 1));
     story.run_until("the answer is on its way", |story| story.is_holding(hub, alice));
     story.break_link(hub, alice, Lane::Data);
@@ -90,7 +90,7 @@ fn trap_6_the_answer_is_lost_with_the_link() {
 }
 
 #[test]
-fn trap_6_a_restarted_member_does_not_take_its_former_outcome_for_its_own() {
+fn trap_6_a_restarted_member_does_not_take_its_former_accepted_records_for_its_own() {
     let mut story = Story::with(port());
     let (hub, [alice]) = cell(&story, 0);
     for _ in 0..5 {

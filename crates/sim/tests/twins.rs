@@ -20,7 +20,7 @@ fn stand_in_for(story: &mut Story, node: NodeId) {
 fn trap_21_a_process_that_returns_does_not_run_again_what_has_committed() {
     let mut story = Story::new(7);
     let (hub, member) = story.hub_and_member();
-    story.hold_from(hub, member, MessageKind::Committed);
+    story.hold_from(hub, member, MessageKind::Durable);
     let booking = story.submit(member, txn().add("berth", 1));
     story.run_until("the answer is on its way", |story| story.is_holding(hub, member));
     story.break_link(hub, member, Lane::Data);

@@ -1,6 +1,6 @@
-//! Transactions that wait to be admitted: oldest first, but for those that are about to miss their deadline.
+//! Transactions that wait to be let in: oldest first, but for those that are about to miss their deadline.
 //!
-//! Under lasting overload the oldest is always about to miss it. Admitted, it would most likely do so on its way, and
+//! Under lasting overload the oldest is always about to miss it. Let in, it would most likely do so on its way, and
 //! nothing would commit at all. So one that has used up most of its time is *late*, and goes only when nobody else waits.
 
 use crate::types::Time;
@@ -9,18 +9,18 @@ use std::collections::BTreeMap;
 
 /// When a transaction was submitted, and by when it must have its objects.
 #[derive(Clone, Copy)]
-pub(crate) struct Term {
+pub(crate) struct TimeBounds {
     pub submitted: Time,
     /// `NEVER` if its caller set none.
     pub deadline: Time,
 }
 
 pub(crate) struct DeadlineQueue<T> {
-    waiting: BTreeMap<TxnId, (Term, T)>,
-    late: BTreeMap<(Time, TxnId), (Term, T)>,
+    waiting: BTreeMap<TxnId, (TimeBounds, T)>,
+    late: BTreeMap<(Time, TxnId), (TimeBounds, T)>,
 }
 
-impl Term {
+impl TimeBounds {
     /// A larger share would put a stall's backlog behind newcomers, and cost it deadlines that it could have met.
     fn is_late(self, now: Time) -> bool {
         self.deadline != Time::NEVER && self.deadline - now <= (self.deadline - self.submitted) / 4
@@ -28,19 +28,19 @@ impl Term {
 }
 
 impl<T> DeadlineQueue<T> {
-    pub fn push(&mut self, id: TxnId, term: Term, item: T) {
-        self.waiting.insert(id, (term, item));
+    pub fn push(&mut self, id: TxnId, bounds: TimeBounds, item: T) {
+        self.waiting.insert(id, (bounds, item));
     }
 
     /// Of the late ones, that with the most time left goes first.
-    pub fn pop(&mut self, now: Time) -> Option<(TxnId, Term, T)> {
-        while let Some((id, (term, item))) = self.waiting.pop_first() {
-            if !term.is_late(now) {
-                return Some((id, term, item));
+    pub fn pop(&mut self, now: Time) -> Option<(TxnId, TimeBounds, T)> {
+        while let Some((id, (bounds, item))) = self.waiting.pop_first() {
+            if !bounds.is_late(now) {
+                return Some((id, bounds, item));
             }
-            self.late.insert((term.deadline, id), (term, item));
+            self.late.insert((bounds.deadline, id), (bounds, item));
         }
-        self.late.pop_last().map(|((_, id), (term, item))| (id, term, item))
+        self.late.pop_last().map(|((_, id), (bounds, item))| (id, bounds, item))
     }
 
     /// One that was found late, and has since missed its deadline.
@@ -49,11 +49,14 @@ impl<T> DeadlineQueue<T> {
     }
 
     /// Takes out all that are `unwanted`. It looks at each.
-    pub fn remove_all(&mut self, unwanted: impl Fn(TxnId, Term, &T) -> bool) -> Vec<(TxnId, Term, T)> {
-        let waiting = self.waiting.extract_if(.., |&id, (term, item)| unwanted(id, *term, item));
-        let late = self.late.extract_if(.., |&(_, id), (term, item)| unwanted(id, *term, item));
+    pub fn remove_all(
+        &mut self,
+        unwanted: impl Fn(TxnId, TimeBounds, &T) -> bool,
+    ) -> Vec<(TxnId, TimeBounds, T)> {
+        let waiting = self.waiting.extract_if(.., |&id, (bounds, item)| unwanted(id, *bounds, item));
+        let late = self.late.extract_if(.., |&(_, id), (bounds, item)| unwanted(id, *bounds, item));
         let all = waiting.chain(late.map(|((_, id), entry)| (id, entry)));
-        all.map(|(id, (term, item))| (id, term, item)).collect()
+        all.map(|(id, (bounds, item))| (id, bounds, item)).collect()
     }
 
     pub fn len(&self) -> usize {

@@ -2,12 +2,20 @@
 //!
 //! | part | at | bounds |
 //! |---|---|---|
+//! | `crates/harbor/src/api/capacity.rs` | caller | unanswered transactions that left only a callback |
 //! | [`places`] | member | open transactions |
 //! | [`budget`] | member | bytes written and not yet durable |
 //! | [`queue`] | hub | requests under way |
 //! | [`throttle`] | hub | the turns of members on slow links |
 //!
-//! What waits for room does so in a [`deadline_queue`]. At both, [`shares`] keeps one object from taking all the room.
+//! What waits for room does so in a [`deadline_queue`]. At member and hub alike, [`shares`] keeps one object from
+//! taking all the room. Work is *let in* here; to *admit* is the directory's word, for giving it a place in the order.
+//!
+//! Urgent requests bypass the hub's queue (`hub/mod.rs::take_request`): those with the priority token, those with a
+//! reservation unless their member is slow, and those that a member makes for itself.
+//!
+//! Nothing is refused for lack of room. Only a caller's deadline ends a wait: the member then fails the transaction
+//! with `DeadlineMissed`, provided that its body has not yet run.
 
 mod budget;
 mod deadline_queue;
@@ -17,7 +25,7 @@ mod shares;
 mod throttle;
 
 pub(crate) use budget::{Budget, BudgetVerdict};
-pub(crate) use deadline_queue::Term;
+pub(crate) use deadline_queue::TimeBounds;
 pub(crate) use places::{Place, Places};
 pub(crate) use queue::{AdmissionQueue, Waiting};
 pub(crate) use throttle::Throttle;

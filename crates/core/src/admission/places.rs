@@ -3,7 +3,7 @@
 //! A member has a fixed number of *places*, which bounds the queues at its hub. A transaction waits first for its
 //! objects' [share](super::shares), and then for a place.
 
-use super::deadline_queue::{DeadlineQueue, Term};
+use super::deadline_queue::{DeadlineQueue, TimeBounds};
 use super::shares::{LEAST_SHARE, Shares};
 use crate::context::Context;
 use crate::types::client::{TxnId, Wants};
@@ -26,7 +26,13 @@ pub(crate) struct Place {
 
 impl Places {
     /// Returns its place, unless it must wait for [`Places::next`].
-    pub fn arrive(&mut self, cx: &mut Context, id: TxnId, term: Term, declared: Wants) -> Option<Place> {
+    pub fn arrive(
+        &mut self,
+        cx: &mut Context,
+        id: TxnId,
+        bounds: TimeBounds,
+        declared: Wants,
+    ) -> Option<Place> {
         let has_room = self.free(cx) > 0 && self.for_place.is_empty();
         // So few cannot be a backlog, and are not worth counting.
         if has_room && self.taken < LEAST_SHARE && !self.shares.has_waiters() {
@@ -35,7 +41,7 @@ impl Places {
         }
         if let Some(object) = self.shares.obstacle(&declared, self.free(cx)) {
             cx.reached(Rare::TransactionWaitsForObjectShare);
-            self.shares.wait(object, id, term, declared);
+            self.shares.wait(object, id, bounds, declared);
             return None;
         }
         let place = self.count(declared, None);
@@ -44,15 +50,15 @@ impl Places {
             return Some(place);
         }
         cx.reached(Rare::TransactionWaitsForPlace);
-        self.for_place.push(id, term, place);
+        self.for_place.push(id, bounds, place);
         None
     }
 
     /// The next waiting transaction for which there is room.
-    pub fn next(&mut self, cx: &Context) -> Option<(TxnId, Term, Place)> {
-        while let Some((object, (id, term, declared))) = self.shares.next(cx.now, self.free(cx)) {
+    pub fn next(&mut self, cx: &Context) -> Option<(TxnId, TimeBounds, Place)> {
+        while let Some((object, (id, bounds, declared))) = self.shares.next(cx.now, self.free(cx)) {
             let place = self.count(declared, Some(object));
-            self.for_place.push(id, term, place);
+            self.for_place.push(id, bounds, place);
         }
         if self.free(cx) == 0 {
             return None;
@@ -68,15 +74,18 @@ impl Places {
     }
 
     /// Takes out the waiting transactions that are `unwanted`.
-    pub fn remove_all(&mut self, unwanted: impl Fn(TxnId, Term) -> bool + Copy) -> Vec<(TxnId, Term)> {
+    pub fn remove_all(
+        &mut self,
+        unwanted: impl Fn(TxnId, TimeBounds) -> bool + Copy,
+    ) -> Vec<(TxnId, TimeBounds)> {
         let mut removed = Vec::new();
-        for (id, term, place) in self.for_place.remove_all(|id, term, _| unwanted(id, term)) {
+        for (id, bounds, place) in self.for_place.remove_all(|id, bounds, _| unwanted(id, bounds)) {
             self.shares.discount(&place.declared, place.waited_for);
-            removed.push((id, term));
+            removed.push((id, bounds));
         }
         self.shares.prune(|queue| {
-            let taken = queue.remove_all(|id, term, _| unwanted(id, term));
-            removed.extend(taken.into_iter().map(|(id, term, _)| (id, term)));
+            let taken = queue.remove_all(|id, bounds, _| unwanted(id, bounds));
+            removed.extend(taken.into_iter().map(|(id, bounds, _)| (id, bounds)));
         });
         removed
     }

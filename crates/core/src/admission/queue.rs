@@ -10,7 +10,7 @@
 //! overload would fill the root with requests that miss their deadlines there.
 //! `journal/overload.md` and `journal/push-back.md` have the measurements.
 
-use super::deadline_queue::{DeadlineQueue, Term};
+use super::deadline_queue::{DeadlineQueue, TimeBounds};
 use super::shares::{LEAST_SHARE, Shares};
 use crate::context::Context;
 use crate::table::Map;
@@ -70,10 +70,10 @@ impl Waiting {
         Waiting { member_index, request, since: now, waited_for: None }
     }
 
-    fn term(&self) -> Term {
+    fn bounds(&self) -> TimeBounds {
         let age = Duration::from_micros(self.request.age_us);
         let left = self.request.deadline_ms.map(|ms| Duration::from_millis(ms.into()).saturating_sub(age));
-        Term {
+        TimeBounds {
             submitted: Time(self.since.0.saturating_sub(self.request.age_us)),
             deadline: left.map_or(Time::NEVER, |left| self.since + left),
         }
@@ -107,7 +107,7 @@ impl AdmissionQueue {
             self.queues.push_back((member_index, DeadlineQueue::default()));
             self.queues.len() - 1
         });
-        self.queues[place].1.push(waiting.request.ask.txn, waiting.term(), waiting);
+        self.queues[place].1.push(waiting.request.ask.txn, waiting.bounds(), waiting);
     }
 
     pub fn holds_any(&self) -> bool {
@@ -139,7 +139,7 @@ impl AdmissionQueue {
             }
             let first = self.queues.iter().position(|&(member_index, _)| !is_barred(member_index))?;
             let (member_index, mut queue) = self.queues.remove(first)?;
-            let (_, term, waiting) = queue.pop(cx.now).expect("an empty queue is dropped");
+            let (_, bounds, waiting) = queue.pop(cx.now).expect("an empty queue is dropped");
             if !queue.is_empty() {
                 self.queues.push_back((member_index, queue));
             }
@@ -148,7 +148,7 @@ impl AdmissionQueue {
             };
             cx.reached(Rare::RequestWaitsForObjectShare);
             self.set_aside += 1;
-            self.shares.wait(object, TxnId(self.set_aside), term, waiting);
+            self.shares.wait(object, TxnId(self.set_aside), bounds, waiting);
         }
         None
     }

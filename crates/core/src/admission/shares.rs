@@ -7,7 +7,7 @@
 //! A transaction waits for one object's share at most, or two backlogs could starve it in turn. So it may take a place
 //! beyond its other objects' shares. That is not held against those who wait for them, or they would starve instead.
 
-use super::deadline_queue::{DeadlineQueue, Term};
+use super::deadline_queue::{DeadlineQueue, TimeBounds};
 use crate::table::Map;
 use crate::types::client::{TxnId, Want};
 use crate::types::{ObjectId, Time};
@@ -39,15 +39,15 @@ impl<T> Shares<T> {
         wants.iter().filter(is_full).max_by_key(|want| want.mode).map(|want| want.object)
     }
 
-    pub fn wait(&mut self, object: ObjectId, id: TxnId, term: Term, item: T) {
-        self.waiting.entry(object).or_default().push(id, term, item);
+    pub fn wait(&mut self, object: ObjectId, id: TxnId, bounds: TimeBounds, item: T) {
+        self.waiting.entry(object).or_default().push(id, bounds, item);
         if self.relieved.last() != Some(&object) {
             self.relieved.push(object);
         }
     }
 
     /// The next whose object has room, with that object. [`Shares::count`] it before asking again.
-    pub fn next(&mut self, now: Time, free: usize) -> Option<(ObjectId, (TxnId, Term, T))> {
+    pub fn next(&mut self, now: Time, free: usize) -> Option<(ObjectId, (TxnId, TimeBounds, T))> {
         while let Some(&object) = self.relieved.last() {
             let Users { all, guests } = self.users(object);
             if let Some(queue) = self.waiting.get_mut(&object).filter(|_| all - guests < share(free)) {

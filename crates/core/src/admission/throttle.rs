@@ -1,9 +1,9 @@
 //! Keeps members on very slow links from jamming everybody's wait queues.
 //!
 //! Each of their turns keeps its objects for a round trip. If they ask for more such turns than fit, wait queues grow
-//! without limit, and move so slowly that no object looks hot. So for a spell after any long wait their requests
+//! without limit, and move so slowly that no object looks hot. So for a period after any long wait their requests
 //! stay in the admission queue, and those of their turns, already in the queue, that others wait for go back there. The wait queues then
-//! empty, and the tours catch up. In each spell one request is let through, and one of the very oldest
+//! empty, and the tours catch up. In each period one request is let through, and one of the very oldest
 //! keeps its turn, so none starves.
 //! `journal/slow-nodes.md` has the measurements.
 

@@ -1,8 +1,10 @@
 //! What every vertex, a hub too, does with a request: send it up, hold it, or admit it.
 //!
-//! Only the root has reservations, precedence and the token. The vertices on the way to a reservation holder
-//! merely stop admitting writers of its objects, which then climb to the root. No other vertex covers those
-//! objects for writing.
+//! A turn is *counted* if the scheduler that admitted it keeps track of it, and so must be told when it is over.
+//!
+//! Only the root has reservations, precedence and the priority token. The vertices on the way to a
+//! reservation holder merely stop admitting writers of its objects, which then climb to the root. No other
+//! vertex covers those objects for writing.
 
 use super::precedence::Precedence;
 use super::reservations::{Owner, ReservationRank, Reservations, ReservedSet};

@@ -16,7 +16,7 @@ use std::time::Duration;
 impl Hub {
     pub(super) fn take_report(&mut self, cx: &mut Context, member_index: MemberIndex, report: Report) {
         if let Some(record) = &report.record {
-            self.sessions.outcome(member_index).receive(record.number, record.settled_below);
+            self.sessions.accepted(member_index).receive(record.number, record.settled_below);
         }
         report.written().for_each(|object| self.table.prefetch_value(object));
         let entitled = match report.grant {
@@ -70,7 +70,7 @@ impl Hub {
     }
 
     pub(super) fn take_test(&mut self, cx: &mut Context, member_index: MemberIndex, record: Record) {
-        self.sessions.outcome(member_index).receive(record.number, record.settled_below);
+        self.sessions.accepted(member_index).receive(record.number, record.settled_below);
         self.accept(cx, member_index, Record { writes: Vec::new(), ..record });
     }
 
@@ -164,8 +164,8 @@ impl Hub {
             let version = self.table.write(object, value.clone());
             self.epochs.append(object, version, value);
         }
-        let outcome = self.sessions.outcome(member_index);
-        outcome.accept(record.number);
-        self.epochs.note_record(member_index, outcome.clone());
+        let records = self.sessions.accepted(member_index);
+        records.accept(record.number);
+        self.epochs.note_record(member_index, records.clone());
     }
 }

@@ -5,7 +5,7 @@
 //! | [`object_table`] | the objects that are here, and each one's wait queue |
 //! | [`turns`] | each request, from when it is let in until its record is accepted |
 //! | [`remote_handoffs`] | which handoffs from other cells may be trusted |
-//! | [`sessions`] | the members: sessions, outcomes, and who has fallen silent |
+//! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
 //! | [`postponed`] | turns and records that wait for room in an epoch |
 //! | [`fetch_queue`] | as a home: objects that leave the shard, or come back to it |
 //! | [`eviction`] | which idle objects to send home |
@@ -168,11 +168,11 @@ impl Hub {
     }
 
     /// Another hub has closed `epoch`. Whatever it sends from now on may be from a later one.
-    pub fn witness(&mut self, cx: &mut Context, from: NodeId, epoch: Epoch) {
+    pub fn note_peer_closed(&mut self, cx: &mut Context, from: NodeId, epoch: Epoch) {
         self.epochs.witness(cx, from, epoch);
         // What has waited goes ahead of whatever comes next.
         if self.postponed.wake(self.epochs.open(), self.epochs.watermark()) {
-            self.settle(cx);
+            self.run_until_idle(cx);
         }
     }
 
@@ -185,17 +185,17 @@ impl Hub {
     /// Carries on as far as it can, and returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
         self.fetch_queue.serve(cx, log, &mut self.epochs, &mut self.table.flow_control);
-        self.epochs.acknowledge(cx, log.watermark(), |cx, member_index, outcome| {
-            self.sessions.tell_durable(cx, member_index, outcome)
+        self.epochs.acknowledge(cx, log.watermark(), |cx, member_index, records| {
+            self.sessions.tell_durable(cx, member_index, records)
         });
         self.sessions.tell_memory(cx, log.memory_full());
         self.turns.resume_confirmed(cx, log.watermark());
         self.admission_queue.expire(cx);
-        self.settle(cx);
+        self.run_until_idle(cx);
         if cx.now >= self.next_check {
             self.next_check = Time::NEVER;
             self.check_timeouts(cx);
-            self.settle(cx);
+            self.run_until_idle(cx);
         }
         if self.next_check == Time::NEVER
             && (self.sessions.needs_watching() || self.admission_queue.holds_any())
@@ -235,7 +235,7 @@ impl Hub {
         let member_index = waiting.member_index;
         let (number, request) = self.admission_queue.enter(cx, waiting);
         let ticket = Ticket { cell: self.cell, number };
-        // Everyone who would write what the token's holder has touched is waiting for it.
+        // Everyone who would write what the priority token's holder has touched is waiting for it.
         let hot = request.uses_token;
         let claims = request.wants.iter().map(|want| Claim { object: want.object, mode: want.mode, hot });
         let climbing = Box::new(Request {
@@ -281,7 +281,7 @@ impl Hub {
     }
 
     /// Moves wait queues and turns along until nothing more can happen.
-    fn settle(&mut self, cx: &mut Context) {
+    fn run_until_idle(&mut self, cx: &mut Context) {
         self.postponed.wake(self.epochs.open(), self.epochs.watermark());
         loop {
             self.release_held(cx);

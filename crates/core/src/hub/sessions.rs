@@ -1,4 +1,5 @@
 //! The members of the cell: their sessions, what became of their records, and who has fallen silent.
+//! A *session* begins when a member *attaches*, by sending `Attach`. The answer says which of its records were accepted.
 //!
 //! There are no heartbeats. A member is watched only while it owes something that others may be waiting for.
 //! Its link is timed by its turns, and by an RTT probe while it waits for turns and gets none.
@@ -6,7 +7,7 @@
 use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::client::TxnId;
-use crate::types::messages::{Outcome, Ticket, ToMember};
+use crate::types::messages::{AcceptedRecords, Ticket, ToMember};
 use crate::types::settings::Timing;
 use crate::types::{Incarnation, MemberIndex, NodeId, ObjectId, Time};
 use std::time::Duration;
@@ -30,8 +31,8 @@ struct MemberSession {
     attached: bool,
     /// Rises at every fencing.
     session: u32,
-    accepted: Outcome,
-    durable: Outcome,
+    accepted: AcceptedRecords,
+    durable: AcceptedRecords,
     debts: Debts,
     /// When it was last heard from, or began to owe something.
     quiet_since: Time,
@@ -97,7 +98,7 @@ impl SessionTable {
         self.at(member_index).attached
     }
 
-    pub fn outcome(&mut self, member_index: MemberIndex) -> &mut Outcome {
+    pub fn accepted(&mut self, member_index: MemberIndex) -> &mut AcceptedRecords {
         &mut self.at_mut(member_index).accepted
     }
 
@@ -118,7 +119,7 @@ impl SessionTable {
         let memory_full = self.memory_full;
         let member = self.at_mut(member_index);
         if member.accepted.incarnation != incarnation {
-            member.accepted = Outcome::new(incarnation);
+            member.accepted = AcceptedRecords::new(incarnation);
         }
         member.attached = true;
         let (accepted, durable) = (Box::new(member.accepted.clone()), Box::new(member.durable.clone()));
@@ -140,12 +141,12 @@ impl SessionTable {
         Some(std::mem::replace(&mut member.debts, Debts { turns, ..Debts::default() }))
     }
 
-    pub fn tell_durable(&mut self, cx: &mut Context, member_index: MemberIndex, outcome: Outcome) {
+    pub fn tell_durable(&mut self, cx: &mut Context, member_index: MemberIndex, records: AcceptedRecords) {
         let member = self.at_mut(member_index);
         if member.attached {
-            cx.send_now(member.id, ToMember::Committed(Box::new(outcome.clone())));
+            cx.send_now(member.id, ToMember::Durable(Box::new(records.clone())));
         }
-        member.durable = outcome;
+        member.durable = records;
     }
 
     pub fn tell_memory(&mut self, cx: &mut Context, full: bool) {

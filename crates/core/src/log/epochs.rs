@@ -13,7 +13,7 @@
 
 use super::{Log, epoch_allowance};
 use crate::context::Context;
-use crate::types::messages::{LogMessage, Outcome, Write};
+use crate::types::messages::{AcceptedRecords, LogMessage, Write};
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time, Value};
@@ -42,12 +42,12 @@ pub(crate) struct Epochs {
     watermark: Epoch,
     /// Members with a record in the open epoch, and their outcomes as of the last. These are copies, because
     /// a member index may pass to another incarnation before the epoch closes.
-    member_indexes: Vec<(MemberIndex, Outcome)>,
+    member_indexes: Vec<(MemberIndex, AcceptedRecords)>,
     /// Something other than a record waits for the open epoch.
     wanted: bool,
     next_close: Time,
     /// Oldest first: what to tell a member once that epoch is durable.
-    undurable: VecDeque<(Epoch, MemberIndex, Outcome)>,
+    undurable: VecDeque<(Epoch, MemberIndex, AcceptedRecords)>,
 }
 
 impl Epochs {
@@ -110,7 +110,7 @@ impl Epochs {
         self.writes[self.homes[self.view.shard_of(object)]].push(Write { object, version, value });
     }
 
-    pub fn note_record(&mut self, member_index: MemberIndex, outcome: Outcome) {
+    pub fn note_record(&mut self, member_index: MemberIndex, outcome: AcceptedRecords) {
         match self.member_indexes.iter_mut().find(|(noted, _)| *noted == member_index) {
             Some((_, noted)) => *noted = outcome,
             None => self.member_indexes.push((member_index, outcome)),
@@ -183,7 +183,7 @@ impl Epochs {
         &mut self,
         cx: &mut Context,
         watermark: Epoch,
-        mut tell: impl FnMut(&mut Context, MemberIndex, Outcome),
+        mut tell: impl FnMut(&mut Context, MemberIndex, AcceptedRecords),
     ) {
         self.watermark = watermark;
         let watermark = if cx.planted(Bug::AcknowledgeBeforeDurable) { self.open } else { watermark };

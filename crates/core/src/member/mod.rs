@@ -12,14 +12,14 @@
 //! | [`tour_backlog`] | how far the tour has fallen behind |
 //! | [`priority_boost`] | whether a hot object is passing through |
 //! | [`scans`] | the pages of scans that it has asked for |
-//! | [`lease`] | when to conclude that it is cut off, and give up |
+//! | [`give_up_timer`] | when to conclude that it is cut off, and give up |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
 //! hub, or after a view change the log, has said that its record never will be.
 
 mod cache;
 mod contention;
-mod lease;
+mod give_up_timer;
 mod priority_boost;
 mod read_ahead;
 mod rivals;
@@ -30,21 +30,21 @@ mod timing;
 mod tour_backlog;
 mod txn;
 
-use crate::admission::{Budget, Place, Places, Term};
+use crate::admission::{Budget, Place, Places, TimeBounds};
 use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::Rare;
 use crate::types::client::{Call, Failure, MAX_WANTS, Mode, Trace, TxnId, Want, Wants};
 use crate::types::messages::{
-    Allowance, Answer, Ask, Grant, GrantId, OWN_BUSINESS, Outcome, ProbeMessage, Report, ToHub, ToMember,
-    TurnRequest,
+    AcceptedRecords, Allowance, Answer, Ask, Grant, GrantId, OWN_BUSINESS, ProbeMessage, Report, ToHub,
+    ToMember, TurnRequest,
 };
 use crate::types::planted::Bug;
 use crate::types::scan::{Scan, ScanId};
 use crate::types::view::View;
 use crate::types::{Effect, NodeId, ObjectId, Time, Value};
 use cache::Cache;
-use lease::Lease;
+use give_up_timer::GiveUpTimer;
 use priority_boost::PriorityBoost;
 use read_ahead::ReadAhead;
 use scans::Asker;
@@ -66,8 +66,8 @@ pub(crate) struct LocalMember {
     /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or
     /// such requests could pile up there without bound.
     orphans: Map<TxnId, (Ask, Place)>,
-    lease: Lease,
-    /// They share the session and the lease with the transactions.
+    give_up_timer: GiveUpTimer,
+    /// They share the session and the give-up timer with the transactions.
     scans: Asker,
     /// The hub of its cell in the current view, live or not.
     hub: Option<NodeId>,
@@ -100,9 +100,10 @@ impl LocalMember {
         }
         self.last_txn += 1;
         let id = TxnId(self.last_txn);
-        let term = Term { submitted: cx.now, deadline: within.map_or(Time::NEVER, |span| cx.now + span) };
-        if let Some(place) = self.places.arrive(cx, id, term, declared) {
-            self.open(cx, id, term, place);
+        let bounds =
+            TimeBounds { submitted: cx.now, deadline: within.map_or(Time::NEVER, |span| cx.now + span) };
+        if let Some(place) = self.places.arrive(cx, id, bounds, declared) {
+            self.open(cx, id, bounds, place);
         }
         Ok(id)
     }
@@ -113,9 +114,9 @@ impl LocalMember {
         self.fail_waiting(cx, Failure::DeadlineMissed, |id, _| unwanted.contains(&id));
     }
 
-    fn open(&mut self, cx: &mut Context, id: TxnId, term: Term, place: Place) {
-        self.txns.insert(id, Box::new(Txn::new(cx, id, term, place)));
-        if term.deadline <= cx.now {
+    fn open(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds, place: Place) {
+        self.txns.insert(id, Box::new(Txn::new(cx, id, bounds, place)));
+        if bounds.deadline <= cx.now {
             self.fail(cx, id, Failure::DeadlineMissed)
         } else {
             self.proceed(cx, id)
@@ -147,7 +148,7 @@ impl LocalMember {
         self.session.leave_view();
         self.lose_session();
         if is_given_up {
-            self.lease.discount_hub(cx.settings.timing.give_up_after);
+            self.give_up_timer.discount_hub(cx.settings.timing.give_up_after);
         }
     }
 
@@ -155,20 +156,20 @@ impl LocalMember {
         self.hub.inspect(|&hub| self.session.join(cx, hub));
     }
 
-    /// Its hub has said that the view's recovery goes on. A recovery of much data may outlast any lease.
+    /// Its hub has said that the view's recovery goes on. A recovery of much data may outlast `give_up_after`.
     pub fn hear_of_recovery(&mut self, cx: &Context) {
-        self.lease.note_recovery(cx.outbox.view());
+        self.give_up_timer.note_recovery(cx.outbox.view());
     }
 
     /// Notes a message from a leader that has a majority.
     pub fn hear_leader(&mut self) {
-        self.lease.hear_leader();
+        self.give_up_timer.hear_leader();
     }
 
     /// `is_busy`: the sender's links carry large values. `is_led`: this node has lately heard a leader.
     pub fn hear_echo(&mut self, cx: &Context, from: NodeId, is_busy: bool, is_led: bool) {
         if self.hub == Some(from) {
-            self.lease.hear_hub();
+            self.give_up_timer.hear_hub();
             if is_busy && is_led {
                 self.note_transfer(cx);
             }
@@ -177,7 +178,7 @@ impl LocalMember {
 
     /// Asks its hub for an echo, if that is due. Returns whether it did.
     pub fn probe_hub(&mut self, cx: &mut Context, is_led: bool) -> bool {
-        let (true, Some(hub)) = (self.lease.take_probe(), self.hub) else { return false };
+        let (true, Some(hub)) = (self.give_up_timer.take_probe(), self.hub) else { return false };
         cx.send(hub, ProbeMessage::Probe);
         // The echo may be far behind.
         if is_led && cx.now - cx.outbox.busy_at(hub) < cx.settings.timing.suspect_after {
@@ -186,9 +187,9 @@ impl LocalMember {
         true
     }
 
-    /// Large values are on their way, here or at the hub. Over slow links that may outlast any lease.
+    /// Large values are on their way, here or at the hub. Over slow links that may outlast `give_up_after`.
     fn note_transfer(&mut self, cx: &Context) {
-        self.lease.note_transfer(cx.outbox.view(), cx.settings.timing.give_up_after);
+        self.give_up_timer.note_transfer(cx.outbox.view(), cx.settings.timing.give_up_after);
     }
 
     pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
@@ -235,9 +236,9 @@ impl LocalMember {
                 self.cached.insert(cx, &self.session, object, mode, value)
             }
             ToMember::Recall(object) => self.cached.give_back(cx, &self.session, object),
-            ToMember::Committed(outcome) => {
-                self.lease.note_progress();
-                self.acknowledge(cx, &outcome);
+            ToMember::Durable(durable) => {
+                self.give_up_timer.note_progress();
+                self.acknowledge(cx, &durable);
             }
             ToMember::MemoryFull(full) => self.memory_full = full,
             ToMember::Ping => self.session.send(cx, true, ToHub::Pong),
@@ -257,12 +258,12 @@ impl LocalMember {
             self.wake(cx, id);
         }
         let check_timeouts = self.check_timeouts(cx);
-        while let Some((id, term, place)) = self.places.next(cx) {
-            self.open(cx, id, term, place);
+        while let Some((id, bounds, place)) = self.places.next(cx) {
+            self.open(cx, id, bounds, place);
         }
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
         let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts);
-        if self.lease.has_run_out() {
+        if self.give_up_timer.has_run_out() {
             self.scans.give_up(cx);
         }
         self.scans.follow(cx, self.session.id());
@@ -278,9 +279,9 @@ impl LocalMember {
     /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake
     /// anyway.
     fn check_timeouts(&mut self, cx: &mut Context) -> Time {
-        if self.places.is_idle() && !self.scans.is_waiting() && !self.lease.has_run_out() {
+        if self.places.is_idle() && !self.scans.is_waiting() && !self.give_up_timer.has_run_out() {
             self.last_check = None;
-            self.lease.note_progress();
+            self.give_up_timer.note_progress();
             return Time::NEVER;
         }
         let interval = cx.settings.timing.turn_deadline / 2;
@@ -294,17 +295,17 @@ impl LocalMember {
         self.stray_handoffs.clear();
         let now = cx.now;
         self.fail_open(cx, Failure::DeadlineMissed, |txn| txn.is_overdue(now));
-        self.fail_waiting(cx, Failure::DeadlineMissed, |_, term| term.deadline <= now);
+        self.fail_waiting(cx, Failure::DeadlineMissed, |_, bounds| bounds.deadline <= now);
         self.time_bodies(cx);
         self.stop_slow_borrowers(cx);
-        if self.lease.wait(elapsed, cx.settings.timing.give_up_after) {
+        if self.give_up_timer.wait(elapsed, cx.settings.timing.give_up_after) {
             self.session.test_cluster(cx);
         }
-        if self.lease.has_run_out() {
+        if self.give_up_timer.has_run_out() {
             // Each gets the whole time: it may have been submitted just as the fault ended.
             let limit = cx.settings.timing.give_up_after;
-            self.fail_open(cx, Failure::Unavailable, |txn| now - txn.term.submitted >= limit);
-            self.fail_waiting(cx, Failure::Unavailable, |_, term| now - term.submitted >= limit);
+            self.fail_open(cx, Failure::Unavailable, |txn| now - txn.bounds.submitted >= limit);
+            self.fail_waiting(cx, Failure::Unavailable, |_, bounds| now - bounds.submitted >= limit);
         }
         cx.now + interval
     }
@@ -322,12 +323,18 @@ impl LocalMember {
         }
     }
 
-    fn attached(&mut self, cx: &mut Context, attempt: u32, accepted: &Outcome, durable: &Outcome) {
-        if !self.session.confirm(cx, attempt, accepted.incarnation) {
+    fn attached(
+        &mut self,
+        cx: &mut Context,
+        attempt: u32,
+        accepted: &AcceptedRecords,
+        durable: &AcceptedRecords,
+    ) {
+        if !self.session.take_attached(cx, attempt, accepted.incarnation) {
             return;
         }
-        if self.lease.has_run_out() {
-            self.lease.note_progress();
+        if self.give_up_timer.has_run_out() {
+            self.give_up_timer.note_progress();
         }
         if self.session.stage() == SessionStage::Serving {
             self.acknowledge(cx, durable);
@@ -352,15 +359,16 @@ impl LocalMember {
         if let (SessionStage::Settling, [(_, logged)]) = (self.session.stage(), &grant.objects[..]) {
             cx.reached(Rare::RecordsSettledFromLog);
             let forgetful = cx.planted(Bug::RerunWithoutSettling);
-            let outcome = if forgetful { Outcome::default() } else { Outcome::from_value(logged) };
+            let accepted =
+                if forgetful { AcceptedRecords::default() } else { AcceptedRecords::from_value(logged) };
             self.session.settled(cx);
-            self.acknowledge(cx, &outcome);
-            self.resume_after(cx, &outcome);
+            self.acknowledge(cx, &accepted);
+            self.resume_after(cx, &accepted);
         }
     }
 
     /// Starts everything again, but for the records in `accepted`.
-    fn resume_after(&mut self, cx: &mut Context, accepted: &Outcome) {
+    fn resume_after(&mut self, cx: &mut Context, accepted: &AcceptedRecords) {
         for id in self.session.take_records(cx, accepted, false) {
             let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
             (txn.record, txn.hold) = (None, Hold::Nothing);
@@ -370,7 +378,7 @@ impl LocalMember {
         }
     }
 
-    fn acknowledge(&mut self, cx: &mut Context, durable: &Outcome) {
+    fn acknowledge(&mut self, cx: &mut Context, durable: &AcceptedRecords) {
         for id in self.session.take_records(cx, durable, true) {
             let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
             txn.record = None;
@@ -396,11 +404,11 @@ impl LocalMember {
         &mut self,
         cx: &mut Context,
         failure: Failure,
-        unwanted: impl Fn(TxnId, Term) -> bool + Copy,
+        unwanted: impl Fn(TxnId, TimeBounds) -> bool + Copy,
     ) {
-        for (id, term) in self.places.remove_all(unwanted) {
+        for (id, bounds) in self.places.remove_all(unwanted) {
             cx.counters.failed += 1;
-            let trace = Trace { directory: cx.now - term.submitted, ..Trace::default() };
+            let trace = Trace { directory: cx.now - bounds.submitted, ..Trace::default() };
             cx.effects.push(Effect::Client(Call::Done(id, Err(failure), trace)));
         }
     }
@@ -468,7 +476,7 @@ impl LocalMember {
 /// Read-only inspection.
 impl LocalMember {
     pub fn is_serving(&self) -> bool {
-        self.session.stage() == SessionStage::Serving && !self.lease.has_run_out()
+        self.session.stage() == SessionStage::Serving && !self.give_up_timer.has_run_out()
     }
 
     /// Including those that wait for room.

@@ -3,6 +3,9 @@
 //! A declared transaction goes round once: ask, run, report. A body that discovers an object hands its turn
 //! back and asks for the larger set, so it never holds one object while it waits for another.
 //!
+//! To *confirm* is to send a record and keep the turn: the body goes on once all that it has read and written so far
+//! is durable. `Tx::commit_retaining` asks for that.
+//!
 //! The bound on retries: a turn is revoked twice at most, and a handoff is risked only on a first try. A wait
 //! for the budget may cost one more. Every other retry is of a body that discovered objects, or was held up
 //! on its thread, and retry [`TOKEN_FROM`] runs under the priority token. `journal/discovery.md` has the
@@ -44,7 +47,7 @@ impl LocalMember {
         };
         let ran = txn.lap(cx.now);
         txn.trace.body += ran;
-        txn.term.deadline = txn.term.deadline + ran;
+        txn.bounds.deadline = txn.bounds.deadline + ran;
         if !txn.run.iter().flat_map(|run| &run.needed).all(|&want| txn.has(want)) {
             cx.reached(Rare::BodyAsksForMoreObjects);
             self.let_go(cx, id);
@@ -70,7 +73,7 @@ impl LocalMember {
             return;
         }
         let Some(objects) = txn.objects() else { return };
-        if !txn.has_run() && txn.term.deadline <= cx.now {
+        if !txn.has_run() && txn.bounds.deadline <= cx.now {
             return self.fail(cx, id, Failure::DeadlineMissed);
         }
         match state {
@@ -78,7 +81,7 @@ impl LocalMember {
             None | Some(RunState::NeedsObjects) => self.run_body(cx, id),
             Some(RunState::Queued | RunState::Overdue | RunState::Running) => {}
             Some(RunState::NeedsConfirmation(_)) if txn.record.is_some() => {}
-            Some(RunState::NeedsConfirmation(_) | RunState::Finished(_)) => self.commit(cx, id),
+            Some(RunState::NeedsConfirmation(_) | RunState::Finished(_)) => self.send_record(cx, id),
         }
     }
 
@@ -148,7 +151,8 @@ impl LocalMember {
         );
     }
 
-    fn commit(&mut self, cx: &mut Context, id: TxnId) {
+    /// Nothing is committed until the hub accepts the record, and that stands only if its epoch becomes durable.
+    fn send_record(&mut self, cx: &mut Context, id: TxnId) {
         let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
         let state = txn.run.as_ref().map(|run| &run.state);
         let (Some(RunState::Finished(writes) | RunState::NeedsConfirmation(writes)), Some(objects)) =

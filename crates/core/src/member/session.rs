@@ -1,12 +1,15 @@
 //! A member's link to its hub, and the records whose fate it does not yet know.
 //!
+//! A *session* lasts from when the member *attaches* (it sends `Attach`, and the hub answers) until it is fenced, its
+//! link breaks or the view ends. A record is *settled* once the member knows that it is durable, or never will be.
+//!
 //! Invariant: no record is made until those of earlier sessions are settled. So all unsettled records are of
-//! one view, and the outcome that the log holds for this member is never overwritten while it is needed.
+//! one view, and the list of accepted records that the log holds for this member is never overwritten while it is needed.
 
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::TxnId;
-use crate::types::messages::{Outcome, Record, ToHub};
+use crate::types::messages::{AcceptedRecords, Record, ToHub};
 use crate::types::{Incarnation, NodeId, ObjectId, Time, Value, ViewId};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -89,7 +92,7 @@ impl Session {
     }
 
     /// Takes the hub's answer, if it is to the latest attempt.
-    pub fn confirm(&mut self, cx: &mut Context, attempt: u32, incarnation: Incarnation) -> bool {
+    pub fn take_attached(&mut self, cx: &mut Context, attempt: u32, incarnation: Incarnation) -> bool {
         if self.stage != SessionStage::Attaching || (attempt, incarnation) != (self.attempt, cx.incarnation) {
             return false;
         }
@@ -131,12 +134,12 @@ impl Session {
         }
     }
 
-    /// Settles the records that `outcome` covers, or else those that it does not.
-    pub fn take_records(&mut self, cx: &Context, outcome: &Outcome, covered: bool) -> Vec<TxnId> {
-        let through = if covered { outcome.through } else { u64::MAX };
+    /// Settles the records that `accepted` covers, or else those that it does not.
+    pub fn take_records(&mut self, cx: &Context, accepted: &AcceptedRecords, covered: bool) -> Vec<TxnId> {
+        let through = if covered { accepted.through } else { u64::MAX };
         let taken = self
             .unsettled
-            .extract_if(..=through, |&number, _| outcome.covers(cx.incarnation, number) == covered);
+            .extract_if(..=through, |&number, _| accepted.covers(cx.incarnation, number) == covered);
         taken.map(|(_, txn)| txn).collect()
     }
 

@@ -6,7 +6,7 @@
 
 use super::contention::ContentionManager;
 use super::read_ahead::{ReadAhead, Walk};
-use crate::admission::{Place, Term};
+use crate::admission::{Place, TimeBounds};
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{
@@ -48,7 +48,7 @@ pub(super) struct Txn {
     pub ignores_memory_limit: bool,
     pub contention: ContentionManager,
     /// The time that its body runs is added to its deadline.
-    pub term: Term,
+    pub bounds: TimeBounds,
     pub trace: Trace,
     last_lap: Time,
 }
@@ -115,7 +115,7 @@ impl Hold {
 }
 
 impl Txn {
-    pub fn new(cx: &Context, id: TxnId, term: Term, place: Place) -> Txn {
+    pub fn new(cx: &Context, id: TxnId, bounds: TimeBounds, place: Place) -> Txn {
         let mut wants = place.declared.clone();
         let contention = ContentionManager::begin(cx, &mut wants);
         Txn {
@@ -135,9 +135,9 @@ impl Txn {
             uses_token: false,
             ignores_memory_limit: false,
             contention,
-            term,
+            bounds,
             trace: Trace::default(),
-            last_lap: term.submitted,
+            last_lap: bounds.submitted,
         }
     }
 
@@ -181,7 +181,7 @@ impl Txn {
             1 => Allowance::Long,
             _ => Allowance::Full,
         };
-        let allowed = self.term.deadline - self.term.submitted;
+        let allowed = self.bounds.deadline - self.bounds.submitted;
         TurnRequest {
             ask: Ask { txn: self.id, number: self.asks },
             wants: self.wants.to_vec(),
@@ -189,7 +189,7 @@ impl Txn {
             allowance,
             uses_token: self.uses_token,
             reserved: self.needs_reservations() && self.contention.runs_in_turn() && !self.uses_token,
-            age_us: now.0.saturating_sub(self.term.submitted.0),
+            age_us: now.0.saturating_sub(self.bounds.submitted.0),
             // One that is under way is not to be passed over for a newcomer.
             deadline_ms: allowed.as_micros().div_ceil(1000).try_into().ok().filter(|_| self.asks == 1),
         }
@@ -218,7 +218,7 @@ impl Txn {
         let is_running = matches!(self.run, Some(Run { state: RunState::Running, .. }));
         let lacks_thread = self.run.as_ref().is_some_and(Run::lacks_thread);
         let waits = lacks_thread || !is_running && self.record.is_none() && self.objects().is_none();
-        self.term.deadline <= now && waits
+        self.bounds.deadline <= now && waits
     }
 
     /// The request to which the hub has yet to reply, if any.

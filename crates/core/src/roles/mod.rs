@@ -42,7 +42,7 @@ impl Roles {
             (Message::RootShards(message), _) => self.receive_sharded(cx, from, message),
             (Message::Hub(message), Some(hub)) => hub.receive(cx, from, message),
             (Message::Log(message @ LogMessage::Closed { epoch, .. }), Some(hub)) => {
-                hub.witness(cx, from, epoch);
+                hub.note_peer_closed(cx, from, epoch);
                 log.receive(cx, from, message);
             }
             _ => cx.protocol_violation("a message came for a hub that is not here"),

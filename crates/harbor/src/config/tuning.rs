@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The `[settings]` section. Whatever is left out has a default that suits most clusters.
-// The aliases are the names that the commands in `results/` use.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tuning {
@@ -17,18 +16,14 @@ pub struct Tuning {
     /// How many fragments it may take to rebuild a block of the log, at most.
     pub max_k: Option<usize>,
     /// Among how many nodes the root's work is split. By default it is not.
-    #[serde(alias = "slices")]
     pub root_shards: Option<u8>,
     /// Whether members cache the objects that they reuse. They do by default.
-    #[serde(alias = "keep")]
     pub cache: Option<bool>,
     /// Whether members hand a contended object straight to each other. They do by default.
-    #[serde(alias = "relay")]
     pub handoff: Option<bool>,
     /// Whether nodes on one machine talk over Unix sockets, which no firewall sees. They do by default.
     pub local_sockets: Option<bool>,
     /// Whether packets go round a link that stands still. They do by default, between machines.
-    #[serde(alias = "detours")]
     pub reroutes: Option<bool>,
     /// A member that has been down this long is removed. By default none ever is.
     pub evict_after_s: Option<f64>,
@@ -40,13 +35,10 @@ pub struct Tuning {
     pub open_txns: Option<usize>,
     /// The least time between two packets on a busy link. By default, this and the next two follow from how many
     /// nodes share the machine, and how busy it is.
-    #[serde(alias = "link_pace_ms")]
     pub link_interval_ms: Option<f64>,
     /// The same, for the links on which objects go from hub to hub.
-    #[serde(alias = "mesh_pace_ms")]
     pub transfer_interval_ms: Option<f64>,
     /// The least time between two epochs, and so between two syncs of a disk.
-    #[serde(alias = "round_pace_ms")]
     pub epoch_interval_ms: Option<f64>,
     /// The longest round trip expected between two nodes. By default, from `[network]` if there is one.
     pub widest_rtt_ms: Option<f64>,

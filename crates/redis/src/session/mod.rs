@@ -5,8 +5,8 @@ mod batch_width;
 mod handshake;
 pub mod host;
 mod pipeline;
-mod turn;
 mod watch;
+mod watch_transaction;
 
 use crate::commands::{Control, Handler, NOT_IN_A_TRANSACTION, Request};
 use crate::error::{Error, Outcome};
@@ -144,7 +144,7 @@ impl Session {
         if args[0].eq_ignore_ascii_case(b"post") || args[0].eq_ignore_ascii_case(b"host:") {
             return Ok(ControlFlow::Break(()));
         }
-        let request = self.admit(args);
+        let request = self.authorize(args);
         let handler = request.as_ref().ok().map(|request| request.command.handler);
         if self.pipeline.has_watch() && !request.as_ref().is_ok_and(|request| self.watch.covers(request)) {
             self.flush(out).await?;
@@ -184,7 +184,7 @@ impl Session {
     }
 
     /// Checks that the command exists, and that this client may give it.
-    fn admit(&self, args: Vec<Arg>) -> Outcome<Request> {
+    fn authorize(&self, args: Vec<Arg>) -> Outcome<Request> {
         let request = Request::parse(args)?;
         let name = request.command.name;
         match &self.user {
@@ -261,7 +261,7 @@ impl Session {
             }
             (Some(_), _) => Err("ERR inside MULTI, give ONCE just a token, and only one".into()),
             (None, inner) if inner.is_empty() => Err(Error::arity("once")),
-            (None, inner) => match self.admit(inner)? {
+            (None, inner) => match self.authorize(inner)? {
                 inner if matches!(inner.command.handler, Handler::Data(_) | Handler::Script(_)) => {
                     Ok(Step::Job(Job::Command(inner, Some(token))))
                 }

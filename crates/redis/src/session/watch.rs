@@ -1,11 +1,11 @@
 //! `WATCH`: what a connection watches, and when its loop deserves a turn.
 //!
 //! A first attempt is optimistic, and costs others nothing. Once it has failed, trying the same again
-//! could fail for ever, so the next attempt runs inside a [`Turn`] on all the keys that the last one used.
+//! could fail for ever, so the next attempt runs inside a [`WatchTransaction`] on all the keys that the last one used.
 
 use super::Service;
 use super::batch::{Answer, Batch, Job, Marks};
-use super::turn::Turn;
+use super::watch_transaction::WatchTransaction;
 use crate::commands::{Handler, Request};
 use crate::error::Outcome;
 use crate::keyspace::KeySet;
@@ -35,7 +35,7 @@ pub struct Watch {
     weight: usize,
     /// The keys of the last attempt, if it failed.
     claim: Option<Arc<KeySet>>,
-    turn: Option<Turn>,
+    turn: Option<WatchTransaction>,
     /// Whether the last block wrote every key that it watched.
     rewrites: bool,
     penalty: Duration,
@@ -92,7 +92,7 @@ impl Watch {
             whole.add_all(&claim);
             // Writing a key that it holds only for reading would cost the loop its turn.
             keys.iter().filter(|key| !claim.contains(key)).for_each(|key| whole.add(key, Mode::Write));
-            self.turn = Some(Turn::take(&self.service, whole));
+            self.turn = Some(WatchTransaction::take(&self.service, whole));
         }
         Ok(())
     }
@@ -161,7 +161,7 @@ impl Watch {
     }
 
     /// How to fetch watched keys. A copy of one that is then written would cost a second trip. But taking the
-    /// original of one that many only watch would make them take turns.
+    /// exclusive copy of one that many only watch would make them take turns.
     pub fn likely_mode(&self) -> Mode {
         if self.rewrites { Mode::Write } else { Mode::Read }
     }
@@ -238,7 +238,7 @@ pub struct Contention {
     recent: Mutex<HashMap<Arg, (Duration, Arc<KeySet>)>>,
     /// Turns that were still queued when their clients timed out, oldest first. If each new connection joined the
     /// line at its end, the line would fill with turns that nobody wants, and nobody would get to its head in time.
-    left: Mutex<Vec<Turn>>,
+    left: Mutex<Vec<WatchTransaction>>,
 }
 
 impl Contention {
@@ -254,7 +254,7 @@ impl Contention {
         }
     }
 
-    fn leave(&self, turn: Turn) {
+    fn leave(&self, turn: WatchTransaction) {
         turn.set_vacant(true);
         let mut left = self.left.lock();
         left.retain(|turn| !turn.has_ended());
@@ -263,7 +263,7 @@ impl Contention {
         }
     }
 
-    fn adopt(&self, keys: &[Arg]) -> Option<Turn> {
+    fn adopt(&self, keys: &[Arg]) -> Option<WatchTransaction> {
         let mut left = self.left.lock();
         left.retain(|turn| !turn.has_ended());
         let place = left.iter().position(|turn| turn.can_serve(keys))?;

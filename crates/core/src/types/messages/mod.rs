@@ -1,20 +1,20 @@
 //! Every message of the protocol, by the parts that exchange it.
 
+mod accepted_records;
 mod consensus;
 mod control;
 mod directory;
 mod link;
 mod log;
-mod outcome;
 mod root_shards;
 mod turns;
 
+pub(crate) use accepted_records::*;
 pub(crate) use consensus::*;
 pub(crate) use control::*;
 pub(crate) use directory::*;
 pub(crate) use link::*;
 pub(crate) use log::*;
-pub(crate) use outcome::*;
 pub(crate) use root_shards::*;
 pub(crate) use turns::*;
 

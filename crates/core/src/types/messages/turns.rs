@@ -8,8 +8,8 @@
 //! objects that it caches or hands off, the hub can undo by refusing records. So the hub can always carry on
 //! from its own copies, and a member's failure is its hub's business alone.
 
+use super::accepted_records::AcceptedRecords;
 use super::directory::Destination;
-use super::outcome::Outcome;
 use crate::types::client::{Failure, Mode, Objects, TxnId, Want};
 use crate::types::ids::{CellId, Incarnation, NodeId, ObjectId, Value};
 use crate::types::settings::Timing;
@@ -70,8 +70,8 @@ pub(crate) enum ToMember {
     /// be.
     Attached {
         attempt: u32,
-        accepted: Box<Outcome>,
-        durable: Box<Outcome>,
+        accepted: Box<AcceptedRecords>,
+        durable: Box<AcceptedRecords>,
     },
     /// The session is over. The member's cache and requests are void.
     Fenced,
@@ -99,7 +99,7 @@ pub(crate) enum ToMember {
     Cache(ObjectId, Mode, Value),
     Recall(ObjectId),
     /// These records are durable.
-    Committed(Box<Outcome>),
+    Durable(Box<AcceptedRecords>),
     MemoryFull(bool),
     Ping,
     /// To be sent straight back, so that the hub can time the link.
@@ -135,7 +135,7 @@ impl ToMember {
     }
 }
 
-/// Stands for the member itself, when it asks for its logged outcome.
+/// Stands for the member itself, when it asks for its logged list of accepted records.
 pub(crate) const OWN_BUSINESS: TxnId = TxnId(0);
 
 /// One of a transaction's requests for a turn.
@@ -162,7 +162,7 @@ pub(crate) struct TurnRequest {
 }
 
 impl TurnRequest {
-    /// If it is not, it asks for the member's logged outcome, and all of the member's transactions wait for
+    /// If it is not, it asks for the member's logged list of accepted records, and all of the member's transactions wait for
     /// it.
     pub fn is_for_client(&self) -> bool {
         self.ask.txn != OWN_BUSINESS
@@ -223,7 +223,7 @@ pub(crate) struct Record {
     /// The member knows the fate of all its records below this one.
     pub settled_below: u64,
     pub writes: Vec<(ObjectId, Value)>,
-    /// The body goes on: it only wants to know when what it has read is durable. There are no writes.
+    /// The body keeps its turn, and goes on once what it has read and written so far is durable.
     pub confirms: bool,
 }
 

@@ -218,7 +218,13 @@ impl FailureDetector {
     }
 
     /// Marks those who have been silent for too long, and the leader if it lags.
-    pub fn sweep(&mut self, cx: &ControlContext, state: &ClusterState, timeout: Duration, grace: Duration) {
+    pub fn mark_silent(
+        &mut self,
+        cx: &ControlContext,
+        state: &ClusterState,
+        timeout: Duration,
+        grace: Duration,
+    ) {
         let voters = state.voter_config.voters.iter().filter_map(|voter_id| self.peers.get(&voter_id.node()));
         let delays = voters.filter(|peer| !peer.is_down()).map(|p| p.round_trip.max(p.silent_for(cx.now)));
         self.usual_delay = lower_median(delays.collect());

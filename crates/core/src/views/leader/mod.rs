@@ -160,7 +160,12 @@ impl Leader {
             self.detector.indirect_heartbeat(cx, group.term());
         }
         let timeout = self.view_changer.timeout(cx.timeouts);
-        self.detector.sweep(cx, group.state(), timeout, self.view_changer.backed_off(cx.timeouts.grace));
+        self.detector.mark_silent(
+            cx,
+            group.state(),
+            timeout,
+            self.view_changer.backed_off(cx.timeouts.grace),
+        );
         if let Some(me) = self.detector.peers.get_mut(&cx.node.me) {
             let standing = if retiring { Standing::Retiring } else { Standing::Admitted };
             me.hear(cx.now, (cx.node.incarnation, group.voter_id()), standing);

@@ -1,4 +1,7 @@
-//! Groups: the cells that a cluster would have if every member were up. There is one shard for each.
+//! The cells that a cluster would have if every member were up.
+//!
+//! Placement calls each a *group*, to tell it from the real cells of a view, which follow who is up. There is one
+//! shard for each group. It has nothing to do with Raft's group.
 
 use crate::types::membership::Member;
 use std::time::Duration;

@@ -74,7 +74,7 @@ fn with_most_disks_gone_it_refuses_until_forced() {
 }
 
 #[test]
-fn a_forced_minority_becomes_the_caught_up_cluster() {
+fn a_forced_minority_becomes_the_whole_cluster() {
     let mut cluster = Cluster::serving(5, 1, 1);
     (0..3).for_each(|node| cluster.kill(node));
     cluster.run(ms(3000));

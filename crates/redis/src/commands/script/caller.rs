@@ -33,7 +33,7 @@ impl Caller<'_, '_> {
     /// Fails only if the script must stop.
     pub fn pcall(&self, guard: &Guard, args: MultiValue) -> mlua::Result<Reply> {
         guard.check()?;
-        let outcome = convert::to_args(args).and_then(|args| self.admit(args)).and_then(|request| {
+        let outcome = convert::to_args(args).and_then(|args| self.authorize(args)).and_then(|request| {
             let mut keyspace = self.keyspace.borrow_mut();
             if !self.dry_run.borrow_mut().intercept(&mut keyspace, guard, &request)? {
                 guard.excuse(|| keyspace.prefetch(request.keys().map(|key| (key, request.mode()))))?;
@@ -43,7 +43,7 @@ impl Caller<'_, '_> {
         settle(outcome).map_err(|error| guard.stop(error.into()))
     }
 
-    fn admit(&self, args: Vec<Arg>) -> Outcome<Request> {
+    fn authorize(&self, args: Vec<Arg>) -> Outcome<Request> {
         let command = Command::of(&args).map_err(|_| "ERR Unknown Redis command called from script")?;
         if !command.accepts(&args) {
             return Err("ERR Wrong number of args calling Redis command from script".into());

@@ -14,7 +14,7 @@ use std::time::Duration;
 const FRUITLESS_VIEWS: u32 = 16;
 
 #[derive(Default)]
-pub(super) struct Lease {
+pub(super) struct GiveUpTimer {
     /// How long transactions have been open with no sign that the cluster commits anything.
     stalled: Duration,
     /// How far into the stall each was last heard.
@@ -33,17 +33,17 @@ pub(super) struct Lease {
     views: (u32, ViewId),
 }
 
-impl Lease {
+impl GiveUpTimer {
     /// The cluster has made something durable, or nobody is waiting for it.
     pub fn note_progress(&mut self) {
-        *self = Lease::default();
+        *self = GiveUpTimer::default();
     }
 
     /// This view has begun, or its recovery has got further.
     pub fn note_recovery(&mut self, view: ViewId) {
         self.views = (self.views.0.saturating_add((view != self.views.1).into()), view);
         if self.views.0 <= FRUITLESS_VIEWS {
-            *self = Lease { views: self.views, ..Lease::default() };
+            *self = GiveUpTimer { views: self.views, ..GiveUpTimer::default() };
         }
     }
 
@@ -98,7 +98,7 @@ impl Lease {
             (self.was_lost, self.regained) = (true, None);
         } else if self.may_restart() && heard_both > *self.regained.get_or_insert(self.stalled) {
             // Wait to hear both once more, since the first message may have come from a former hub.
-            *self = Lease { has_restarted: true, views: self.views, ..Lease::default() };
+            *self = GiveUpTimer { has_restarted: true, views: self.views, ..GiveUpTimer::default() };
             return true;
         }
         self.ran_out |= self.stalled >= self.end(limit);
@@ -127,12 +127,12 @@ mod tests {
 
     /// How far into a stall it gives up, if it hears its hub and the leader at such times. All in ms.
     fn runs_out(hears_hub: impl Fn(u64) -> bool, hears_leader: impl Fn(u64) -> bool) -> Option<u64> {
-        let mut lease = Lease::default();
+        let mut timer = GiveUpTimer::default();
         (0..30_000).step_by(50).find(|&at| {
-            hears_hub(at).then(|| lease.hear_hub());
-            hears_leader(at).then(|| lease.hear_leader());
-            lease.wait(Duration::from_millis(50), Duration::from_secs(8));
-            lease.has_run_out()
+            hears_hub(at).then(|| timer.hear_hub());
+            hears_leader(at).then(|| timer.hear_leader());
+            timer.wait(Duration::from_millis(50), Duration::from_secs(8));
+            timer.has_run_out()
         })
     }
 

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// Dropping it lets the keys go.
-pub struct Turn {
+pub struct WatchTransaction {
     pub keys: KeySet,
     mailbox: Arc<Mailbox>,
 }
@@ -57,8 +57,8 @@ struct State {
 /// The batch whose answers had to wait for the commit, if any.
 type Last = Option<(u64, Vec<Answer>)>;
 
-impl Turn {
-    pub fn take(service: &Service, keys: KeySet) -> Turn {
+impl WatchTransaction {
+    pub fn take(service: &Service, keys: KeySet) -> WatchTransaction {
         let (clock, planted) = (service.clock.clone(), service.host.planted());
         let mailbox = Arc::new(Mailbox { clock, planted, state: Mutex::default(), changed: Event::new() });
         let (for_body, for_end) = (mailbox.clone(), mailbox.clone());
@@ -67,7 +67,7 @@ impl Turn {
             move |tx| for_body.serve(tx),
             move |result, _| for_end.update(|state| state.ended = Some(result)),
         );
-        Turn { keys, mailbox }
+        WatchTransaction { keys, mailbox }
     }
 
     /// Runs a batch inside the turn. `None` if the turn ended without it.
@@ -116,7 +116,7 @@ impl Turn {
     }
 }
 
-impl Drop for Turn {
+impl Drop for WatchTransaction {
     fn drop(&mut self) {
         self.set_vacant(true);
     }
