@@ -235,6 +235,10 @@ impl Gate {
     }
 
     fn admit(&mut self, now: Time, mut request: Box<Request>, counted_by: Option<Level>) -> Decision {
+        assert!(
+            self.level == Level::Root || request.token_id.is_none(),
+            "the token's holder is admitted below the root"
+        );
         self.note_decided(request.ticket);
         let taker = self.scheduler.wants_remote_handoffs(&request).then_some(request.member);
         let reserved = request.wants_reservations();

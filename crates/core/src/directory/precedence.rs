@@ -64,6 +64,7 @@ impl Precedence {
                 self.released.extend(queue.behind.pop_first());
             }
             if queue.writers.is_empty() {
+                assert!(queue.behind.is_empty(), "a request waits behind nobody");
                 self.objects.remove(&object);
             }
         }

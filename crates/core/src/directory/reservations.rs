@@ -107,6 +107,7 @@ impl Reservations {
             self.latest.insert(request.ticket, owner);
         }
         let reserved = self.objects.get_mut(&object).expect("a request waits only for what is reserved");
+        assert!(!reserved.by.is_empty(), "a request waits for {object:?}, which nobody will release");
         reserved.waiting.push((request.seniority(now), request));
     }
 

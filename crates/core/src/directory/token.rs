@@ -46,6 +46,7 @@ impl Token {
             return None;
         }
         let (_, request) = self.queue.pop_first()?;
+        assert!(request.token_id.is_some(), "a request that did not ask for the token is given it");
         self.holder = request.token_id;
         Some(request)
     }

@@ -185,6 +185,11 @@ impl Epochs {
         watermark: Epoch,
         mut tell: impl FnMut(&mut Context, MemberIndex, AcceptedRecords),
     ) {
+        assert!(
+            watermark >= self.watermark,
+            "the watermark went back from {:?} to {watermark:?}",
+            self.watermark
+        );
         self.watermark = watermark;
         let watermark = if cx.planted(Bug::AcknowledgeBeforeDurable) { self.open } else { watermark };
         while let Some((_, member_index, outcome)) =

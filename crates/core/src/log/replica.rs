@@ -164,6 +164,12 @@ impl Replica {
     }
 
     pub fn replay(&mut self, epoch: Epoch, block: Block) {
+        // A table that is being rebuilt may be made from several shards, one after the other.
+        assert!(
+            epoch > self.through || !self.is_complete(),
+            "{epoch:?} is applied to a table that is as of {:?}",
+            self.through
+        );
         self.through = epoch;
         let mut writes = block.into_iter();
         while let Some((object, value)) = writes.next() {

@@ -170,6 +170,11 @@ impl LogServer {
         let Some(link) = &self.link else { return };
         let epochs: SmallVec<_> = stored.iter().filter(|key| key.0 == link.tag).map(|key| key.1).collect();
         if !epochs.is_empty() {
+            assert!(
+                epochs.iter().all(|&epoch| self.store.holds(link.tag, epoch)
+                    || epoch < self.store.synced_progress().log_start),
+                "an epoch is acknowledged that is neither on the disk nor trimmed"
+            );
             cx.send_now(link.hub, ToFanout::Stored(epochs));
         }
         let history = self.recovery_point.as_ref().map(|recovery_point| &recovery_point.history);

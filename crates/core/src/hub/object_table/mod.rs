@@ -232,6 +232,7 @@ impl ObjectTable {
             }
             let wait_queue = self.wait_queues.get_mut(object)?;
             if let QueueEntry::Turn { number, mode } = next {
+                assert!(ahead.is_some() || wait_queue.writer.is_none(), "an empty wait queue has a writer");
                 wait_queue.cleared += 1;
                 let after =
                     if mode == Mode::Write { wait_queue.writer.replace(number) } else { wait_queue.writer };
@@ -366,6 +367,7 @@ impl ObjectTable {
     pub fn write(&mut self, object: ObjectId, value: Value) -> u64 {
         let slot = self.slots.get_mut(object);
         let transfer = slot.and_then(|slot| slot.transfer.as_mut()).expect("a written object is here");
+        assert!(is_sole(transfer), "{object:?} is written while a shared copy of it exists");
         self.value_bytes = self.value_bytes + value.len() - transfer.value.len();
         transfer.value = value;
         transfer.version = transfer.version.saturating_add(1);

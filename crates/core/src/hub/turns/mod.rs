@@ -301,6 +301,14 @@ impl Turns {
 
     fn grant(&mut self, cx: &mut Context, number: u64, table: &ObjectTable, sessions: &mut SessionTable) {
         let turn = self.turns.get_mut(&number).expect("a turn that is granted is open");
+        assert!(
+            matches!(turn.stage, TurnStage::Waiting),
+            "turn {number} is granted while it is out or dropped"
+        );
+        assert!(
+            turn.uncleared == Some(0),
+            "turn {number} is granted before it is cleared on all its objects"
+        );
         (turn.stage, turn.granted, turn.time_left) = (TurnStage::Granted, cx.now, None);
         turn.hot |= (turn.request.wants.iter())
             .any(|want| want.mode == Mode::Write && table.is_awaited_after(want.object, number));
@@ -413,6 +421,7 @@ impl Turns {
         sessions: &mut SessionTable,
     ) -> (Turn, Option<Report>) {
         let mut turn = self.turns.remove(&number).expect("a turn that ends is open");
+        assert!(turn.is_first() && turn.uncleared == Some(0), "turn {number} ends ahead of those before it");
         sessions.close_turn(turn.member_index);
         match std::mem::replace(&mut turn.stage, TurnStage::Dropped) {
             TurnStage::Reported(report) => {
