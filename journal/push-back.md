@@ -15,7 +15,8 @@ always. A hub planted to refuse half of all requests passed 1,000 seeds of 1,000
 |---|---|---|
 | The caller | Its own threads or futures. `submit`, which leaves only a callback, blocks from 65,536 on | Each caller waits by itself |
 | The member's admission | The callers | A queue for each backlogged object |
-| The hub's lobby, and the root's parking | The members' places | Members take turns; parked requests leave the window |
+| The hub's admission queue | The members' places | Members take turns; a queue for each backlogged object |
+| The directory | Four windows for each hub | Parked requests leave the window |
 
 **How many places may one object have?** A fixed share of an eighth lets eight backlogs fill the node. One budget for all contended work makes unrelated hot spots wait for each other.
 We took the rule by which switches share a buffer: a quarter of what is *free*. One backlog then gets a fifth of the places, n of them get 1 / (4 + n) each, and some are always left.
@@ -41,6 +42,16 @@ An object that can do 1,000 a second, offered 3,000 for 30 s from 6 of 60 simula
 | Waiting, with a deadline of 10 s | 37,864 to 37,928, in 40 s | None | 19.2 |
 
 The object is 95% busy or more either way. What is new is that its callers learn of the overload after 10 s, and not at once.
+
+## Overload collapsed, the first time
+Our first version bounded only each member. On 600 real processes (a noisy 32-core EPYC), `overload.toml` then collapsed in two runs of three: of what was due in the last ten seconds, under
+2,000 a second committed. We infer that parked requests, which leave their hub's window, piled up at the root until all had missed their deadlines; the largest node had up to 554 MB. The refusals had been bounding that.
+A hundred simulated nodes on slow machines did not show it, since their root was idle.
+
+Now a hub has at most four windows of requests in the directory, parked or not, and one object has its share of those by the same rule as at a member. On 24 machines of 4 EPYC cores, the surge of 400,000 a second
+then commits a steady 215,000 to 245,000 once deadlines bite. We did not run the first version on those machines.
+
+**Waiting has a price after the surge.** Ten seconds' backlog must be worked off, so p99 was still 2.9 s ten seconds later. The code that refused was back to normal in one. A caller who prefers that sets a short deadline.
 
 ## Members on slow links
 A turn on such a member keeps its objects for a round trip, so in a jam its hub [used to refuse it](slow-nodes.md). Now the request goes back to the lobby, and the member never hears of it.

@@ -3,7 +3,7 @@
 use crate::client::Client;
 use harbor::{Config, Harbor, NodeConfig, NodeId};
 use harbor_redis::Server;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -25,9 +25,9 @@ impl Cluster {
 
     pub fn start_with(size: u16, adjust: impl FnOnce(&mut Config, &Path)) -> Cluster {
         let (dir, host) = (tempfile::tempdir().unwrap(), private_host());
-        let ports: Vec<_> = (0..size).map(|_| TcpListener::bind((host, 0)).unwrap()).collect();
-        let nodes = (0..size).zip(ports).map(|(id, port)| NodeConfig {
-            peer: Some(port.local_addr().unwrap().to_string()),
+        // Not ports that were just found free: a process that another test forks meanwhile would keep them bound.
+        let nodes = (0..size).map(|id| NodeConfig {
+            peer: Some(format!("{host}:{}", 7100 + id)),
             resp: Some("127.0.0.1:0".into()),
             ..NodeConfig::new(NodeId(id), dir.path().join(format!("node-{id}")))
         });
