@@ -15,7 +15,8 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Discovery](discovery.md) | Bodies that name nothing ahead, and the bound on retries |
 | [Large values](large-values.md) | Bounding the bytes of every frame, link and epoch, by waiting |
 | [Stamps](stamps.md) | Epochs in place of clocks |
-| [The ledger](ledger.md) | The log: erasure coding over every node, with checkpoints as ordinary writes |
+| [The ledger](ledger.md) | The log: erasure coding over every node, and checkpoints in the same log |
+| [The log by origin](log-by-origin.md) | Each hub logs its own writes, and homes apply them afterwards |
 | [Recovery](recovery.md) | The recovery point, and why it loses nothing |
 | [Generations](generations.md) | Two processes under one node's id |
 | [Scans](scans.md) | Why every page waits for an epoch |
@@ -29,6 +30,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Peers](peers.md), [small clusters](small-clusters.md) | Nine nodes against PostgreSQL and Redis |
 | [Three copies](three-copies.md) | What the first promise costs, measured |
 | [Pacing](pacing.md) | Poll delays, Unix sockets, and batching more as a machine fills |
+| [One tick](one-tick.md) | One packet between two hubs in each epoch, and epochs that follow the load |
 | [Overload](overload.md), [push-back](push-back.md) | A window at each hub; callers that wait, and deadlines |
 | [Slow tours](slow-tours.md) | Why the peaked job collapsed on real machines, and three wrong guesses |
 | [Haste](haste.md) | The priority boost: putting a hot object's neighbourhood first |

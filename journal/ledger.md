@@ -1,7 +1,8 @@
 # The ledger
 
 Figures are from a 32-core Xeon virtual machine with one virtio disk, which was busy with other work throughout.
-[Recovery](recovery.md) has its own entry.
+[Recovery](recovery.md) has its own entry. Since this was written, blocks are [made by the hub that accepted the writes](log-by-origin.md), not by their home,
+and a checkpoint's entries are no longer ordinary writes. The rest stands.
 
 ## The problem
 An acknowledged write must survive the loss of any 299 of 600 disks. Three copies lose an eighth of all objects when

@@ -79,8 +79,7 @@ The reading is put off, not saved. A node is whole only when it has audited the 
 If a role holder fails in that time, the next recovery waits for the audit, which then runs at full speed.
 
 ### Rebuilding
-A member's record holds all shards' fragments. If each home fetched for itself, each record would be read 24 times, so
-the root drives one fetch for all, in batches, and the hubs split the answers among the homes. The first k members hold
+The root drives one fetch for all homes, in batches, which it [deals to all hubs](log-by-origin.md#rebuilding) to decode. The first k members hold
 the blocks themselves; when all of them are up, a long rebuild asks only those, and decodes nothing.
 
 On the overloaded machine one cold start went through four views, as busy homes were taken for dead, and each began the

@@ -31,6 +31,7 @@ a round for 552 at 24 hubs, and 189 for 2,256 at 48, at the price of one hop ins
 
 We expected a quarter fewer packets between hubs, and a shorter wait. On 24 machines we got 3.9 packets a commit for 4.0, and a p99 of 55 ms for 53: nothing. Objects on the move had been riding with those counts,
 and now take packets of their own. We kept tellers because the counts no longer grow with the square of the hubs, and that is a guess about larger clusters than we have run.
+Now that objects wait for [the tick](one-tick.md), they do pay.
 
 ## Not built
 **Routing between hubs by way of a grid.** With 7 × 7 hubs each would have 12 links, not 47. But packets merge only if they wait at the corner, and on paper that costs as much as doubling the paces. We tried that

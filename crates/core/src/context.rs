@@ -71,9 +71,7 @@ impl Context {
     }
 
     pub fn send_if(&mut self, urgent: bool, to: NodeId, message: impl Into<Message>) {
-        let message = message.into();
-        let interval = if urgent { Duration::ZERO } else { message.interval(&self.settings.timing) };
-        self.outbox.push(to, message, interval);
+        self.outbox.push(to, message.into(), (!urgent).then_some(&self.settings.timing));
     }
 
     /// A peer has broken the protocol. Roles hold nothing that a new view cannot rebuild, so end this one.

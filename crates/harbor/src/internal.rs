@@ -170,8 +170,8 @@ impl Internal<'_> {
     }
 
     /// How often a busy node wakes anyway, just now. A `slack` a little longer makes [`Self::at`] nearly free.
-    pub fn link_interval(self) -> Duration {
-        Duration::from_micros(self.0.runtime().link_interval_us.load(Ordering::Relaxed))
+    pub fn cell_interval(self) -> Duration {
+        Duration::from_micros(self.0.runtime().cell_interval_us.load(Ordering::Relaxed))
     }
 
     /// Only a cluster with `test_cluster = true` obeys.

@@ -47,6 +47,6 @@ type Random = rand_pcg::Pcg64Mcg;
 
 /// How late a client may submit a transaction, to share a wake-up with other work. It counts toward the latency.
 /// It is a little more than a link's batch interval, so that the hub's packet usually comes first.
-pub fn submit_slack(link_interval: std::time::Duration) -> std::time::Duration {
-    link_interval.mul_f64(1.3)
+pub fn submit_slack(cell_interval: std::time::Duration) -> std::time::Duration {
+    cell_interval.mul_f64(1.3)
 }

@@ -69,12 +69,12 @@ impl FetchQueue {
         epochs: &mut Epochs,
         flow_control: &mut FlowControl,
     ) {
-        while let Some((_, object)) = self.applying.pop_front_if(|(epoch, _)| *epoch <= log.watermark()) {
+        while let Some((_, object)) = self.applying.pop_front_if(|(epoch, _)| *epoch <= log.applied()) {
             cx.reached(Rare::EvictedObjectHome);
             self.ready.push(object);
         }
         while let Some(object) = self.ready.pop() {
-            self.advance(object, log.watermark(), epochs);
+            self.advance(object, log.applied(), epochs);
         }
         for (object, to) in self.fetches.drain(..) {
             if self.view.home_of(object) != cx.me {
@@ -85,7 +85,7 @@ impl FetchQueue {
         }
     }
 
-    fn advance(&mut self, object: ObjectId, watermark: Epoch, epochs: &mut Epochs) {
+    fn advance(&mut self, object: ObjectId, applied: Epoch, epochs: &mut Epochs) {
         let Some(queue) = self.queues.get_mut(&object) else { return };
         while let Some(entry) = queue.front_mut() {
             match *entry {
@@ -98,7 +98,7 @@ impl FetchQueue {
                     }
                     return;
                 }
-                FetchEntry::Applying(epoch) if epoch > watermark => return,
+                FetchEntry::Applying(epoch) if epoch > applied => return,
                 FetchEntry::Applying(_) => {}
                 FetchEntry::Fetch(to) => self.fetches.push((object, to)),
             }

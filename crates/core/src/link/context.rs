@@ -4,7 +4,7 @@
 use super::outbox::Outbox;
 use crate::types::Rare;
 use crate::types::inspect::Counters;
-use crate::types::messages::{Message, ProbeMessage};
+use crate::types::messages::ProbeMessage;
 use crate::types::settings::Settings;
 use crate::types::{Effect, NodeId, Time};
 
@@ -20,9 +20,7 @@ pub(crate) struct LinkContext<'a> {
 
 impl LinkContext<'_> {
     pub(super) fn send(&mut self, to: NodeId, message: ProbeMessage) {
-        let message = Message::from(message);
-        let interval = message.interval(&self.settings.timing);
-        self.outbox.push(to, message, interval);
+        self.outbox.push(to, message.into(), Some(&self.settings.timing));
     }
 
     pub(super) fn reached(&mut self, rare: Rare) {

@@ -3,6 +3,7 @@
 //! | part | owns |
 //! |---|---|
 //! | [`outbox`] | messages until their link is due, and the numbers of the packets that go and come |
+//! | [`pace`] | when a link is due |
 //! | [`send_queue`] | one link's messages, cut into packets |
 //! | [`flow`] | each link's credit of bytes |
 //! | [`probes`] | which links have fallen silent |
@@ -11,6 +12,7 @@
 mod context;
 mod flow;
 mod outbox;
+mod pace;
 mod probes;
 mod reroutes;
 mod send_queue;
@@ -66,7 +68,7 @@ impl Links {
         view: &Arc<View>,
         generation: Generation,
     ) -> Vec<(NodeId, Packet)> {
-        cx.outbox.enter(view.id, generation);
+        cx.outbox.enter(view, generation);
         std::mem::replace(self, Links { view: Some(view.clone()), ..Links::default() }).early
     }
 

@@ -7,6 +7,7 @@
 //! no more than `Limits::queue_bytes` of them are on their way over one link. The rest waits here.
 
 use super::flow::Flow;
+use super::pace::Pace;
 use super::send_queue::SendQueue;
 use crate::table::Map;
 use crate::types::Rare;
@@ -16,7 +17,8 @@ use crate::types::membership::Generation;
 use crate::types::messages::{ControlMessage, Message, MessagePart};
 use crate::types::packet::{Body, Packet};
 use crate::types::planted::Bug;
-use crate::types::settings::{HEADER_BYTES, Settings};
+use crate::types::settings::{HEADER_BYTES, Settings, Timing};
+use crate::types::view::View;
 use crate::types::{Effect, Incarnation, NodeId, Time, ViewId, wire};
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -27,7 +29,7 @@ struct Outgoing {
     messages: SendQueue,
     count: u64,
     /// The batch interval of its most urgent message.
-    interval_us: u64,
+    due: Time,
     used: bool,
     sent: u64,
     last_sent: Time,
@@ -51,6 +53,8 @@ pub(crate) struct Outbox {
     begun: Map<NodeId, Option<Vec<u8>>>,
     packet_bytes: usize,
     pub(super) flow: Flow,
+    others_busy_at: Time,
+    pub pace: Pace,
 }
 
 impl Outbox {
@@ -70,12 +74,14 @@ impl Outbox {
             begun: Map::default(),
             packet_bytes: if never_splits { usize::MAX } else { settings.limits.packet_bytes() },
             flow: Flow::new(incarnation, &settings.limits),
+            others_busy_at: Time(0),
+            pace: Pace::default(),
         }
     }
 
     /// Drops all that belongs to the older view.
-    pub(super) fn enter(&mut self, view: ViewId, generation: Generation) {
-        (self.view, self.generation) = (view, generation);
+    pub(super) fn enter(&mut self, view: &View, generation: Generation) {
+        (self.view, self.generation, self.pace) = (view.id, generation, Pace::new(view));
         self.generations.clear();
         (self.outgoing, self.waiting, self.used, self.to_self, self.expected, self.begun) =
             Default::default();
@@ -97,9 +103,18 @@ impl Outbox {
         self.flow.busy_at(peer)
     }
 
-    /// The same for any link.
-    pub fn any_busy_at(&self) -> Time {
+    /// The same for any link of this node's.
+    pub fn own_busy_at(&self) -> Time {
         self.flow.any_busy_at()
+    }
+
+    /// The same for any link of this node's, or of another hub's that an epoch must cross.
+    pub fn any_busy_at(&self) -> Time {
+        self.flow.any_busy_at().max(self.others_busy_at)
+    }
+
+    pub fn hear_of_busy_link(&mut self, now: Time) {
+        self.others_busy_at = now;
     }
 
     pub fn view(&self) -> ViewId {
@@ -123,22 +138,24 @@ impl Outbox {
         generation < *newest
     }
 
-    pub fn push(&mut self, to: NodeId, message: Message, interval: Duration) {
+    /// Unless it is `paced_by` some timing, the message leaves at once.
+    pub fn push(&mut self, to: NodeId, message: Message, paced_by: Option<&Timing>) {
         if to == self.me {
             return self.to_self.push(message);
         }
         let link = self.outgoing.entry(to).or_default();
         if link.messages.is_empty() {
             self.waiting.push(to);
-            link.interval_us = u64::MAX;
+            link.due = Time::NEVER;
         }
         if !link.used && !matches!(message, Message::Probe(_)) {
             link.used = true;
             self.used.push(to);
         }
+        link.due =
+            link.due.min(paced_by.map_or(Time(0), |timing| self.pace.due(&message, timing, link.last_sent)));
         link.messages.push(message, self.packet_bytes);
         link.count += 1;
-        link.interval_us = link.interval_us.min(interval.as_micros() as u64);
     }
 
     /// Sends a packet outside the link's order, or drops it if the link has no room.
@@ -218,7 +235,7 @@ impl Outbox {
             let link = self.outgoing.get_mut(&to).expect("a waiting peer has a link");
             let has_backlog = link.messages.has_backlog();
             let due = match has_backlog {
-                false => link.due(),
+                false => link.due,
                 true if work < most_work => now,
                 true => soon,
             };
@@ -259,15 +276,5 @@ impl Outbox {
         });
         self.waiting.append(&mut served);
         wake
-    }
-}
-
-impl Outgoing {
-    /// A link that has been quiet sends at once. Busy ones share a grid of times, so one wake-up serves all.
-    fn due(&self) -> Time {
-        match self.interval_us {
-            0 => Time(0),
-            interval => Time(((self.last_sent.0 + interval / 2) / interval + 1) * interval),
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! Erasure coding: a block becomes one fragment for each member, any k of which rebuild it.
 //!
 //! The code is systematic: the first k fragments are the block itself. The library's tables take 8 MiB, and
-//! are built on first use, so only homes pay for them.
+//! are built on first use, so only hubs pay for them.
 
 use reed_solomon_simd::{Error, ReedSolomonDecoder, ReedSolomonEncoder};
 
@@ -9,8 +9,8 @@ use reed_solomon_simd::{Error, ReedSolomonDecoder, ReedSolomonEncoder};
 /// strips that fit the cache, and lay many short ones end to end to decode them in one call.
 const COLUMN: usize = 64;
 const ENCODE_STRIP: usize = 1024;
-/// Wider, because each call to the decoder has a fixed cost of about half a millisecond.
-const DECODE_STRIP: usize = 8192;
+/// How much the decoder is given at a call, over all fragments. Each call costs about half a millisecond.
+const DECODE_BYTES: usize = 4800 << 10;
 /// Blocks vary in size from epoch to epoch, so a buffer of up to this size is not shrunk.
 const RESTING_BYTES: usize = 8 << 20;
 
@@ -96,9 +96,10 @@ fn restore(rows: Vec<Row>, n: usize) -> Result<Vec<Vec<u8>>, Error> {
     let (k, len) = (rows.len(), rows[0].bytes.len());
     let mut originals = vec![Vec::new(); k];
     if rows.iter().any(|row| row.index >= k) {
-        let mut decoder = ReedSolomonDecoder::new(k, n - k, DECODE_STRIP.min(len))?;
-        for start in (0..len).step_by(DECODE_STRIP) {
-            let width = DECODE_STRIP.min(len - start);
+        let strip = (DECODE_BYTES / n).clamp(8 << 10, 256 << 10).next_multiple_of(COLUMN);
+        let mut decoder = ReedSolomonDecoder::new(k, n - k, strip.min(len))?;
+        for start in (0..len).step_by(strip) {
+            let width = strip.min(len - start);
             decoder.reset(k, n - k, width)?;
             for Row { index, bytes } in &rows {
                 match index.checked_sub(k) {

@@ -11,14 +11,16 @@
 //! record may overstep that. Records that are larger than a whole share go only in their hub's *own* epochs,
 //! which the hubs have in rotation; and only once those of its earlier own epoch are durable.
 
-use super::{Log, epoch_allowance};
+use super::{Log, block, epoch_allowance};
 use crate::context::Context;
 use crate::types::messages::{AcceptedRecords, LogMessage, Write};
 use crate::types::planted::Bug;
+use crate::types::settings::Timing;
 use crate::types::view::View;
 use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time, Value};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// What a write costs beyond its value, roughly.
 const WRITE_BYTES: usize = 16;
@@ -29,8 +31,8 @@ pub(crate) struct Epochs {
     /// By shard: the cell whose hub is its home.
     homes: Vec<usize>,
     open: Epoch,
-    /// The open epoch's writes, by the cell of their home.
-    writes: Vec<Vec<Write>>,
+    /// Those of the open epoch.
+    writes: Vec<Write>,
     bytes: usize,
     /// This hub's share of an epoch. An epoch this large closes early. If it cannot, records wait until it
     /// has.
@@ -46,6 +48,9 @@ pub(crate) struct Epochs {
     /// Something other than a record waits for the open epoch.
     wanted: bool,
     next_close: Time,
+    /// The epoch that is being timed, with when it closed; and how long epochs have lately taken to be durable.
+    timed: Option<(Epoch, Time)>,
+    latency: Duration,
     /// Oldest first: what to tell a member once that epoch is durable.
     undurable: VecDeque<(Epoch, MemberIndex, AcceptedRecords)>,
 }
@@ -56,7 +61,7 @@ impl Epochs {
             |home| view.cells.iter().position(|cell| cell.hub == home).expect("every home is a hub");
         Epochs {
             homes: view.shards.iter().map(|shard| cell_of(shard.home)).collect(),
-            writes: vec![Vec::new(); view.cells.len()],
+            writes: Vec::new(),
             full_bytes: epoch_allowance(&view).min(cx.settings.limits.window_bytes / 8),
             own_bytes: cx.settings.limits.window_bytes / 2,
             last_large: Epoch(0),
@@ -68,6 +73,8 @@ impl Epochs {
             member_indexes: Vec::new(),
             wanted: false,
             next_close: Time(0),
+            timed: None,
+            latency: Duration::ZERO,
             undurable: VecDeque::new(),
         }
     }
@@ -107,7 +114,7 @@ impl Epochs {
 
     pub fn append(&mut self, object: ObjectId, version: u64, value: Value) {
         self.bytes += value.len() + WRITE_BYTES;
-        self.writes[self.homes[self.view.shard_of(object)]].push(Write { object, version, value });
+        self.writes.push(Write { object, version, value });
     }
 
     pub fn note_record(&mut self, member_index: MemberIndex, outcome: AcceptedRecords) {
@@ -133,9 +140,8 @@ impl Epochs {
             // then durable one wide hop sooner.
             let site = self.view.cells[usize::from(self.cell)].site;
             if self.view.cells.iter().any(|cell| cell.hub == from && cell.site != site) {
-                let timing = &cx.settings.timing;
-                self.next_close =
-                    cx.now + (timing.epoch_interval - timing.widest_rtt.min(timing.epoch_interval) / 2);
+                let tick = cx.outbox.pace.tick;
+                self.next_close = cx.now + (tick - cx.settings.timing.widest_rtt.min(tick) / 2);
             }
         }
     }
@@ -167,13 +173,29 @@ impl Epochs {
             );
             self.undurable.push_back((self.open, member_index, outcome));
         }
-        for (cell, writes) in self.view.cells.iter().zip(&mut self.writes) {
-            writes.iter().for_each(|write| write.value.prefetch());
-            let writes = std::mem::replace(writes, Vec::with_capacity(writes.len()));
+        block::keep_last_writes(&mut self.writes);
+        let mut block = Vec::new();
+        block::add_writes(&mut block, &self.writes);
+        // The log writer codes it before this poll ends, so its fragments share their packets with `Closed`.
+        cx.send_now(cx.me, LogMessage::OwnBlock(block.into()));
+        let mut by_cell = vec![Vec::new(); self.view.cells.len()];
+        for write in self.writes.drain(..) {
+            by_cell[self.homes[self.view.shard_of(write.object)]].push(write);
+        }
+        for (cell, writes) in self.view.cells.iter().zip(by_cell) {
             cx.send_now(cell.hub, LogMessage::Closed { epoch: self.open, writes });
         }
+        self.timed.get_or_insert((self.open, cx.now));
         (self.open, self.bytes, self.wanted) = (self.open.next(), 0, false);
-        self.next_close = cx.now + cx.settings.timing.epoch_interval;
+        cx.outbox.pace.tick = self.interval(&cx.settings.timing);
+        self.next_close = cx.now + cx.outbox.pace.tick;
+    }
+
+    /// Epochs are slow when some machine is short of time, and then there must be fewer. Every hub sees that
+    /// alike. Its own machine's load would not do, since the quickest hub sets the pace for all.
+    fn interval(&self, timing: &Timing) -> Duration {
+        let beyond_the_network = self.latency.saturating_sub(timing.widest_rtt);
+        beyond_the_network.min(timing.longest_epoch_interval).max(timing.epoch_interval)
     }
 
     /// The acknowledgement point. A transaction, even a read-only one, is acknowledged when the watermark
@@ -191,6 +213,11 @@ impl Epochs {
             self.watermark
         );
         self.watermark = watermark;
+        if let Some((_, closed_at)) = self.timed.take_if(|(epoch, _)| *epoch <= watermark) {
+            // One stall must not count for long.
+            let longest = cx.settings.timing.widest_rtt + cx.settings.timing.longest_epoch_interval * 2;
+            self.latency = (self.latency * 3 + (cx.now - closed_at).min(longest)) / 4;
+        }
         let watermark = if cx.planted(Bug::AcknowledgeBeforeDurable) { self.open } else { watermark };
         while let Some((_, member_index, outcome)) =
             self.undurable.pop_front_if(|(epoch, ..)| *epoch <= watermark)

@@ -1,15 +1,15 @@
 //! The log: every epoch, erasure-coded over all members.
 //!
 //! ```text
-//! hubs ─Closed─► home ─CellFragments─► hubs ─Store─► members ─Stored─► hubs ─Counts─► hubs
-//!                  └─Block─► standby
+//! hub ─CellFragments─► hubs ─Store─► members ─Stored─► hubs ─Counts─► hubs
+//!    └────Closed─────► homes ─Update─► standbys
 //! ```
 //!
-//! With N members and f = ⌊(N-1)/2⌋, a [`home`] codes each epoch's block of its shard into N fragments, any k
-//! of which rebuild it. Each [`fanout`] batches its members' fragments, each member's [`server`] syncs its
-//! fragment batch, and the epoch is durable once k + f have: lose any f, and k remain. Checkpoints are
-//! ordinary writes in the same log. Every view begins with [`recovery`], which decides what counts of the
-//! views before.
+//! With N members and f = ⌊(N-1)/2⌋, each hub codes its own writes of an epoch into N fragments, any k of which
+//! rebuild them. Each [`fanout`] batches its members' fragments, each member's [`server`] syncs its fragment
+//! batch, and the epoch is durable once k + f have: lose any f, and k remain. Meanwhile each [`home`] merges the
+//! writes to its shards, and applies them once they are durable. Checkpoints go in the same log. Every view
+//! begins with [`recovery`], which decides what counts of the views before.
 
 mod block;
 mod code;
@@ -20,6 +20,7 @@ mod objects;
 mod recovery;
 mod replica;
 mod scan;
+mod scatter;
 mod server;
 mod standby;
 mod store;
@@ -193,9 +194,14 @@ impl Log {
         wake
     }
 
-    /// On a hub: every epoch through this one is durable, and applied to this node's shards.
+    /// On a hub: every epoch through this one is durable.
     pub fn watermark(&self) -> Epoch {
         self.writer().and_then(LogWriter::epochs).map_or(Epoch(0), |epochs| epochs.durable)
+    }
+
+    /// On a hub: every epoch through this one is durable, and applied to this node's shards.
+    pub fn applied(&self) -> Epoch {
+        self.writer().and_then(LogWriter::epochs).map_or(Epoch(0), |epochs| epochs.applied)
     }
 
     /// On a hub: whether the log wants another epoch for its own upkeep, though no transaction does.
@@ -209,7 +215,7 @@ impl Log {
         self.writer().is_some_and(|writer| writer.fanout.cluster().full)
     }
 
-    /// On a home: the object as of the watermark.
+    /// On a home: the object as of [`Log::applied`].
     pub fn read(&self, object: ObjectId) -> Value {
         let view = &self.roles.as_ref().filter(|roles| roles.live).expect("reads wait for a live view").view;
         let replica = self.replicas.get(view.shard_of(object), view.shards.len());

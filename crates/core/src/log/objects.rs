@@ -21,7 +21,7 @@ pub(super) struct ShardObjects {
 #[derive(Clone)]
 pub(super) struct StoredObject {
     pub value: Value,
-    /// The log has this value in this epoch, or in a later one.
+    /// Replaying the log from this epoch, or from any before it, yields this value.
     pub logged: Epoch,
 }
 
@@ -67,6 +67,11 @@ impl ShardObjects {
 
     pub fn get(&self, object: ObjectId) -> Option<&StoredObject> {
         self.parts[self.part_of(object)].get(object)
+    }
+
+    pub fn logged_mut(&mut self, object: ObjectId) -> Option<&mut Epoch> {
+        let part = self.part_of(object);
+        self.parts[part].get_mut(object).map(|entry| &mut entry.logged)
     }
 
     /// For a loop over many objects, where `upcoming(n)` is the object n steps ahead. Prefetches the entry of

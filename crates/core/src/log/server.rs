@@ -5,10 +5,10 @@
 //! *caught up* once it holds each of those that the log still needs. Until then it counts as one of the f
 //! that may fail. The same goes for a node that finds a fragment corrupt.
 
-use super::recovery::Supplier;
+use super::hub_of;
+use super::recovery::{Supplier, run_bytes};
 use super::replica::Replicas;
 use super::store::FragmentStore;
-use super::{batch_bytes, hub_of};
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::disk::{File, OpId};
@@ -307,7 +307,7 @@ impl LogServer {
 
     pub fn holdings(&self) -> Holdings {
         let Some(RecoveryPoint { history, .. }) = &self.recovery_point else { return Holdings::default() };
-        let epochs = self.store.runs(history, 0).into_iter().flat_map(|run| run.first.0..=run.last.0);
+        let epochs = self.store.runs(history, |_| 0).into_iter().flat_map(|run| run.first.0..=run.last.0);
         let epochs = epochs.map(Epoch).filter_map(|epoch| Some((epoch, history.view_span_of(epoch)?.k)));
         Holdings { log_start: self.log_start(history), epochs: epochs.collect() }
     }
@@ -316,12 +316,11 @@ impl LogServer {
         let history = self.recovery_point.as_ref().map(|recovery_point| &recovery_point.history);
         let wiped =
             !self.caught_up && self.store.born().is_none_or(|born| self.coverage(born) != Coverage::Complete);
-        let run_bytes = batch_bytes(cx) as u64;
         RecoveryReport {
             caught_up: self.caught_up,
             wiped,
             progress: self.store.progress(),
-            runs: history.map(|history| self.store.runs(history, run_bytes)).unwrap_or_default(),
+            runs: history.map(|history| self.store.runs(history, |k| run_bytes(cx, k))).unwrap_or_default(),
             tables: history.map(|history| replicas.tables_of(history)).unwrap_or_default(),
         }
     }

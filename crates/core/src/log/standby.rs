@@ -1,9 +1,8 @@
 //! A standby keeps a second table of a shard, so that losing the home needs no rebuild from the log.
 //!
-//! It is sent every block. If it has no table to apply them to, it copies the home's, page by page, while the
-//! blocks keep coming. Nothing ever waits for a standby.
+//! It is sent every update. If it has no table to apply them to, it copies the home's, page by page, while the
+//! updates keep coming. Nothing ever waits for a standby.
 
-use super::block;
 use super::replica::{ReplicaState, Replicas};
 use crate::context::Context;
 use crate::types::messages::{Copied, CopyRequest, ToStandby};
@@ -36,7 +35,7 @@ impl Standby {
         from: NodeId,
         message: ToStandby,
     ) {
-        let (ToStandby::Follow { shard, .. } | ToStandby::Block { shard, .. }) = message;
+        let (ToStandby::Follow { shard, .. } | ToStandby::Update { shard, .. }) = message;
         let (shard, shards) = (usize::from(shard), view.shards.len());
         if !view.shards.get(shard).is_some_and(|roles| roles.home == from && roles.standby == Some(cx.me)) {
             return;
@@ -54,21 +53,16 @@ impl Standby {
                 self.shards
                     .insert(shard, if warm { Warmth::Warm } else { Warmth::Cold(ObjectId(0), cx.now) });
             }
-            ToStandby::Block { block, applied, .. } if self.shards.contains_key(&shard) => {
+            ToStandby::Update { update, applied, .. } if self.shards.contains_key(&shard) => {
                 let replica = replicas.own(shard, shards);
-                let Some(block) = block::decode(&block) else {
-                    replica.state = ReplicaState::Copying;
-                    self.shards.remove(&shard);
-                    return;
-                };
-                replica.push(block);
+                replica.push(*update);
                 replica.apply(applied);
             }
-            ToStandby::Block { .. } => {}
+            ToStandby::Update { .. } => {}
         }
     }
 
-    /// The page came down the same link as the blocks, so all those that it reflects are here.
+    /// The page came down the same link as the updates, so all those that it reflects are here.
     pub fn copied(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, copied: Copied) {
         let Some(warmth @ Warmth::Cold(..)) = self.shards.get_mut(&copied.shard) else { return };
         let Some(through) = copied.through else { return };

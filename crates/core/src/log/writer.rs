@@ -21,7 +21,8 @@ pub(super) struct LogWriter {
     home: Home,
     phase: Phase,
     headway: Headway,
-    /// The size of its tables as of the watermark.
+    /// Its tables are as of this epoch, and have so many bytes.
+    applied: Epoch,
     bytes: u64,
     /// Whether the last epoch halved the tables. It takes another epoch to tell all homes, and so let the log
     /// shrink.
@@ -33,6 +34,8 @@ pub(super) struct LogWriter {
 #[derive(Clone, Copy)]
 pub(super) struct EpochProgress {
     pub durable: Epoch,
+    /// Durable, and applied to this hub's shards. Other cells can make an epoch durable before that.
+    pub applied: Epoch,
     pub closed: Epoch,
 }
 
@@ -53,6 +56,7 @@ impl LogWriter {
             home: Home::new(cx, view),
             phase: Phase::Reporting,
             headway: Headway::default(),
+            applied: Epoch(0),
             bytes: 0,
             shrunk: false,
             bloated: false,
@@ -78,13 +82,13 @@ impl LogWriter {
 
     pub fn epochs(&self) -> Option<EpochProgress> {
         let Phase::Live(closed) = self.phase else { return None };
-        Some(EpochProgress { durable: self.fanout.durable(), closed })
+        Some(EpochProgress { durable: self.fanout.durable(), applied: self.applied, closed })
     }
 
     /// Trimming takes epochs. One at a time is enough, and leaves room for transactions.
     pub fn wants_epoch(&self) -> bool {
         (self.shrunk || self.bloated || self.fanout.has_needy_member())
-            && self.epochs().is_some_and(|epochs| epochs.durable >= epochs.closed)
+            && self.epochs().is_some_and(|epochs| epochs.applied >= epochs.closed)
     }
 
     pub fn receive(
@@ -104,6 +108,9 @@ impl LogWriter {
                 }
                 self.home.closed(epoch, writes);
             }
+            (LogMessage::OwnBlock(block), Phase::Live(_)) if from == cx.me => {
+                self.home.take_own_block(block.into_vec())
+            }
             (LogMessage::Hub(ToFanout::Report(_)), Phase::Loading(_) | Phase::Carrying(_) | Phase::Ready) => {
                 self.headway.reassure(cx, from);
             }
@@ -112,10 +119,7 @@ impl LogWriter {
                 let durable = self.fanout.durable();
                 self.fanout.receive(cx, view, from, message);
                 if self.fanout.durable() > durable {
-                    match self.phase {
-                        Phase::Live(_) => self.apply(cx, view, replicas),
-                        _ => self.headway.make(cx.now),
-                    }
+                    self.headway.make(cx.now);
                 }
             }
             (LogMessage::Loader(ToLoader::Plan(plan)), Phase::Reporting) if from == view.root => {
@@ -128,12 +132,13 @@ impl LogWriter {
                 self.headway.make(cx.now);
                 loader.copied(cx, view, replicas, from, *copied)
             }
-            (
-                LogMessage::Loader(ToLoader::Fragments { member, shard, first, batch }),
-                Phase::Loading(loader),
-            ) => {
+            (LogMessage::Loader(ToLoader::Fragments(member, fetched)), Phase::Loading(loader)) => {
                 self.headway.make(cx.now);
-                loader.add_fragments(view, member, shard.into(), first, &batch);
+                loader.decoder.add(view, member, *fetched);
+            }
+            (LogMessage::Loader(ToLoader::Updates { shard, first, updates }), Phase::Loading(loader)) => {
+                self.headway.make(cx.now);
+                loader.add_updates(shard.into(), first, updates);
             }
             (LogMessage::Loader(ToLoader::Carry(last)), Phase::Loading(loader))
                 if from == view.root && loader.is_done() =>
@@ -169,6 +174,9 @@ impl LogWriter {
             }
             Phase::Live(_) => {
                 self.home.log_epochs(cx, view, replicas, store, &self.fanout);
+                if self.applied < self.fanout.durable().min(self.home.merged()) {
+                    self.apply(cx, view, replicas);
+                }
                 self.bloated = self
                     .fanout
                     .table_bytes()
@@ -198,9 +206,8 @@ impl LogWriter {
     }
 
     fn apply(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) {
-        self.home
-            .shards()
-            .for_each(|shard| replicas.own(shard, view.shards.len()).apply(self.fanout.durable()));
+        self.applied = self.fanout.durable().min(self.home.merged());
+        self.home.shards().for_each(|shard| replicas.own(shard, view.shards.len()).apply(self.applied));
         let (_, bytes) = self.size(view, replicas);
         (self.shrunk, self.bytes) = (bytes + batch_bytes(cx) as u64 <= self.bytes / 2, bytes);
         self.fanout.set_full(cx, cx.settings.memory_limit.is_some_and(|limit| bytes > limit));

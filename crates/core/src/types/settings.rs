@@ -122,13 +122,17 @@ pub enum Scheduler {
 
 #[derive(Clone, Debug)]
 pub struct Timing {
-    /// A busy link carries one packet per this span, unless something urgent is in it.
+    /// A busy link carries one packet per this span, unless something urgent is in it. The directory's links
+    /// take a tenth of it for each child of their vertex.
     pub link_interval: Duration,
-    /// The same for the links on which objects go from hub to hub: there are many, and they leave the
-    /// machine.
-    pub transfer_interval: Duration,
-    /// A busy cluster closes one epoch, and so syncs each disk once, per this span.
+    /// The same from a hub to its members.
+    pub cell_interval: Duration,
+    /// The same for objects that go from hub to hub. If `None`, they ride on the packets that close epochs.
+    pub transfer_interval: Option<Duration>,
+    /// A busy cluster closes one epoch, and so syncs each disk once, per this span. While epochs are slow to
+    /// become durable the span grows, up to the second.
     pub epoch_interval: Duration,
+    pub longest_epoch_interval: Duration,
     /// How long a busy link between role holders may be silent before its packets are rerouted.
     pub reroute_after: Option<Duration>,
     /// The longest round trip expected between two nodes.
@@ -147,7 +151,9 @@ impl Default for Timing {
     fn default() -> Timing {
         Timing {
             link_interval: Duration::ZERO,
-            transfer_interval: Duration::ZERO,
+            cell_interval: Duration::ZERO,
+            transfer_interval: Some(Duration::ZERO),
+            longest_epoch_interval: Duration::ZERO,
             epoch_interval: Duration::ZERO,
             reroute_after: None,
             widest_rtt: Duration::from_millis(4),
@@ -168,21 +174,28 @@ impl Timing {
     /// Intervals for a cluster of `nodes`, of which `neighbours` share this node's `cores` and its disk.
     /// Every packet and every sync wakes a process, so the more crowded a machine, the more it must batch.
     pub fn for_cluster(nodes: usize, neighbours: usize, cores: usize) -> Timing {
-        let crowding = (neighbours as f64 / cores as f64 - 1.0).max(0.0);
-        let link_interval = Duration::from_micros(450).mul_f64(crowding).min(Duration::from_micros(2500));
-        let for_the_disk = Duration::from_micros(53) * neighbours as u32;
-        let for_the_hubs = Duration::from_micros(10) * nodes as u32 + link_interval * 4;
-        let epoch_interval = for_the_disk.max(for_the_hubs);
-        // Packets that leave the machine cost more, and only their links ever stall.
-        let (transfer_interval, reroute_after) = if neighbours < nodes {
-            (
-                (link_interval * 4).min(Duration::from_millis(6)),
-                Some(epoch_interval + Duration::from_millis(10)),
-            )
-        } else {
-            (link_interval * 4 / 3, None)
+        let crowding = neighbours as f64 / cores as f64 - 1.0;
+        // Up to this crowding, holding packets back inside a cell costs more time than it saves.
+        const ROOMY: f64 = 7.0;
+        let interval_for = |crowding: f64| {
+            Duration::from_micros(450).mul_f64(crowding.max(0.0)).min(Duration::from_micros(2500))
         };
-        Timing { link_interval, transfer_interval, epoch_interval, reroute_after, ..Timing::default() }
+        let link_interval = interval_for(crowding);
+        let for_the_disk = Duration::from_micros(53) * neighbours as u32;
+        let for_the_hubs = Duration::from_micros(7) * nodes as u32;
+        let epoch_interval = for_the_disk.max(for_the_hubs).max(link_interval * 3);
+        let longest_epoch_interval = epoch_interval.max(link_interval * 8);
+        // Packets that leave the machine cost more, and only their links ever stand still.
+        let is_spread = neighbours < nodes;
+        Timing {
+            link_interval,
+            cell_interval: interval_for(crowding - ROOMY),
+            transfer_interval: (!is_spread || link_interval.is_zero()).then(|| link_interval * 4 / 3),
+            epoch_interval,
+            longest_epoch_interval,
+            reroute_after: is_spread.then(|| longest_epoch_interval + Duration::from_millis(10)),
+            ..Timing::default()
+        }
     }
 
     /// For a machine that is short of processor time. Links cause most wake-ups, so they slow down most. Each
@@ -194,7 +207,9 @@ impl Timing {
         let between_epochs = more.mul_f64(2.0 + 3.0 * tour_backlog);
         Timing {
             link_interval,
-            transfer_interval: self.transfer_interval + more,
+            cell_interval: self.cell_interval + more,
+            transfer_interval: self.transfer_interval.map(|interval| interval + more),
+            longest_epoch_interval: self.longest_epoch_interval + between_epochs,
             epoch_interval: self.epoch_interval + between_epochs,
             reroute_after: self.reroute_after.map(|timeout| timeout + between_epochs),
             ..self.clone()

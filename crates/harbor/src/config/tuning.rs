@@ -87,8 +87,9 @@ impl Tuning {
         let mut timing = Timing::for_cluster(nodes, neighbours, cores);
         for (span, ms) in [
             (&mut timing.link_interval, self.link_interval_ms),
-            (&mut timing.transfer_interval, self.transfer_interval_ms),
+            (&mut timing.cell_interval, self.link_interval_ms),
             (&mut timing.epoch_interval, self.epoch_interval_ms),
+            (&mut timing.longest_epoch_interval, self.epoch_interval_ms),
             (&mut timing.widest_rtt, self.widest_rtt_ms.or(network.map(Network::widest_rtt_ms))),
             (&mut timing.turn_deadline, self.turn_deadline_ms),
             (&mut timing.body_limit, self.body_limit_ms),
@@ -97,6 +98,7 @@ impl Tuning {
         ] {
             *span = ms.map_or(*span, millis);
         }
+        timing.transfer_interval = self.transfer_interval_ms.map(millis).or(timing.transfer_interval);
         timing.reroute_after = timing.reroute_after.filter(|_| self.reroutes.unwrap_or(true));
         settings.timing = timing;
         settings.scheduler = self.scheduler.unwrap_or(settings.scheduler);

@@ -244,10 +244,10 @@ impl Driver {
     }
 
     /// Adapts the batch intervals to the load on the machine.
-    pub(super) fn review_intervals(&mut self, link_interval_us: &AtomicU64, now: Time) {
+    pub(super) fn review_intervals(&mut self, cell_interval_us: &AtomicU64, now: Time) {
         let busy = || self.cpu_load.read(now);
         if let Some(timing) = self.pacer.review(now, self.workers.wakeups, self.node.tour_backlog(), busy) {
-            link_interval_us.store(timing.link_interval.as_micros() as u64, Ordering::Relaxed);
+            cell_interval_us.store(timing.cell_interval.as_micros() as u64, Ordering::Relaxed);
             self.node.set_timing(timing);
         }
     }

@@ -22,7 +22,7 @@ pub(crate) struct Runtime {
     /// As configured, before any stretching by the pacer.
     pub timing: Timing,
     /// As the pacer has it now.
-    pub link_interval_us: AtomicU64,
+    pub cell_interval_us: AtomicU64,
     pub hasher: Hasher,
     pub clock: Clock,
     pub driver: Mutex<Driver>,
@@ -46,7 +46,7 @@ impl Runtime {
         Ok(Runtime {
             id: settings.id,
             timing: settings.timing.clone(),
-            link_interval_us: AtomicU64::new(settings.timing.link_interval.as_micros() as u64),
+            cell_interval_us: AtomicU64::new(settings.timing.cell_interval.as_micros() as u64),
             hasher: Hasher::new(&config.secret),
             directory: Arc::downgrade(&directory),
             driver: Mutex::new(Driver::new(&config, settings, directory, &epoll, &inbox, clock)?),

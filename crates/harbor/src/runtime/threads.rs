@@ -155,7 +155,7 @@ impl Thread<'_> {
             }
             MutexGuard::unlocked(driver, || runtime.epoll.wait(&mut self.events, timeout));
             last_wait = runtime.clock.now();
-            driver.review_intervals(&runtime.link_interval_us, last_wait);
+            driver.review_intervals(&runtime.cell_interval_us, last_wait);
             driver.guarded(|driver| driver.handle_events(&self.events));
         }
     }

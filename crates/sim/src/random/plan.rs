@@ -150,7 +150,9 @@ fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
     let turn_deadline = rng.span(4 * exchange..=usual.turn_deadline);
     let suspect_after = rng.span((8 * (exchange + sync + epoch_interval)).max(ms(50))..=usual.suspect_after);
     Timing {
-        transfer_interval: link_interval,
+        cell_interval: link_interval,
+        transfer_interval: link_interval.as_micros().is_multiple_of(2).then_some(link_interval),
+        longest_epoch_interval: epoch_interval + link_interval,
         reroute_after: rng.one_in(2).then(|| epoch_interval + rng.span(100 * MICRO..=ms(20))),
         link_interval,
         epoch_interval,

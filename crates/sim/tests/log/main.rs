@@ -1,5 +1,6 @@
 //! The log and its recovery, story by story.
 
+mod by_origin;
 mod log;
 mod recovery;
 mod scans;

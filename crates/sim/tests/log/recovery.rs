@@ -135,10 +135,15 @@ fn a_rebuild_that_a_new_view_interrupts_goes_on_where_it_was() {
     story.run_until("all are rebuilding", |story| {
         story.reached(Rare::ShardRebuiltFromFragments) == before + 3
     });
-    story.run_for(ms(25));
+    // The home gets the first batch of epochs, and not the second.
     let view = story.view();
-    assert!(!story.is_serving(view.root));
-    story.break_link(view.root, view.shards[0].home, harbor_core::Lane::Data);
+    let (home, decoder) = (view.shards[0].home, view.cells[2].hub);
+    story.hold_from(decoder, home, MessageKind::RecoveryUpdates);
+    story.run_for(ms(25));
+    assert!(story.is_holding(decoder, home) && !story.is_serving(view.root));
+    story.break_link(view.root, home, harbor_core::Lane::Data);
+    story.break_link(decoder, home, harbor_core::Lane::Data);
+    story.heal();
     expect_filled(&mut story, 2000);
     assert!(story.reached(Rare::RebuildWentOnInLaterView) > 0);
 }

@@ -93,22 +93,31 @@ fn trap_4_growing_makes_old_writes_durable_among_the_new_members() {
 }
 
 #[test]
-fn trap_5_an_epoch_that_reached_one_shard_only_is_dropped_from_both() {
-    let mut story = Story::with(three_cells());
-    let hubs: Vec<_> = story.view().cells.iter().map(|cell| cell.hub).collect();
-    let (reached, missed) = (story.name_at(hubs[1], "berth"), story.name_at(hubs[2], "crane"));
-    story.commit(hubs[0], txn().set(&reached, 1).set(&missed, 1));
-    story.run_for(ms(100));
-    story.hold_from(hubs[0], hubs[2], MessageKind::Closed);
-    story.submit(hubs[0], txn().add(&reached, 1).add(&missed, 1));
-    story.run_for(ms(50));
-    assert!(story.is_holding(hubs[0], hubs[2]));
-    let view = story.view().id;
-    story.cut_power(hubs[0]);
-    story.break_link(hubs[0], hubs[2], Lane::Data);
-    await_view_after(&mut story, view);
-    story.expect(&reached, 1);
-    story.expect(&missed, 1);
+fn trap_5_an_epoch_that_reached_one_shard_only_counts_on_both_or_on_neither() {
+    // One home gets its writes, and the other never does. The epoch counts if k members have stored it.
+    for (is_stored, expected) in [(true, 2), (false, 1)] {
+        let mut story = Story::with(three_cells());
+        let (view, hubs) = (story.view(), story.view().cells.iter().map(|cell| cell.hub).collect::<Vec<_>>());
+        let (reached, missed) = (story.name_at(hubs[1], "berth"), story.name_at(hubs[2], "crane"));
+        story.commit(hubs[0], txn().set(&reached, 1).set(&missed, 1));
+        story.run_for(ms(100));
+        story.hold_from(hubs[0], hubs[2], MessageKind::Closed);
+        for cell in view.cells[..2].iter().filter(|_| !is_stored) {
+            let others = cell.members.iter().filter(|&&member| member != cell.hub);
+            others.for_each(|&member| story.hold_from(cell.hub, member, MessageKind::Store));
+        }
+        story.submit(hubs[0], txn().add(&reached, 1).add(&missed, 1));
+        story.run_for(ms(50));
+        assert!(story.is_holding(hubs[0], hubs[2]));
+        story.cut_power(hubs[0]);
+        story.break_link(hubs[0], hubs[2], Lane::Data);
+        story.run_until("there is a new view", |story| story.view().id > view.id);
+        story.run_for(ms(50));
+        story.heal();
+        story.settle();
+        story.expect(&reached, expected);
+        story.expect(&missed, expected);
+    }
 }
 
 #[test]
@@ -178,7 +187,7 @@ fn trap_18_a_standby_fetches_the_acknowledged_blocks_that_it_missed() {
     let berth = story.name_at(home, "berth");
     story.commit(home, txn().set(&berth, 10));
     story.run_for(ms(100));
-    story.hold_from(home, standby, MessageKind::StandbyBlock);
+    story.hold_from(home, standby, MessageKind::StandbyUpdate);
     for _ in 0..3 {
         story.commit(home, txn().add(&berth, 1).padded_to(1000));
     }

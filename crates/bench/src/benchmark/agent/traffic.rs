@@ -30,7 +30,7 @@ impl Traffic {
     fn wait(self: Box<Self>) {
         let Some(due) = self.arrivals.next_due() else { return };
         let (client, when) = (self.client.0.clone(), Instant::now() + self.clock.until(due));
-        let slack = self.slack.unwrap_or_else(|| submit_slack(client.harbor.internal().link_interval()));
+        let slack = self.slack.unwrap_or_else(|| submit_slack(client.harbor.internal().cell_interval()));
         client.harbor.internal().at(when, slack, move || self.submit_what_is_due());
     }
 

@@ -1,11 +1,10 @@
-//! A hub's part: batch all shards' fragments of an epoch into one message for each member of its cell,
+//! A hub's part: batch all hubs' fragments of an epoch into one message for each member of its cell,
 //! count their acknowledgements, and work out the watermark.
 
 mod aggregators;
 mod member_stream;
 mod quorum;
 
-use super::objects::overlapping;
 use super::{block, code};
 use crate::context::Context;
 use crate::types::Rare;
@@ -43,7 +42,7 @@ pub(super) struct Fanout {
 }
 
 struct EpochSlot {
-    /// By shard.
+    /// By the cell of the hub that sent them.
     cell_fragments: Vec<Option<CellFragments>>,
     missing: usize,
     /// With k = 1, every member's fragment batch.
@@ -126,6 +125,7 @@ impl Fanout {
             }
             (ToFanout::Counts(counts, state), _) => self.quorum.take_counts(cx, view, from, &counts, state),
             (ToFanout::Sum(durable, cluster), _) => self.quorum.take_sum(from, durable, cluster),
+            (ToFanout::Busy, _) => cx.outbox.hear_of_busy_link(cx.now),
             (ToFanout::Hello(to), stream) => {
                 // A member that this view removes has no stream, but reports and supplies fragments.
                 let sent = stream.map_or(Epoch(0), |stream| self.streams[stream].sent);
@@ -147,7 +147,11 @@ impl Fanout {
                 members.into_iter().for_each(|member| cx.send_now(member, ToLogServer::Fetch(fetch.clone())));
             }
             (ToFanout::Fetch(..), _) => {}
-            (ToFanout::Fetched { first, shards }, _) => pass_to_homes(cx, view, from, first, shards),
+            (ToFanout::Fetched(fetched), _) => {
+                if view.cells.iter().any(|cell| cell.hub == fetched.fetch.decoder) {
+                    cx.send_now(fetched.fetch.decoder, ToLoader::Fragments(from, fetched));
+                }
+            }
         }
         if self.quorum.durable > durable {
             self.stuck_since = None;
@@ -179,20 +183,20 @@ impl Fanout {
         from: NodeId,
         cell_fragments: CellFragments,
     ) {
-        let (shard, block_len) = (usize::from(cell_fragments.shard), cell_fragments.block_len as usize);
+        let Some(origin) = view.cells.iter().position(|cell| cell.hub == from) else { return };
+        let block_len = cell_fragments.block_len as usize;
         let copies = if code::is_replicated(block_len, view.k) { 1 } else { self.streams.len() };
-        let sound = view.shards.get(shard).is_some_and(|shard| shard.home == from)
-            && cell_fragments.fragments.len() == copies * code::fragment_len(block_len, view.k);
+        let sound = cell_fragments.fragments.len() == copies * code::fragment_len(block_len, view.k);
         let Some(index) =
             self.index_of(cell_fragments.epoch).filter(|&index| sound && index <= self.slots.len())
         else {
             return;
         };
         if index == self.slots.len() {
-            let (shards, stored) = (view.shards.len(), vec![false; self.streams.len()]);
+            let (hubs, stored) = (view.cells.len(), vec![false; self.streams.len()]);
             self.slots.push_back(EpochSlot {
-                cell_fragments: vec![None; shards],
-                missing: shards,
+                cell_fragments: vec![None; hubs],
+                missing: hubs,
                 common: None,
                 stored,
                 count: 0,
@@ -200,7 +204,7 @@ impl Fanout {
             });
         }
         let slot = &mut self.slots[index];
-        slot.missing -= usize::from(slot.cell_fragments[shard].replace(cell_fragments).is_none());
+        slot.missing -= usize::from(slot.cell_fragments[origin].replace(cell_fragments).is_none());
         if slot.missing == 0 {
             self.table_bytes = slot
                 .cell_fragments
@@ -209,9 +213,9 @@ impl Fanout {
                 .map(|cell_fragments| cell_fragments.table_bytes)
                 .reduce(u64::saturating_add);
             (0..self.streams.len()).for_each(|stream| self.send_batches(cx, view, stream));
-            self.plan_check(cx);
             self.retire();
         }
+        self.plan_check(cx);
     }
 
     fn send_batches(&mut self, cx: &mut Context, view: &View, member: usize) {
@@ -279,7 +283,7 @@ impl Fanout {
                 .cell_fragments
                 .iter()
                 .flatten()
-                .map(|cell_fragments| cell_fragments.log_start)
+                .filter_map(|cell_fragments| cell_fragments.log_start)
                 .min()
                 .unwrap_or_default();
             self.progress
@@ -311,6 +315,10 @@ impl Fanout {
         self.review_cell(cx);
         if !self.slots.is_empty() || self.streams.iter().any(MemberStream::is_waiting) {
             self.plan_check(cx);
+        }
+        // A large epoch reaches its origin's cell first, which must then wait for the others.
+        if !self.slots.is_empty() && cx.now < cx.outbox.own_busy_at() + cx.settings.timing.suspect_after / 4 {
+            view.cells.iter().for_each(|cell| cx.send(cell.hub, ToFanout::Busy));
         }
         if self.slots.front().is_none_or(|slot| slot.missing > 0) {
             return;
@@ -352,17 +360,5 @@ impl EpochSlot {
 
 /// How long to hold back counts that are unlikely to make an epoch durable, so that more can join them.
 fn linger(cx: &Context) -> Duration {
-    (cx.settings.timing.epoch_interval / 3).max(Duration::from_micros(250))
-}
-
-/// Splits one member's fragments by old shard, and sends each part to the homes that are loading that shard.
-fn pass_to_homes(cx: &mut Context, view: &View, member: NodeId, first: Epoch, shards: Vec<(usize, ByteBuf)>) {
-    let old_shards = view.previous.as_ref().map_or(0, |recovery_point| recovery_point.history.shards);
-    for (shard, batch) in shards.into_iter().filter(|&(shard, _)| shard < old_shards) {
-        let new_shards = &view.shards[overlapping(shard, old_shards, view.shards.len())];
-        let message = ToLoader::Fragments { member, shard: shard as u16, first, batch };
-        for (new_shard, message) in new_shards.iter().zip(std::iter::repeat_n(message, new_shards.len())) {
-            cx.send(new_shard.home, message);
-        }
-    }
+    (cx.outbox.pace.tick.max(cx.settings.timing.epoch_interval) / 3).max(Duration::from_micros(250))
 }

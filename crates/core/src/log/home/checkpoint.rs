@@ -1,19 +1,21 @@
 //! The rolling checkpoint, which keeps the log short.
 //!
-//! A *checkpoint* walks a shard's table and logs again, as ordinary writes, every object that was last logged
-//! before some target epoch. After that the shard needs nothing before the target. The target is near the
-//! log's old end, where most objects have been overwritten since, so a checkpoint adds few bytes.
+//! A *checkpoint* walks a shard's table and logs again every object that was last logged before some target
+//! epoch. After that the shard needs nothing before the target. The target is near the log's old end, where
+//! most objects have been overwritten since, so a checkpoint adds few bytes.
+//!
+//! The table lags the log: other hubs may have written or deleted an object in epochs that this home has not
+//! applied yet. So an entry from a table as of epoch s belongs to the start of s + 1, wherever it is stored.
 
 use crate::context::Context;
 use crate::log::batch_bytes;
-use crate::log::block::{Block, weight};
+use crate::log::block::weight;
 use crate::log::objects::PARTS;
 use crate::log::replica::Replica;
 use crate::log::store::FragmentStore;
-use crate::table::Set;
 use crate::types::Rare;
 use crate::types::disk::ALIGN;
-use crate::types::messages::CellState;
+use crate::types::messages::{CellState, CheckpointEntry};
 use crate::types::recovery_point::ENDLESS;
 use crate::types::view::View;
 use crate::types::{Epoch, ObjectId};
@@ -67,39 +69,37 @@ impl Checkpointer {
         Checkpointer { log_start, checkpoint: Some(Checkpoint::to(ENDLESS)) }
     }
 
-    /// Adds the checkpoint's next objects to a block of writes.
+    /// The checkpoint's next entries. The shard has taken `written` bytes of writes since the last call.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         view: &View,
         trim: &TrimTarget,
         replica: &Replica,
-        block: &mut Block,
-    ) {
-        // Waiting blocks must lie beyond the target, since the checkpoint leaves their objects out.
+        written: usize,
+    ) -> Vec<CheckpointEntry> {
+        // An entry that belongs to an epoch before the target would be trimmed with it.
         let targets =
             [trim.target, trim.needed].into_iter().filter(|&target| target <= replica.through.next());
         if let Some(target) = targets.max().filter(|&target| target > self.log_start) {
             self.checkpoint.get_or_insert_with(|| Checkpoint::to(target));
         }
-        let Some(checkpoint) = &mut self.checkpoint else { return };
-        let written = block.iter().map(|(_, value)| weight(value)).sum();
-        if checkpoint.step(
-            replica,
-            trim.allowance(cx, view, written, self.log_start, replica.objects.bytes()),
-            block,
-        ) {
+        let mut entries = Vec::new();
+        let Some(checkpoint) = &mut self.checkpoint else { return entries };
+        let allowance = trim.allowance(cx, view, written, self.log_start, replica.objects.bytes());
+        if checkpoint.step(replica, allowance, &mut entries) {
             cx.reached(Rare::CheckpointFinished);
             self.log_start = checkpoint.target;
             self.checkpoint = None;
         }
+        entries
     }
 
     /// The next `bytes` of a rewrite, or a little more.
-    pub fn rewrite(&mut self, replica: &Replica, bytes: usize) -> Block {
-        let mut block = Block::new();
-        self.checkpoint.take_if(|checkpoint| checkpoint.step(replica, bytes, &mut block));
-        block
+    pub fn rewrite(&mut self, replica: &Replica, bytes: usize) -> Vec<CheckpointEntry> {
+        let mut entries = Vec::new();
+        self.checkpoint.take_if(|checkpoint| checkpoint.step(replica, bytes, &mut entries));
+        entries
     }
 }
 
@@ -109,10 +109,8 @@ impl Checkpoint {
     }
 
     /// Returns whether the checkpoint is over.
-    fn step(&mut self, replica: &Replica, allowance: usize, block: &mut Block) -> bool {
+    fn step(&mut self, replica: &Replica, allowance: usize, entries: &mut Vec<CheckpointEntry>) -> bool {
         self.credit = self.credit.min(0).saturating_add_unsigned(allowance);
-        // The table's value of an object with a write on its way is old, and must not follow it into the log.
-        let mut written: Option<Set<ObjectId>> = None;
         let mut skipped = 0;
         loop {
             let Some(&object) = self.due.last() else {
@@ -131,13 +129,10 @@ impl Checkpoint {
             }
             self.due.pop();
             replica.objects.prefetch_ahead(|steps| self.due.iter().nth_back(steps).copied());
-            let written = written.get_or_insert_with(|| replica.pending_with(block));
-            let entry = replica.objects.get(object);
-            if let Some(entry) =
-                entry.filter(|entry| entry.logged < self.target && !written.contains(&object))
-            {
-                self.credit -= weight(&entry.value) as isize;
-                block.push((object, entry.value.clone()));
+            if let Some(stored) = replica.objects.get(object).filter(|stored| stored.logged < self.target) {
+                self.credit -= weight(&stored.value) as isize;
+                let (epoch, value) = (replica.through.next(), stored.value.clone());
+                entries.push(CheckpointEntry { object, epoch, value });
             }
         }
     }
@@ -164,7 +159,7 @@ impl TrimTarget {
         }
     }
 
-    /// How many bytes a checkpoint may add to a block of `written`.
+    /// How many bytes a checkpoint may add to an epoch that writes `written` to its shard.
     fn allowance(
         &self,
         cx: &Context,

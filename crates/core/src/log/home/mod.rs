@@ -1,65 +1,70 @@
-//! A home turns each epoch's writes to its shards into blocks, and sends their fragments to the hubs.
+//! A hub's shards, and the blocks that it logs.
+//!
+//! A hub logs its own writes as soon as it closes an epoch, with the next entries of its shards' checkpoints.
+//! As a home it then *merges* what all hubs wrote to its shards, which no commit waits for.
+//!
+//! Invariant: no epoch is durable that is [`LONGEST_LEAD`] or more ahead of the next that some home must merge.
 
 pub(crate) mod checkpoint;
 
-use super::block::Block;
-use super::code::Coder;
+use super::block;
 use super::fanout::Fanout;
-use super::replica::Replicas;
+use super::replica::{Replica, Replicas};
+use super::scatter::Scatter;
 use super::store::FragmentStore;
-use super::{block, code};
 use crate::context::Context;
-use crate::types::messages::{CellFragments, Plan, ToFanout, ToStandby, Write};
-use crate::types::recovery_point::ViewTag;
+use crate::types::messages::{CellFragments, CheckpointEntry, Plan, ShardUpdate, ToStandby, Write};
+use crate::types::recovery_point::{ViewTag, before};
 use crate::types::view::View;
-use crate::types::{Epoch, Time};
+use crate::types::{Epoch, Time, Value};
 use checkpoint::{Checkpointer, TrimTarget};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// How many epochs of the recovered tail may be in flight at once. They can be large.
 const CARRY_WINDOW: u64 = 4;
+/// A hub holds back a block this far ahead of its merging. Otherwise the cluster would run on past one slow
+/// link, and what waits at both ends of it would grow without bound.
+const LONGEST_LEAD: u64 = 4;
 
 pub(super) struct Home {
     logs: Vec<ShardLog>,
-    /// The epoch of the next blocks.
-    next: Epoch,
+    /// The epoch of this hub's next block.
+    next_block: Epoch,
+    /// Those of its blocks, from that epoch on, that it has closed and not yet logged.
+    closed_blocks: VecDeque<Vec<u8>>,
+    next_merge: Epoch,
     /// The last epoch that recovery carries into this view. The hubs' own begin after it.
     carried: Epoch,
     /// The writes of epochs that some hubs have closed, and how many hubs that is.
     closing: BTreeMap<Epoch, (Vec<Write>, usize)>,
     trim: TrimTarget,
-    sender: Sender,
+    scatter: Scatter,
     rest_until: Time,
 }
 
 struct ShardLog {
     shard: usize,
     checkpointer: Checkpointer,
-    /// The tail's blocks that have yet to be carried.
-    tail: VecDeque<Block>,
-}
-
-struct Sender {
-    coder: Coder,
-    /// For each cell, which fragment each of its members keeps.
-    indexes: Vec<Vec<usize>>,
+    /// The tail's updates that have yet to be carried.
+    tail: VecDeque<ShardUpdate>,
+    /// The checkpoint's entries in each epoch that this hub has logged and not merged.
+    unmerged: VecDeque<Vec<CheckpointEntry>>,
+    /// The bytes of the largest merge since the checkpoint last advanced.
+    written: usize,
 }
 
 impl Home {
     pub fn new(cx: &Context, view: &View) -> Home {
-        let index =
-            |id| view.members.binary_search_by_key(id, |member| member.id).expect("cells hold members");
-        let indexes = view.cells.iter().map(|cell| cell.members.iter().map(index).collect()).collect();
-        let sender = Sender { coder: Coder::default(), indexes };
-        let (next, carried, closing) = (Epoch(1), Epoch(0), BTreeMap::new());
         Home {
             logs: Vec::new(),
-            next,
-            carried,
-            closing,
+            next_block: Epoch(1),
+            closed_blocks: VecDeque::new(),
+            next_merge: Epoch(1),
+            carried: Epoch(0),
+            closing: BTreeMap::new(),
             trim: TrimTarget::default(),
-            sender,
+            scatter: Scatter::new(view),
             rest_until: cx.now,
         }
     }
@@ -69,18 +74,19 @@ impl Home {
         table_bytes / rewrite_bytes(cx, view, table_bytes) as u64 + 1
     }
 
-    /// Begins this view's log, with tables as of `plan.durable` and the tail's blocks for each shard.
+    /// Begins this view's log, with tables as of `plan.durable` and the tail's updates for each shard.
     pub fn open(
         &mut self,
         cx: &mut Context,
         view: &View,
         replicas: &mut Replicas,
         plan: &Plan,
-        tails: BTreeMap<usize, VecDeque<Block>>,
+        tails: BTreeMap<usize, VecDeque<ShardUpdate>>,
         carried: Epoch,
     ) {
-        (self.next, self.carried) = (plan.durable.next(), carried);
-        for (shard, tail) in tails {
+        (self.next_block, self.next_merge) = (plan.durable.next(), plan.durable.next());
+        self.carried = carried;
+        for (shard, mut tail) in tails {
             let replica = replicas.own(shard, view.shards.len());
             let next_log_id = if plan.rewrite { ViewTag::of(view) } else { replica.log_id };
             replica.follow(ViewTag::of(view), next_log_id);
@@ -92,55 +98,68 @@ impl Home {
                 );
             }
             let checkpointer = if plan.rewrite {
-                Checkpointer::rewriting(self.next)
+                // The new log owes nothing to old checkpoints, which may have what a forced start has lost.
+                tail.iter_mut().for_each(|update| update.checkpoint.clear());
+                Checkpointer::rewriting(self.next_block)
             } else {
                 Checkpointer::new(plan.log_start)
             };
-            self.logs.push(ShardLog { shard, checkpointer, tail });
+            self.logs.push(ShardLog { shard, checkpointer, tail, unmerged: VecDeque::new(), written: 0 });
         }
     }
 
     /// Writes the next carried epoch, if it is time. One at a call, so that the node stays responsive.
+    ///
+    /// The tail keeps its checkpoints' entries: a member that has not reported may have trimmed on their strength.
     pub fn carry(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, durable: Epoch) -> Time {
-        if self.next > self.carried || self.next.0 > durable.0 + CARRY_WINDOW {
+        if self.has_carried() || self.next_block.0 > durable.0 + CARRY_WINDOW {
             return Time::NEVER;
         }
         if cx.now < self.rest_until {
             return self.rest_until;
         }
+        let (mut block, is_last) = (Vec::new(), self.next_block == self.carried);
         for log in &mut self.logs {
             let replica = replicas.own(log.shard, view.shards.len());
-            let is_last = self.next == self.carried;
-            let bytes = if is_last { usize::MAX } else { rewrite_bytes(cx, view, replica.objects.bytes()) };
-            // A rewrite's blocks change no value, so neither the home's table nor the standby's needs them.
-            let (writes, logged) = match log.tail.pop_front() {
-                Some(writes) => (writes, None),
-                None => (Block::new(), Some(block::encode(&log.checkpointer.rewrite(replica, bytes)))),
-            };
-            let encoded = block::encode(&writes);
-            replica.push(writes);
-            let cell_fragments = log.cell_fragments(self.next, replica.objects.bytes());
-            self.sender.scatter(cx, view, cell_fragments, logged.as_ref().unwrap_or(&encoded));
-            log.tell_standby(cx, view, encoded, replica.through);
+            let update = log.tail.pop_front().unwrap_or_else(|| {
+                let bytes =
+                    if is_last { usize::MAX } else { rewrite_bytes(cx, view, replica.objects.bytes()) };
+                block::add_checkpoint(&mut block, &log.checkpointer.rewrite(replica, bytes));
+                ShardUpdate::default()
+            });
+            block::add_writes(&mut block, &update.writes);
+            block::add_checkpoint(&mut block, &update.checkpoint);
+            log.push(cx, view, replica, update);
         }
-        self.next = self.next.next();
+        self.log_block(cx, view, replicas, &block);
+        self.next_merge = self.next_block;
         self.rest_until = cx.now + Duration::from_micros(1);
         self.rest_until
     }
 
     pub fn has_carried(&self) -> bool {
-        self.next > self.carried
+        self.next_block > self.carried
+    }
+
+    /// The shards have the updates through this epoch, applied or waiting.
+    pub fn merged(&self) -> Epoch {
+        before(self.next_merge)
+    }
+
+    /// This hub has closed its next epoch, with these writes.
+    pub fn take_own_block(&mut self, block: Vec<u8>) {
+        self.closed_blocks.push_back(block);
     }
 
     pub fn closed(&mut self, epoch: Epoch, mut writes: Vec<Write>) {
-        if epoch >= self.next {
+        if epoch >= self.next_merge {
             let (gathered, hubs) = self.closing.entry(epoch).or_default();
             gathered.append(&mut writes);
             *hubs += 1;
         }
     }
 
-    /// Logs the epochs that every hub has closed.
+    /// Logs the epochs that this hub has closed, and merges those that every hub has.
     pub fn log_epochs(
         &mut self,
         cx: &mut Context,
@@ -149,78 +168,75 @@ impl Home {
         store: &FragmentStore,
         fanout: &Fanout,
     ) {
-        while let Some(entry) = self.closing.first_entry()
-            && (*entry.key(), entry.get().1) == (self.next, view.cells.len())
-        {
-            let (mut writes, _) = entry.remove();
-            writes.sort_unstable_by_key(|write| (write.object, std::cmp::Reverse(write.version)));
-            writes.dedup_by_key(|write| write.object);
-            let mut writes = writes.into_iter().peekable();
+        loop {
+            while self.merge_next(cx, view, replicas) {}
+            let may_log = self.next_block.0 < self.next_merge.0 + LONGEST_LEAD;
+            let Some(mut block) = self.closed_blocks.pop_front_if(|_| may_log) else { return };
             if let Some(table_bytes) = fanout.table_bytes() {
                 self.trim.update(cx, view, store, table_bytes, fanout.cluster());
             }
             for log in &mut self.logs {
-                let mut block = Block::with_capacity(writes.len());
-                while let Some(write) = writes.next_if(|write| view.shard_of(write.object) <= log.shard) {
-                    if view.shard_of(write.object) == log.shard {
-                        block.push((write.object, write.value));
-                    }
-                }
-                let replica = replicas.own(log.shard, view.shards.len());
-                log.checkpointer.advance(cx, view, &self.trim, replica, &mut block);
-                let encoded = block::encode(&block);
-                replica.push(block);
-                self.sender.scatter(
-                    cx,
-                    view,
-                    log.cell_fragments(self.next, replica.objects.bytes()),
-                    &encoded,
-                );
-                log.tell_standby(cx, view, encoded, replica.through);
+                let (replica, written) =
+                    (replicas.own(log.shard, view.shards.len()), std::mem::take(&mut log.written));
+                let entries = log.checkpointer.advance(cx, view, &self.trim, replica, written);
+                block::add_checkpoint(&mut block, &entries);
+                log.unmerged.push_back(entries);
             }
-            self.next = self.next.next();
+            self.log_block(cx, view, replicas, &block);
         }
     }
 
     pub fn shards(&self) -> impl Iterator<Item = usize> {
         self.logs.iter().map(|log| log.shard)
     }
+
+    fn log_block(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, block: &[u8]) {
+        let tables = self.shards().map(|shard| replicas.own(shard, view.shards.len()).objects.bytes());
+        let heading = CellFragments {
+            epoch: self.next_block,
+            log_start: self.logs.iter().map(|log| log.checkpointer.log_start).min(),
+            table_bytes: tables.sum(),
+            block_len: 0,
+            fragments: Default::default(),
+        };
+        self.scatter.send(cx, view, &heading, block);
+        self.next_block = self.next_block.next();
+    }
+
+    /// Returns whether there was an epoch to merge.
+    fn merge_next(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) -> bool {
+        let is_next = |epoch| epoch == self.next_merge && epoch < self.next_block;
+        let next = self.closing.first_entry().filter(|entry| is_next(*entry.key()));
+        let Some(entry) = next.filter(|entry| entry.get().1 == view.cells.len()) else { return false };
+        let (mut writes, _) = entry.remove();
+        block::keep_last_writes(&mut writes);
+        for log in &mut self.logs {
+            let writes: Vec<_> =
+                writes.extract_if(.., |write| view.shard_of(write.object) == log.shard).collect();
+            log.written = log.written.max(writes.iter().map(|write| block::weight(&write.value)).sum());
+            let checkpoint = log.unmerged.pop_front().expect("an epoch is logged before it is merged");
+            log.push(
+                cx,
+                view,
+                replicas.own(log.shard, view.shards.len()),
+                ShardUpdate { writes, checkpoint },
+            );
+        }
+        self.next_merge = self.next_merge.next();
+        true
+    }
 }
 
 impl ShardLog {
-    fn cell_fragments(&self, epoch: Epoch, table_bytes: u64) -> CellFragments {
-        let (shard, log_start) = (self.shard as u16, self.checkpointer.log_start);
-        CellFragments { epoch, shard, log_start, table_bytes, block_len: 0, fragments: Default::default() }
-    }
-
-    fn tell_standby(&self, cx: &mut Context, view: &View, block: Vec<u8>, applied: Epoch) {
+    /// Gives the next update to the shard's table, and to its standby.
+    fn push(&self, cx: &mut Context, view: &View, replica: &mut Replica, mut update: ShardUpdate) {
+        // Only a table that is rebuilt from the log needs a checkpoint's values.
+        update.checkpoint.iter_mut().for_each(|entry| entry.value = Value::ABSENT);
         if let Some(standby) = view.shards[self.shard].standby.filter(|&standby| standby != cx.me) {
-            cx.send(standby, ToStandby::Block { shard: self.shard as u16, block: block.into(), applied });
+            let (shard, update) = (self.shard as u16, Box::new(update.clone()));
+            cx.send(standby, ToStandby::Update { shard, update, applied: replica.through });
         }
-    }
-}
-
-impl Sender {
-    /// Sends each hub `cell_fragments`, filled with its cell's fragments of the block.
-    fn scatter(&mut self, cx: &mut Context, view: &View, cell_fragments: CellFragments, block: &[u8]) {
-        let block_len = u32::try_from(block.len()).expect("an epoch's writes are bounded");
-        let len = code::fragment_len(block.len(), view.k);
-        let coded = (!code::is_replicated(block.len(), view.k))
-            .then(|| self.coder.encode(block, view.k, view.members.len()));
-        for (cell, indexes) in view.cells.iter().zip(&self.indexes) {
-            let fragments = coded.map_or_else(
-                || block.to_vec(),
-                |all| indexes.iter().map(|index| &all[index * len..][..len]).collect::<Vec<_>>().concat(),
-            );
-            cx.send_now(
-                cell.hub,
-                ToFanout::CellFragments(CellFragments {
-                    block_len,
-                    fragments: fragments.into(),
-                    ..cell_fragments
-                }),
-            );
-        }
+        replica.push(update);
     }
 }
 

@@ -1,10 +1,11 @@
 //! The root has members read the log back, a batch of epochs at a time, as fast as the slowest home takes it.
 //!
-//! A member's record holds all shards' fragments, so one read serves every home.
+//! Any block may hold writes to any shard, so even one shard needs the whole log decoded. The root therefore
+//! deals the batches to all hubs in turn.
 
 use super::reports::Reports;
 use crate::context::Context;
-use crate::log::hub_of;
+use crate::log::{batch_bytes, hub_of};
 use crate::types::Rare;
 use crate::types::messages::{Complaint, Fetch, Plan, ToFanout};
 use crate::types::recovery_point::{RecoveryPoint, Span};
@@ -13,8 +14,8 @@ use crate::types::{Epoch, NodeId, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-/// Batches on their way at once.
-pub(super) const WINDOW: usize = 4;
+/// How many segments' worth one hub decodes in one batch, about: 8 MiB by default.
+const BATCH_SEGMENTS: u64 = 4;
 /// Repeats without progress before it asks for a new view, and so for fresh reports.
 const ATTEMPTS: u32 = 3;
 
@@ -22,6 +23,7 @@ const ATTEMPTS: u32 = 3;
 pub(super) struct Fetcher {
     /// The last epoch of each batch on its way.
     batches: VecDeque<Epoch>,
+    issued: u32,
     /// The first epoch that some home lacks.
     slowest: Epoch,
     deadline: Time,
@@ -37,7 +39,7 @@ impl Fetcher {
         self.deadline = cx.now + cx.settings.timing.suspect_after * 2;
     }
 
-    /// `wants` lists the next epoch that some home lacks of some old shard.
+    /// `wants` lists the next epoch that some home lacks of some shard.
     pub fn tick(
         &mut self,
         cx: &mut Context,
@@ -62,22 +64,19 @@ impl Fetcher {
         } else {
             return self.deadline;
         }
-        while self.batches.len() < WINDOW {
+        while self.batches.len() < window(view) {
             let first = plan.first_kept(self.batches.back().map_or(slowest, |last| last.next()));
-            let Some((epochs, members)) = self.choose(previous, plan, reports, first) else { break };
-            let mut shards: Vec<usize> =
-                wants.iter().filter(|want| want.1 <= epochs.last).map(|want| want.0).collect();
-            shards.sort_unstable();
-            shards.dedup();
+            let Some((epochs, members)) = self.choose(cx, previous, plan, reports, first) else { break };
+            let shards = wants.iter().filter(|want| want.1 <= epochs.last).map(|want| want.0).collect();
+            self.issued += 1;
+            let decoder = view.cells[self.issued as usize % view.cells.len()].hub;
+            let fetch = Box::new(Fetch { number: self.issued, epochs, decoder, shards, slowest });
             let mut by_hub: BTreeMap<NodeId, Vec<NodeId>> = BTreeMap::new();
             members
                 .into_iter()
                 .for_each(|member| by_hub.entry(hub_of(view, member)).or_default().push(member));
             for (hub, members) in by_hub {
-                cx.send_now(
-                    hub,
-                    ToFanout::Fetch(members, Box::new(Fetch { epochs, shards: shards.clone() })),
-                );
+                cx.send_now(hub, ToFanout::Fetch(members, fetch.clone()));
             }
             self.batches.push_back(epochs.last);
         }
@@ -89,6 +88,7 @@ impl Fetcher {
     /// miss.
     fn choose(
         &self,
+        cx: &Context,
         previous: &RecoveryPoint,
         plan: &Plan,
         reports: &Reports,
@@ -101,8 +101,12 @@ impl Fetcher {
             let runs = &runs[runs.partition_point(|run| run.last < first)..];
             holders.extend(runs.first().is_some_and(|run| run.contains(first)).then_some((member.id, runs)));
         }
-        // One run is small enough to read at once, and lies within one view span.
-        let limit = holders.iter().map(|(_, runs)| runs[0].last).max()?.min(plan.last);
+        // One run is small enough to read at once, and lies within one view span. But k of them may be too
+        // much to decode at once.
+        let run = holders.iter().map(|(_, runs)| runs[0]).max_by_key(|run| run.last)?;
+        let parts = (run_bytes(cx, k) * k as u64).div_ceil(BATCH_SEGMENTS * cx.settings.limits.segment_bytes);
+        let length = (run.last.0 - run.first.0) / parts.max(1);
+        let limit = Epoch(first.0.saturating_add(length)).min(run.last).min(plan.last);
         let mut reach: Vec<(NodeId, Epoch)> =
             holders.iter().map(|&(id, runs)| (id, reach(runs, limit))).collect();
         // The sort is stable, so early members are preferred. Their fragments need no decoding.
@@ -110,10 +114,21 @@ impl Fetcher {
         // Spares hide a slow member, but whatever they replace must be decoded, which a long rebuild feels.
         let originals =
             reach.iter().zip(&previous.members).take(k).all(|(holder, member)| holder.0 == member.id);
-        let thrifty = originals && k > 1 && self.misses == 0 && limit < plan.last;
+        let thrifty = originals && k > 1 && self.misses == 0 && run.last < plan.last;
         reach.truncate(k + if thrifty { 0 } else { (k / 8 + 1) << (2 * self.misses.min(8)) });
         Some((Span { first, last: reach.last()?.1 }, reach.into_iter().map(|(member, _)| member).collect()))
     }
+}
+
+/// How many batches are on their way at once: enough to keep every hub decoding.
+pub(super) fn window(view: &View) -> usize {
+    view.cells.len() + 3
+}
+
+/// The most bytes of one member's log that its report lists as one run. Shorter runs would make long reports.
+pub(in crate::log) fn run_bytes(cx: &Context, k: usize) -> u64 {
+    let segment_bytes = cx.settings.limits.segment_bytes;
+    (BATCH_SEGMENTS * segment_bytes / k as u64).min(segment_bytes).max(batch_bytes(cx) as u64)
 }
 
 /// How far these runs go without a gap, up to `limit`.

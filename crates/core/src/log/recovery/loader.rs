@@ -1,16 +1,15 @@
-//! A home's part of recovery: tables as of the last epoch known durable, and the tail's blocks beside them.
+//! A home's part of recovery: tables as of the last epoch known durable, and the tail's updates beside them.
 //!
 //! It starts from the best table to be had (its own, a copy of another node's, or an empty one) and replays
-//! the log from there. If the number of shards changes, each new shard draws on the old ones that overlap it.
+//! the log from there. If the number of shards changes, each new shard copies from the old ones that overlap it.
 
-use super::stream::{FragmentStream, Garbled};
+use super::decoder::Decoder;
 use crate::context::Context;
-use crate::log::block::Block;
 use crate::log::home::Home;
 use crate::log::objects::overlapping;
-use crate::log::replica::{ReplicaState, Replicas};
+use crate::log::replica::{Rebuild, ReplicaState, Replicas};
 use crate::types::Rare;
-use crate::types::messages::{Complaint, Copied, CopyRequest, Plan, ToRoot};
+use crate::types::messages::{Copied, CopyRequest, Plan, ShardUpdate, ToRoot};
 use crate::types::recovery_point::{ViewTag, before};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, ObjectId, Time};
@@ -23,12 +22,18 @@ const LONGEST_TAIL: u64 = 1 << 20;
 pub(in crate::log) struct Loader {
     pub plan: Plan,
     /// By this node's shards.
-    pub tails: BTreeMap<usize, VecDeque<Block>>,
+    pub tails: BTreeMap<usize, VecDeque<ShardUpdate>>,
+    /// It works for all homes, and so goes on after this one is done.
+    pub decoder: Decoder,
     copying: BTreeMap<usize, Copying>,
-    /// By old shard. They begin once all copying is over.
-    streams: Option<BTreeMap<usize, FragmentStream>>,
-    /// Whether fragments have arrived since the last tick.
-    fresh: bool,
+    /// The shards that still lack epochs. `None` until all copying is over.
+    replays: Option<BTreeMap<usize, Replay>>,
+}
+
+struct Replay {
+    next: Epoch,
+    /// Decoders finish in any order.
+    arrived: BTreeMap<Epoch, ShardUpdate>,
 }
 
 struct Copying {
@@ -48,19 +53,23 @@ impl Loader {
         {
             return None;
         }
-        let mut loader =
-            Loader { plan, tails: BTreeMap::new(), copying: BTreeMap::new(), streams: None, fresh: false };
+        let mut loader = Loader {
+            plan,
+            tails: BTreeMap::new(),
+            copying: BTreeMap::new(),
+            decoder: Decoder::default(),
+            replays: None,
+        };
         let me = cx.me;
         for shard in (0..view.shards.len()).filter(|&shard| view.shards[shard].home == me) {
-            let tail = (loader.plan.durable.0..loader.plan.last.0).map(|_| Block::new());
-            loader.tails.insert(shard, tail.collect());
+            loader.tails.insert(shard, VecDeque::new());
             loader.find_table(cx, view, replicas, shard);
         }
         Some(loader)
     }
 
     pub fn is_done(&self) -> bool {
-        self.streams.as_ref().is_some_and(BTreeMap::is_empty)
+        self.replays.as_ref().is_some_and(BTreeMap::is_empty)
     }
 
     pub fn copied(
@@ -90,32 +99,24 @@ impl Loader {
         }
     }
 
-    pub fn add_fragments(&mut self, view: &View, member: NodeId, shard: usize, first: Epoch, batch: &[u8]) {
-        if let Some(previous) = &view.previous
-            && let Ok(index) = previous.members.binary_search_by_key(&member, |member| member.id)
-            && let Some(stream) = self.streams.as_mut().and_then(|streams| streams.get_mut(&shard))
-        {
-            stream.add(&previous.history, &self.plan, index, first, batch);
-            self.fresh = true;
-        }
+    pub fn add_updates(&mut self, shard: usize, first: Epoch, updates: Vec<ShardUpdate>) {
+        let Some(replay) = self.replays.as_mut().and_then(|replays| replays.get_mut(&shard)) else { return };
+        let epochs = (first.0..=self.plan.last.0).map(Epoch).zip(updates);
+        replay.arrived.extend(epochs.filter(|(epoch, _)| *epoch >= replay.next));
     }
 
     pub fn tick(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) -> Time {
-        if self.streams.is_none() {
+        if self.replays.is_none() {
             let wake = self.copy(cx, view, replicas);
             if !self.copying.is_empty() {
                 return wake;
             }
-            self.streams = Some(self.open_streams(view, replicas));
+            self.replays = Some(self.begin_replays(view, replicas));
             self.tell_root(cx, view, replicas);
-        } else if std::mem::take(&mut self.fresh) && !self.is_done() {
-            match self.replay(view, replicas) {
-                Ok(true) => self.tell_root(cx, view, replicas),
-                Ok(false) => {}
-                Err(Garbled) => cx.complain(Complaint::Stalled),
-            }
+        } else if self.replay(view, replicas) {
+            self.tell_root(cx, view, replicas);
         }
-        Time::NEVER
+        self.decoder.tick(cx, view)
     }
 
     fn find_table(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, shard: usize) {
@@ -128,7 +129,8 @@ impl Loader {
             overlapping(shard, shards, history.shards).map(|old| Some((old, plan.sources[old]?))).collect();
         if let Some(own) = replicas.get_mut(shard, shards).filter(|own| own.log_id == history.log_id) {
             own.apply(plan.durable);
-            let resumes = matches!(own.state, ReplicaState::Rebuilding(end) if end <= plan.durable && sources.is_none());
+            let resumes = sources.is_none()
+                && matches!(&own.state, ReplicaState::Rebuilding(rebuild) if rebuild.last <= plan.durable);
             if (own.is_complete() || resumes)
                 && own.through.next() >= plan.log_start
                 && own.through <= plan.durable
@@ -151,7 +153,9 @@ impl Loader {
         cx.reached(Rare::ShardRebuiltFromFragments);
         self.copying.remove(&shard);
         replicas.reset(cx, shard, view.shards.len(), self.log_id(view), before(self.plan.log_start));
-        replicas.own(shard, view.shards.len()).state = ReplicaState::Rebuilding(self.plan.durable);
+        let rebuild =
+            Rebuild { first: self.plan.log_start, last: self.plan.durable, deleted: Default::default() };
+        replicas.own(shard, view.shards.len()).state = ReplicaState::Rebuilding(rebuild);
     }
 
     /// The log id of the loaded tables. It is the old one if they would serve the old history, should this
@@ -188,43 +192,35 @@ impl Loader {
         self.copying.values().map(|copying| copying.until).min().unwrap_or(Time::NEVER)
     }
 
-    fn open_streams(&self, view: &View, replicas: &mut Replicas) -> BTreeMap<usize, FragmentStream> {
-        let mut streams = BTreeMap::new();
-        for &shard in self.tails.keys() {
+    fn begin_replays(&self, view: &View, replicas: &mut Replicas) -> BTreeMap<usize, Replay> {
+        let replays = self.tails.keys().map(|&shard| {
             let next = self.plan.first_kept(replicas.own(shard, view.shards.len()).through.next());
-            if next <= self.plan.last {
-                for old in overlapping(shard, view.shards.len(), self.plan.sources.len()) {
-                    let stream = streams.entry(old).or_insert(FragmentStream::new(next));
-                    stream.next = stream.next.min(next);
-                }
-            }
-        }
-        streams
+            (shard, Replay { next, arrived: BTreeMap::new() })
+        });
+        replays.filter(|(_, replay)| replay.next <= self.plan.last).collect()
     }
 
     /// Returns whether it got any further.
-    fn replay(&mut self, view: &View, replicas: &mut Replicas) -> Result<bool, Garbled> {
-        let (Some(previous), Some(streams)) = (&view.previous, &mut self.streams) else { return Ok(false) };
-        let (plan, shards, mut advanced) = (&self.plan, view.shards.len(), false);
-        for (&old, stream) in streams.iter_mut() {
-            for (epoch, mut block) in stream.rebuild(previous, plan)? {
-                advanced = true;
-                for (&shard, tail) in self.tails.range_mut(overlapping(old, plan.sources.len(), shards)) {
-                    let writes = block.extract_if(.., |(object, _)| object.shard(shards) == shard);
-                    match epoch.0.checked_sub(plan.durable.next().0) {
-                        Some(index) => tail[index as usize].extend(writes),
-                        None => replicas.own(shard, shards).replay(epoch, writes.collect()),
-                    }
+    fn replay(&mut self, view: &View, replicas: &mut Replicas) -> bool {
+        let Some(replays) = &mut self.replays else { return false };
+        let mut advanced = false;
+        for (&shard, Replay { next, arrived }) in replays.iter_mut() {
+            while let Some(update) = arrived.remove(next) {
+                if *next <= self.plan.durable {
+                    replicas.own(shard, view.shards.len()).replay(*next, update);
+                } else {
+                    self.tails.entry(shard).or_default().push_back(update);
                 }
+                (*next, advanced) = (self.plan.first_kept(next.next()), true);
             }
         }
-        streams.retain(|_, stream| stream.next <= plan.last);
-        Ok(advanced)
+        replays.retain(|_, replay| replay.next <= self.plan.last);
+        advanced
     }
 
     fn tell_root(&self, cx: &mut Context, view: &View, replicas: &mut Replicas) {
         if !self.is_done() {
-            let wants = self.streams.iter().flatten().map(|(&old, stream)| (old, stream.next));
+            let wants = self.replays.iter().flatten().map(|(&shard, replay)| (shard, replay.next));
             return cx.send_now(view.root, ToRoot::Loading(wants.collect()));
         }
         let mut rewrite_epochs = 0;

@@ -3,7 +3,7 @@
 //! 1. Each node seals older views and reports what it holds.
 //! 2. [`reports`]: with enough reports, the root knows every epoch that can have been durable.
 //! 3. [`loader`]: each home brings its tables up to the last epoch *known* durable, from its own, from
-//!    another node's, or from fragments. It also rebuilds the *tail*: the epochs that only may have been.
+//!    another node's, or from fragments, which all hubs [decode](decoder). It also rebuilds the *tail*: the epochs that only may have been.
 //! 4. The homes *carry* the tail into the new view, by logging it again under the new k. If the membership
 //!    changes, they log their whole tables as well.
 //! 5. Once that is durable, the root proposes the *recovery point*, which says which old epochs count.
@@ -11,13 +11,14 @@
 //! Nothing old is changed or dropped until a recovery point commits, so a recovery that fails leaves no
 //! trace. `journal/recovery.md` has the argument for safety.
 
+mod decoder;
 mod fetcher;
 mod headway;
 mod loader;
 mod reports;
-mod stream;
 mod supplier;
 
+pub(super) use fetcher::run_bytes;
 pub(super) use headway::Headway;
 pub(super) use loader::Loader;
 pub(super) use supplier::Supplier;

@@ -1,50 +1,44 @@
-//! A member reads fragments back for the homes, one fetch at a time.
+//! A member reads fragments back for the decoders, one fetch at a time.
 
-use super::fetcher::WINDOW;
 use crate::context::Context;
-use crate::log::block;
 use crate::log::store::FragmentStore;
 use crate::types::disk::OpId;
-use crate::types::messages::{Fetch, ToFanout};
+use crate::types::messages::{Fetch, Fetched, ToFanout};
 use crate::types::recovery_point::{History, Span, ViewTag};
 use crate::types::{Epoch, NodeId};
 use std::collections::VecDeque;
 
+/// Far more fetches than a root has on their way at once. It asks again for whatever is dropped.
+const LONGEST_QUEUE: usize = 4096;
+
 #[derive(Default)]
 pub(in crate::log) struct Supplier {
-    queue: VecDeque<Job>,
+    queue: VecDeque<Fetch>,
+    /// With the fragment batches that have been read so far.
+    current: Option<Fetched>,
     reading: Option<OpId>,
 }
 
-struct Job {
-    fetch: Fetch,
-    /// The first epoch that has not been read yet.
-    next: Epoch,
-    /// For each shard of the fetch.
-    batches: Vec<Vec<u8>>,
-}
-
 impl Supplier {
-    /// The root asks again for whatever is dropped here.
+    /// A spare that has fallen behind skips what others have supplied, since the next fetch may need it.
     pub fn push(&mut self, fetch: Fetch) {
-        if self.queue.len() < 2 * WINDOW {
-            let (next, batches) = (fetch.epochs.first, vec![Vec::new(); fetch.shards.len()]);
-            self.queue.push_back(Job { fetch, next, batches });
+        self.queue.retain(|queued| queued.epochs.last >= fetch.slowest);
+        if self.queue.len() < LONGEST_QUEUE {
+            self.queue.push_back(fetch);
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, hub: NodeId, history: &History, store: &FragmentStore) {
-        while self.reading.is_none()
-            && let Some(job) = self.queue.front()
-        {
-            let rest = Span { first: job.next, last: job.fetch.epochs.last };
-            let view_span = history.view_span_of(rest.first).filter(|_| rest.first <= rest.last);
-            self.reading = view_span.and_then(|view_span| store.read(cx, view_span.tag, rest));
-            if self.reading.is_none()
-                && let Some(Job { fetch, batches, .. }) = self.queue.pop_front()
-            {
-                let shards = fetch.shards.into_iter().zip(batches.into_iter().map(Into::into)).collect();
-                cx.send_now(hub, ToFanout::Fetched { first: fetch.epochs.first, shards });
+        while self.reading.is_none() {
+            let Some(fetched) = self.current.take().or_else(|| self.begin_next()) else { return };
+            let rest = unread(&fetched);
+            if rest.first > rest.last {
+                cx.send_now(hub, ToFanout::Fetched(Box::new(fetched)));
+            } else {
+                // If it lacks an epoch, it gives no answer.
+                self.reading =
+                    history.view_span_of(rest.first).and_then(|span| store.read(cx, span.tag, rest));
+                self.current = self.reading.map(|_| fetched);
             }
         }
     }
@@ -58,21 +52,20 @@ impl Supplier {
         pages: &[u8],
     ) -> Option<(ViewTag, Epoch)> {
         self.reading.take_if(|reading| *reading == op)?;
-        let job = self.queue.front_mut()?;
-        let (first, found) = (job.next, FragmentStore::batches_in(cx, pages));
-        let view_span = history.view_span_of(first)?;
-        while job.next <= job.fetch.epochs.last
-            && history.view_span_of(job.next) == Some(view_span)
-            && let Some(mut batch) = found.get(&(view_span.tag, job.next)).copied()
-        {
-            let fragments = std::iter::from_fn(|| block::unpack(&mut batch, view_span.k));
-            for (shard, (block_len, fragment)) in fragments.enumerate() {
-                if let Ok(wanted) = job.fetch.shards.binary_search(&shard) {
-                    block::pack(&mut job.batches[wanted], block_len, fragment);
-                }
-            }
-            job.next = job.next.next();
-        }
-        (job.next == first).then_some((view_span.tag, first))
+        let fetched = self.current.as_mut()?;
+        let (rest, found) = (unread(fetched), FragmentStore::batches_in(cx, pages));
+        let tag = history.view_span_of(rest.first)?.tag;
+        let epochs = (rest.first.0..=rest.last.0).map(Epoch);
+        let batches = epochs.map_while(|epoch| found.get(&(history.view_span_of(epoch)?.tag, epoch)));
+        fetched.batches.extend(batches.map(|batch| batch.to_vec().into()));
+        (unread(fetched) == rest).then_some((tag, rest.first))
     }
+
+    fn begin_next(&mut self) -> Option<Fetched> {
+        self.queue.pop_front().map(|fetch| Fetched { fetch, batches: Vec::new() })
+    }
+}
+
+fn unread(Fetched { fetch, batches }: &Fetched) -> Span {
+    Span { first: Epoch(fetch.epochs.first.0 + batches.len() as u64), ..fetch.epochs }
 }

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Invariant: a page is as fresh as any transaction. The hub picks an epoch that it has not closed yet, and a
-//! home answers only once that epoch is durable. So the page has all that was acknowledged anywhere before it
+//! home answers only once it has applied that epoch. So the page has all that was acknowledged anywhere before it
 //! was asked for, and a node that is cut off gets none.
 //!
 //! A snapshot is the state as of one such epoch. No home can be past it, and from then on each keeps the old

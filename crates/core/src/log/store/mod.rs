@@ -149,10 +149,10 @@ impl FragmentStore {
     }
 
     /// The epochs of `history` that are here, in runs of about `run_bytes` at most.
-    pub fn runs(&self, history: &History, run_bytes: u64) -> Vec<Span> {
+    pub fn runs(&self, history: &History, run_bytes: impl Fn(usize) -> u64) -> Vec<Span> {
         let mut runs: Vec<Span> = Vec::new();
         for (view_span, span) in history.spans(history.log_start) {
-            let mut bytes = u64::MAX;
+            let (mut bytes, run_bytes) = (u64::MAX, run_bytes(view_span.k));
             for (&(_, epoch), place) in
                 self.index.range((view_span.tag, span.first)..=(view_span.tag, span.last))
             {

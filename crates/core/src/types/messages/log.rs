@@ -17,6 +17,8 @@ pub(crate) enum LogMessage {
         epoch: Epoch,
         writes: Vec<Write>,
     },
+    /// From a hub to itself, as it closes an epoch: all its writes, encoded as a block.
+    OwnBlock(ByteBuf),
     Hub(ToFanout),
     Member(ToLogServer),
     Standby(ToStandby),
@@ -37,14 +39,33 @@ pub(crate) struct Write {
     pub value: Value,
 }
 
+/// An object's value, logged again by a checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CheckpointEntry {
+    pub object: ObjectId,
+    /// The object had this value at the start of this epoch. The entry itself is stored in that or a later one.
+    pub epoch: Epoch,
+    pub value: Value,
+}
+
+/// What one epoch holds for one shard, from all hubs together.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ShardUpdate {
+    /// Each object once.
+    pub writes: Vec<Write>,
+    pub checkpoint: Vec<CheckpointEntry>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToFanout {
-    /// From a home.
+    /// From every hub, for every epoch, in order.
     CellFragments(CellFragments),
     /// From a hub to the aggregators: how many of its cell have synced each of these epochs.
     Counts(Vec<(Epoch, u16)>, CellState),
     /// From an aggregator: the watermark, and the sum of all cells' states.
     Sum(Epoch, CellState),
+    /// From a hub with an epoch under way: one of its links is busy.
+    Busy,
     /// From a member that is new to the view, or may have missed something.
     Hello(Incarnation),
     /// From a member: these epochs are synced. With none, it answers a ping.
@@ -55,19 +76,18 @@ pub(crate) enum ToFanout {
     Report(Box<RecoveryReport>),
     /// From the root, for these members.
     Fetch(Vec<NodeId>, Box<Fetch>),
-    /// From a member, for the homes: for each shard, a fragment batch of consecutive epochs.
-    Fetched { first: Epoch, shards: Vec<(usize, ByteBuf)> },
+    /// From a member, for the fetch's decoder.
+    Fetched(Box<Fetched>),
 }
 
-/// One cell's fragments of one block.
+/// One cell's fragments of the sender's block.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CellFragments {
     pub epoch: Epoch,
-    pub shard: u16,
     pub block_len: u32,
-    /// Once this epoch is durable, the shard needs no epoch before this one.
-    pub log_start: Epoch,
-    /// The size of the shard's table.
+    /// Once this epoch is durable, the sender's shards need no epoch before this one. `None` if it has none.
+    pub log_start: Option<Epoch>,
+    /// The size of those shards' tables.
     pub table_bytes: u64,
     /// In the order of the cell's members; one for all if the block is replicated.
     pub fragments: ByteBuf,
@@ -107,23 +127,36 @@ pub(crate) enum ToLogServer {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Fetch {
+    /// Counts the fetches of one recovery.
+    pub number: u32,
     pub epochs: Span,
-    /// As the previous recovery point numbers them, in order.
+    /// The hub that is to decode them, and the shards of this view that it is to supply.
+    pub decoder: NodeId,
     pub shards: Vec<usize>,
+    /// No home lacks an epoch before this one, so fetches of those are void.
+    pub slowest: Epoch,
+}
+
+/// One member's answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fetched {
+    pub fetch: Fetch,
+    /// Its fragment batch of each epoch.
+    pub batches: Vec<ByteBuf>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToStandby {
-    /// The blocks to come follow on a table of `log_id` as of `after`, and belong to `next_log_id`.
+    /// The updates to come follow on a table of `log_id` as of `after`, and belong to `next_log_id`.
     Follow { shard: u16, after: Epoch, log_id: Box<ViewTag>, next_log_id: Box<ViewTag> },
-    /// The shard's next block. The home has applied those through `applied`.
-    Block { shard: u16, block: ByteBuf, applied: Epoch },
+    /// The shard's next update. The home has applied those through `applied`.
+    Update { shard: u16, update: Box<ShardUpdate>, applied: Epoch },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToRoot {
     Report(NodeId, Box<RecoveryReport>),
-    /// The next epoch that the sender lacks of each old shard that it is loading.
+    /// The next epoch that the sender lacks of each shard that it is loading.
     Loading(Vec<(usize, Epoch)>),
     /// The sender has all that it needs. Rewriting its tables would take this many epochs.
     Loaded {
@@ -153,12 +186,13 @@ pub(crate) struct RecoveryReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToLoader {
     Plan(Box<Plan>),
-    /// One member's fragments of an old shard's blocks, from `first` on.
-    Fragments {
-        member: NodeId,
+    /// From a member's hub, to the fetch's decoder.
+    Fragments(NodeId, Box<Fetched>),
+    /// From a decoder: a shard's updates of consecutive epochs.
+    Updates {
         shard: u16,
         first: Epoch,
-        batch: ByteBuf,
+        updates: Vec<ShardUpdate>,
     },
     /// Every home is loaded. Write the tail again, and any tables, in the epochs through this one.
     Carry(Epoch),

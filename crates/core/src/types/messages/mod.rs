@@ -18,9 +18,7 @@ pub(crate) use log::*;
 pub(crate) use root_shards::*;
 pub(crate) use turns::*;
 
-use super::settings::Timing;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 macro_rules! messages {
     ($($part:ident($message:ty),)*) => {
@@ -43,18 +41,6 @@ messages! {
 }
 
 impl Message {
-    /// How often a busy link may carry a packet for this message's sake. What a node pays for is packets in
-    /// all, so the fewer links of a kind it has, the more often each may be used.
-    pub fn interval(&self, timing: &Timing) -> Duration {
-        match self {
-            Message::Directory(_) | Message::RootShards(_) => {
-                (timing.link_interval / 2).min(Duration::from_millis(1))
-            }
-            Message::Hub(message) => message.interval(timing),
-            _ => timing.link_interval,
-        }
-    }
-
     /// Whether a hot object's next step waits for it.
     pub fn is_awaited(&self) -> bool {
         matches!(self, Message::Member(message) if message.is_handoff())

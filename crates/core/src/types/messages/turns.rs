@@ -12,9 +12,7 @@ use super::accepted_records::AcceptedRecords;
 use super::directory::Destination;
 use crate::types::client::{Failure, Mode, Objects, TxnId, Want};
 use crate::types::ids::{CellId, Incarnation, NodeId, ObjectId, Value};
-use crate::types::settings::Timing;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToHub {
@@ -109,15 +107,6 @@ pub(crate) enum ToMember {
 }
 
 impl ToHub {
-    pub(super) fn interval(&self, timing: &Timing) -> Duration {
-        match self {
-            ToHub::Move { .. } => timing.transfer_interval,
-            // A member sends only when it is awake anyway. Holding its messages back would cost another
-            // wake-up.
-            _ => Duration::ZERO,
-        }
-    }
-
     pub(super) fn value_bytes(&self) -> usize {
         let ToHub::Report(report) = self else { return 0 };
         report.record.iter().flat_map(|record| &record.writes).map(|(_, value)| value.len()).sum()

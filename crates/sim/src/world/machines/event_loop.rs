@@ -81,7 +81,7 @@ impl<B: Body> World<B> {
             return self.rouse(id);
         }
         // A transaction may wait a little for a wake-up that comes anyway.
-        let slack = harbor_workload::submit_slack(event_loop.pacer.link_interval());
+        let slack = harbor_workload::submit_slack(event_loop.pacer.cell_interval());
         if now + slack < process.poll_at {
             process.poll_at = now + slack;
             self.set_alarm(id);

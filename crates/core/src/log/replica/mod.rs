@@ -1,14 +1,13 @@
 //! The tables that a node holds as a home or a standby. They outlast views, which makes recovery quick.
 //!
 //! Invariant: a complete table is its shard's state as of an epoch that is known to be durable, so it is good
-//! in any later view with the same log id. Blocks beyond that wait beside it, and can be dropped.
+//! in any later view with the same log id. Updates beyond that wait beside it, and can be dropped.
 
 use super::batch_bytes;
-use super::block::Block;
 use super::objects::{PageSize, ShardObjects, StoredObject, range_of};
 use crate::context::Context;
 use crate::table::Set;
-use crate::types::messages::{Copied, CopyRequest};
+use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, Write};
 use crate::types::recovery_point::{History, ViewTag};
 use crate::types::{Effect, Epoch, NodeId, ObjectId, Value};
 use std::collections::{BTreeMap, VecDeque};
@@ -22,21 +21,31 @@ pub(super) struct Replica {
     pub log_id: ViewTag,
     pub through: Epoch,
     pub state: ReplicaState,
-    /// The blocks of the epochs that follow `through`.
-    pending: VecDeque<Block>,
+    /// The updates of the epochs that follow `through`.
+    pending: VecDeque<ShardUpdate>,
     /// The view that they come from, and its log id.
     source: (ViewTag, ViewTag),
     snapshots: BTreeMap<SnapshotId, Snapshot>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
 pub(super) enum ReplicaState {
     Complete,
     /// From another node's table. If the view ends, that work is lost.
     Copying,
-    /// From the log alone. It is complete once it has replayed this epoch, in whichever view.
-    Rebuilding(Epoch),
+    /// From the log alone. That work outlasts the view.
+    Rebuilding(Rebuild),
 }
+
+/// Checkpoints' entries fill only those objects that no replayed epoch has written.
+pub(super) struct Rebuild {
+    /// The first epoch replayed. An entry from before it may be of an object whose deletion has been trimmed.
+    pub first: Epoch,
+    /// Once this one has been replayed, the table is complete.
+    pub last: Epoch,
+    pub deleted: Set<ObjectId>,
+}
+
+type Objects = Vec<(ObjectId, Value)>;
 
 /// The hub that asked for it, and that hub's number for it.
 pub(super) type SnapshotId = (NodeId, u32);
@@ -85,10 +94,10 @@ impl Replicas {
         }
     }
 
-    /// At a new view. Blocks of the last live one, `live`, may yet turn out durable; those through `durable`
+    /// At a new view. Updates of the last live one, `live`, may yet turn out durable; those through `durable`
     /// are.
     pub fn settle(&mut self, cx: &mut Context, live: ViewTag, durable: Epoch) {
-        self.retain(cx, |_, _, replica| replica.state != ReplicaState::Copying);
+        self.retain(cx, |_, _, replica| !matches!(replica.state, ReplicaState::Copying));
         for replica in self.0.values_mut() {
             std::mem::take(&mut replica.snapshots).into_values().for_each(|old| discard(cx, Some(old)));
             if replica.source.0 != live {
@@ -127,53 +136,44 @@ impl Replicas {
 
 impl Replica {
     pub fn is_complete(&self) -> bool {
-        self.state == ReplicaState::Complete
+        matches!(self.state, ReplicaState::Complete)
     }
 
     pub fn read(&self, object: ObjectId) -> Value {
         self.objects.get(object).map(|entry| entry.value.clone()).unwrap_or_default()
     }
 
-    /// Drops the waiting blocks. Those to come are of view `tag`, in `log_id`.
+    /// Drops the waiting updates. Those to come are of view `tag`, in `log_id`.
     pub fn follow(&mut self, tag: ViewTag, log_id: ViewTag) {
         self.pending.clear();
         self.source = (tag, log_id);
     }
 
-    pub fn push(&mut self, block: Block) {
-        self.pending.push_back(block);
+    pub fn push(&mut self, update: ShardUpdate) {
+        self.pending.push_back(update);
     }
 
-    /// The objects that are written by the waiting blocks, or by `next`.
-    pub fn pending_with(&self, next: &Block) -> Set<ObjectId> {
-        let blocks = self.pending.iter().chain([next]);
-        let mut objects = Set::default();
-        objects.reserve(blocks.clone().map(Vec::len).sum());
-        objects.extend(blocks.flatten().map(|&(object, _)| object));
-        objects
-    }
-
-    /// Applies the waiting blocks through an epoch that is known to be durable.
+    /// Applies the waiting updates through an epoch that is known to be durable.
     pub fn apply(&mut self, durable: Epoch) {
         while self.through < durable
-            && let Some(block) = self.pending.pop_front()
+            && let Some(update) = self.pending.pop_front()
         {
             self.log_id = self.source.1;
-            self.replay(self.through.next(), block);
+            self.replay(self.through.next(), update);
         }
     }
 
-    pub fn replay(&mut self, epoch: Epoch, block: Block) {
-        // A table that is being rebuilt may be made from several shards, one after the other.
-        assert!(
-            epoch > self.through || !self.is_complete(),
-            "{epoch:?} is applied to a table that is as of {:?}",
-            self.through
-        );
+    /// Only for an epoch that is durable.
+    pub fn replay(&mut self, epoch: Epoch, update: ShardUpdate) {
+        assert!(epoch > self.through, "{epoch:?} is applied to a table that is as of {:?}", self.through);
         self.through = epoch;
-        let mut writes = block.into_iter();
-        while let Some((object, value)) = writes.next() {
-            self.objects.prefetch_ahead(|steps| writes.as_slice().get(steps).map(|&(object, _)| object));
+        update.checkpoint.into_iter().for_each(|entry| self.replay_checkpoint(entry));
+        let mut writes = update.writes.into_iter();
+        while let Some(Write { object, value, .. }) = writes.next() {
+            self.objects.prefetch_ahead(|steps| writes.as_slice().get(steps).map(|write| write.object));
+            if let ReplicaState::Rebuilding(rebuild) = &mut self.state {
+                rebuild.deleted.extend(value.is_empty().then_some(object));
+            }
             let old = self.objects.write(object, StoredObject { value, logged: epoch });
             for snapshot in self.snapshots.values_mut() {
                 if snapshot.epoch < epoch && snapshot.before.get(object).is_none() {
@@ -182,6 +182,18 @@ impl Replica {
                         .insert(object, StoredObject { value: old.clone(), logged: snapshot.epoch });
                 }
             }
+        }
+    }
+
+    /// An entry never changes a value: the table may have seen later writes than the checkpoint had.
+    fn replay_checkpoint(&mut self, CheckpointEntry { object, epoch, value }: CheckpointEntry) {
+        if let Some(logged) = self.objects.logged_mut(object) {
+            *logged = epoch.max(*logged);
+        } else if let ReplicaState::Rebuilding(rebuild) = &self.state
+            && epoch >= rebuild.first
+            && !rebuild.deleted.contains(&object)
+        {
+            self.objects.write(object, StoredObject { value, logged: epoch });
         }
     }
 
@@ -208,7 +220,7 @@ impl Replica {
         range: std::ops::RangeInclusive<ObjectId>,
         size: PageSize,
         snapshot: Option<SnapshotId>,
-    ) -> Option<(Block, Option<ObjectId>)> {
+    ) -> Option<(Objects, Option<ObjectId>)> {
         let (mut page, mut next) = self.objects.page(range.clone(), size);
         if let Some(id) = snapshot {
             let (mut older, next_older) = self.snapshots.get(&id)?.before.page(range, size);
@@ -229,3 +241,6 @@ impl Replica {
 fn discard<T: Send + 'static>(cx: &mut Context, garbage: Option<T>) {
     cx.effects.extend(garbage.map(|garbage| Effect::Discard(Box::new(garbage))));
 }
+
+#[cfg(test)]
+mod tests;

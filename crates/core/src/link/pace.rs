@@ -1,0 +1,59 @@
+//! When a busy link carries its next packet. A link that has been quiet sends at once.
+//!
+//! What a node pays for is packets in all, so the fewer links of a kind it has, the more often each may be used.
+//! `journal/one-tick.md` has the measurements.
+
+use crate::types::Time;
+use crate::types::messages::{DirectoryMessage, Level, Message, ToHub};
+use crate::types::settings::Timing;
+use crate::types::view::View;
+use std::time::Duration;
+
+/// A vertex sends one packet to its children per this span, at most, however crowded its machine.
+const CHILD_INTERVAL: Duration = Duration::from_micros(250);
+/// Beyond this many children, waiting would cost more than the packets.
+const MOST_CHILDREN: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    root_children: u32,
+    /// Of the widest vertex that has hubs below it.
+    hub_siblings: u32,
+    /// On a hub: how often it is closing epochs now.
+    pub tick: Duration,
+}
+
+impl Pace {
+    pub(super) fn new(view: &View) -> Pace {
+        let widest = view.cells.chunk_by(|a, b| a.vertex == b.vertex).map(<[_]>::len).max().unwrap_or(0);
+        let root_children = if view.sites.len() > 1 { view.sites.len() } else { widest };
+        let [root_children, hub_siblings] =
+            [root_children, widest].map(|count| count.min(MOST_CHILDREN) as u32);
+        Pace { root_children, hub_siblings, tick: Duration::ZERO }
+    }
+
+    /// When the message must leave, on a link that last carried a packet at `last_sent`.
+    pub(super) fn due(&self, message: &Message, timing: &Timing, last_sent: Time) -> Time {
+        let per_child = || (timing.link_interval / 10).min(CHILD_INTERVAL);
+        let interval = match message {
+            Message::Directory(
+                DirectoryMessage::Up(Level::Site, _) | DirectoryMessage::Down(Level::Hub, _),
+            ) => per_child() * self.hub_siblings.max(self.root_children),
+            Message::Directory(_) | Message::RootShards(_) => per_child() * self.root_children,
+            Message::Hub(ToHub::Move { .. }) => match timing.transfer_interval {
+                Some(interval) => interval,
+                // It rides on the packet that closes the next epoch. But that may be waiting for this object.
+                None => return last_sent + self.tick * 5 / 4,
+            },
+            // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
+            Message::Hub(_) => Duration::ZERO,
+            Message::Member(_) => timing.cell_interval,
+            _ => timing.link_interval,
+        };
+        // Busy links share a grid of times, so one wake-up serves all.
+        match interval.as_micros() as u64 {
+            0 => Time(0),
+            interval => Time(((last_sent.0 + interval / 2) / interval + 1) * interval),
+        }
+    }
+}
