@@ -12,7 +12,7 @@ use crate::history::NodeId;
 use crate::load::Server;
 
 pub struct Cluster {
-    program: PathBuf,
+    pub program: PathBuf,
     pub dir: PathBuf,
     /// Takes the cluster down when its input closes, so that no node outlives us, however we end.
     undertaker: Child,

@@ -29,9 +29,13 @@ pub const HOPS: usize = 3;
 pub struct Request {
     pub txn: Txn,
     pub node: NodeId,
+    /// When its connection was opened.
+    pub connected: Duration,
     pub sent: Duration,
     pub answered: Duration,
     pub answer: Answer,
+    /// Only the library tells.
+    pub retries: u32,
 }
 
 /// Reads some lists, then appends its id to some, then perhaps moves money.
@@ -44,6 +48,11 @@ pub struct Txn {
     pub reads: Vec<Key>,
     pub appends: Vec<Key>,
     pub transfer: Option<Transfer>,
+    /// It makes the lock key of its first list. A `WATCH` loop watches that key alone, which is mostly missing.
+    pub locks: bool,
+    /// It also writes nearly as much as a transaction may.
+    pub large: bool,
+    pub deadline_ms: Option<u64>,
 }
 
 impl Txn {
@@ -76,6 +85,12 @@ pub enum Way {
     Watch,
     /// One `MGET` of all accounts.
     Balances,
+    /// A body in Rust, with typed values, which the program `library_node` runs.
+    Library {
+        declares: bool,
+    },
+    /// A `WATCH` alone. It is recorded only if it fails.
+    WatchOnly,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -94,6 +109,7 @@ pub enum Answer {
     Conflict,
     /// A script passed its time limit, as any may on a node that is paused or starved.
     Overran,
+    DeadlineMissed,
     TryAgain(String),
     Unknown(String),
     /// The connection broke, or stayed silent until the client gave up.
@@ -108,7 +124,7 @@ impl Answer {
     }
 
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Answer::Conflict | Answer::Overran | Answer::TryAgain(_))
+        matches!(self, Answer::Conflict | Answer::Overran | Answer::DeadlineMissed | Answer::TryAgain(_))
     }
 }
 
@@ -136,6 +152,10 @@ pub enum State {
     Paused(Vec<NodeId>),
     /// These nodes were left alone, and reached a majority.
     Spared(Vec<NodeId>),
+    /// Every fault in this period lies within a `Faulty` one.
+    Supervised,
+    /// Faults were in force for the whole period at most. Only these nodes were stopped, or may have lacked a majority.
+    Faulty(Vec<NodeId>),
     /// Every node was up, and no fault in force.
     Calm,
     /// All clients had finished, and everything was read one last time.

@@ -27,7 +27,7 @@ struct Local {
     #[arg(long)]
     seed: Option<u64>,
     /// What to do to each cluster; by default, every kind once and the short ones thrice, in random order
-    /// but for the partial partitions, which come last, and `crawl`, which is left out
+    /// but for the partial partitions, which come last, and `crawl` and `stand-in`, which are left out
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<Episode>,
     #[command(flatten)]
@@ -92,7 +92,9 @@ impl Local {
             let short = [Episode::Minority, Episode::Flurry, Episode::Blackout, Episode::Membership];
             let partial = [Episode::Halves, Episode::Bridge, Episode::DeadLink];
             episodes = [Episode::value_variants(), &short, &short].concat();
-            episodes.retain(|episode| !partial.contains(episode) && *episode != Episode::Crawl);
+            episodes.retain(|episode| {
+                !partial.contains(episode) && ![Episode::Crawl, Episode::StandIn].contains(episode)
+            });
             fastrand::Rng::with_seed(seed).shuffle(&mut episodes);
             episodes.extend(partial);
         }

@@ -14,7 +14,7 @@ use fastrand::Rng;
 use crate::check::{Promise, Violation, check, longest_wait, most_conflicts};
 use crate::cluster::{Cluster, Node};
 use crate::faults::{Episode, FaultInjector};
-use crate::history::{Answer, History, State};
+use crate::history::{Answer, History, Request, State, Way};
 use crate::load::{Clients, Load, Login, Server};
 
 /// Only a cluster that is stuck takes this long, even on a crowded machine.
@@ -59,11 +59,18 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
     });
     let finished = played.and_then(|calm_from| {
         load.note(calm_from, State::Calm);
+        load.note(Duration::ZERO, State::Supervised);
         load.take_census()
     });
     let mut verdict = Verdict::of(&load, finished, plan.answer_within);
     verdict.violations.extend(cluster.panics()?.into_iter().map(|line| Promise::NoNodePanics.broken(line)));
     drop(cluster);
+    let by_library = |r: &Request| matches!(r.txn.way, Way::Library { .. }) && r.answer.is_acknowledgement();
+    if plan.clients.library > 0 && !verdict.history.requests.iter().any(by_library) {
+        verdict
+            .violations
+            .push(Promise::CommitsOnceFaultsStop.broken("the library committed nothing".into()));
+    }
     if verdict.violations.is_empty() {
         fs::remove_dir_all(&plan.dir)?;
     } else {
@@ -109,11 +116,12 @@ impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(
             f,
-            "{} acknowledged, {} TRYAGAIN, {} UNKNOWN, {} broken; longest wait {:.1?}",
+            "{} acknowledged, {} TRYAGAIN, {} UNKNOWN, {} broken, {} past a deadline; longest wait {:.1?}",
             self.acknowledged(),
             self.count(|answer| matches!(answer, Answer::TryAgain(_))),
             self.count(|answer| matches!(answer, Answer::Unknown(_))),
             self.count(|answer| *answer == Answer::Broken),
+            self.count(|answer| *answer == Answer::DeadlineMissed),
             longest_wait(&self.history).map_or(Duration::ZERO, |request| request.answered - request.sent),
         )?;
         if let Some(conflicts) = most_conflicts(&self.history) {

@@ -36,7 +36,7 @@ fn run_with(nodes: usize, chasers: usize, episodes: &[Episode]) {
         program: env!("CARGO_BIN_EXE_harbor").into(),
         dir: dir.path().join("cluster"),
         nodes,
-        clients: Clients { mixed: 8, chasers },
+        clients: Clients { mixed: 8, chasers, ..Clients::default() },
         seed: nodes as u64,
         episodes: episodes.to_vec(),
         // This catches a node that never answers. The long audit, on a machine of its own, is strict.

@@ -29,7 +29,11 @@ pub enum Promise {
     TokenGivesFirstResult,
     MoneyIsConserved,
     CutOffNodesRefuse,
+    CutOffNodesHoldRequests,
     MajorityHasNoDoubt,
+    /// Not for overload, nor on a slow link, nor just after a fault.
+    MajorityRefusesNobody,
+    DeadlineIsTheCallers,
     AnswersInTime,
     OnlyDocumentedAnswers,
     CommitsOnceFaultsStop,

@@ -7,10 +7,15 @@ use crate::history::{Answer, History, Request, State};
 
 /// From `docs/redis.md`.
 const MOST_CONFLICTS: u32 = 8;
+/// From `docs/promises.md`.
+const MOST_RETRIES: u32 = 8;
+/// The published "about 8 seconds", less some slack.
+const LEAST_HOLD: Duration = Duration::from_secs(7);
 
 pub fn check(history: &History, answer_within: Duration, found: &mut Vec<Violation>) {
     for request in &history.requests {
-        found.extend(broken_by(request, history).map(|promise| promise.broken(format!("{request:?}"))));
+        let broken = broken_by(request, history).or_else(|| given_up_unduly(request, history));
+        found.extend(broken.map(|promise| promise.broken(format!("{request:?}"))));
     }
     if let Some(request) = longest_wait(history).filter(|r| r.answered - r.sent > answer_within) {
         found.push(Promise::AnswersInTime.broken(format!("{request:?}")));
@@ -25,14 +30,45 @@ fn broken_by(request: &Request, history: &History) -> Option<Promise> {
     let mut states = periods.map(|period| &period.state);
     let cuts_off = |state: &State| matches!(state, State::CutOff(nodes) if nodes.contains(&request.node));
     let spares = |state: &State| matches!(state, State::Spared(nodes) if nodes.contains(&request.node));
+    let wait = request.answered - request.sent;
     match &request.answer {
         Answer::Strange(_) => Some(Promise::OnlyDocumentedAnswers),
         Answer::Balances(balances) if balances.iter().sum::<i64>() != 0 => Some(Promise::MoneyIsConserved),
         Answer::Lists(_) | Answer::Balances(_) => states.any(cuts_off).then_some(Promise::CutOffNodesRefuse),
         Answer::Conflict | Answer::Overran => None,
+        Answer::DeadlineMissed => {
+            let has_passed = request.txn.deadline_ms.is_some_and(|ms| Duration::from_millis(ms) <= wait);
+            (!has_passed).then_some(Promise::DeadlineIsTheCallers)
+        }
+        Answer::TryAgain(_) | Answer::Unknown(_) if wait < LEAST_HOLD && states.clone().any(cuts_off) => {
+            Some(Promise::CutOffNodesHoldRequests)
+        }
         Answer::Unknown(_) if states.clone().any(spares) => Some(Promise::MajorityHasNoDoubt),
         Answer::TryAgain(_) | Answer::Unknown(_) | Answer::Broken => {
             states.any(|state| *state == State::Calm).then_some(Promise::CommitsOnceFaultsStop)
+        }
+    }
+}
+
+/// The fifth promise. A request may fail only if a fault struck its own node while it was open.
+fn given_up_unduly(request: &Request, history: &History) -> Option<Promise> {
+    history
+        .periods
+        .iter()
+        .find(|p| p.state == State::Supervised && p.covers(request.sent, request.answered))?;
+    // A connection may be to a node's earlier life.
+    let from = if request.answer == Answer::Broken { request.connected } else { request.sent };
+    let periods = history.periods.iter().filter(|period| period.overlaps(from, request.answered));
+    let mut faults = periods.filter_map(|period| match &period.state {
+        State::Faulty(struck) => Some(struck),
+        _ => None,
+    });
+    match request.answer {
+        Answer::TryAgain(_) | Answer::Unknown(_) | Answer::Broken | Answer::Overran => {
+            (!faults.any(|struck| struck.contains(&request.node))).then_some(Promise::MajorityRefusesNobody)
+        }
+        _ => {
+            (request.retries > MOST_RETRIES && faults.next().is_none()).then_some(Promise::RetriesAreBounded)
         }
     }
 }

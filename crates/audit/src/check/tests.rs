@@ -18,7 +18,15 @@ impl Story {
         let (reads, lists) = reads.iter().map(|&(key, list)| (key, list.to_vec())).unzip();
         let txn = Txn { id, reads, appends: appends.to_vec(), ..Txn::default() };
         let [sent, answered] = time.map(Duration::from_secs);
-        self.0.requests.push(Request { txn, node: 0, sent, answered, answer: Answer::Lists(lists) });
+        self.0.requests.push(Request {
+            txn,
+            node: 0,
+            connected: sent,
+            sent,
+            answered,
+            answer: Answer::Lists(lists),
+            retries: 0,
+        });
         self.0.requests.last_mut().unwrap()
     }
 
@@ -158,9 +166,10 @@ fn a_write_to_the_wrong_key() {
 
 #[test]
 fn a_refused_write_that_is_applied() {
-    for refusal in [Answer::TryAgain(String::new()), Answer::Conflict] {
+    for refusal in [Answer::TryAgain(String::new()), Answer::Conflict, Answer::DeadlineMissed] {
         let mut story = Story::default();
-        story.txn(1, [0, 1], &[], &[X]).answer = refusal;
+        let request = story.txn(1, [0, 1], &[], &[X]);
+        (request.answer, request.txn.deadline_ms) = (refusal, Some(1000));
         assert_eq!(story.ending_with(&[1], &[]), [RefusedIsNotApplied]);
     }
 }
@@ -235,6 +244,41 @@ fn trouble_after_the_faults_have_stopped() {
     assert_eq!(
         story.ending_with(&[], &[]),
         [CommitsOnceFaultsStop, OnlyDocumentedAnswers, RetriesAreBounded]
+    );
+}
+
+#[test]
+fn only_a_fault_on_its_own_node_excuses_a_refusal() {
+    for refusal in
+        [Answer::TryAgain(String::new()), Answer::Unknown(String::new()), Answer::Broken, Answer::Overran]
+    {
+        for (struck, sent, is_excused) in [(0, 4, true), (1, 4, false), (0, 6, false)] {
+            let mut story = Story::default();
+            story.period([0, 99], State::Supervised);
+            story.period([2, 5], State::Faulty(vec![struck]));
+            story.txn(1, [sent, 14], &[], &[X]).answer = refusal.clone();
+            assert_eq!(
+                story.ending_with(&[], &[]),
+                Vec::from_iter((!is_excused).then_some(MajorityRefusesNobody))
+            );
+        }
+    }
+}
+
+#[test]
+fn giving_up_too_soon_and_retrying_too_often() {
+    let mut story = Story::default();
+    story.period([0, 99], State::Supervised);
+    story.period([0, 20], State::Faulty(vec![0]));
+    story.period([0, 20], State::CutOff(vec![0]));
+    story.txn(1, [1, 9], &[], &[X]).answer = Answer::TryAgain(String::new());
+    story.txn(2, [10, 11], &[], &[X]).answer = Answer::TryAgain(String::new());
+    story.txn(3, [30, 31], &[], &[X]).answer = Answer::DeadlineMissed;
+    story.txn(4, [19, 21], &[], &[]).retries = 9;
+    story.txn(5, [30, 31], &[], &[]).retries = 9;
+    assert_eq!(
+        story.ending_with(&[], &[]),
+        [CutOffNodesHoldRequests, DeadlineIsTheCallers, RetriesAreBounded]
     );
 }
 

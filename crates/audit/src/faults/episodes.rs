@@ -40,6 +40,8 @@ pub enum Episode {
     /// The largest minority of plain members turns very slow, each by a delay of its own. Only if asked for;
     /// it is hardest several times over, with hundreds of clients.
     Crawl,
+    /// A node freezes, another process runs under its name, and the first goes on. Only if asked for.
+    StandIn,
 }
 
 impl FaultInjector<'_> {
@@ -62,13 +64,20 @@ impl FaultInjector<'_> {
             Episode::Bridge => self.bridge(),
             Episode::DeadLink => self.dead_link(),
             Episode::Crawl => self.crawl(),
+            Episode::StandIn => self.stand_in(),
         }
         .and_then(|()| self.recover())
         .with_context(|| format!("in a {episode:?} episode"))?;
         let spared = Vec::from_iter(members.iter().copied().filter(|node| !self.struck.contains(node)));
+        // These strike many nodes, but never take the majority from the others.
+        let keeps_majority =
+            matches!(episode, Episode::Relay | Episode::Halves | Episode::Bridge | Episode::DeadLink);
         if 2 * spared.len() > members.len() {
             self.load.note(began, State::Spared(spared));
+        } else if !keeps_majority {
+            self.struck.extend(members.iter().copied().chain(self.members.iter().map(|node| node.id)));
         }
+        self.load.note_between(began, self.mended, State::Faulty(self.struck.iter().copied().collect()));
         Ok(())
     }
 
@@ -121,7 +130,6 @@ impl FaultInjector<'_> {
         for node in victims {
             let delay_ms = self.rng.u32(60..400);
             self.say(format!("Slow [{node}] by {delay_ms} ms"));
-            self.struck.insert(node);
             self.cluster.slow(delay_ms, &[node])?;
             self.wait_up_to(400);
         }
@@ -266,7 +274,7 @@ impl FaultInjector<'_> {
     }
 
     /// The majority must carry on while the fault lasts.
-    fn expect_commits(&mut self, spared: &[NodeId]) -> Result<()> {
+    pub(super) fn expect_commits(&mut self, spared: &[NodeId]) -> Result<()> {
         let began = self.load.now();
         let node = self.pick(spared);
         self.load.commit_on(&self.member(node).server())?;

@@ -5,6 +5,7 @@
 
 mod disk;
 mod episodes;
+mod stand_in;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -28,10 +29,12 @@ pub struct FaultInjector<'a> {
     dead: BTreeSet<NodeId>,
     /// Nodes that may refuse their data directories.
     damaged: BTreeSet<NodeId>,
-    /// Nodes that this episode has harmed, or asked to leave.
+    /// Nodes that this episode has harmed, or asked to leave. A slow link excuses no refusal, so it does not count.
     struck: BTreeSet<NodeId>,
     /// States that last until the next healing, and since when.
     open: Vec<(Duration, State)>,
+    /// When the last fault was ended, or the last node started.
+    mended: Duration,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -51,8 +54,8 @@ impl Harm {
 
 impl<'a> FaultInjector<'a> {
     pub fn new(cluster: &'a Cluster, load: &'a Load, rng: Rng) -> Self {
-        let (dead, damaged, struck) = Default::default();
-        FaultInjector { cluster, load, rng, members: Vec::new(), dead, damaged, struck, open: Vec::new() }
+        let (members, dead, damaged, struck, open, mended) = Default::default();
+        FaultInjector { cluster, load, rng, members, dead, damaged, struck, open, mended }
     }
 
     /// Ends all faults, and waits until every node is up and commits.
@@ -60,6 +63,7 @@ impl<'a> FaultInjector<'a> {
         let began = self.load.now();
         self.heal()?;
         self.start_the_dead()?;
+        self.mended = self.load.now();
         self.await_all_up()?;
         self.load.set_servers(self.members.iter().map(Node::server).collect());
         self.members.iter().try_for_each(|node| self.load.commit_on(&node.server()))?;
@@ -86,6 +90,7 @@ impl<'a> FaultInjector<'a> {
                 self.say(format!("node {} refuses its damaged disk; starting it empty", node.id));
                 disk::wipe(&node.data_dir)?;
                 self.cluster.start(node.id)?;
+                self.mended = self.load.now();
             }
             sleep(Duration::from_millis(100));
         }
@@ -96,7 +101,9 @@ impl<'a> FaultInjector<'a> {
             return Ok(());
         }
         self.say(format!("{harm:?} {nodes:?}"));
-        self.struck.extend(nodes);
+        if harm != Harm::Slow {
+            self.struck.extend(nodes);
+        }
         match harm {
             Harm::Pause => {
                 self.open.push((self.load.now(), State::Paused(nodes.to_vec())));

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::codec::interpret;
-use super::resp::{Connection, Reply};
+use super::codec::{interpret, retries};
+use super::resp::Connection;
 use super::{Load, Server};
 use crate::history::{Answer, Request, Txn, WatchLoop, Way};
 
@@ -14,22 +14,44 @@ use crate::history::{Answer, Request, Txn, WatchLoop, Way};
 const TURN_DEADLINE: Duration = Duration::from_millis(200);
 const BACK_OFF: Duration = Duration::from_millis(30);
 
+/// Between two large transactions of one client, at most.
+const REST_MS: u64 = 2000;
+
+/// What a client sends.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Habit {
+    Mixed,
+    Chasing,
+    Locking,
+    Large,
+    Library,
+}
+
 pub struct Client<'a> {
     load: &'a Load,
     server: Server,
     connection: Option<Connection>,
+    connected: Duration,
+    habit: Habit,
     rng: Rng,
 }
 
 impl<'a> Client<'a> {
     pub fn new(load: &'a Load, server: Server, rng: Rng) -> Self {
-        Client { load, server, connection: None, rng }
+        Client { load, server, connection: None, connected: Duration::ZERO, habit: Habit::Mixed, rng }
     }
 
-    pub fn work(mut self, chases: bool) {
+    pub fn work(mut self, habit: Habit) {
+        self.habit = habit;
         while !self.load.is_stopping() {
             let mix = &self.load.mix;
-            let txn = if chases { mix.chase(&mut self.rng) } else { mix.any(self.server.id, &mut self.rng) };
+            let txn = match habit {
+                Habit::Mixed => mix.any(self.server.id, &mut self.rng),
+                Habit::Chasing => mix.chase(&mut self.rng),
+                Habit::Locking => mix.locking(&mut self.rng),
+                Habit::Large => mix.large(&mut self.rng),
+                Habit::Library => mix.library(self.server.id, &mut self.rng),
+            };
             let acknowledged = match txn.way {
                 Way::Watch => self.watch_loop(&txn),
                 _ if txn.token => self.exactly_once(&txn),
@@ -37,6 +59,10 @@ impl<'a> Client<'a> {
             };
             if !acknowledged {
                 sleep(BACK_OFF);
+            } else if txn.locks {
+                self.unlock(&txn);
+            } else if txn.large {
+                sleep(Duration::from_millis(self.rng.u64(..REST_MS)));
             }
             // Mostly stay, even with a node in trouble: that is where wrong answers would come from.
             if self.rng.u32(0..if acknowledged { 500 } else { 8 }) == 0 {
@@ -51,6 +77,12 @@ impl<'a> Client<'a> {
         let answer = request.answer.clone();
         self.load.record(request);
         answer.is_acknowledgement().then_some(answer)
+    }
+
+    /// A lock key that stays behind does no harm, so the answer does not matter.
+    fn unlock(&mut self, txn: &Txn) {
+        let unlock = [self.load.codec.unlock(txn)];
+        self.connection.take_if(|connection| connection.call(&unlock).is_err());
     }
 
     fn move_on(&mut self) {
@@ -68,7 +100,8 @@ impl<'a> Client<'a> {
             self.move_on();
         }
         if self.rng.u32(0..8) == 0 {
-            Client::new(self.load, self.load.any_server(&mut self.rng), self.rng.fork()).send(txn);
+            let other = Client::new(self.load, self.load.any_server(&mut self.rng), self.rng.fork());
+            Client { habit: self.habit, ..other }.send(txn);
         }
         true
     }
@@ -95,8 +128,12 @@ impl<'a> Client<'a> {
 
     /// The read under the watch counts as a transaction of its own, and again as part of the `EXEC`.
     fn watch_once(&mut self, txn: &Txn) -> Option<Answer> {
-        let watch = self.load.codec.watch(txn);
-        self.connect()?.call(&[watch]).ok().filter(|reply| matches!(reply, Reply::Text(_)))?;
+        let watch = Txn { reads: txn.reads.clone(), locks: txn.locks, ..self.load.mix.blank(Way::WatchOnly) };
+        let watch = self.exchange(&watch)?;
+        if !watch.answer.is_acknowledgement() {
+            self.load.record(watch);
+            return None;
+        }
         let seen = self.send(&Txn { reads: txn.reads.clone(), ..self.load.mix.blank(Way::Command) })?;
         let mut exec = self.exchange(&Txn { id: self.load.mix.blank(Way::Watch).id, ..txn.clone() })?;
         if exec.answer.is_acknowledgement() {
@@ -115,17 +152,30 @@ impl<'a> Client<'a> {
         let sent = load.now();
         let reply = connection.call(&commands);
         let answered = load.now();
+        let retries = reply.as_ref().ok().and_then(|reply| retries(txn, reply)).unwrap_or(0);
         let answer = reply.map_or(Answer::Broken, |reply| interpret(txn, &reply));
         if answer == Answer::Broken {
             self.connection = None;
         }
-        Some(Request { txn: txn.clone(), node: self.server.id, sent, answered, answer })
+        Some(Request {
+            txn: txn.clone(),
+            node: self.server.id,
+            connected: self.connected,
+            sent,
+            answered,
+            answer,
+            retries,
+        })
     }
 
     fn connect(&mut self) -> Option<&mut Connection> {
         if self.connection.is_none() {
-            self.connection =
-                Connection::open(&self.server.address, &self.load.login, self.load.timeout).ok();
+            let address = match self.habit {
+                Habit::Library => self.server.library_address(),
+                _ => self.server.address.clone(),
+            };
+            self.connected = self.load.now();
+            self.connection = Connection::open(&address, &self.load.login, self.load.timeout).ok();
         }
         self.connection.as_mut()
     }

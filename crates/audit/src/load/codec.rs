@@ -12,6 +12,8 @@ const SCRIPT: &str = include_str!("txn.lua");
 const BALLAST_EVERY: TxnId = 16;
 const BALLAST_KEYS: TxnId = 64;
 const BALLAST_BYTES: usize = 32 << 10;
+/// A large transaction writes so many values of a megabyte.
+const LARGE_KEYS: TxnId = 15;
 
 /// Encodes the transactions of one run, whose keys and tokens all begin with `prefix`.
 pub struct Codec {
@@ -24,6 +26,9 @@ impl Codec {
         let single = match txn.way {
             Way::Multi | Way::Watch => return self.block(txn, token),
             Way::Script | Way::Discovering | Way::Chasing | Way::Slow | Way::Failing => self.script(txn),
+            Way::Library { declares } => return vec![self.body(txn, declares)],
+            Way::WatchOnly if txn.locks => command("WATCH", [self.lock(txn)]),
+            Way::WatchOnly => command("WATCH", self.lists(&txn.reads)),
             Way::Balances => command("MGET", (0..ACCOUNTS).map(|account| self.account(account))),
             Way::Command => match txn.appends[..] {
                 [key] => command("APPEND", [self.list(key), element(txn)]),
@@ -33,8 +38,17 @@ impl Codec {
         vec![[token.unwrap_or_default(), single].concat()]
     }
 
-    pub fn watch(&self, txn: &Txn) -> Command {
-        command("WATCH", self.lists(&txn.reads))
+    pub fn unlock(&self, txn: &Txn) -> Command {
+        command("DEL", [self.lock(txn)])
+    }
+
+    fn body(&self, txn: &Txn, declares: bool) -> Command {
+        let body = json!({
+            "reads": self.lists(&txn.reads), "appends": self.lists(&txn.appends), "changes": self.changes(txn),
+            "element": element(txn), "declares": declares, "deadline_ms": txn.deadline_ms,
+            "token": txn.token.then(|| format!("{}:{}", self.prefix, txn.id)),
+        });
+        vec![body.to_string()]
     }
 
     fn block(&self, txn: &Txn, token: Option<Command>) -> Vec<Command> {
@@ -48,6 +62,13 @@ impl Codec {
         if txn.way == Way::Multi && !txn.appends.is_empty() && txn.id.is_multiple_of(BALLAST_EVERY) {
             let key = format!("{}:ballast:{}", self.prefix, txn.id / BALLAST_EVERY % BALLAST_KEYS);
             block.push(command("SET", [key, "x".repeat(BALLAST_BYTES)]));
+        }
+        if txn.locks {
+            block.push(command("SET", [self.lock(txn), "held".into()]));
+        }
+        if txn.large {
+            let keys = (0..LARGE_KEYS).map(|n| format!("{}:large:{}:{n}", self.prefix, txn.id % 4));
+            block.extend(keys.map(|key| command("SETRANGE", [key, "1000000".into(), element(txn)])));
         }
         block.push(command("EXEC", []));
         block
@@ -84,6 +105,10 @@ impl Codec {
         format!("{}:list:{key}", self.prefix)
     }
 
+    fn lock(&self, txn: &Txn) -> String {
+        format!("{}:lock:{}", self.prefix, txn.reads[0])
+    }
+
     fn account(&self, account: usize) -> String {
         format!("{}:account:{account}", self.prefix)
     }
@@ -103,6 +128,8 @@ pub fn interpret(txn: &Txn, reply: &Reply) -> Answer {
         (Reply::Error(why), _) if why.starts_with("TRYAGAIN") => Some(Answer::TryAgain(why.clone())),
         (Reply::Error(why), _) if why.starts_with("UNKNOWN") => Some(Answer::Unknown(why.clone())),
         (Reply::Error(why), _) if why.contains("past its time limit") => Some(Answer::Overran),
+        (Reply::Error(why), Way::Library { .. }) if why == "DEADLINE" => Some(Answer::DeadlineMissed),
+        (Reply::Text(_), Way::WatchOnly) => Some(Answer::Lists(Vec::new())),
         (Reply::Error(why), Way::Failing) => lists_in_error(why).map(Answer::Lists),
         (Reply::Nil, Way::Watch) => Some(Answer::Conflict),
         (Reply::Text(_), Way::Command) if txn.reads.is_empty() => Some(Answer::Lists(Vec::new())),
@@ -111,6 +138,12 @@ pub fn interpret(txn: &Txn, reply: &Reply) -> Answer {
         _ => None,
     };
     understood.unwrap_or_else(|| Answer::Strange(format!("{reply:?}")))
+}
+
+/// The library's reply ends with them.
+pub fn retries(txn: &Txn, reply: &Reply) -> Option<u32> {
+    let (Way::Library { .. }, Reply::Array(items)) = (txn.way, reply) else { return None };
+    text(items.last()?)?.parse().ok()
 }
 
 fn array(txn: &Txn, items: &[Reply]) -> Option<Answer> {

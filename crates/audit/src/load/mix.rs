@@ -13,6 +13,8 @@ use crate::history::{ACCOUNTS, Key, NodeId, Transfer, Txn, Way};
 
 const HOT: Range<u64> = 0..3;
 const WARM: Range<u64> = 3..40;
+/// Whoever appends to one of these makes its lock key too.
+const LOCKED: Range<u64> = 40..43;
 const LOCAL: Range<u64> = 100..500;
 const LOCAL_TO_EACH: u64 = 4;
 const COLD: Range<u64> = 500..SLOTS;
@@ -81,6 +83,25 @@ impl Mix {
         reads.extend((1..CHASED_AMONG).map(|_| self.key_to_read(shared_slot(rng), rng)));
         let appends = vec![self.key_to_append(shared_slot(rng))];
         Txn { reads, appends, token: rng.u32(0..4) == 0, ..self.blank(Way::Chasing) }
+    }
+
+    /// A plain writer, or a `WATCH` loop that can notice writers only by the lock key that comes and goes.
+    pub fn locking(&self, rng: &mut Rng) -> Txn {
+        let keys = vec![self.key_to_append(rng.u64(LOCKED))];
+        let way = if rng.bool() { Way::Watch } else { Way::Multi };
+        Txn { reads: keys.clone(), appends: keys, locks: true, ..self.blank(way) }
+    }
+
+    pub fn large(&self, rng: &mut Rng) -> Txn {
+        let reads = vec![self.key_to_read(shared_slot(rng), rng)];
+        Txn { reads, way: Way::Multi, large: true, ..self.write(rng) }
+    }
+
+    /// Any transaction's keys. A token is sent again until it is answered, so it goes with no deadline.
+    pub fn library(&self, node: NodeId, rng: &mut Rng) -> Txn {
+        let txn = self.any(node, rng);
+        let deadline_ms = (!txn.token && rng.u32(0..3) == 0).then(|| 1 << rng.u32(0..10));
+        Txn { way: Way::Library { declares: rng.bool() }, deadline_ms, ..txn }
     }
 
     pub fn write(&self, rng: &mut Rng) -> Txn {

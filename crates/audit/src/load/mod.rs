@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 
 use crate::history::{History, Key, NodeId, Period, Request, State, Txn, Way};
-use client::Client;
+use client::{Client, Habit};
 use codec::Codec;
 use mix::Mix;
 pub use resp::Login;
@@ -37,7 +37,7 @@ pub struct Load {
     stopping: AtomicBool,
 }
 
-#[derive(Debug, Clone, Copy, clap::Args)]
+#[derive(Debug, Clone, Copy, Default, clap::Args)]
 pub struct Clients {
     /// Clients that send every kind of transaction but chases
     #[arg(long = "clients", default_value_t = 32)]
@@ -45,12 +45,28 @@ pub struct Clients {
     /// Further clients, which send only scripts whose keys depend on the values that they read
     #[arg(long, default_value_t = 0)]
     pub chasers: usize,
+    /// Further clients, whose WATCH loops watch only lock keys that come and go
+    #[arg(long, default_value_t = 0)]
+    pub lockers: usize,
+    /// Further clients, which write 15 MB at a time
+    #[arg(long, default_value_t = 0)]
+    pub large: usize,
+    /// Further clients, which use the Rust library on the same keys. Needs the example `library_node` as --harbor
+    #[arg(long, default_value_t = 0)]
+    pub library: usize,
 }
 
 #[derive(Debug, Clone)]
 pub struct Server {
     pub id: NodeId,
     pub address: String,
+}
+
+impl Server {
+    /// Where `library_node` takes transactions: at the same port of the next loopback network.
+    fn library_address(&self) -> String {
+        self.address.replacen("127.0.", "127.1.", 1)
+    }
 }
 
 /// Stops the clients even if the code that drives them panics.
@@ -80,10 +96,16 @@ impl Load {
     pub fn during<T>(&self, clients: Clients, mut rng: Rng, direct: impl FnOnce() -> T) -> T {
         thread::scope(|scope| {
             let _stop = StopOnDrop(&self.stopping);
-            let habits = repeat_n(false, clients.mixed).chain(repeat_n(true, clients.chasers));
-            for (server, chases) in self.servers().into_iter().cycle().zip(habits) {
+            let habits = [
+                repeat_n(Habit::Mixed, clients.mixed),
+                repeat_n(Habit::Chasing, clients.chasers),
+                repeat_n(Habit::Locking, clients.lockers),
+                repeat_n(Habit::Large, clients.large),
+                repeat_n(Habit::Library, clients.library),
+            ];
+            for (server, habit) in self.servers().into_iter().cycle().zip(habits.into_iter().flatten()) {
                 let client = Client::new(self, server, rng.fork());
-                scope.spawn(move || client.work(chases));
+                scope.spawn(move || client.work(habit));
             }
             scope.spawn(|| self.probe(rng));
             direct()
@@ -141,8 +163,11 @@ impl Load {
 
     /// Records that `state` has held from `from` until now.
     pub fn note(&self, from: Duration, state: State) {
-        let period = Period { from, to: self.now(), state };
-        self.history().periods.push(period);
+        self.note_between(from, self.now(), state);
+    }
+
+    pub fn note_between(&self, from: Duration, to: Duration, state: State) {
+        self.history().periods.push(Period { from, to, state });
     }
 
     pub fn servers(&self) -> Vec<Server> {

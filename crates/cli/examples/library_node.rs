@@ -1,0 +1,152 @@
+//! An application that embeds the library, for the audit's `--library` clients (`journal/audit.md`).
+//!
+//! It takes the place of the `harbor` program. Its nodes serve Redis as usual, and at a second address take
+//! transactions as JSON, which they run as Rust bodies with typed values.
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use harbor::{Config, Error, Failure, Harbor, NodeId, Object, Tx};
+use harbor_admin::server::Endpoint;
+use harbor_bench::launcher;
+use serde::{Deserialize, Serialize};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, process, thread};
+
+#[derive(Parser)]
+enum Command {
+    Node {
+        #[arg(long)]
+        config: PathBuf,
+        #[arg(long)]
+        id: u16,
+        #[arg(long)]
+        die_with: Option<i32>,
+    },
+    /// The launcher starts nodes from the program that it is part of.
+    #[command(subcommand)]
+    Cluster(launcher::Command),
+}
+
+fn main() -> Result<()> {
+    match Command::try_parse() {
+        Ok(Command::Node { config, id, die_with }) => {
+            if die_with.is_some() {
+                rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+            }
+            node(&config, NodeId(id))
+        }
+        Ok(Command::Cluster(command)) => launcher::run(command),
+        Err(_) => {
+            let harbor = env::current_exe()?.with_file_name("../harbor");
+            Err(process::Command::new(harbor).args(env::args().skip(1)).exec().into())
+        }
+    }
+}
+
+fn node(file: &Path, id: NodeId) -> Result<()> {
+    tracing_subscriber::fmt().with_writer(std::io::stderr).json().flatten_event(true).init();
+    harbor_admin::cluster::raise_file_limit();
+    let harbor = Harbor::start(Config::load(file)?, id)?;
+    let me = harbor.config().node(id)?;
+    let (resp, metrics) = me.resp.as_ref().zip(me.metrics.as_ref()).context("the node lacks an address")?;
+    let _redis = harbor_redis::serve_on(&harbor, harbor::listen(resp)?)?;
+    let endpoint =
+        harbor_bench::add_test_hooks(Endpoint::new(harbor.clone(), Some(file.into()))?, &harbor, file)?;
+    let (runtime, http) = (harbor_admin::runtime()?, harbor::listen(metrics)?);
+    thread::spawn(move || runtime.block_on(endpoint.serve(http)));
+
+    let (listener, shared) = (harbor::listen(&resp.replacen("127.0.", "127.1.", 1))?, harbor.clone());
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let harbor = shared.clone();
+            thread::spawn(move || serve(&harbor, &client));
+        }
+    });
+    match harbor.wait() {
+        Err(error) if error.is_replaced() => process::exit(3),
+        stopped => Ok(stopped?),
+    }
+}
+
+/// Requests and replies are framed as in RESP. The JSON has a line to itself.
+fn serve(harbor: &Harbor, mut client: &TcpStream) -> Result<()> {
+    client.set_nodelay(true)?;
+    for line in BufReader::new(client).lines().map_while(Result::ok).filter(|line| line.starts_with('{')) {
+        let reply = match run(harbor, serde_json::from_str(&line)?) {
+            (Ok(lists), retries) => {
+                let items = String::from_iter(lists.iter().map(|list| format!("+{list}\r\n")));
+                format!("*{}\r\n{items}:{retries}\r\n", lists.len() + 1)
+            }
+            (Err(Error::Failed(Failure::DeadlineMissed)), _) => "-DEADLINE\r\n".into(),
+            (Err(error), _) if error.is_unknown() => format!("-UNKNOWN {error}\r\n"),
+            (Err(error), _) if error.is_transient() => format!("-TRYAGAIN {error}\r\n"),
+            (Err(Error::Failed(Failure::TimeLimit)), _) => "-ERR past its time limit\r\n".into(),
+            (Err(error), _) => format!("-ERR {error}\r\n"),
+        };
+        client.write_all(reply.as_bytes())?;
+    }
+    Ok(())
+}
+
+#[derive(Deserialize)]
+struct Request {
+    reads: Vec<String>,
+    appends: Vec<String>,
+    /// An account, and what to add to it.
+    changes: Vec<(String, String)>,
+    element: String,
+    declares: bool,
+    deadline_ms: Option<u64>,
+    token: Option<String>,
+}
+
+/// A list, as the library last left it. Redis clients may have added to it since.
+#[derive(Serialize, Deserialize)]
+struct LastSeen {
+    list: String,
+}
+
+fn run(harbor: &Harbor, request: Request) -> (harbor::Result<Vec<String>>, u8) {
+    let mut transaction = harbor.transaction();
+    if request.declares {
+        let copies = request.appends.iter().map(|key| copy_of(key));
+        let accounts = request.changes.iter().map(|(key, _)| key);
+        transaction =
+            transaction.reads(&request.reads).writes(&request.appends).writes(copies).writes(accounts);
+    }
+    if let Some(ms) = request.deadline_ms {
+        transaction = transaction.deadline(Instant::now() + Duration::from_millis(ms));
+    }
+    let (result, trace) = match request.token.clone() {
+        Some(token) => transaction.token(token).run_async(move |tx| body(tx, &request)).wait_traced(),
+        None => transaction.run_async(move |tx| body(tx, &request)).wait_traced(),
+    };
+    (result, trace.retries)
+}
+
+fn body(tx: &mut Tx, request: &Request) -> harbor::Result<Vec<String>> {
+    let read = |tx: &mut Tx, key| tx.get(&Object::<String>::new(key)).map(Option::unwrap_or_default);
+    let lists = request.reads.iter().map(|key| read(tx, key)).collect::<harbor::Result<_>>()?;
+    for key in &request.appends {
+        let before = read(tx, key)?;
+        // No run may see this, not even one that is thrown away. The audit finds the panic in the log.
+        assert!(tx.get(&copy_of(key))?.is_none_or(|copy| before.starts_with(&copy.list)), "{key} has shrunk");
+        let list = before + &request.element;
+        tx.set(&Object::new(key), &list)?;
+        tx.set(&copy_of(key), &LastSeen { list })?;
+    }
+    for (key, change) in &request.changes {
+        let account = Object::<i64>::new(key);
+        let balance = tx.get(&account)?.unwrap_or(0) + change.parse::<i64>().map_err(Error::abort)?;
+        tx.set(&account, &balance)?;
+    }
+    Ok(lists)
+}
+
+fn copy_of(key: &str) -> Object<LastSeen> {
+    Object::new(format!("{key}:copy"))
+}
