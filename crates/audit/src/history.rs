@@ -150,6 +150,8 @@ pub enum State {
     CutOff(Vec<NodeId>),
     /// For the whole period at most, these nodes were stopped.
     Paused(Vec<NodeId>),
+    /// This node's links were slow, in a `crawl`. The period ends just before they are mended.
+    Crawling(NodeId),
     /// These nodes were left alone, and reached a majority.
     Spared(Vec<NodeId>),
     /// Every fault in this period lies within a `Faulty` one.

@@ -122,7 +122,7 @@ impl fmt::Display for Verdict {
             self.count(|answer| matches!(answer, Answer::Unknown(_))),
             self.count(|answer| *answer == Answer::Broken),
             self.count(|answer| *answer == Answer::DeadlineMissed),
-            longest_wait(&self.history).map_or(Duration::ZERO, |request| request.answered - request.sent),
+            longest_wait(&self.history).map_or(Duration::ZERO, |(wait, _)| wait),
         )?;
         if let Some(conflicts) = most_conflicts(&self.history) {
             write!(f, "; a calm WATCH loop failed at most {conflicts} times")?;

@@ -17,7 +17,7 @@ pub fn check(history: &History, answer_within: Duration, found: &mut Vec<Violati
         let broken = broken_by(request, history).or_else(|| given_up_unduly(request, history));
         found.extend(broken.map(|promise| promise.broken(format!("{request:?}"))));
     }
-    if let Some(request) = longest_wait(history).filter(|r| r.answered - r.sent > answer_within) {
+    if let Some((_, request)) = longest_wait(history).filter(|&(wait, _)| wait > answer_within) {
         found.push(Promise::AnswersInTime.broken(format!("{request:?}")));
     }
     if let Some(conflicts) = most_conflicts(history).filter(|&most| most > MOST_CONFLICTS) {
@@ -73,15 +73,29 @@ fn given_up_unduly(request: &Request, history: &History) -> Option<Promise> {
     }
 }
 
-/// The slowest request to a node that was not paused meanwhile.
-pub fn longest_wait(history: &History) -> Option<&Request> {
+/// A request to a crawling node may wait for its links to recover. Before and after, it has the usual limit.
+fn wait_of(request: &Request, history: &History) -> Duration {
+    let periods = history.periods.iter().filter(|period| period.overlaps(request.sent, request.answered));
+    // Only the first counts, or a request could starve from one crawl to the next.
+    match periods
+        .filter(|period| period.state == State::Crawling(request.node))
+        .min_by_key(|period| period.from)
+    {
+        Some(crawl) => crawl.from.saturating_sub(request.sent).max(request.answered.saturating_sub(crawl.to)),
+        None => request.answered - request.sent,
+    }
+}
+
+/// The slowest request to a node that was not paused meanwhile, and its wait.
+pub fn longest_wait(history: &History) -> Option<(Duration, &Request)> {
     let paused = |request: &Request| {
         history.periods.iter().any(|period| {
             period.overlaps(request.sent, request.answered)
                 && matches!(&period.state, State::Paused(nodes) if nodes.contains(&request.node))
         })
     };
-    history.requests.iter().filter(|request| !paused(request)).max_by_key(|r| r.answered - r.sent)
+    let requests = history.requests.iter().filter(|request| !paused(request));
+    requests.map(|request| (wait_of(request, history), request)).max_by_key(|&(wait, _)| wait)
 }
 
 /// The most failures of any `WATCH` loop that the bound applies to.

@@ -131,6 +131,7 @@ impl FaultInjector<'_> {
             let delay_ms = self.rng.u32(60..400);
             self.say(format!("Slow [{node}] by {delay_ms} ms"));
             self.cluster.slow(delay_ms, &[node])?;
+            self.open.push((self.load.now(), State::Crawling(node)));
             self.wait_up_to(400);
         }
         sleep(Duration::from_secs(6));
