@@ -48,7 +48,7 @@ pub struct Txn {
     pub reads: Vec<Key>,
     pub appends: Vec<Key>,
     pub transfer: Option<Transfer>,
-    /// It makes the lock key of its first list. A `WATCH` loop watches that key alone, which is mostly missing.
+    /// It makes the lock key. A `WATCH` loop watches that key alone, which is mostly missing.
     pub locks: bool,
     /// It also writes nearly as much as a transaction may.
     pub large: bool,

@@ -60,7 +60,7 @@ impl<'a> Client<'a> {
             if !acknowledged {
                 sleep(BACK_OFF);
             } else if txn.locks {
-                self.unlock(&txn);
+                self.unlock();
             } else if txn.large {
                 sleep(Duration::from_millis(self.rng.u64(..REST_MS)));
             }
@@ -79,9 +79,9 @@ impl<'a> Client<'a> {
         answer.is_acknowledgement().then_some(answer)
     }
 
-    /// A lock key that stays behind does no harm, so the answer does not matter.
-    fn unlock(&mut self, txn: &Txn) {
-        let unlock = [self.load.codec.unlock(txn)];
+    /// A lock that stays behind does no harm, so the answer does not matter.
+    fn unlock(&mut self) {
+        let unlock = [self.load.codec.unlock()];
         self.connection.take_if(|connection| connection.call(&unlock).is_err());
     }
 
@@ -111,7 +111,9 @@ impl<'a> Client<'a> {
         let (mut conflicts, mut prompt) = (0, true);
         let committed = loop {
             let attempted = self.load.now();
-            let answer = self.watch_once(txn);
+            // A turn covers the keys of the failed attempt. On another list, only the lock key can tell of a writer.
+            let other = txn.locks.then(|| Txn { way: Way::Watch, ..self.load.mix.locking(&mut self.rng) });
+            let answer = self.watch_once(other.as_ref().unwrap_or(txn));
             prompt &= self.load.now() - attempted < TURN_DEADLINE;
             match answer {
                 Some(Answer::Conflict) if !self.load.is_stopping() => conflicts += 1,
@@ -135,6 +137,10 @@ impl<'a> Client<'a> {
             return None;
         }
         let seen = self.send(&Txn { reads: txn.reads.clone(), ..self.load.mix.blank(Way::Command) })?;
+        // Outstay a turn now and then, so that a writer can come and go before the `EXEC`.
+        if txn.locks && self.rng.u32(0..4) == 0 {
+            sleep(TURN_DEADLINE + Duration::from_millis(self.rng.u64(..200)));
+        }
         let mut exec = self.exchange(&Txn { id: self.load.mix.blank(Way::Watch).id, ..txn.clone() })?;
         if exec.answer.is_acknowledgement() {
             exec.answer = seen;

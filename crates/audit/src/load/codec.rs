@@ -27,7 +27,7 @@ impl Codec {
             Way::Multi | Way::Watch => return self.block(txn, token),
             Way::Script | Way::Discovering | Way::Chasing | Way::Slow | Way::Failing => self.script(txn),
             Way::Library { declares } => return vec![self.body(txn, declares)],
-            Way::WatchOnly if txn.locks => command("WATCH", [self.lock(txn)]),
+            Way::WatchOnly if txn.locks => command("WATCH", [self.lock()]),
             Way::WatchOnly => command("WATCH", self.lists(&txn.reads)),
             Way::Balances => command("MGET", (0..ACCOUNTS).map(|account| self.account(account))),
             Way::Command => match txn.appends[..] {
@@ -38,8 +38,8 @@ impl Codec {
         vec![[token.unwrap_or_default(), single].concat()]
     }
 
-    pub fn unlock(&self, txn: &Txn) -> Command {
-        command("DEL", [self.lock(txn)])
+    pub fn unlock(&self) -> Command {
+        command("DEL", [self.lock()])
     }
 
     fn body(&self, txn: &Txn, declares: bool) -> Command {
@@ -64,7 +64,7 @@ impl Codec {
             block.push(command("SET", [key, "x".repeat(BALLAST_BYTES)]));
         }
         if txn.locks {
-            block.push(command("SET", [self.lock(txn), "held".into()]));
+            block.push(command("SET", [self.lock(), "held".into()]));
         }
         if txn.large {
             let keys = (0..LARGE_KEYS).map(|n| format!("{}:large:{}:{n}", self.prefix, txn.id % 4));
@@ -105,8 +105,8 @@ impl Codec {
         format!("{}:list:{key}", self.prefix)
     }
 
-    fn lock(&self, txn: &Txn) -> String {
-        format!("{}:lock:{}", self.prefix, txn.reads[0])
+    fn lock(&self) -> String {
+        format!("{}:lock", self.prefix)
     }
 
     fn account(&self, account: usize) -> String {

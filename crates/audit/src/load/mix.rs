@@ -13,8 +13,8 @@ use crate::history::{ACCOUNTS, Key, NodeId, Transfer, Txn, Way};
 
 const HOT: Range<u64> = 0..3;
 const WARM: Range<u64> = 3..40;
-/// Whoever appends to one of these makes its lock key too.
-const LOCKED: Range<u64> = 40..43;
+/// Whoever appends to one of these makes the lock key too.
+const LOCKED: Range<u64> = 40..60;
 const LOCAL: Range<u64> = 100..500;
 const LOCAL_TO_EACH: u64 = 4;
 const COLD: Range<u64> = 500..SLOTS;

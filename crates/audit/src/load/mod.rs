@@ -45,7 +45,7 @@ pub struct Clients {
     /// Further clients, which send only scripts whose keys depend on the values that they read
     #[arg(long, default_value_t = 0)]
     pub chasers: usize,
-    /// Further clients, whose WATCH loops watch only lock keys that come and go
+    /// Further clients, whose WATCH loops watch only a lock key that comes and goes
     #[arg(long, default_value_t = 0)]
     pub lockers: usize,
     /// Further clients, which write 15 MB at a time
