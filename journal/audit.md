@@ -25,10 +25,13 @@ harbor-audit remote --cacert ca.pem quay-a:6379 quay-b:6379 quay-c:6379    # you
 | A node that stays with the majority is never in doubt | No `UNKNOWN` from a node that was spared |
 | With too many disks gone, Harbor refuses | No acknowledgement from anyone; then the disks come back, and nothing may be missing |
 | A cut-off node answers in about 8 s | We ask more: *every* running node answers in 12 s (60 s in the short run) |
-| Progress | The majority commits during a minority's fault, and every node after it. In the last calm, only overload may refuse |
+| Progress | The majority commits during a minority's fault, and every node after it |
+| Nobody on the majority's side is refused | A request may fail only if a fault struck its own node while it was open. Load, a slow link, or a fault that has just ended is no excuse |
+| A cut-off node holds each request | It refuses none in under 7 s |
+| A deadline is the caller's, and a missed one changes nothing | With `--library`: none is missed early, and its id is never read. No body has over 8 retries between faults |
 | A `WATCH` loop fails at most 8 times | Counted in the last calm, for loops that meet the published conditions |
 
-Not checked here: retries of a body other than a `WATCH` loop, which a Redis client cannot see; one-way partitions, which the
+Not checked here: one-way partitions, which the
 command line cannot make; expiry, scans and clocks.
 
 ## The method
@@ -39,7 +42,10 @@ clients up *before* it has anything stale to tell them, so a new client arrives 
 
 Faults come in episodes (`faults/episodes.rs`): kill, wipe, rewind, corrupt, pause, isolate or slow up to the largest minority, half the
 time role holders first; one minority's disks straight after another's; blows during recovery; killing everything; changes of
-membership; two kinds beyond the budget; and last, three kinds of partial partition. One more, `crawl`, runs only if it is asked for.
+membership; two kinds beyond the budget; and last, three kinds of partial partition. Two more, `crawl` and `stand-in`, run only if asked for.
+
+So do three kinds of client. `--lockers` watch only a key that comes and goes, and `--large` write 15 MB at a time. `--library` clients use typed values, deadlines and undeclared bodies
+on the Redis clients' keys. They need nodes that embed the library: `--harbor target/release/examples/library_node`.
 
 ## Can it fail?
 The checker has a test for each anomaly. For the whole audit, we built `harbor` with each of the simulator's planted bugs, and gave it one
@@ -482,3 +488,27 @@ Not covered: anything between hosts, so real power cuts; one-way cuts; backups; 
 ### After the last repeat
 `cluster fault pause` now returns only once every thread has stopped (`99f9b54`), and the audit is unchanged. A fifth who wrote none of the code read that fix, and ran these beside the test suite. All passed, with waits of 8.7 s at most:
 the default plan on 5 nodes with seed 338372; on 3, 5, 9 and 24 nodes with 115111; and twelve majorities paused or killed, with 555187. None of 97 pauses left a thread running. Findings 2 to 4 stand as they are.
+
+## After the sixteen bugs
+The audit gained the checks on refusals and deadlines, `stand-in`, and the three new kinds of client. Against `07b6fc3` it now finds 1,436 refusals in two crawls, a replaced process that goes on, and a `WATCH` that misses
+a lock. Our first two lockers missed that last one. The runs below are of the development profile, on a 32-core Xeon at a load of 60 to 90. **No history had a wrong answer, or a refusal on the majority's side. Three runs failed the 12 s.**
+Times are the longest waits.
+
+| Run | Seed 871374, on `e80c811` | Seed 728880, on `6080463` |
+|---|---|---|
+| The default plan on 3, 5 and 9 nodes, with lockers and library clients | All kept; 8.7 s | All kept; 8.5 s |
+| 24 nodes, with lockers. The first grew to 27; the second had a stand-in, and no change of members | All kept; 8.7 s | All kept; 8.7 s |
+| Four stand-ins, a relay and a blackout: 3, 5 and 9 nodes | All kept; 1.7 s | All kept; 2.0 s |
+| Five crawls: 15 nodes, 600 clients, 8 chasers | **Failed (1):** 16.3 s. By the new check\*, 6.2 s | All kept; 7.8 s by the new check |
+| Three large clients, seven episodes, 5 nodes | All kept\*; 9.0 s | All kept; 9.3 s |
+| **The same on 9 nodes** | **Failed (2)\*:** 13.9 s | |
+| **1,500 clients on 3 nodes,** a third of them the library's; four episodes | **Failed (3)\*:** 16.1 s | |
+
+\* On `c11e4ba`.
+
+1. **The check was wrong, and is replaced.** Every wait over 12 s was on a slowed node, and the others waited 8.9 s at most. The old limit had been met by refusing those clients, which the fifth promise forbids.
+   Now they must commit, within the same 12 s from when their links recover. Other nodes, and other episodes, keep the old limit.
+2. **A rebuild of large values loses its new homes. Not fixed.** Twice, three views in a row ended after 1 to 2 s, each with a role holder taken for lost while it recovered, so commits paused for 10 s and more.
+   We think that a home does too much in one poll. Here a fresh 128 MiB of huge pages took up to 0.7 s to touch, and a role holder may be silent for 0.4.
+3. **Undeclared bodies on hot keys wait long under overload. Not fixed.** Most of the late requests were those. They committed, unless their node was killed first, and no library body had over 6 retries. No promise bounds that wait.
+   Of 2,438 missed deadlines, 99% were told within 0.1 s, and the last after 0.32 s.
