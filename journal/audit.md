@@ -491,18 +491,18 @@ the default plan on 5 nodes with seed 338372; on 3, 5, 9 and 24 nodes with 11511
 
 ## After the sixteen bugs
 The audit gained the checks on refusals and deadlines, `stand-in`, and the three new kinds of client. Against `07b6fc3` it now finds 1,436 refusals in two crawls, a replaced process that goes on, and a `WATCH` that misses
-a lock. Our first two lockers missed that last one. The runs below are of the development profile, on a 32-core Xeon at a load of 60 to 90. **No history had a wrong answer, or a refusal on the majority's side. Three runs failed the 12 s.**
+a lock. Our first two lockers missed that last one. The runs below are of the development profile, on a 32-core Xeon at a load of 60 to 120. **No history had a wrong answer, or a refusal on the majority's side. Four runs failed the 12 s.**
 Times are the longest waits.
 
-| Run | Seed 871374, on `e80c811` | Seed 728880, on `6080463` |
-|---|---|---|
-| The default plan on 3, 5 and 9 nodes, with lockers and library clients | All kept; 8.7 s | All kept; 8.5 s |
-| 24 nodes, with lockers. The first grew to 27; the second had a stand-in, and no change of members | All kept; 8.7 s | All kept; 8.7 s |
-| Four stand-ins, a relay and a blackout: 3, 5 and 9 nodes | All kept; 1.7 s | All kept; 2.0 s |
-| Five crawls: 15 nodes, 600 clients, 8 chasers | **Failed (1):** 16.3 s. By the new check\*, 6.2 s | All kept; 7.8 s by the new check |
-| Three large clients, seven episodes, 5 nodes | All kept\*; 9.0 s | All kept; 9.3 s |
-| **The same on 9 nodes** | **Failed (2)\*:** 13.9 s | |
-| **1,500 clients on 3 nodes,** a third of them the library's; four episodes | **Failed (3)\*:** 16.1 s | |
+| Run | Seed 871374, on `e80c811` | Seed 728880, on `6080463` | Seed 205590, on `24f200d` |
+|---|---|---|---|
+| The default plan on 3, 5 and 9 nodes, with lockers and library clients | All kept; 8.7 s | All kept; 8.5 s | All kept; 9.0 s |
+| 24 nodes, with lockers. The first grew to 27; the others had a stand-in, and no change of members | All kept; 8.7 s | All kept; 8.7 s | All kept; 8.2 s |
+| Four stand-ins, a relay and a blackout: 3, 5 and 9 nodes | All kept; 1.7 s | All kept; 2.0 s | All kept; 1.3 s |
+| Five crawls: 15 nodes, 600 clients, 8 chasers | **Failed (1):** 16.3 s. By the new check\*, 6.2 s | All kept; 7.8 s by the new check | **Failed (4):** 14.8 s by the new check |
+| Three large clients, seven episodes, 5 nodes | All kept\*; 9.0 s | All kept; 9.3 s | All kept; 8.5 s |
+| **The same on 9 nodes** | **Failed (2)\*:** 13.9 s | | |
+| **1,500 clients on 3 nodes,** a third of them the library's; four episodes | **Failed (3)\*:** 16.1 s | | |
 
 \* On `c11e4ba`.
 
@@ -510,5 +510,8 @@ Times are the longest waits.
    Now they must commit, within the same 12 s from when their links recover. Other nodes, and other episodes, keep the old limit.
 2. **A rebuild of large values loses its new homes. Not fixed.** Twice, three views in a row ended after 1 to 2 s, each with a role holder taken for lost while it recovered, so commits paused for 10 s and more.
    We think that a home does too much in one poll. Here a fresh 128 MiB of huge pages took up to 0.7 s to touch, and a role holder may be silent for 0.4.
+   To tell the profile's share we ran a release build of `6080463` once, with that seed. It passed, with a pause of 4.6 s at the first blow and a wait of 9.2 s.
 3. **Undeclared bodies on hot keys wait long under overload. Not fixed.** Most of the late requests were those. They committed, unless their node was killed first, and no library body had over 6 retries. No promise bounds that wait.
    Of 2,438 missed deadlines, 99% were told within 0.1 s, and the last after 0.32 s.
+4. **In a crawl, two requests on nodes that were *not* slowed waited 14.8 and 12.9 s. Not fixed.** Both were sent some 3 s into it, and answered 5 to 7 s after the links had recovered, while the slow nodes' backlog drained.
+   The machine's load was at its highest then, and the log by origin had just come in. We have not told those causes apart.
