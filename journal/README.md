@@ -57,6 +57,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | How we know | |
 |---|---|
 | [The structure of the core](structure.md) | One folder for each part, no cycles, and the words that older entries use |
+| [Sixteen bugs](sixteen-bugs.md) | What broke each promise, the fixes, and why our checks missed them |
 | [The simulator](simulator.md) | Random runs, planted bugs, and the bugs that it found and missed |
 | [Modelled machines](machines.md) | Charging for processors in the simulator, and how near that comes to the real cluster |
 | [Redis in the simulator](redis-simulation.md) | Real sessions under random faults, and a search for the order that explains them |

@@ -43,6 +43,21 @@ So variants and fields kept their order, and no format's version changed.
 Remote handoffs still have fields in the hub's `Turn` and a `taker` in the directory's orders. Prefetching has one-line calls in the tables
 and the log's loops. An optimistic rival still needs the member to give up a turn as its body starts, and to sleep.
 
+## A newcomer's trial
+With only the documents and the names, a reader new to the code found the commit point, the acknowledgement, and what happens when a hub dies,
+each at the first try. These misled them:
+
+| What misled | Now |
+|---|---|
+| The map said that a record holds reads, and that the Redis crate uses only the public library | It holds only writes; walks and the expirer use `harbor::internal` |
+| The map left out a Redis command's way in, complaints of a lost link, and logging the uncertain tail again | All three are in it |
+| Admission's header left out the callers' limit, the urgent bypass and deadlines, and used the directory's word "admit" | It has them; work is *let in* |
+| "Commit" named three moments | The member calls `send_record`, the hub's `accept` commits, and `Durable` says that it stands |
+| `Outcome`, `Lease`, `Term` and Redis's `Turn` suggested other things | `AcceptedRecords`, `GiveUpTimer`, `TimeBounds`, `WatchTransaction` |
+| Redis's `admit`, the detector's `sweep`, and the hub's `settle` and `witness` had other meanings elsewhere, or none | `authorize`, `mark_silent`, `run_until_idle`, `note_peer_closed` |
+| Session, attach, confirm, counted and group were never defined, and "token" stood alone | Each is defined in its module's header; the documents say which token |
+| Mechanical renaming had scarred some tests' names, and left aliases of old flags and settings | Mended, and dropped |
+
 ## Words that older entries use
 | Then | Now | Then | Now |
 |---|---|---|---|
