@@ -12,7 +12,7 @@ use crate::{Body, CutId, DiskTrouble, Files, Setup, World, ms};
 use fastrand::Rng;
 use harbor_core::settings::Timing;
 use harbor_core::views::{Command, REPLACED};
-use harbor_core::{NodeId, Time};
+use harbor_core::{Lane, NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ pub(super) struct Chaos {
 pub enum Kind {
     Kill,
     PowerCut,
+    /// A hub loses some of its links, goes on committing without them, and then loses power.
+    Fade,
     Blackout,
     Pause,
     Wipe,
@@ -77,15 +79,19 @@ enum Undo {
     SpeedUpDisk,
     SpeedUpLinks,
     Mend(CutId),
+    /// The second half of a [`Kind::Fade`].
+    CutPower(CutId),
+    /// Lets the data that these nodes send to that one through again.
+    Release(Vec<NodeId>, NodeId),
 }
 
 impl Kind {
     #[rustfmt::skip]
-    const ALL: [Kind; 21] = {
+    const ALL: [Kind; 22] = {
         use Kind::*;
         [
             Kill, PowerCut, Blackout, Pause, Wipe, Rewind, Corrupt, Rot, FailedSyncs, FullDisk, SlowDisk,
-            Isolate, OneWay, Partial, SlowLinks, BrokenLink, ClockJump, StepDown, Grow, Shrink, StandIn,
+            Isolate, OneWay, Partial, SlowLinks, BrokenLink, ClockJump, StepDown, Grow, Shrink, StandIn, Fade,
         ]
     };
 
@@ -106,6 +112,10 @@ impl Chaos {
         };
         let count = rng.scale(1..=allowed.len() as u64) as usize;
         let mut kinds = rng.some(&allowed, count);
+        // A fade is at its worst with several members but one hub, so that no other hub knows the watermark.
+        if allowed.contains(&Kind::Fade) && (5..=8).contains(&setup.settings.members.len()) && rng.bool() {
+            kinds.push(Kind::Fade);
+        }
         if skew == Skew::Partitions {
             kinds.truncate(1);
             kinds.extend([Kind::Partial; 5].into_iter().chain([Kind::OneWay, Kind::BrokenLink]));
@@ -153,6 +163,10 @@ impl Chaos {
         !self.touched.contains(&id)
     }
 
+    pub fn is_fading(&self) -> bool {
+        self.active.iter().any(|fault| matches!(fault.undo, Undo::CutPower(_)))
+    }
+
     pub fn next_undo(&self) -> Time {
         self.active.iter().map(|fault| fault.until).fold(self.twins.next_step(), Time::min)
     }
@@ -187,6 +201,8 @@ impl Chaos {
             }
 
             Kind::BrokenLink => self.break_links(world),
+            Kind::Fade if !self.fade(world) => return,
+            Kind::Fade => {}
             Kind::Blackout => self.inflict(world, Kind::PowerCut, self.living()),
             _ => match self.targets(world, kind, victim) {
                 targets if targets.is_empty() => return,
@@ -288,6 +304,32 @@ impl Chaos {
             }
             _ => world.partition(nodes, &others),
         }
+    }
+
+    /// Leaves a home's standby, and as many others as commits can do without, behind the acknowledged epochs.
+    /// Only the remaining members can tell the next recovery of those, and their word to the standby is late.
+    /// Returns whether it struck.
+    fn fade(&mut self, world: &mut World<impl Body>) -> bool {
+        let Some(view) = world.view().cloned() else { return false };
+        let shard = self.rng.pick(&view.shards);
+        let (home, Some(standby)) = (shard.home, shard.standby) else { return false };
+        if !world.serves_newest(home) || self.targets(world, Kind::Fade, Some(home)).first() != Some(&home) {
+            return false;
+        }
+        // The likeliest successors first: roles go to low ids, far from each other, and not to the leader.
+        let mut behind = Vec::from_iter(view.members.iter().map(|member| member.id).filter(|&id| id != home));
+        let is_near = |id| world.member(id).site == world.member(standby).site;
+        behind.sort_by_key(|&id| (id != standby, is_near(id), world.leader() == Some(id), id));
+        let ahead =
+            behind.split_off((view.members.len() - view.f()).saturating_sub(view.k).min(behind.len()));
+        ahead.iter().for_each(|&id| world.hold(id, standby, Lane::Data));
+        let (cut, suspect_after) = (world.partition(&[home], &behind), self.timing.suspect_after);
+        let dies = world.now() + self.rng.span(suspect_after / 4..=suspect_after);
+        let until = dies + self.rng.span(suspect_after..=3 * suspect_after);
+        self.touched.insert(home);
+        self.active.push(Active { until: dies, nodes: vec![home], undo: Undo::CutPower(cut) });
+        self.active.push(Active { until, nodes: Vec::new(), undo: Undo::Release(ahead, standby) });
+        true
     }
 
     fn break_links(&mut self, world: &mut World<impl Body>) {
@@ -406,8 +448,15 @@ impl Chaos {
     }
 
     fn undo(&mut self, world: &mut World<impl Body>, fault: Active) {
-        if let Undo::Mend(cut) = fault.undo {
-            return world.mend(cut);
+        match fault.undo {
+            Undo::Mend(cut) => return world.mend(cut),
+            Undo::Release(senders, to) => return senders.into_iter().for_each(|id| world.release(id, to)),
+            Undo::CutPower(cut) => {
+                let nodes = self.living().into_iter().filter(|id| fault.nodes.contains(id)).collect();
+                self.inflict(world, Kind::PowerCut, nodes);
+                return world.mend(cut);
+            }
+            _ => {}
         }
         for id in fault.nodes.into_iter().filter(|id| !self.gone.contains(id)) {
             match fault.undo {
@@ -424,7 +473,7 @@ impl Chaos {
                     world.set_disk_trouble(id, None);
                     world.restart(id);
                 }
-                Undo::Mend(_) => {}
+                Undo::Mend(_) | Undo::CutPower(_) | Undo::Release(..) => {}
             }
         }
     }

@@ -153,6 +153,10 @@ impl Trial {
         let victim = self.stir_redis();
         self.begin_scans();
         self.chaos.strike(&mut self.world, victim);
+        if self.chaos.is_fading() {
+            // Nobody falls behind unless something commits.
+            self.add_wave(timing.suspect_after / 8, 40);
+        }
         while self.rng.u32(..5) < 2 {
             self.ambush();
         }
