@@ -43,7 +43,7 @@ state too. Snapshots and confirmed reads (`WATCH`) enter the history as readers 
 | Rough | 46% | any, whole-cluster power cuts too, with at most a minority of disks lost or not yet whole | everything comes back |
 | Beyond | 4% | more than a minority wiped | no wrong answer; then a forced start must work |
 
-**Few kinds of fault in each run, and ambushes.** Each seed enables a random subset of twenty kinds: with all
+**Few kinds of fault in each run, and ambushes.** Each seed enables a random subset of 22 kinds: with all
 at once, nodes would be down too often for a broken link to matter. Two strikes in five are followed by one
 that waits until some process enters a view or takes a rare path for the first time, and often hits that very
 process. We did not measure either against its alternative.
@@ -67,7 +67,7 @@ is its 600 disks, of 11 MB each. They grow to 28 MB in a longer run, which then 
 `tests/planted.rs` switches on each bug of `planted.rs` and runs the ordinary seeds until one fails in the way that the bug should.
 Two hunts for [replaced processes](generations.md#how-we-know) use skewed seeds.
 
-All were caught the first time that we tried, by these seeds:
+All were caught the first time that we tried, by these seeds. A seed names a run only together with a commit, and one early catch says little of the rate:
 
 | Planted bug | Seed | What was seen |
 |---|---|---|
@@ -83,6 +83,39 @@ All were caught the first time that we tried, by these seeds:
 
 Two more put back the faults behind [large values](large-values.md#the-simulator).
 A later one lets a heralded turn fall with no word to other hubs. Ordinary seeds caught it only 3 times in 18,000, so `tests/cancelled_handoffs.rs` hunts it in storms.
+
+### A bug that was caught by luck
+The hunt for a skipped seal came to take six minutes. We guessed that new kinds of fault had diluted the runs, or that another check now fired first.
+Both were wrong: no check fired, and 07b6fc3 was no better. The runs seldom made the situation. Without the seal, recovery hears only the new role holders,
+so a write is lost only if all of them are behind the acknowledged epochs, and every other member's report is late.
+
+The fault `Fade` makes it. A home is cut off from its standby and its likely successors, goes on committing, and loses power; meanwhile the other members'
+data to the standby stalls. It is worst where one hub serves several members, so half of the runs with 5 to 8 nodes add it to their kinds.
+
+| Ordinary runs, with the seal skipped | Seeds | A lost write or a stale read | Any failure |
+|---|---|---|---|
+| At 07b6fc3 | 3,000 | 0 | 0 |
+| Before `Fade` | 4,999 | 2 | 2 |
+| The cut and the power cut alone | 1,000 | 1 | 1 |
+| With the stall, and the likeliest successors behind | 800 | 2 | 3 |
+| Only at a home that serves, with a wave of traffic, and more often on 5 to 8 nodes | 999 | 13 | 30 |
+
+### What the hunts cost
+Processor seconds until the first catch, one run each, on a 32-core Xeon loaded by other work. Any change to the draws deals these again.
+
+| Planted bug | Before `Fade` | With it |
+|---|---|---|
+| Skip the seal | over 300 | 3 |
+| Trust a restarted node | 69 | 12 |
+| Accept a fenced record | 64 | 6 |
+| Overfill an epoch | 62 | 49 |
+| Scan without an epoch | 30 | 1 |
+| Hear a replaced process | 9 | 47 |
+| Answer a `WATCH` too early | 4 | 47 |
+| Each of the other thirteen | 16 at most | 10 at most |
+
+We aimed only at the first row; the other changes are probably luck. All twenty take 220 processor seconds, and `tests/random.rs` takes 807.
+Overfilling an epoch is the rarest that we counted, 1 seed in 544. Giving each member fewer objects to cache made that 2 in about 300, too few to tell, so we left it.
 
 ## Bugs found
 
