@@ -7,10 +7,10 @@ use harbor_core::settings::Timing;
 use harbor_core::{Lane, MessageKind, Rare};
 use harbor_sim::{ms, named};
 
-/// Two cells of the three make an epoch durable, and a link that is held for seconds ends no view.
+/// Three cells of the five make an epoch durable, and a link that is held for seconds ends no view.
 /// Returns a home, and a hub that is not the root.
 fn home_that_can_lag() -> (Story, NodeId, NodeId) {
-    let story = Story::with(three_cells().with(|settings| {
+    let story = Story::with(Setup::new(25).spread(5, 1).with(|settings| {
         (settings.max_k, settings.timing.suspect_after) = (Some(2), ms(10_000));
     }));
     let view = story.view();
@@ -23,7 +23,7 @@ fn hubs(story: &Story) -> Vec<NodeId> {
 }
 
 fn third_hub(story: &Story, two: [NodeId; 2]) -> NodeId {
-    hubs(story).into_iter().find(|hub| !two.contains(hub)).expect("there are three")
+    hubs(story).into_iter().find(|hub| !two.contains(hub)).expect("there are five")
 }
 
 #[test]
@@ -172,43 +172,55 @@ fn trap_32_a_hot_object_never_overtakes_closed() {
 
 #[test]
 fn trap_35_a_carried_epoch_keeps_the_checkpoint_that_an_absent_member_has_trimmed_on() {
-    for commits in 0..48 {
-        let mut story = Story::with(small_log(three_cells()));
-        let (view, hubs) = (story.view(), hubs(&story));
-        fill(&mut story, hubs[0], 60);
-        (0..commits).for_each(|_| _ = story.commit(hubs[0], txn().add("berth", 1)));
-        story.run_for(ms(20));
-        // Only the last cell learns that the first of these epochs is durable, and trims with the second.
+    let mut story = Story::with(small_log(three_cells()));
+    let (view, hubs) = (story.view(), hubs(&story));
+    fill(&mut story, hubs[0], 1500);
+    // Only the last cell learns that an epoch is durable, until one comes that ends every shard's checkpoint.
+    let has_trimmed = (0..2000).any(|_| {
+        hubs[..2].iter().for_each(|&hub| story.release(hubs[2], hub));
+        story.run_for(ms(10));
         hubs[..2].iter().for_each(|&hub| story.hold_from(hubs[2], hub, MessageKind::Counts));
-        for _ in 0..2 {
-            hubs[..2].iter().for_each(|&hub| _ = story.submit(hub, txn()));
-            story.run_for(ms(20));
-        }
-        view.cells[2].members.iter().for_each(|&node| story.cut_power(node));
-        hubs[..2].iter().for_each(|&hub| story.break_link(hubs[2], hub, Lane::Data));
-        await_view_after(&mut story, view.id);
-        power_cycle(&mut story);
-        expect_filled(&mut story, 60);
-    }
+        let finished = story.reached(Rare::CheckpointFinished);
+        story.submit(hubs[0], txn().add("berth", 1));
+        story.run_for(ms(10));
+        let now_finished = story.reached(Rare::CheckpointFinished);
+        now_finished > finished && now_finished.is_multiple_of(3)
+    });
+    // Its members trim with the next epoch. Its standby, in another cell, would hear of the first with that.
+    let standby = view.shards[2].standby.expect("the shard has a standby");
+    story.hold_from(hubs[2], standby, MessageKind::StandbyUpdate);
+    hubs[..2].iter().for_each(|&hub| _ = story.submit(hub, txn()));
+    story.run_for(ms(20));
+    let log_start = |node| story.node(node).expect("it is up").holdings().log_start;
+    assert!(has_trimmed && log_start(hubs[2]) > log_start(hubs[0]));
+
+    view.cells[2].members.iter().for_each(|&node| story.cut_power(node));
+    [hubs[0], hubs[1], standby].into_iter().for_each(|node| story.break_link(hubs[2], node, Lane::Data));
+    story.heal();
+    await_view_after(&mut story, view.id);
+    power_cycle(&mut story);
+    expect_filled(&mut story, 1500);
 }
 
 #[test]
 fn trap_34_a_rebuild_across_a_change_of_k_needs_no_time_out() {
     let mut story = Story::with(small_log(Setup::new(9)));
-    let (view, absent) = (story.view(), story.plain_members()[..4].to_vec());
-    absent.iter().for_each(|&node| story.kill(node));
+    let (view, absent) = (story.view(), story.plain_members().into_iter().rev().take(4).collect::<Vec<_>>());
+    absent.iter().for_each(|&node| story.pause(node));
     fill(&mut story, view.root, 20);
     assert_eq!(story.view().k, 1);
-    fill(&mut story, view.root, 3000);
-    start_all(&mut story);
+    fill(&mut story, view.root, 4000);
+    absent.iter().for_each(|&node| story.resume(node));
     story.run_until("k is 2 again", |story| story.view().k == 2);
     story.settle();
-    fill(&mut story, view.root, 1000);
+    fill(&mut story, view.root, 600);
     cut_all_power(&mut story);
-    // It is a spare while k is 1, and falls behind. Then it is needed.
-    story.set_disk_trouble(NodeId(1), Some(harbor_sim::DiskTrouble::Slow(ms(10))));
     start_all(&mut story);
-    expect_filled(&mut story, 3000);
+    let rebuilt = story.reached(Rare::ShardRebuiltFromFragments);
+    story.run_until("it is rebuilding", |story| story.reached(Rare::ShardRebuiltFromFragments) > rebuilt);
+    // It is a spare while k is 1, and falls behind. Then it is needed.
+    story.set_disk_trouble(NodeId(1), Some(harbor_sim::DiskTrouble::Slow(ms(60))));
+    expect_filled(&mut story, 4000);
     assert_eq!(story.reached(Rare::FetchTimedOut), 0);
 }
 
