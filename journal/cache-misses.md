@@ -23,6 +23,8 @@ which we put down to stores into cold lists of messages.
 
 Members pay for a further buffer with each packet, and on the EPYC that took back all the gain. We kept both changes because the root and the hubs are where work is serial.
 
+Prefetching alone, measured later in pairs, [saves the root a tenth or more](processor-time.md#prefetching-stays).
+
 ## Wrong guesses
 We expected the root to become three times cheaper. The prefetches themselves now take an eighth of its time, we think for walks of a virtual machine's page tables. The rest is spread thinly over encoding and decoding.
 And a cheaper root did not end the collapse: [the tour was the limit](leaps.md#the-problem).

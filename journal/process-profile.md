@@ -35,7 +35,7 @@ microseconds at a time on a cold cache, and `malloc` is probably just where they
 ## The block that was freed last
 Later, a busy hub of nine nodes still spent an eighth of its time in `malloc`, nearly all of it on one load: the link to the next free block, which had long left the cache. So
 `crates/alloc` keeps a stack of lately freed blocks for each small size, in front of mimalloc. Two clusters side by side committed 5 to 19% more with it, in eight pairs of eight.
-At 600 nodes, where every wake-up finds a cold cache anyway, it saved 3%, which is within the noise, for 1 MB a member. We tried no other library for this.
+At 600 nodes, where every wake-up finds a cold cache anyway, it saved 3%, which is within the noise, for 1 MB a member. We tried no other library for this. [The stacks changed later](processor-time.md).
 
 ## The scheduler's share
 When other work filled the machine, a 600-node run fell seconds behind in the directory while its root got only 0.3 of a core.

@@ -2,7 +2,8 @@
 //!
 //! A role holder frees values all over a heap that is far larger than its cache. mimalloc gives each back to its own
 //! page, and hands out blocks that were freed long ago, so nearly every allocation misses the cache. The block
-//! that was freed last is still in it. `journal/process-profile.md` has the measurements.
+//! that was freed last is still in it.
+//! `journal/process-profile.md` and `journal/processor-time.md` have the measurements.
 //!
 //! ```
 //! #[global_allocator]
@@ -13,31 +14,30 @@
 
 use mimalloc::MiMalloc;
 use std::alloc::{GlobalAlloc, Layout};
-use std::cell::RefCell;
-use std::mem::MaybeUninit;
+use std::cell::Cell;
 use std::ptr::NonNull;
 
 /// Small sizes are rounded up to a multiple of this, and aligned to it.
 const STEP: usize = 16;
-const CLASSES: usize = 24;
-/// Enough for what an epoch's writes replace in a shard. A thread so holds back 2.4 MB at the very most.
-const DEPTH: usize = 512;
+const CLASSES: usize = 64;
+/// A stack is full at this many bytes. So a thread holds back about 4 MB at the very most.
+const STACK_BYTES: usize = 64 << 10;
 
 pub struct Allocator;
 
 thread_local! {
-    static STACKS: RefCell<[Stack; CLASSES]> = const { RefCell::new([const { Stack::EMPTY }; CLASSES]) };
+    static STACKS: Stacks = const { Stacks([const { Stack::empty() }; CLASSES]) };
 }
 
-/// The free blocks of one class. They are listed apart, because a link inside each would be a miss of its own.
+struct Stacks([Stack; CLASSES]);
+
+/// The free blocks of one class. Each begins with the address of the next.
 struct Stack {
-    /// Allocated when the first block is freed.
-    blocks: Option<NonNull<Blocks>>,
-    len: usize,
-    class: Class,
+    top: Cell<Link>,
+    bytes: Cell<usize>,
 }
 
-type Blocks = [MaybeUninit<*mut u8>; DEPTH];
+type Link = Option<NonNull<u8>>;
 
 #[derive(Clone, Copy, PartialEq)]
 struct Class(usize);
@@ -48,7 +48,7 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = Class::of(layout);
-        let reused = class.and_then(|class| class.with_stack(Stack::pop)).flatten();
+        let reused = class.and_then(|class| class.with_stack(|stack| stack.pop(class))).flatten();
         // SAFETY: neither layout is empty.
         reused.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
     }
@@ -56,7 +56,9 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let class = Class::of(layout);
-        if class.and_then(|class| class.with_stack(|stack| stack.push(class, block))) != Some(true) {
+        // SAFETY: the caller gives the block up, and it is of this class.
+        let push = |class: Class| class.with_stack(|stack| unsafe { stack.push(class, block) });
+        if class.and_then(push) != Some(true) {
             // SAFETY: it was allocated with this layout.
             unsafe { MiMalloc.dealloc(block, class.map_or(layout, Class::layout)) }
         }
@@ -100,44 +102,45 @@ impl Class {
     }
 
     /// `None` while the thread is ending.
-    fn with_stack<T>(self, action: impl FnOnce(&mut Stack) -> T) -> Option<T> {
-        STACKS.try_with(|stacks| Some(action(stacks.try_borrow_mut().ok()?.get_mut(self.0)?))).ok()?
+    fn with_stack<T>(self, action: impl FnOnce(&Stack) -> T) -> Option<T> {
+        STACKS.try_with(|Stacks(stacks)| stacks.get(self.0).map(action)).ok()?
     }
 }
 
 impl Stack {
-    const EMPTY: Stack = Stack { blocks: None, len: 0, class: Class(0) };
+    const fn empty() -> Stack {
+        Stack { top: Cell::new(None), bytes: Cell::new(0) }
+    }
 
-    fn pop(&mut self) -> Option<*mut u8> {
-        self.len = self.len.checked_sub(1)?;
-        // SAFETY: the list is this stack's alone, and was filled up to the old length.
-        Some(unsafe { self.blocks?.as_ref().get(self.len)?.assume_init() })
+    fn pop(&self, class: Class) -> Option<*mut u8> {
+        let block = self.top.get()?;
+        // SAFETY: `push` wrote the link, and nobody else has the block.
+        self.top.set(unsafe { block.cast::<Link>().read() });
+        self.bytes.update(|bytes| bytes - class.layout().size());
+        Some(block.as_ptr())
     }
 
     /// Returns whether there was room.
-    fn push(&mut self, class: Class, block: *mut u8) -> bool {
-        if self.blocks.is_none() {
-            // SAFETY: the layout is not empty.
-            let blocks = unsafe { MiMalloc.alloc(Layout::new::<Blocks>()) };
-            (self.blocks, self.class) = (NonNull::new(blocks.cast()), class);
+    ///
+    /// # Safety
+    /// The block must be free, and of this stack's class.
+    unsafe fn push(&self, class: Class, block: *mut u8) -> bool {
+        let has_room = self.bytes.get() < STACK_BYTES;
+        if has_room {
+            // SAFETY: a block of any class is large and aligned enough.
+            unsafe { block.cast::<Link>().write(self.top.replace(NonNull::new(block))) };
+            self.bytes.update(|bytes| bytes + class.layout().size());
         }
-        // SAFETY: the list is this stack's alone.
-        let place = self.blocks.and_then(|mut blocks| unsafe { blocks.as_mut() }.get_mut(self.len));
-        let pushed = place.map(|place| place.write(block)).is_some();
-        self.len += usize::from(pushed);
-        pushed
+        has_room
     }
 }
 
-impl Drop for Stack {
+impl Drop for Stacks {
     fn drop(&mut self) {
-        // SAFETY: each came from mimalloc with that layout, and nobody else has it.
-        unsafe {
-            while let Some(block) = self.pop() {
-                MiMalloc.dealloc(block, self.class.layout());
-            }
-            if let Some(blocks) = self.blocks {
-                MiMalloc.dealloc(blocks.as_ptr().cast(), Layout::new::<Blocks>());
+        for (class, stack) in (0..).map(Class).zip(&self.0) {
+            while let Some(block) = stack.pop(class) {
+                // SAFETY: it came from mimalloc with that layout, and nobody else has it.
+                unsafe { MiMalloc.dealloc(block, class.layout()) };
             }
         }
     }
@@ -161,7 +164,7 @@ mod tests {
 
     #[test]
     fn blocks_keep_their_contents_as_they_grow_shrink_and_pass_from_thread_to_thread() {
-        let mut blocks = vec![Vec::new(); 50 * DEPTH];
+        let mut blocks = vec![Vec::new(); 25_000];
         for round in 0..20 {
             let resize = move || {
                 for (number, block) in blocks.iter_mut().enumerate() {
