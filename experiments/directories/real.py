@@ -8,10 +8,10 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 # Workload, nodes, share of its rate, scheduler, seconds of warm-up, seconds measured.
-CASES = [("own-yard", 600, 1, "sweep", 8, 1)]
-CASES += [("shift-peak", 600, scale, "sweep", 0.5, 3) for scale in (1, 0.8, 0.6, 0.4, 0.1)]
+CASES = [("own-yard", 600, 1, "ring", 8, 1)]
+CASES += [("shift-peak", 600, scale, "ring", 0.5, 3) for scale in (1, 0.8, 0.6, 0.4, 0.1)]
 CASES += [("shift-peak", 600, scale, "fifo", 0.5, 3) for scale in (0.5, 0.3)]
-CASES += [("one-berth", 600, 1, scheduler, 0.5, 2) for scheduler in ("fifo", "sweep")]
+CASES += [("one-berth", 600, 1, scheduler, 0.5, 2) for scheduler in ("fifo", "ring")]
 CASES += [("shift-change", nodes, 1, "fifo", 0.5, 2) for nodes in (100, 300, 600, 1000)]
 
 

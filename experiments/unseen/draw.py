@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws workloads that nobody has tuned for, and simulates each under the sweep and under `fifo`. Prints CSV.
+"""Draws workloads that nobody has tuned for, and simulates each under the ring and under `fifo`. Prints CSV.
 
     experiments/unseen/draw.py target/release/harbor FIRST_SEED COUNT
 """
@@ -67,7 +67,7 @@ def rows(harbor, seed):
     with tempfile.TemporaryDirectory() as folder:
         file, out = Path(folder, "workload.toml"), Path(folder, "report.json")
         file.write_text(workload(seed))
-        for scheduler in ["sweep", "fifo"]:
+        for scheduler in ["ring", "fifo"]:
             flags = ["--scheduler", scheduler, "--seeds", f"{seed}..{seed + 1}", "--json", out]
             subprocess.run([harbor, "sim", file, *flags], check=True, capture_output=True)
             report = json.loads(out.read_text())

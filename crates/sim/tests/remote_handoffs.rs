@@ -222,7 +222,9 @@ fn no_body_sees_one_value_that_was_handed_off_before_a_cancel_and_one_that_came_
 #[test]
 fn a_turn_that_is_pre_granted_again_after_another_has_fallen_is_cancelled_too() {
     let mut chain = Chain::new();
-    let (first_hub, [_, [second, late], [third, _]]) = (chain.hubs[0], chain.members);
+    let (first_hub, [_, [second, _], [third, _]]) = (chain.hubs[0], chain.members);
+    // The ring admits no more in the chain's own cells until their turns have ended.
+    let (_, [late]) = cell(&chain.story, 0);
     let giver = chain.doom_giver();
     chain.story.submit(second, txn().add("berth", 0));
     chain.story.submit(third, txn().add("berth", 0));

@@ -111,9 +111,11 @@ fn trap_8_a_parked_request_whose_object_has_left_climbs() {
     let mut story = Story::with(port());
     let ((_, near), (_, [far])) = (cell::<4>(&story, 0), cell(&story, 5));
     story.commit(near[0], txn().add("berth", 1));
-    let local = (0..80).map(|number| story.submit(near[number % 4], txn().add("berth", 1).work(ms(1))));
-    let mut tickets: Vec<_> = local.collect();
-    tickets.push(story.submit(far, txn().add("berth", 1)));
+    let mut tickets = vec![story.submit(far, txn().add("berth", 1))];
+    for number in 0..80 {
+        tickets.push(story.submit(near[number % 4], txn().add("berth", 1).work(ms(1))));
+        story.run_for(ms(1) / 20);
+    }
     tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
     assert!(story.reached(Rare::HeldRequestClimbs) > 0);
     story.expect("berth", 82);

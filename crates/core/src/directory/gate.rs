@@ -40,7 +40,7 @@ impl Gate {
     pub fn new(cx: &Context, view: &View, level: Level) -> Gate {
         Gate {
             level,
-            scheduler: TourScheduler::new(cx, level, view.cells.iter().map(|cell| cell.site).collect()),
+            scheduler: TourScheduler::new(&cx.settings, view.cells.len()),
             reservations: Reservations::new(&cx.settings.timing),
             precedence: Precedence::default(),
             token: Token::default(),
@@ -56,7 +56,7 @@ impl Gate {
         covers: impl Fn(&Claim) -> bool,
     ) -> Option<Decision> {
         if self.level != Level::Root {
-            // Only the root knows what is hot everywhere, so only it can keep a straggler from hot objects.
+            // Only the root knows what is hot everywhere, so only it can keep a slow member from hot objects.
             if request.wants_reservations()
                 || self.scheduler.lags(&request)
                 || !self.may_admit(&request, covers)
@@ -90,7 +90,7 @@ impl Gate {
                 self.reservations.next_released(cx.now).or_else(|| self.precedence.next_released(cx.now));
             let decision = match released {
                 Some(request) => self.arrive(cx, request, &covers),
-                None => match self.scheduler.sweep(cx) {
+                None => match self.scheduler.release(cx) {
                     Some(request) => self.unpark(cx, request, &covers),
                     None => return self.pass_token(cx),
                 },
@@ -103,7 +103,7 @@ impl Gate {
 
     /// A turn that this vertex counted is over. `body` is how long the member took.
     pub fn done(&mut self, now: Time, ticket: Ticket, body: Duration) {
-        self.scheduler.done(now, ticket, body);
+        self.scheduler.done(now, ticket, Some(body));
         self.reservations.turn_ended(ticket);
     }
 
@@ -186,11 +186,11 @@ impl Gate {
         // While it was parked it claimed nothing, so its objects may have left the subtree.
         if !self.may_admit(&request, covers) {
             cx.reached(Rare::HeldRequestClimbs);
-            self.scheduler.withdraw(cx.now, ticket);
+            self.scheduler.done(cx.now, ticket, None);
             return Some(Decision::Climb(request));
         }
         let Some(request) = self.unless_reserved(cx, request) else {
-            self.scheduler.withdraw(cx.now, ticket);
+            self.scheduler.done(cx.now, ticket, None);
             return None;
         };
         Some(self.admit(cx.now, request, Some(self.level)))

@@ -12,7 +12,6 @@ mod fork;
 mod gate;
 mod precedence;
 mod reservations;
-mod ring;
 mod root_shards;
 mod scheduler;
 mod token;

@@ -81,8 +81,6 @@ rare_events! {
     RootOpensBatchForReservations: "root shards: the root opens a batch for its reservations",
     LaggingMemberRequestGathered: "scheduler: a lagging member's request is gathered",
     LateTurnLeftBehind: "scheduler: the ring leaves a late turn behind",
-    RequestSetAsideForStuckWaitQueue: "scheduler: a request is set aside for a stuck wait queue",
-    ObjectHoldsTourUpGivenSeparateTour: "scheduler: an object that holds the tour up is given a separate tour",
     CandidateGivenBetterLog: "views: a candidate was given a better log",
     ColdStartAbandoned: "views: a cold start was abandoned",
     ConnectivityProbeFoundDeadLinks: "views: a connectivity probe found dead links",

@@ -63,7 +63,7 @@ impl Settings {
             members,
             founder: true,
             disk_salt: 0,
-            scheduler: Scheduler::Sweep,
+            scheduler: Scheduler::Ring,
             cell_size: None,
             max_k: None,
             root_shards: 0,
@@ -106,13 +106,12 @@ impl Optimizations {
     }
 }
 
-/// Who gets each object next. All but `Sweep` are rivals, kept to be measured against.
+/// Who gets each object next. All but `Ring` are rivals, kept to be measured against.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Scheduler {
-    #[default]
-    Sweep,
     /// Parks requests for hot objects, and admits them in sorted batches, one cell after another.
+    #[default]
     Ring,
     Fifo,
     Naive,

@@ -53,8 +53,7 @@ impl Judge<'_> {
         };
         assert!(allowed, "{outcome:?} with no excuse, for {ticket:?} on node {node}");
         // The rivals promise no bound.
-        if is_calm && matches!(self.settings.scheduler, Scheduler::Sweep | Scheduler::Ring | Scheduler::Fifo)
-        {
+        if is_calm && matches!(self.settings.scheduler, Scheduler::Ring | Scheduler::Fifo) {
             let retries = runs.saturating_sub(1).max(ended.trace.retries.into());
             assert!(
                 retries <= MAX_RETRIES.into(),

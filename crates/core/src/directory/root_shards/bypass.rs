@@ -11,7 +11,7 @@ use crate::types::messages::{DecisionBatch, Down, Request, RootShardMessage, ToV
 use crate::types::{NodeId, ObjectId, Time};
 use std::time::Duration;
 
-/// The root times requests to size its windows, so it gets one at least this often. A quiet cluster has no
+/// The root finds wait queues by counting some requests, so it gets one at least this often. A quiet cluster has no
 /// batches.
 const SAMPLE_EVERY: Duration = Duration::from_millis(1);
 /// An object is taken to be hot for once to twice this long after an order said so. That is several laps.
@@ -93,7 +93,7 @@ mod tests {
     use crate::types::Incarnation;
     use crate::types::client::{Mode, TxnId};
     use crate::types::membership::Member;
-    use crate::types::messages::{Admission, Claim, Level, Ticket};
+    use crate::types::messages::{Admission, Claim, Ticket};
     use crate::types::settings::Settings;
 
     const TICKET: Ticket = Ticket { cell: 0, number: 0 };
@@ -105,7 +105,7 @@ mod tests {
         fn new() -> Site {
             let me = Member { id: NodeId(0), site: 0, rack: 0, address: String::new() };
             let cx = Context::new(Time(0), Settings::new(me.id, vec![me]), Incarnation(1), 0);
-            let mut site = Site(Bypass::new(NodeId(1), 2), TourScheduler::new(&cx, Level::Site, vec![0]), cx);
+            let mut site = Site(Bypass::new(NodeId(1), 2), TourScheduler::new(&cx.settings, 1), cx);
             site.pass(Duration::ZERO);
             site
         }
@@ -135,12 +135,12 @@ mod tests {
     }
 
     #[test]
-    fn the_root_sees_reservers_stragglers_and_repeats() {
+    fn the_root_sees_reservers_slow_members_and_busy_objects() {
         let mut site = Site::new();
         assert!(site.shows_root(Request { reserved: Some(TxnId(1)), ..request(1) }));
         assert!(site.shows_root(Request { token_id: Some(TICKET), ..request(2) }));
         assert!(site.shows_root(Request { lag_us: 1_000_000, ..request(3) }));
-        assert_eq!([4; 3].map(|object| site.shows_root(request(object))), [false, false, true]);
+        assert_eq!((0..12).position(|_| site.shows_root(request(4))), Some(8));
     }
 
     #[test]

@@ -61,8 +61,7 @@ impl Redis {
         let client =
             |_| Client::new(rng.fork(), habits, runtime.handle(), Rc::clone(&orders), history.clone());
         let idle = Rc::new(RefCell::new((0..clients).map(client).collect()));
-        let bounds_retries =
-            matches!(setup.settings.scheduler, Scheduler::Sweep | Scheduler::Ring | Scheduler::Fifo);
+        let bounds_retries = matches!(setup.settings.scheduler, Scheduler::Ring | Scheduler::Fifo);
         Some(Redis { rng, runtime, habits, orders, history, idle, clients, bounds_retries })
     }
 

@@ -1,13 +1,17 @@
 //! Which objects are written too often to be served in arrival order.
 //!
-//! Each has a leaky bucket in a small cache. Only the rate of requests fills it, so no delay can feed itself.
+//! Each has a leaky bucket in a small cache. Only the rate of requests fills it.
 
+use crate::types::client::Mode;
+use crate::types::messages::Claim;
 use crate::types::{ObjectId, Time};
 use std::time::Duration;
 
 const SET_BITS: u32 = 12;
-/// An object is hot while its bucket holds more than this many writes. It holds twice as many at most.
+/// An object is hot while its bucket holds more than this many writes.
 const BURST: u64 = 8;
+/// What a bucket holds at most. That bounds how long an object stays hot after its last write.
+const CAPACITY: u64 = 32;
 /// The low bits of a slot say when its bucket will be empty, in microseconds. The rest tell objects apart.
 const TIME: u64 = (1 << 50) - 1;
 
@@ -23,19 +27,26 @@ impl Heat {
         Heat { sets: vec![[0; 4]; 1 << SET_BITS].into(), gap_us: gap.as_micros() as u64 }
     }
 
-    /// Notes a write, and returns whether the object is hot.
-    pub fn note_write(&mut self, now: Time, object: ObjectId) -> bool {
+    /// Returns whether the claim's object is hot. Readers share copies, so they make none hot.
+    pub fn note(&mut self, now: Time, claim: &Claim) -> bool {
+        match claim.mode {
+            Mode::Write => self.note_write(now, claim.object),
+            Mode::Read => self.is_hot(now, claim.object),
+        }
+    }
+
+    fn note_write(&mut self, now: Time, object: ObjectId) -> bool {
         let ((set, tag), now) = (place(object), now.0 & TIME);
         let coldest_unless_its_own =
             |slot: &&mut u64| if **slot & !TIME == tag { 0 } else { 1 + (**slot & TIME) };
         let slot = self.sets[set].iter_mut().min_by_key(coldest_unless_its_own).expect("a set has slots");
         let level = if *slot & !TIME == tag { (*slot & TIME).saturating_sub(now) } else { 0 };
-        let level = (level + self.gap_us).min(2 * BURST * self.gap_us);
+        let level = (level + self.gap_us).min(CAPACITY * self.gap_us);
         *slot = tag | (now + level) & TIME;
         level > BURST * self.gap_us
     }
 
-    pub fn is_hot(&self, now: Time, object: ObjectId) -> bool {
+    fn is_hot(&self, now: Time, object: ObjectId) -> bool {
         let (set, tag) = place(object);
         let hot_from = (now.0 & TIME) + BURST * self.gap_us;
         self.sets[set].iter().any(|slot| slot & !TIME == tag && slot & TIME > hot_from)
@@ -63,6 +74,6 @@ mod tests {
         }
         assert!(berth > 280, "300 requests a second were noticed {berth} times");
         assert!(others < 75, "{others} of the rest were");
-        assert!(heat.is_hot(Time(1_000_000), ObjectId(0)) && !heat.is_hot(Time(1_100_000), ObjectId(0)));
+        assert!(heat.is_hot(Time(1_000_000), ObjectId(0)) && !heat.is_hot(Time(1_300_000), ObjectId(0)));
     }
 }

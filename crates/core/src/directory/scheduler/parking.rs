@@ -3,16 +3,15 @@
 //! Each request is parked under one object, the most contended that it wants. The objects take turns to fill a batch,
 //! so that one's backlog never keeps another's requests out.
 
-use super::Scales;
+use super::scales::Scales;
 use super::wait_queues::QueueEstimates;
 use crate::types::messages::Request;
 use crate::types::{CellId, ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// A request is moved so often to another of its objects, which is late. Then it goes regardless, so none starves.
-const MOST_MOVES: u8 = 3;
-/// After a visit to slow members a cell's are left out for this many round trips, up to a limit.
+/// A visit to a slow member stops a hot object for a round trip. So after one, that cell's slow members are left out
+/// for this many round trips, up to a limit.
 const REST: u32 = 32;
 const LONGEST_REST: Duration = Duration::from_secs(3);
 
@@ -27,9 +26,13 @@ pub(super) struct Parking {
 
 pub(super) struct Parked {
     pub request: Box<Request>,
+    /// The object in whose queue it waits.
     pub under: ObjectId,
     pub since: Time,
-    moves: u8,
+    pub wants_hottest: bool,
+    /// A request is moved once to another of its objects, which is late. Then it goes regardless, or its waits for
+    /// each of them would add up.
+    was_moved: bool,
 }
 
 /// One object's queue, while a batch is filled.
@@ -40,14 +43,17 @@ struct Source {
 }
 
 impl Parked {
+    pub fn new(now: Time, request: Box<Request>, under: ObjectId, wants_hottest: bool) -> Parked {
+        Parked { request, under, since: now, wants_hottest, was_moved: false }
+    }
+
     pub fn age(&self, now: Time) -> Duration {
         (now - self.since) + Duration::from_micros(self.request.age_us)
     }
 }
 
 impl Parking {
-    pub fn park(&mut self, now: Time, request: Box<Request>, under: ObjectId, must_rest: bool) {
-        let parked = Parked { request, under, since: now, moves: 0 };
+    pub fn park(&mut self, parked: Parked, must_rest: bool) {
         if must_rest { self.resting.push(parked) } else { self.enqueue(parked) }
     }
 
@@ -76,25 +82,25 @@ impl Parking {
         let mut sources = self.take_sources(cell, wait_queues, scales);
         let (mut batch, mut moved, mut room) = (Vec::new(), Vec::new(), scales.batch);
         while let Some(Source { mut queue, allowance }) = sources.pop_front() {
-            let is_free = |next: &mut Parked| !next.request.wants_hot_object();
-            let Some(mut parked) = queue.pop_front_if(|next| allowance > 0 && (room > 0 || is_free(next)))
-            else {
+            // The others only keep out of the hot requests' way, and take no room from them.
+            let fits = |next: &mut Parked| allowance > 0 && (room > 0 || !next.request.wants_hot_object());
+            let Some(mut parked) = queue.pop_front_if(fits) else {
                 self.queues.extend(queue.front().map(|next| next.under).map(|under| (under, queue)));
                 continue;
             };
-            let mut claims = parked.request.claims.iter().filter(|_| parked.moves < MOST_MOVES);
+            let mut claims = parked.request.claims.iter().filter(|_| !parked.was_moved);
             match claims
                 .find(|claim| wait_queues.get(claim.object).is_some_and(|queue| queue.is_late(claim.mode)))
             {
                 Some(claim) => {
                     wait_queues.park(claim.object);
                     wait_queues.unpark(std::mem::replace(&mut parked.under, claim.object));
-                    parked.moves += 1;
+                    parked.was_moved = true;
                     moved.push(parked);
                     sources.push_front(Source { queue, allowance });
                 }
                 None => {
-                    room -= usize::from(!is_free(&mut parked));
+                    room -= usize::from(parked.request.wants_hot_object());
                     batch.push(parked);
                     sources.push_back(Source { queue, allowance: allowance - 1 });
                 }
@@ -116,8 +122,7 @@ impl Parking {
             let wait_queue = wait_queues.of_parked(object);
             let mode =
                 queue[0].request.mode_of(object).expect("a request is parked under one of its objects");
-            let is_full = wait_queue.is_late(mode) || wait_queue.work() >= scales.work;
-            if is_full || wait_queue.resume_at.is_some_and(|first| first != cell) {
+            if wait_queue.is_full(mode, scales) || wait_queue.resume_at.is_some_and(|first| first != cell) {
                 wait_queue.resume_at.get_or_insert(cell);
                 return true;
             }

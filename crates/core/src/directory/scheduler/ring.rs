@@ -1,0 +1,136 @@
+//! Going round the cells, and admitting one sorted batch at each.
+//!
+//! The ring waits at a cell until its batch of the lap before has ended. That is all its pacing: a longer backlog
+//! makes larger batches, in which the objects' moves are shorter.
+
+use super::parking::{Parked, Parking};
+use super::scales::Scales;
+use super::wait_queues::QueueEstimates;
+use crate::context::Context;
+use crate::table::Set;
+use crate::types::messages::{Request, Ticket};
+use crate::types::{CellId, Rare, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// After a lap in which nothing could go, the ring does not try again for this long.
+const PAUSE: Duration = Duration::from_millis(1);
+
+pub(super) struct Ring {
+    cells: Vec<RingCell>,
+    /// The cell whose batch is next.
+    cursor: usize,
+    /// When a turn last ended in the batch at the cursor.
+    progressed: Time,
+    /// What is left to hand out of the latest batch.
+    leaving: VecDeque<Box<Request>>,
+    /// Nothing can go before this, unless a turn ends or a request parks.
+    next_look: Time,
+    paused_until: Time,
+}
+
+#[derive(Default)]
+struct RingCell {
+    parking: Parking,
+    /// The turns of its latest batch that the ring still waits for.
+    awaited: Set<Ticket>,
+    admitted: Time,
+}
+
+impl Ring {
+    pub fn new(cells: usize) -> Ring {
+        Ring {
+            cells: (0..cells).map(|_| RingCell::default()).collect(),
+            cursor: 0,
+            progressed: Time(0),
+            leaving: VecDeque::new(),
+            next_look: Time::NEVER,
+            paused_until: Time(0),
+        }
+    }
+
+    pub fn has_cell(&self, cell: CellId) -> bool {
+        usize::from(cell) < self.cells.len()
+    }
+
+    pub fn park(&mut self, parked: Parked, must_rest: bool) {
+        self.next_look = parked.since.max(self.paused_until);
+        self.cells[usize::from(parked.request.ticket.cell)].parking.park(parked, must_rest);
+    }
+
+    /// The next request to admit. It is counted in `wait_queues` already.
+    pub fn release(
+        &mut self,
+        cx: &mut Context,
+        wait_queues: &mut QueueEstimates,
+        scales: &Scales,
+    ) -> Option<Box<Request>> {
+        if self.leaving.is_empty() && cx.now >= self.next_look {
+            self.next_look = self.go_on(cx, wait_queues, scales);
+        }
+        self.leaving.pop_front()
+    }
+
+    pub fn next_look(&self) -> Time {
+        self.next_look
+    }
+
+    /// Any counted turn may have made room in a wait queue, if it was in a batch or not.
+    pub fn turn_ended(&mut self, now: Time, ticket: Ticket) {
+        let place = usize::from(ticket.cell);
+        if self.cells.get_mut(place).is_some_and(|cell| cell.awaited.remove(&ticket)) && place == self.cursor
+        {
+            self.progressed = now;
+        }
+        self.next_look = now.max(self.paused_until);
+    }
+
+    pub fn parked(&self) -> impl Iterator<Item = &Parked> {
+        self.cells.iter().flat_map(|cell| cell.parking.iter())
+    }
+
+    /// Goes round until it has a batch, must wait for one, or has seen every cell. Returns when to go on.
+    fn go_on(&mut self, cx: &mut Context, wait_queues: &mut QueueEstimates, scales: &Scales) -> Time {
+        if self.cells.iter().all(|cell| cell.parking.is_empty()) {
+            return Time::NEVER;
+        }
+        for _ in 0..self.cells.len() {
+            let cell = &mut self.cells[self.cursor];
+            if !cell.awaited.is_empty() {
+                let deadline = cell.admitted.max(self.progressed) + scales.timeout;
+                if cx.now < deadline {
+                    return deadline;
+                }
+                cx.reached(Rare::LateTurnLeftBehind);
+                cell.awaited.drain().for_each(|ticket| wait_queues.make_late(ticket));
+            }
+            self.admit_batch(cx.now, wait_queues, scales);
+            self.cursor = (self.cursor + 1) % self.cells.len();
+            if !self.leaving.is_empty() {
+                return cx.now;
+            }
+        }
+        self.paused_until = cx.now + PAUSE;
+        self.cells.iter().map(|cell| cell.parking.end_of_rest()).min().unwrap_or(Time::NEVER)
+    }
+
+    fn admit_batch(&mut self, now: Time, wait_queues: &mut QueueEstimates, scales: &Scales) {
+        let cell = &mut self.cells[self.cursor];
+        let mut batch = cell.parking.take_batch(now, self.cursor as CellId, wait_queues, scales);
+        // Slow members come last, so that nobody in the batch is behind them.
+        batch.sort_by_key(|parked| (scales.lags(&parked.request), parked.request.member));
+        cell.admitted = now;
+        for Parked { mut request, under, since, wants_hottest, .. } in batch {
+            // An object with a backlog goes as fast as its wait queue has room, and does not set the others' pace.
+            let has_backlog = wait_queues.of_parked(under).backlog() >= scales.work;
+            let lags = scales.lags(&request);
+            if request.wants_hot_object() && !lags && !has_backlog {
+                cell.awaited.insert(request.ticket);
+            }
+            wait_queues.join(&request, lags, wants_hottest);
+            wait_queues.unpark(under);
+            request.age_us = request.age_us.saturating_add(now.0.saturating_sub(since.0));
+            self.leaving.push_back(request);
+        }
+    }
+}

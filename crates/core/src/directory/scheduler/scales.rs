@@ -1,0 +1,42 @@
+//! The scheduler's limits. They follow from the settings, and nothing that is measured moves them.
+
+use crate::types::messages::Request;
+use crate::types::settings::Timing;
+use std::time::Duration;
+
+/// The trip for which the other constants were chosen: three sites, 4 ms apart.
+const USUAL_TRIP: Duration = Duration::from_millis(10);
+/// The most hot requests in a lap. A longer lap serves more for each move, but holds its other objects for longer.
+const LAP: f32 = 3600.0;
+
+pub(super) struct Scales {
+    /// An object is hot if its writes come closer together than this.
+    pub hot_gap: Duration,
+    /// The most hot requests in a batch.
+    pub batch: usize,
+    /// A batch is late once the ring has waited this long for it, and has seen none of its turns end.
+    pub timeout: Duration,
+    /// A wait queue is full once its bodies will take this long.
+    pub work: Duration,
+    lag: Duration,
+}
+
+impl Scales {
+    pub fn new(timing: &Timing, cells: usize) -> Scales {
+        // Up to the root and down, and then the objects from another site.
+        let trip = timing.widest_rtt * 3 / 2 + Duration::from_millis(4);
+        let distance = trip.div_duration_f32(USUAL_TRIP).max(1.0);
+        Scales {
+            hot_gap: trip.max(USUAL_TRIP) * 2,
+            batch: (LAP * distance / cells as f32).ceil() as usize,
+            timeout: trip * 4 + USUAL_TRIP * 2,
+            work: trip * 2,
+            lag: trip * 2 + USUAL_TRIP,
+        }
+    }
+
+    /// Whether its member is on a slow link.
+    pub fn lags(&self, request: &Request) -> bool {
+        Duration::from_micros(request.lag_us.into()) > self.lag
+    }
+}
