@@ -388,11 +388,6 @@ impl Node {
         self.member.wants_priority_boost(self.cx.now)
     }
 
-    /// From 0 to 1: how far hot objects have fallen behind, for want of processor time or otherwise.
-    pub fn tour_backlog(&self) -> f64 {
-        self.member.tour_backlog()
-    }
-
     /// Whether it can run transactions now.
     pub fn is_serving(&self) -> bool {
         self.member.is_serving() && !self.halted

@@ -14,9 +14,6 @@ const WAKEUPS: u64 = 30;
 /// Intervals stretch from not at all to the most between these shares of the machine's time.
 const COMFORTABLE: f64 = 0.82;
 const FULL: f64 = 0.97;
-/// Hot objects go one step at a time, and each step waits for a core. At a full tour backlog, this much more
-/// of the machine is left spare.
-const HEADROOM: f64 = 0.3;
 const MOST_STRETCH: f64 = 4.0;
 const POLLS_IN_AN_INTERVAL: u32 = 7;
 
@@ -50,19 +47,13 @@ impl Pacer {
 
     /// Returns new intervals, now and then. `busy` reads the share of the machine's time in use since its
     /// last call.
-    pub fn review(
-        &mut self,
-        now: Time,
-        wakeups: u64,
-        tour_backlog: f64,
-        busy: impl FnOnce() -> Option<f64>,
-    ) -> Option<Timing> {
+    pub fn review(&mut self, now: Time, wakeups: u64, busy: impl FnOnce() -> Option<f64>) -> Option<Timing> {
         let (then, woken) = self.looked;
         let usual = self.usual.as_ref().filter(|_| now - then >= PERIOD && wakeups - woken >= WAKEUPS)?;
         self.looked = (now, wakeups);
         // Only half way, or the relief that it brings would make it oscillate.
-        self.stretch = f64::midpoint(self.stretch, stretch_for(busy()? + tour_backlog * HEADROOM));
-        let timing = usual.stretched(self.stretch, tour_backlog);
+        self.stretch = f64::midpoint(self.stretch, stretch_for(busy()?));
+        let timing = usual.stretched(self.stretch);
         self.cell_interval = timing.cell_interval;
         Some(timing)
     }

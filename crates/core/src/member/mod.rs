@@ -9,7 +9,6 @@
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`cache`] | the objects that it may use without asking |
 //! | [`read_ahead`] | which discovery has followed which |
-//! | [`tour_backlog`] | how far the tour has fallen behind |
 //! | [`priority_boost`] | whether a hot object is passing through |
 //! | [`scans`] | the pages of scans that it has asked for |
 //! | [`give_up_timer`] | when to conclude that it is cut off, and give up |
@@ -27,7 +26,6 @@ mod running;
 mod scans;
 mod session;
 mod timing;
-mod tour_backlog;
 mod txn;
 
 use crate::admission::{Budget, Place, Places, TimeBounds};
@@ -51,7 +49,6 @@ use scans::Asker;
 use session::{Session, SessionStage};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tour_backlog::TourBacklog;
 use txn::{Hold, Txn};
 
 #[derive(Default)]
@@ -78,7 +75,6 @@ pub(crate) struct LocalMember {
     /// Transactions that wait out a random delay.
     sleepers: BTreeSet<(Time, TxnId)>,
     memory_full: bool,
-    tour_backlog: TourBacklog,
     priority_boost: PriorityBoost,
     /// `None` while there is nothing to watch.
     last_check: Option<Time>,
@@ -486,10 +482,6 @@ impl LocalMember {
 
     pub fn wants_priority_boost(&self, now: Time) -> bool {
         self.priority_boost.is_wanted(now)
-    }
-
-    pub fn tour_backlog(&self) -> f64 {
-        self.tour_backlog.get()
     }
 
     pub fn objects_cached(&self) -> usize {

@@ -88,8 +88,6 @@ impl Settings {
 pub struct Optimizations {
     /// A member asks for a higher priority while a hot object passes through.
     pub priority_boost: bool,
-    /// A member tells its driver when tours fall behind, so that it closes fewer epochs.
-    pub tour_backlog: bool,
     /// The hottest objects are handed from member to member even between cells.
     pub remote_handoffs: bool,
     /// Among many hubs, one in each site adds up the log's acknowledgements. All nodes must agree on this
@@ -102,7 +100,7 @@ impl Optimizations {
     pub const NONE: Optimizations = Optimizations::each(false);
 
     const fn each(on: bool) -> Optimizations {
-        Optimizations { priority_boost: on, tour_backlog: on, remote_handoffs: on, aggregators: on }
+        Optimizations { priority_boost: on, remote_handoffs: on, aggregators: on }
     }
 }
 
@@ -197,13 +195,11 @@ impl Timing {
         }
     }
 
-    /// For a machine that is short of processor time. Links cause most wake-ups, so they slow down most. Each
-    /// epoch holds hot objects up for a while, so as `tour_backlog` rises from 0 to 1 there are fewer epochs
-    /// too.
-    pub fn stretched(&self, factor: f64, tour_backlog: f64) -> Timing {
+    /// For a machine that is short of processor time. Links cause most wake-ups, so they slow down most.
+    pub fn stretched(&self, factor: f64) -> Timing {
         let link_interval = self.link_interval.mul_f64(factor);
         let more = link_interval.saturating_sub(self.link_interval);
-        let between_epochs = more.mul_f64(2.0 + 3.0 * tour_backlog);
+        let between_epochs = more * 2;
         Timing {
             link_interval,
             cell_interval: self.cell_interval + more,

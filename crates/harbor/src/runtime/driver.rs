@@ -246,7 +246,7 @@ impl Driver {
     /// Adapts the batch intervals to the load on the machine.
     pub(super) fn review_intervals(&mut self, cell_interval_us: &AtomicU64, now: Time) {
         let busy = || self.cpu_load.read(now);
-        if let Some(timing) = self.pacer.review(now, self.workers.wakeups, self.node.tour_backlog(), busy) {
+        if let Some(timing) = self.pacer.review(now, self.workers.wakeups, busy) {
             cell_interval_us.store(timing.cell_interval.as_micros() as u64, Ordering::Relaxed);
             self.node.set_timing(timing);
         }

@@ -260,7 +260,7 @@ impl<B: Body> World<B> {
             let (then, before) = gauge.replace((now, held))?;
             Some(((held - before) / (now - then).as_micros() as f64 / cores).min(1.0))
         };
-        if let Some(timing) = pacer.review(now, *wakeups, process.node.tour_backlog(), busy) {
+        if let Some(timing) = pacer.review(now, *wakeups, busy) {
             process.node.set_timing(timing);
         }
     }
