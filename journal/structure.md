@@ -11,7 +11,6 @@
 
 | Mechanism | Files | Switch |
 |---|---|---|
-| Priority boost | `member/priority_boost.rs` | `Settings::optimizations` |
 | Aggregators | `log/fanout/aggregators.rs` | The same |
 | Remote handoffs | `hub/remote_handoffs.rs`, `hub/*/remote.rs` | The same |
 | Root shards | `directory/root_shards/`, `directory/vertex/sharded.rs` | `Settings::root_shards` |

@@ -3,16 +3,12 @@
 
 use harbor::Harbor;
 use rustix::process::{Pid, getpriority_process, setpriority_process};
-use rustix::thread::gettid;
-use std::sync::{Arc, Mutex};
 
 #[global_allocator]
 static ALLOCATOR: harbor_alloc::Allocator = harbor_alloc::Allocator;
 
 /// Steps of `nice` by which a role holder goes ahead of plain members: about fifteen times their weight.
 const ROLE_BOOST: i32 = 12;
-/// The same for a member that waits for a hot object.
-const HOT_BOOST: i32 = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum MemoryProfile {
@@ -22,56 +18,23 @@ pub enum MemoryProfile {
     Large,
 }
 
-/// The `nice` of this process's threads.
-struct Priority {
-    initial: i32,
-    for_roles: i32,
-    /// The thread that has [`HOT_BOOST`] just now.
-    boosted_thread: Option<Pid>,
-}
-
 /// Only speed depends on any of this, so whatever the system refuses is done without.
 pub fn follow_roles(harbor: &Harbor) {
     let (me, initial) = (harbor.id(), getpriority_process(None).unwrap_or(0));
-    let priority = Arc::new(Mutex::new(Priority { initial, for_roles: initial, boosted_thread: None }));
-    let for_boost = priority.clone();
-    harbor.internal().watch_priority_boost(move |boosted| {
-        for_boost.lock().expect("no holder panics").set_hot_boost(boosted)
-    });
     harbor.internal().watch_views(move |view, leads| {
         let holds_role = view.holders.contains_key(&me);
         set_memory(if holds_role { MemoryProfile::Large } else { MemoryProfile::Small });
         // On a full machine a hub would get the share of one member, while it does the work of twenty.
         // The leader has little to do, but a view change waits for it, and so does every failure detector.
-        priority.lock().expect("no holder panics").set_role_boost(holds_role || leads);
+        set_nice(if holds_role || leads { initial - ROLE_BOOST } else { initial });
     });
 }
 
-impl Priority {
-    fn set_role_boost(&mut self, boosted: bool) {
-        self.for_roles = if boosted { self.initial - ROLE_BOOST } else { self.initial };
-        self.apply_to_all_threads();
-    }
-
-    /// Linux keeps `nice` for each thread. New threads inherit it.
-    fn apply_to_all_threads(&self) {
-        for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
-            if let Some(id) = thread.file_name().to_str().and_then(|name| name.parse().ok()) {
-                let _ = setpriority_process(Pid::from_raw(id), self.for_roles);
-            }
-        }
-    }
-
-    fn set_hot_boost(&mut self, boosted: bool) {
-        match self.boosted_thread.take() {
-            Some(thread) if thread == gettid() => _ = setpriority_process(Some(thread), self.for_roles),
-            // It may have ended since, and its id have gone to another process.
-            Some(_) => self.apply_to_all_threads(),
-            None => {}
-        }
-        if boosted && self.for_roles == self.initial {
-            let _ =
-                setpriority_process(Some(*self.boosted_thread.insert(gettid())), self.initial - HOT_BOOST);
+/// Linux keeps `nice` for each thread. New threads inherit it.
+fn set_nice(nice: i32) {
+    for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        if let Some(id) = thread.file_name().to_str().and_then(|name| name.parse().ok()) {
+            let _ = setpriority_process(Pid::from_raw(id), nice);
         }
     }
 }

@@ -383,11 +383,6 @@ impl Node {
         self.views.is_leader()
     }
 
-    /// Whether a hot object is passing through. The driver should then raise its process's priority.
-    pub fn wants_priority_boost(&self) -> bool {
-        self.member.wants_priority_boost(self.cx.now)
-    }
-
     /// Whether it can run transactions now.
     pub fn is_serving(&self) -> bool {
         self.member.is_serving() && !self.halted

@@ -148,15 +148,6 @@ impl Internal<'_> {
             driver.watchers.add_for_views(watcher.clone(), &driver.node, &mut driver.workers);
         });
     }
-
-    /// Calls `watcher` with `true` when a hot object is about to pass through this node, and with `false` once it has
-    /// gone. On a crowded machine, that is the time to raise the thread's priority. It replaces any earlier watcher.
-    pub fn watch_priority_boost(self, watcher: impl Fn(bool) + Send + Sync + 'static) {
-        let earlier =
-            self.0.runtime().with_driver(|driver, _| driver.watchers.of_boost.replace(Arc::new(watcher)));
-        // Its destructor is the user's, and so must run with the driver unlocked.
-        drop(earlier);
-    }
 }
 
 /// For the benchmark, and for tests.

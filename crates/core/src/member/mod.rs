@@ -9,7 +9,6 @@
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`cache`] | the objects that it may use without asking |
 //! | [`read_ahead`] | which discovery has followed which |
-//! | [`priority_boost`] | whether a hot object is passing through |
 //! | [`scans`] | the pages of scans that it has asked for |
 //! | [`give_up_timer`] | when to conclude that it is cut off, and give up |
 //!
@@ -19,7 +18,6 @@
 mod cache;
 mod contention;
 mod give_up_timer;
-mod priority_boost;
 mod read_ahead;
 mod rivals;
 mod running;
@@ -43,7 +41,6 @@ use crate::types::view::View;
 use crate::types::{Effect, NodeId, ObjectId, Time, Value};
 use cache::Cache;
 use give_up_timer::GiveUpTimer;
-use priority_boost::PriorityBoost;
 use read_ahead::ReadAhead;
 use scans::Asker;
 use session::{Session, SessionStage};
@@ -75,7 +72,6 @@ pub(crate) struct LocalMember {
     /// Transactions that wait out a random delay.
     sleepers: BTreeSet<(Time, TxnId)>,
     memory_full: bool,
-    priority_boost: PriorityBoost,
     /// `None` while there is nothing to watch.
     last_check: Option<Time>,
 }
@@ -478,10 +474,6 @@ impl LocalMember {
     /// Including those that wait for room.
     pub fn open_count(&self) -> usize {
         self.txns.len() + self.places.waiting()
-    }
-
-    pub fn wants_priority_boost(&self, now: Time) -> bool {
-        self.priority_boost.is_wanted(now)
     }
 
     pub fn objects_cached(&self) -> usize {

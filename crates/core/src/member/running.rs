@@ -272,8 +272,6 @@ impl LocalMember {
             since: cx.now,
             supplied: cx.now,
         });
-        let is_handed_off = txn.objects().is_none();
-        self.priority_boost.note_grant(cx, is_handed_off);
         self.grants.insert(grant.id.turn, id);
         self.proceed(cx, id);
         for (object, value) in self.stray_handoffs.remove(&grant.id).unwrap_or_default() {

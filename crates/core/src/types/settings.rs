@@ -86,8 +86,6 @@ impl Settings {
 /// Two more are switched by [`Settings::root_shards`], and by a constant in `types/prefetch.rs`.
 #[derive(Clone, Copy, Debug)]
 pub struct Optimizations {
-    /// A member asks for a higher priority while a hot object passes through.
-    pub priority_boost: bool,
     /// The hottest objects are handed from member to member even between cells.
     pub remote_handoffs: bool,
     /// Among many hubs, one in each site adds up the log's acknowledgements. All nodes must agree on this
@@ -100,7 +98,7 @@ impl Optimizations {
     pub const NONE: Optimizations = Optimizations::each(false);
 
     const fn each(on: bool) -> Optimizations {
-        Optimizations { priority_boost: on, remote_handoffs: on, aggregators: on }
+        Optimizations { remote_handoffs: on, aggregators: on }
     }
 }
 

@@ -194,7 +194,6 @@ impl Driver {
         let mut effects = std::mem::take(&mut self.effects);
         self.poll_at = self.node.poll(now, &mut effects);
         self.note_view();
-        self.watchers.check_boost(&self.node, &mut self.workers);
         self.state_log.note(&self.node);
         for effect in effects.drain(..) {
             let Ok(resources) = &mut self.resources else { break };

@@ -1,4 +1,4 @@
-//! Callbacks that follow the node's state: its view, and whether it wants a priority boost.
+//! Callbacks that follow the node's view.
 
 use super::workers::WorkerPool;
 use harbor_core::Node;
@@ -11,8 +11,6 @@ type ViewWatcher = Arc<dyn Fn(&View, bool) + Send + Sync>;
 #[derive(Default)]
 pub(crate) struct Watchers {
     of_views: Vec<ViewWatcher>,
-    pub of_boost: Option<Arc<dyn Fn(bool) + Send + Sync>>,
-    boosted: bool,
 }
 
 impl Watchers {
@@ -23,16 +21,6 @@ impl Watchers {
 
     pub(super) fn view_changed(&self, node: &Node, workers: &mut WorkerPool) {
         self.of_views.iter().for_each(|watcher| tell_of_view(watcher, node, workers));
-    }
-
-    /// Called after every poll of the node.
-    pub(super) fn check_boost(&mut self, node: &Node, workers: &mut WorkerPool) {
-        let boosted = node.wants_priority_boost();
-        if std::mem::replace(&mut self.boosted, boosted) != boosted
-            && let Some(watcher) = self.of_boost.clone()
-        {
-            workers.call(Box::new(move || watcher(boosted)));
-        }
     }
 }
 

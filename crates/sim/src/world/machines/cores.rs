@@ -9,7 +9,6 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Priority {
     RoleHolder,
-    Boosted,
     Plain,
 }
 
@@ -18,7 +17,7 @@ pub(super) struct Cores<T> {
     rng: Rng,
     slowness: f64,
     free: usize,
-    waiting: [VecDeque<T>; 3],
+    waiting: [VecDeque<T>; 2],
     /// Off, work takes no time.
     pub is_charging: bool,
     /// Microseconds for which cores have been held, stolen time included.
@@ -96,10 +95,10 @@ mod tests {
     fn a_freed_core_goes_to_the_highest_priority_and_then_to_the_longest_wait() {
         let mut cores = Cores::new(&MachineModel { cores: 1, ..MachineModel::QUIET }, 0, Rng::with_seed(1));
         let asked =
-            [Priority::Plain, Priority::Plain, Priority::Boosted, Priority::Plain, Priority::RoleHolder];
+            [Priority::Plain, Priority::Plain, Priority::RoleHolder, Priority::Plain, Priority::RoleHolder];
         let running: Vec<_> = (0..5).filter_map(|thread| cores.request(thread, asked[thread])).collect();
         assert_eq!(running, [0]);
-        assert_eq!(std::iter::from_fn(|| cores.release()).collect::<Vec<_>>(), [4, 2, 1, 3]);
+        assert_eq!(std::iter::from_fn(|| cores.release()).collect::<Vec<_>>(), [2, 4, 1, 3]);
         assert_eq!(cores.request(5, Priority::Plain), Some(5));
     }
 

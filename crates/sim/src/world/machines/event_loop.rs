@@ -246,7 +246,6 @@ impl<B: Body> World<B> {
     pub(super) fn priority(&self, id: NodeId) -> Priority {
         match self.node(id) {
             Some(node) if holds_role(node, id) || node.is_leader() => Priority::RoleHolder,
-            Some(node) if node.wants_priority_boost() => Priority::Boosted,
             _ => Priority::Plain,
         }
     }
