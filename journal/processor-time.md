@@ -1,6 +1,6 @@
 # Processor time: a member pays for cold wake-ups, and not for copies
 
-**Decision.** The allocator's stacks of freed blocks are linked through the blocks, and serve sizes up to 1 KiB. That saves members about 3%. Prefetching stays.
+**Decision.** The allocator's stacks of freed blocks are linked through the blocks, and serve sizes up to 1 KiB. That saves members 1 to 3%, and hubs nothing that we could see. Prefetching stays.
 We changed nothing else: removing copies gained nothing that we could measure, and what did gain costs a defence, or minutes of every build.
 
 ## The problem
@@ -8,7 +8,7 @@ A hot object's headroom follows processor time, and a profile had put a quarter 
 One noisy run also said that stacks for bodies, the envelope, link credits, admission and deadlines had together made a commit a fifth dearer than at 07b6fc3.
 
 ## How we measured
-All figures are from a 32-core Xeon virtual machine, heavily loaded by other work, which has no hardware counters. They predate the log by origin.
+All figures are from a 32-core Xeon virtual machine, heavily loaded by other work, which has no hardware counters. All but the last table predate the log by origin.
 One run's cost drifts from 120 to 160 µs a commit, so rivals ran **at the same time, on the same cores**, with the same seed. Two equal clusters then differed by 0.2% in one pair, but some pairs below are plainly off by several percent.
 
 *The cell* is `shift-change` cut down to 25 nodes, 208,000 objects and 6,250 transactions a second, for 8 s:
@@ -39,6 +39,7 @@ A member wakes about twice for each commit, and runs through some 210 functions 
 | Change | Members' time, pair by pair | |
 |---|---|---|
 | **Stacks linked through their blocks, for sizes up to 1 KiB, not 384 bytes** | −4, −2, −4, −2, 0, −7%; and −4, 0, −6, −1% in one program with a switch, and no address randomization | Kept. Nine nodes: +1, +2, −2%. It needs no lists beside the blocks |
+| The same, on 60 nodes in three cells | −1, 0, 0%; with the switch, −1, 0, −2, −2, −2, −3% | Hubs: +1, +1, +3%; and −2, +1, +1, −1, −7, −2% |
 | Only the larger sizes, with the lists as they were | −1, +1, −3, +4% | |
 | Prefetching the next free block | The same mean as without, to 0.5 µs, in either design | |
 | Together: boxing submissions and control messages, ids encoded whole and not byte by byte, a clock reading less, a plainer draw of objects | −2, −1, +9%; then −1, 0, 0, −2, +1, +2% | Dropped |
@@ -62,3 +63,12 @@ We switched it as a whole, so a single prefetch that does not pay may remain.
 ## Wrong guesses
 We took the profile's `memmove` and `malloc` for work that could be deleted. They seem to be just where a cold process first touches its memory: whatever touches it next pays instead.
 After the allocator's change its own share of the profile doubled, while the whole fell. What is left to gain is in **fewer wake-ups**, and not in cheaper ones.
+
+The intervals show that. With the log by origin, a tick of 7.1 ms and nothing held back inside the cell, a commit takes over four wake-ups. One pair for each row, on 4 cores:
+
+| That → | µs a commit | Wake-ups a commit | p50, ms |
+|---|--:|--:|--:|
+| A tick of 15.4 ms | 226 → 196 | 4.1 → 3.6 | 8.3 → 13.9 |
+| `--slack-us 3000` | 223 → 185 | 4.2 → 3.1 | 7.8 → 10.0 |
+| `--link-interval-us 2360` | 210 → 163 | 4.1 → 2.6 | 8.4 → 11.1 |
+| e80c811, with both longer intervals | 214 → 135 | 4.7 → 2.3 | 7.0 → 15.8 |
