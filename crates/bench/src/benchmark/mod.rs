@@ -46,7 +46,7 @@ pub struct BenchArgs {
     /// Leave the nodes' data and logs in place
     #[arg(long)]
     keep_data: bool,
-    /// How long a due transaction may wait for its node's next wake-up [default: 1.3 link intervals]
+    /// How long a due transaction may wait for its node's next wake-up [default: 1.3 cell intervals]
     #[arg(long, value_name = "MICROSECONDS")]
     slack_us: Option<u64>,
     #[command(flatten)]

@@ -132,7 +132,7 @@ impl Agent {
         if self.clock.set(clock).is_err() {
             return Ok(());
         }
-        // A busy hub wakes its member once in each link interval, so most transactions can ride on that.
+        // A busy hub wakes its member once in each cell interval, so most transactions can ride on that.
         let from = if restarted { clock.now() } else { Micros::MIN };
         traffic::start(client.clone(), clock, slack, from);
 
