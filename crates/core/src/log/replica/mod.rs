@@ -7,6 +7,7 @@ use super::batch_bytes;
 use super::objects::{PageSize, ShardObjects, StoredObject, range_of};
 use crate::context::Context;
 use crate::table::Set;
+use crate::types::client::Objects;
 use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, Write};
 use crate::types::recovery_point::{History, ViewTag};
 use crate::types::{Effect, Epoch, NodeId, ObjectId, Value};
@@ -44,8 +45,6 @@ pub(super) struct Rebuild {
     pub last: Epoch,
     pub deleted: Set<ObjectId>,
 }
-
-type Objects = Vec<(ObjectId, Value)>;
 
 /// The hub that asked for it, and that hub's number for it.
 pub(super) type SnapshotId = (NodeId, u32);
