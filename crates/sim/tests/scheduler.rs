@@ -220,6 +220,22 @@ fn an_overloaded_object_delays_only_its_own_and_gives_up_only_those_with_a_deadl
 }
 
 #[test]
+fn a_request_for_a_cold_object_that_is_on_the_tour_is_parked_until_its_cells_next_batch() {
+    let mut story = Story::with(port());
+    let ((_, [alice, bob]), (_, [carol])) = (cell(&story, 0), cell(&story, 4));
+    stream(&mut story, 50, |_, _| {});
+    story.submit(alice, txn().add("berth", 1).add("crane", 1).work(ms(150)));
+    story.run_until("it is admitted", |story| {
+        story.node(story.hub_of(alice)).unwrap().sighting(named("crane")).exclusive
+    });
+    story.run_for(ms(20));
+    let parked = story.submit(bob, txn().add("crane", 1).add("stack", 1));
+    story.run_for(ms(5));
+    assert_eq!(story.commit(carol, txn().add("stack", 10)).body.saw("stack"), 0);
+    assert_eq!(story.expect_commit(parked).body.saw("stack"), 10);
+}
+
+#[test]
 fn a_member_on_a_slow_link_is_not_visited_on_every_lap() {
     let mut story = Story::with(port());
     let (_, [straggler]) = cell(&story, 3);

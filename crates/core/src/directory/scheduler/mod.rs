@@ -2,7 +2,7 @@
 //!
 //! In arrival order a busy object would cross between sites for most of its turns. So it goes on a *tour*:
 //!
-//! 1. An object is *hot* if it is written often, or if writers queue for it.
+//! 1. An object is *hot* if it is written often, or has a long wait queue.
 //! 2. A request is parked, claiming nothing, if it wants a hot object, or any object of a hot request under way. So
 //!    whoever would have spread the wait is sorted into the lap too. All others are admitted at once.
 //! 3. A ring goes round the cells, and admits each one's parked requests as a batch, sorted by member. At most one lap
@@ -35,7 +35,7 @@ use crate::types::{ObjectId, Rare, Time};
 use heat::Heat;
 use parking::Parked;
 use ring::Ring;
-use scales::Scales;
+use scales::{SHORTEST_LONG_QUEUE, Scales};
 use std::time::Duration;
 use wait_queues::{QueueEstimate, QueueEstimates};
 
@@ -44,8 +44,6 @@ pub(crate) const URGENT_PRIORITY: u8 = 4;
 /// Counting a turn costs table entries and a message, so most are not counted. Up to this many under way all are,
 /// which finds the objects that have queues though they are seldom written.
 const ALWAYS_COUNTED: usize = 128;
-/// An object is hot if this many counted writers are in its wait queue.
-const QUEUED_WRITERS: u32 = 2;
 /// The hottest objects are written this many times as often as it takes to be hot.
 const HOTTEST: u32 = 8;
 
@@ -95,16 +93,17 @@ impl TourScheduler {
         if !self.is_on {
             return Offer::Uncounted(request);
         }
+        let lags = self.lags(&request);
+        let long_queue = if lags { SHORTEST_LONG_QUEUE } else { self.scales.long_queue };
         let (mut obstacle, mut meets_a_writer, mut wants_hottest) = (None, false, false);
         for claim in &mut request.claims {
             let queue = self.wait_queues.get(claim.object);
             let writers = queue.map_or(0, QueueEstimate::writers);
-            claim.hot = self.hot.note(cx.now, claim) || writers >= QUEUED_WRITERS;
+            claim.hot = self.hot.note(cx.now, claim) || writers >= long_queue;
             wants_hottest |= claim.hot && claim.mode == Mode::Write && self.hottest.note(cx.now, claim);
             meets_a_writer |= writers > 0;
             obstacle = obstacle.max(self.obstacle(claim, queue));
         }
-        let lags = self.lags(&request);
         let may_park = request.priority < URGENT_PRIORITY && self.ring.has_cell(request.ticket.cell);
         match obstacle {
             Some(Obstacle { object, .. }) if may_park => {

@@ -8,10 +8,16 @@ use std::time::Duration;
 const USUAL_TRIP: Duration = Duration::from_millis(10);
 /// The most hot requests in a lap. A longer lap serves more for each move, but holds its other objects for longer.
 const LAP: f32 = 3600.0;
+/// So many writers make a long wait queue. Delay lengthens queues, so a low limit feeds itself. But where moves are
+/// slow, an object has a queue before its rate can be told from chance: so the limit falls steeply with distance.
+const LONG_QUEUE: f32 = 24.0;
+pub(super) const SHORTEST_LONG_QUEUE: u32 = 2;
 
 pub(super) struct Scales {
     /// An object is hot if its writes come closer together than this.
     pub hot_gap: Duration,
+    /// Or if this many counted writers are in its wait queue.
+    pub long_queue: u32,
     /// The most hot requests in a batch.
     pub batch: usize,
     /// A batch is late once the ring has waited this long for it, and has seen none of its turns end.
@@ -28,6 +34,7 @@ impl Scales {
         let distance = trip.div_duration_f32(USUAL_TRIP).max(1.0);
         Scales {
             hot_gap: trip.max(USUAL_TRIP) * 2,
+            long_queue: ((LONG_QUEUE / distance.powi(2)) as u32).max(SHORTEST_LONG_QUEUE),
             batch: (LAP * distance / cells as f32).ceil() as usize,
             timeout: trip * 4 + USUAL_TRIP * 2,
             work: trip * 2,
