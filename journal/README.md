@@ -11,7 +11,8 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [The directory](directory.md) | One tree and all objects at once, against Arrow, Ivy and a home per object |
 | [Hubs](hubs.md) | Why objects do not go node to node, and how large a cell should be |
 | [Custody](custody.md) | Turns: what a record names, what a member caches, and how a handoff can fail |
-| [The scheduler](scheduler.md) | Three designs of the sweep, and its four rivals |
+| [The ring](ring.md) | The scheduler: four rules, and what pays beside them |
+| [The sweep](scheduler.md) | Superseded: the scheduler before it, and the four rivals |
 | [Discovery](discovery.md) | Bodies that name nothing ahead, and the bound on retries |
 | [Large values](large-values.md) | Bounding the bytes of every frame, link and epoch, by waiting |
 | [Stamps](stamps.md) | Epochs in place of clocks |
@@ -33,7 +34,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [One tick](one-tick.md) | One packet between two hubs in each epoch, and epochs that follow the load |
 | [Overload](overload.md), [push-back](push-back.md) | A window at each hub; callers that wait, and deadlines |
 | [Slow tours](slow-tours.md) | Why the peaked job collapsed on real machines, and three wrong guesses |
-| [Haste](haste.md) | The priority boost: putting a hot object's neighbourhood first |
+| [Haste](haste.md) | Superseded. The priority boost: putting a hot object's neighbourhood first |
 | [Leaps](leaps.md) | Handoffs between cells, and cancelling them |
 | [Cache misses](cache-misses.md) | A cheaper root, which was not the cure |
 | [Scaling](scaling.md) | What stops 48 machines, and what we tried |

@@ -1,5 +1,7 @@
 # Haste: putting a hot object's neighbourhood first
 
+**Superseded:** under the ring, raising a member's priority [did not pay](ring.md#what-pays), and is gone. Hubs still decide what to send at once.
+
 **Decision.** Where a hot object is about to pass, the hub naps less and the waiting members go ahead of other processes. Hubs, not the root, decide what to send at once.
 On one machine that took `shift-peak`'s p99 from over 200 ms to about 140, in short runs on a quiet host. It did **not** save the job on slower machines.
 [Leaps](leaps.md) have since taken the hubs off the hot object's path, and only members make haste.

@@ -1,5 +1,7 @@
 # Leaps: a hot object need not wait for the hubs
 
+**Partly superseded.** Under [the ring](ring.md#what-pays) leaps still pay, for fewer objects. Strain did not, and is gone; so are helpings and the lead.
+
 **Decision.** The hottest objects' values go straight from a member of one cell to a member of the next, and the hubs check afterwards.
 While the tour is behind, nodes also batch more than their load alone would ask. On one Xeon, `shift-peak`'s p99 went from 167 and 189 ms to 135 and 127.
 A slower EPYC refuses less, and **still refuses**. On 24 machines we **could show no gain**.

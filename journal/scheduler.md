@@ -1,5 +1,7 @@
 # The scheduler: one tour, and windows measured in distance
 
+**Superseded** by [the ring](ring.md). This entry is of the sweep, which came before. Its comparison with the rivals has not been repeated.
+
 **Decision.** Requests for an object that arrival order cannot serve are parked, claiming nothing, and admitted in tree
 order on one common tour. Each hot object has a window that bounds the *distance* it has yet to travel. An object that is
 slow by its own fault is exiled to a tour of its own. Everything else is admitted at once, and mostly not even counted.

@@ -1,5 +1,7 @@
 # Why the peaked job collapsed on real machines
 
+**Superseded:** these rules were the sweep's, which [the ring](ring.md) has replaced.
+
 **Outcome.** `shift-peak` used to refuse 2 to 15% at full rate. It now holds that rate on one 32-core Xeon, and on 24 machines unless a view changes. On a slower
 32-core EPYC it [still refuses a fifth](baseline.md). Three small rules in
 [the scheduler](scheduler.md) did part of it, and [spare processor time](pacing.md) the rest.
