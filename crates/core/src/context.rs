@@ -32,6 +32,8 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     notices: Vec<Notice>,
     next_op: u64,
+    /// The bytes of bulk work since the last poll ended.
+    copied: usize,
 }
 
 impl Context {
@@ -47,6 +49,7 @@ impl Context {
             outbox: Outbox::new(&settings, incarnation),
             notices: Vec::new(),
             next_op: 0,
+            copied: 0,
             settings,
         }
     }
@@ -58,6 +61,23 @@ impl Context {
 
     pub fn in_drivers_time(&self, time: Time) -> Time {
         if time == Time::NEVER { time } else { Time(0) + (time - (Time(0) + self.clock_lost)) }
+    }
+
+    /// Whether this poll may do another step of bulk work. The node answers no heartbeat until the poll ends.
+    /// If not, the next poll follows at once.
+    pub fn may_copy(&self) -> bool {
+        self.copied < self.settings.limits.poll_bytes()
+    }
+
+    pub fn note_copied(&mut self, bytes: usize) {
+        self.copied += bytes;
+    }
+
+    /// Returns when the work that was put off should go on, if there can be any.
+    pub fn end_poll(&mut self) -> Time {
+        let wake = if self.may_copy() { Time::NEVER } else { self.now + Duration::from_micros(1) };
+        self.copied = 0;
+        wake
     }
 
     /// Sends within the current view, in order, with the link's next packet. `to` may be this node.

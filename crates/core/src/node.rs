@@ -214,7 +214,7 @@ impl Node {
                 break wake;
             }
         };
-        let wake = wake.min(self.links.flush(&mut self.cx.for_links()));
+        let wake = wake.min(self.links.flush(&mut self.cx.for_links())).min(self.cx.end_poll());
         effects.append(&mut self.cx.effects);
         self.cx.in_drivers_time(wake)
     }

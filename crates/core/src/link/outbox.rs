@@ -229,7 +229,7 @@ impl Outbox {
             return Time::NEVER;
         }
         let (mut wake, mut work) = (Time::NEVER, 0);
-        let (most_work, soon) = (settings.limits.window_bytes / 4, now + Duration::from_micros(1));
+        let (most_work, soon) = (settings.limits.poll_bytes(), now + Duration::from_micros(1));
         let mut served = Vec::new();
         self.waiting.retain(|&to| {
             let link = self.outgoing.get_mut(&to).expect("a waiting peer has a link");

@@ -8,16 +8,13 @@ use reed_solomon_simd::{Error, ReedSolomonDecoder, ReedSolomonEncoder};
 /// The code treats each 64 bytes of a fragment on their own. Whole columns let us cut a long block into
 /// strips that fit the cache, and lay many short ones end to end to decode them in one call.
 const COLUMN: usize = 64;
-const ENCODE_STRIP: usize = 1024;
+pub(super) const ENCODE_STRIP: usize = 1024;
 /// How much the decoder is given at a call, over all fragments. Each call costs about half a millisecond.
 const DECODE_BYTES: usize = 4800 << 10;
-/// Blocks vary in size from epoch to epoch, so a buffer of up to this size is not shrunk.
-const RESTING_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct Coder {
     encoder: Option<ReedSolomonEncoder>,
-    fragments: Vec<u8>,
 }
 
 /// One member's fragments of one or more blocks, end to end.
@@ -36,41 +33,39 @@ pub(super) fn fragment_len(block_len: usize, k: usize) -> usize {
 }
 
 impl Coder {
-    /// All `n` fragments of a block that is not replicated, end to end.
-    pub fn encode(&mut self, block: &[u8], k: usize, n: usize) -> &[u8] {
-        let len = fragment_len(block.len(), k);
-        if !(n * len..=RESTING_BYTES).contains(&self.fragments.len()) {
-            self.fragments.resize(n * len, 0);
-            self.fragments.shrink_to(RESTING_BYTES.max(2 * n * len));
-        }
-        self.fragments[..block.len()].copy_from_slice(block);
-        self.fragments[block.len()..k * len].fill(0);
-        for start in (0..len).step_by(ENCODE_STRIP).filter(|_| n > k) {
-            let width = ENCODE_STRIP.min(len - start);
-            self.encode_strip(k, n, len, start, width).expect("the code supports any cluster's size");
-        }
-        &self.fragments[..n * len]
-    }
-
-    fn encode_strip(
+    /// Codes the strip from `start` on, of all `n` fragments of a block that is not replicated.
+    /// `put` is given each fragment's index and its strip, less any zeros that pad the block.
+    pub fn encode_strip(
         &mut self,
-        k: usize,
-        n: usize,
-        len: usize,
+        block: &[u8],
+        (k, n): (usize, usize),
         start: usize,
-        width: usize,
+        mut put: impl FnMut(usize, &[u8]),
     ) -> Result<(), Error> {
+        let len = fragment_len(block.len(), k);
+        let width = ENCODE_STRIP.min(len - start);
+        let originals = (0..k).map(|index| {
+            let rest = block.get(index * len + start..).unwrap_or_default();
+            &rest[..width.min(rest.len())]
+        });
+        originals.clone().enumerate().for_each(|(index, strip)| put(index, strip));
+        if n == k {
+            return Ok(());
+        }
         let encoder = match &mut self.encoder {
             Some(encoder) => encoder.reset(k, n - k, width).map(|()| encoder)?,
             none => none.insert(ReedSolomonEncoder::new(k, n - k, width)?),
         };
-        let (originals, recovery) = self.fragments[..n * len].split_at_mut(k * len);
-        for fragment in originals.chunks(len) {
-            encoder.add_original_shard(&fragment[start..][..width])?;
+        for strip in originals {
+            if strip.len() == width {
+                encoder.add_original_shard(strip)?;
+            } else {
+                let mut padded = [0; ENCODE_STRIP];
+                padded[..strip.len()].copy_from_slice(strip);
+                encoder.add_original_shard(&padded[..width])?;
+            }
         }
-        for (fragment, strip) in recovery.chunks_mut(len).zip(encoder.encode()?.recovery_iter()) {
-            fragment[start..][..width].copy_from_slice(strip);
-        }
+        (k..).zip(encoder.encode()?.recovery_iter()).for_each(|(index, strip)| put(index, strip));
         Ok(())
     }
 }
@@ -131,8 +126,15 @@ mod tests {
             let mut rows: Vec<Row> = indexes[..k].iter().map(|&index| Row { index, bytes: vec![] }).collect();
             let mut coder = Coder::default();
             for block in &blocks {
-                let (fragments, len) = (coder.encode(block, k, n), fragment_len(block.len(), k));
-                rows.iter_mut().for_each(|row| row.bytes.extend(&fragments[row.index * len..][..len]));
+                let len = fragment_len(block.len(), k);
+                let mut fragments = vec![vec![0; len]; n];
+                for start in (0..len).step_by(ENCODE_STRIP) {
+                    let put = |index: usize, strip: &[u8]| {
+                        fragments[index][start..][..strip.len()].copy_from_slice(strip)
+                    };
+                    coder.encode_strip(block, (k, n), start, put).unwrap();
+                }
+                rows.iter_mut().for_each(|row| row.bytes.extend(&fragments[row.index]));
             }
             assert!(decode(rows, &lens, n).unwrap() == blocks, "{k} of {n}");
         }

@@ -53,7 +53,7 @@ impl LogWriter {
     pub fn new(cx: &Context, view: &View, cell: usize) -> LogWriter {
         LogWriter {
             fanout: Fanout::new(cx, view, cell),
-            home: Home::new(cx, view),
+            home: Home::new(view),
             phase: Phase::Reporting,
             headway: Headway::default(),
             applied: Epoch(0),
@@ -162,11 +162,14 @@ impl LogWriter {
         if !matches!(self.phase, Phase::Reporting | Phase::Live(_)) {
             self.headway.tell(cx, view);
         }
+        // What the last poll put off, the part that is nearest to the disks first.
+        self.fanout.resume(cx, view);
+        self.home.scatter.resume(cx, view);
         match &mut self.phase {
             Phase::Reporting | Phase::Ready => {}
             Phase::Loading(loader) => wake = loader.tick(cx, view, replicas),
             Phase::Carrying(last) => {
-                wake = self.home.carry(cx, view, replicas, self.fanout.durable());
+                while self.home.carry(cx, view, replicas, self.fanout.durable()) {}
                 if self.fanout.durable() >= *last && self.home.has_carried() {
                     cx.send_now(view.root, ToRoot::Ready);
                     self.phase = Phase::Ready;

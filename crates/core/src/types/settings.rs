@@ -247,6 +247,11 @@ impl Limits {
         self.window_bytes / 16
     }
 
+    /// How much the log may copy in one poll, and the links again, before they put off the rest.
+    pub(crate) fn poll_bytes(&self) -> usize {
+        self.window_bytes / 4
+    }
+
     /// A turn or a record this light never waits for a window, so that large ones do not hold up small ones.
     pub(crate) fn light_bytes(&self) -> usize {
         self.window_bytes / 4096

@@ -14,6 +14,8 @@ pub(super) struct MemberStream {
     state: StreamState,
     /// The next epoch to send.
     pub next: Epoch,
+    /// Whether that waits only for the next poll.
+    pub is_put_off: bool,
     /// The highest epoch sent in this view, to any incarnation.
     pub sent: Epoch,
     /// Epochs, with their sizes.
@@ -41,6 +43,7 @@ impl MemberStream {
             member,
             state: StreamState::Absent,
             next: Epoch(0),
+            is_put_off: false,
             sent: Epoch(0),
             unacknowledged: Vec::new(),
             owes_since: Time(0),

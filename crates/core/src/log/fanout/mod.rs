@@ -166,6 +166,13 @@ impl Fanout {
         }
     }
 
+    /// Goes on with what the last poll left undone.
+    pub fn resume(&mut self, cx: &mut Context, view: &View) {
+        if self.streams.iter().any(|stream| stream.is_put_off) {
+            self.send_to_all(cx, view);
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Context, view: &View) -> Time {
         if cx.now >= self.check_at {
             self.check(cx, view);
@@ -212,19 +219,29 @@ impl Fanout {
                 .flatten()
                 .map(|cell_fragments| cell_fragments.table_bytes)
                 .reduce(u64::saturating_add);
-            (0..self.streams.len()).for_each(|stream| self.send_batches(cx, view, stream));
-            self.retire();
+            self.send_to_all(cx, view);
         }
         self.plan_check(cx);
+    }
+
+    fn send_to_all(&mut self, cx: &mut Context, view: &View) {
+        (0..self.streams.len()).for_each(|stream| self.send_batches(cx, view, stream));
+        self.retire();
     }
 
     fn send_batches(&mut self, cx: &mut Context, view: &View, member: usize) {
         let (Some(first), progress) = (self.first, self.progress()) else { return };
         let stream = &mut self.streams[member];
+        stream.is_put_off = false;
         while stream.has_room(cx) {
             let epoch = stream.next.max(first);
             let slot = self.slots.get_mut((epoch.0 - first.0) as usize);
-            let Some(batch) = slot.and_then(|slot| slot.batch(member, view.k)) else { return };
+            let Some(slot) = slot.filter(|slot| slot.missing == 0) else { return };
+            if slot.common.is_none() && !cx.may_copy() {
+                stream.is_put_off = true;
+                return;
+            }
+            let batch = slot.common.clone().unwrap_or_else(|| slot.batch(cx, member, view.k));
             stream.note_sent(cx.now, epoch, batch.len());
             cx.send_now(stream.member, ToLogServer::Store { epoch, batch, progress: progress.map(Box::new) });
         }
@@ -275,9 +292,11 @@ impl Fanout {
         }
     }
 
+    /// A member must not miss an epoch only because its batch was put off.
     fn retire(&mut self) {
         while let Some(first) = self.first.filter(|&first| first <= self.quorum.durable)
             && let Some(slot) = self.slots.front().filter(|slot| slot.missing == 0)
+            && !self.streams.iter().any(|stream| stream.is_put_off && stream.next <= first)
         {
             let log_start = slot
                 .cell_fragments
@@ -340,10 +359,7 @@ impl Fanout {
 }
 
 impl EpochSlot {
-    fn batch(&mut self, member: usize, k: usize) -> Option<Arc<ByteBuf>> {
-        if self.missing > 0 || self.common.is_some() {
-            return self.common.clone();
-        }
+    fn batch(&mut self, cx: &mut Context, member: usize, k: usize) -> Arc<ByteBuf> {
         let fragments = self.cell_fragments.iter().flatten().map(|cell_fragments| {
             let (block_len, len) =
                 (cell_fragments.block_len as usize, code::fragment_len(cell_fragments.block_len as usize, k));
@@ -352,9 +368,10 @@ impl EpochSlot {
         });
         let mut batch = Vec::with_capacity(fragments.clone().map(|(_, fragment)| 5 + fragment.len()).sum());
         fragments.for_each(|(block_len, fragment)| block::pack(&mut batch, block_len, fragment));
+        cx.note_copied(batch.len());
         let batch = Arc::new(ByteBuf::from(batch));
         self.common = (k == 1).then(|| batch.clone());
-        Some(batch)
+        batch
     }
 }
 

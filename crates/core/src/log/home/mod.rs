@@ -16,10 +16,9 @@ use crate::context::Context;
 use crate::types::messages::{CellFragments, CheckpointEntry, Plan, ShardUpdate, ToStandby, Write};
 use crate::types::recovery_point::{ViewTag, before};
 use crate::types::view::View;
-use crate::types::{Epoch, Time, Value};
+use crate::types::{Epoch, Value};
 use checkpoint::{Checkpointer, TrimTarget};
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 /// How many epochs of the recovered tail may be in flight at once. They can be large.
 const CARRY_WINDOW: u64 = 4;
@@ -39,8 +38,7 @@ pub(super) struct Home {
     /// The writes of epochs that some hubs have closed, and how many hubs that is.
     closing: BTreeMap<Epoch, (Vec<Write>, usize)>,
     trim: TrimTarget,
-    scatter: Scatter,
-    rest_until: Time,
+    pub scatter: Scatter,
 }
 
 struct ShardLog {
@@ -55,7 +53,7 @@ struct ShardLog {
 }
 
 impl Home {
-    pub fn new(cx: &Context, view: &View) -> Home {
+    pub fn new(view: &View) -> Home {
         Home {
             logs: Vec::new(),
             next_block: Epoch(1),
@@ -65,7 +63,6 @@ impl Home {
             closing: BTreeMap::new(),
             trim: TrimTarget::default(),
             scatter: Scatter::new(view),
-            rest_until: cx.now,
         }
     }
 
@@ -108,15 +105,12 @@ impl Home {
         }
     }
 
-    /// Writes the next carried epoch, if it is time. One at a call, so that the node stays responsive.
+    /// Writes the next carried epoch, and returns true, if it is time.
     ///
     /// The tail keeps its checkpoints' entries: a member that has not reported may have trimmed on their strength.
-    pub fn carry(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, durable: Epoch) -> Time {
-        if self.has_carried() || self.next_block.0 > durable.0 + CARRY_WINDOW {
-            return Time::NEVER;
-        }
-        if cx.now < self.rest_until {
-            return self.rest_until;
+    pub fn carry(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, durable: Epoch) -> bool {
+        if self.has_carried() || self.next_block.0 > durable.0 + CARRY_WINDOW || !cx.may_copy() {
+            return false;
         }
         let (mut block, is_last) = (Vec::new(), self.next_block == self.carried);
         for log in &mut self.logs {
@@ -131,10 +125,9 @@ impl Home {
             block::add_checkpoint(&mut block, &update.checkpoint);
             log.push(cx, view, replica, update);
         }
-        self.log_block(cx, view, replicas, &block);
+        self.log_block(cx, view, replicas, block);
         self.next_merge = self.next_block;
-        self.rest_until = cx.now + Duration::from_micros(1);
-        self.rest_until
+        true
     }
 
     pub fn has_carried(&self) -> bool {
@@ -182,7 +175,7 @@ impl Home {
                 block::add_checkpoint(&mut block, &entries);
                 log.unmerged.push_back(entries);
             }
-            self.log_block(cx, view, replicas, &block);
+            self.log_block(cx, view, replicas, block);
         }
     }
 
@@ -190,7 +183,7 @@ impl Home {
         self.logs.iter().map(|log| log.shard)
     }
 
-    fn log_block(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, block: &[u8]) {
+    fn log_block(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, block: Vec<u8>) {
         let tables = self.shards().map(|shard| replicas.own(shard, view.shards.len()).objects.bytes());
         let heading = CellFragments {
             epoch: self.next_block,
@@ -199,7 +192,7 @@ impl Home {
             block_len: 0,
             fragments: Default::default(),
         };
-        self.scatter.send(cx, view, &heading, block);
+        self.scatter.send(cx, view, heading, block);
         self.next_block = self.next_block.next();
     }
 

@@ -5,18 +5,16 @@ use super::fetcher::window;
 use crate::context::Context;
 use crate::log::code::Row;
 use crate::log::{block, code};
+use crate::types::NodeId;
 use crate::types::messages::{Complaint, Fetch, Fetched, ShardUpdate, ToLoader};
 use crate::types::view::View;
-use crate::types::{NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 #[derive(Default)]
 pub(in crate::log) struct Decoder {
     /// By the fetch's number. `None` once enough have come.
     answers: BTreeMap<u32, Option<Answers>>,
     ready: VecDeque<Answers>,
-    rest_until: Time,
 }
 
 struct Answers {
@@ -61,10 +59,9 @@ impl Decoder {
             .extend(place.take_if(|answers| answers.rows.len() == answers.k || answers.is_replicated()));
     }
 
-    /// Decodes one batch at a poll, so that the node gets back to its heartbeats.
-    pub fn tick(&mut self, cx: &mut Context, view: &View) -> Time {
-        if let Some(answers) = self.ready.pop_front_if(|_| cx.now >= self.rest_until) {
-            self.rest_until = cx.now + Duration::from_micros(1);
+    pub fn tick(&mut self, cx: &mut Context, view: &View) {
+        while let Some(answers) = self.ready.pop_front_if(|_| cx.may_copy()) {
+            cx.note_copied(answers.bytes());
             let first = answers.fetch.epochs.first;
             match answers.decode(view) {
                 Some(by_shard) => by_shard.into_iter().for_each(|(shard, updates)| {
@@ -75,13 +72,20 @@ impl Decoder {
                 None => cx.complain(Complaint::Stalled),
             }
         }
-        if self.ready.is_empty() { Time::NEVER } else { self.rest_until }
     }
 }
 
 impl Answers {
     fn is_replicated(&self) -> bool {
         self.rows[0].bytes.is_empty()
+    }
+
+    fn bytes(&self) -> usize {
+        let len = |block: &Block| match block {
+            Block::Replicated(bytes) => bytes.len(),
+            Block::Coded { len } => *len,
+        };
+        self.epochs.iter().flatten().map(len).sum()
     }
 
     /// For each wanted shard, the update of each epoch.

@@ -116,7 +116,8 @@ impl Loader {
         } else if self.replay(view, replicas) {
             self.tell_root(cx, view, replicas);
         }
-        self.decoder.tick(cx, view)
+        self.decoder.tick(cx, view);
+        Time::NEVER
     }
 
     fn find_table(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, shard: usize) {
