@@ -185,6 +185,7 @@ fn nor_do_they_if_they_set_no_deadlines_and_none_of_them_starves() {
             let ended = story.expect_commit(ticket);
             let wait = ended.ended_at - ended.submitted_at;
             assert!(wait < ms(10_000) || slow.contains(&ended.node), "{wait:?} in cells of {cell_size}");
+            assert!(ended.ended_at - healed < ms(10_000), "{wait:?} in cells of {cell_size}");
             starved.retain(|&id| !(id == ended.node && wait > ms(20_000) && ended.ended_at < healed));
         }
         assert_eq!(starved, [], "no old transaction of theirs was served, in cells of {cell_size}");

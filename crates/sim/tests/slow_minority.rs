@@ -30,7 +30,8 @@ fn with_no_deadlines_all_commit_and_the_quick_do_not_wait_long() {
     for (nodes, cell_size, clients) in [(9, 9, 300), (15, 5, 600)] {
         for seed in 0..3 {
             let tally = Crowd { deadline: None, ..Crowd::new(nodes, cell_size, clients, seed) }.endure(3);
-            assert!(tally.longest_of_the_quick < BEARABLE * 3 / 4, "{nodes} nodes, seed {seed}: {tally:?}");
+            let limits_kept = tally.longest_of_the_quick.max(tally.longest_once_recovered) < BEARABLE * 3 / 4;
+            assert!(limits_kept, "{nodes} nodes, seed {seed}: {tally:?}");
         }
     }
 }
@@ -54,6 +55,8 @@ struct Tally {
     longest: Duration,
     /// On nodes that were not slow at any time during the wait.
     longest_of_the_quick: Duration,
+    /// On the others, from when the link recovered.
+    longest_once_recovered: Duration,
     commits: usize,
     commits_of_the_slow: usize,
 }
@@ -120,6 +123,8 @@ impl Crowd {
         tally.commits_of_the_slow += usize::from(committed && slow_until == Some(Time::NEVER));
         if slow_until.is_none_or(|until| until < ended.submitted_at) {
             tally.longest_of_the_quick = tally.longest_of_the_quick.max(wait);
+        } else if let Some(until) = slow_until {
+            tally.longest_once_recovered = tally.longest_once_recovered.max(ended.ended_at - until);
         }
         // A hub needs a round trip to learn that a link has recovered.
         let was_slow = slow_until.is_some_and(|until| ended.submitted_at - until < ms(1000));

@@ -73,7 +73,7 @@ fn given_up_unduly(request: &Request, history: &History) -> Option<Promise> {
     }
 }
 
-/// A request to a crawling node may wait for its links to recover. Before and after, it has the usual limit.
+/// A request to a crawling node may wait for its links to recover. The rest of its wait has the usual limit.
 fn wait_of(request: &Request, history: &History) -> Duration {
     let periods = history.periods.iter().filter(|period| period.overlaps(request.sent, request.answered));
     // Only the first counts, or a request could starve from one crawl to the next.
@@ -81,7 +81,7 @@ fn wait_of(request: &Request, history: &History) -> Duration {
         .filter(|period| period.state == State::Crawling(request.node))
         .min_by_key(|period| period.from)
     {
-        Some(crawl) => crawl.from.saturating_sub(request.sent).max(request.answered.saturating_sub(crawl.to)),
+        Some(crawl) => crawl.from.saturating_sub(request.sent) + request.answered.saturating_sub(crawl.to),
         None => request.answered - request.sent,
     }
 }

@@ -235,9 +235,13 @@ fn a_late_answer_unless_the_node_was_paused() {
 
 #[test]
 fn a_crawling_nodes_wait_counts_from_when_its_links_recover() {
-    for (crawling, time, is_late) in
-        [(0, [19, 41], false), (0, [19, 43], true), (0, [7, 31], true), (1, [19, 32], true)]
-    {
+    for (crawling, time, is_late) in [
+        (0, [19, 41], false),
+        (0, [19, 43], true),
+        (0, [13, 37], true),
+        (0, [7, 31], true),
+        (1, [19, 32], true),
+    ] {
         let mut story = Story::default();
         story.period([20, 30], State::Crawling(crawling));
         story.txn(1, time, &[(X, &[])], &[]);
