@@ -279,3 +279,33 @@ fn distant_sites_each_have_a_hub_however_few_their_nodes() {
         assert_eq!(Story::with(setup).view().cells.len(), hubs);
     }
 }
+
+/// Otherwise a link that is good for only a second or two at a time might never be used.
+#[test]
+fn the_requests_of_a_member_whose_link_has_recovered_rest_no_longer() {
+    let mut story = Story::with(Setup::new(9).spread(3, 1).with(|settings| settings.cell_size = Some(3)));
+    let mut nodes = story.nodes();
+    nodes.sort_by_key(|&id| story.roles(id).len());
+    let member = nodes.remove(0);
+    story.slow(member, ms(40));
+    (0..8).for_each(|number| _ = story.commit(member, txn().add(&format!("crane {number}"), 1)));
+
+    let (mut tickets, mut healed) = (Vec::new(), story.now());
+    for step in 0..1000 {
+        story.submit(nodes[step % nodes.len()], txn().add("berth", 1));
+        if step == 300 {
+            story.slow(member, Duration::ZERO);
+            healed = story.now();
+        }
+        if step % 20 == 0 {
+            tickets.push(story.submit(member, txn().add("berth", 1)));
+        }
+        story.run_for(ms(5));
+    }
+    assert!(story.reached(Rare::LaggingMemberRequestGathered) > 1);
+    for ticket in tickets {
+        let ended = story.expect_commit(ticket);
+        let wait = ended.ended_at - ended.submitted_at.max(healed);
+        assert!(wait < ms(700), "{wait:?}");
+    }
+}

@@ -104,6 +104,9 @@ impl TourScheduler {
             meets_a_writer |= writers > 0;
             obstacle = obstacle.max(self.obstacle(claim, queue));
         }
+        if !lags {
+            self.ring.note_prompt(cx.now, &request);
+        }
         let may_park = request.priority < URGENT_PRIORITY && self.ring.has_cell(request.ticket.cell);
         match obstacle {
             Some(Obstacle { object, .. }) if may_park => {

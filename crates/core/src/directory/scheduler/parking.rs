@@ -6,7 +6,7 @@
 use super::scales::Scales;
 use super::wait_queues::QueueEstimates;
 use crate::types::messages::Request;
-use crate::types::{CellId, ObjectId, Time};
+use crate::types::{CellId, NodeId, ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ pub(super) struct Parking {
     /// Oldest first in each. None is empty.
     queues: BTreeMap<ObjectId, VecDeque<Parked>>,
     /// Slow members' requests for hot objects. They join the queues together, after each rest.
-    resting: Vec<Parked>,
+    resting: BTreeMap<NodeId, Vec<Parked>>,
     rested: Time,
 }
 
@@ -54,7 +54,21 @@ impl Parked {
 
 impl Parking {
     pub fn park(&mut self, parked: Parked, must_rest: bool) {
-        if must_rest { self.resting.push(parked) } else { self.enqueue(parked) }
+        if must_rest {
+            self.resting.entry(parked.request.member).or_default().push(parked);
+        } else {
+            self.enqueue(parked);
+        }
+    }
+
+    /// That member's link is no longer slow. Returns whether any of its requests were resting.
+    pub fn end_rest_of(&mut self, member: NodeId) -> bool {
+        let Some(resting) = self.resting.remove(&member) else { return false };
+        for mut parked in resting {
+            parked.request.lag_us = 0;
+            self.enqueue(parked);
+        }
+        true
     }
 
     pub fn is_empty(&self) -> bool {
@@ -67,7 +81,7 @@ impl Parking {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Parked> {
-        self.queues.values().flatten().chain(&self.resting)
+        self.queues.values().flatten().chain(self.resting.values().flatten())
     }
 
     /// The requests are in no order, and `wait_queues` still counts them as parked.
@@ -137,9 +151,10 @@ impl Parking {
 
     fn wake(&mut self, now: Time) {
         if now >= self.end_of_rest() {
-            let lag_us = self.resting.iter().map(|parked| parked.request.lag_us).max().unwrap_or(0);
+            let resting = Vec::from_iter(std::mem::take(&mut self.resting).into_values().flatten());
+            let lag_us = resting.iter().map(|parked| parked.request.lag_us).max().unwrap_or(0);
             self.rested = now + LONGEST_REST.min(Duration::from_micros(lag_us.into()) * REST);
-            std::mem::take(&mut self.resting).into_iter().for_each(|parked| self.enqueue(parked));
+            resting.into_iter().for_each(|parked| self.enqueue(parked));
         }
     }
 

@@ -58,6 +58,14 @@ impl Ring {
         self.cells[usize::from(parked.request.ticket.cell)].parking.park(parked, must_rest);
     }
 
+    /// The request shows that its member's link is not slow, or no longer.
+    pub fn note_prompt(&mut self, now: Time, request: &Request) {
+        let cell = self.cells.get_mut(usize::from(request.ticket.cell));
+        if cell.is_some_and(|cell| cell.parking.end_rest_of(request.member)) {
+            self.next_look = now.max(self.paused_until);
+        }
+    }
+
     /// The next request to admit. It is counted in `wait_queues` already.
     pub fn release(
         &mut self,
