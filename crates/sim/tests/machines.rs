@@ -1,7 +1,7 @@
 //! Modelled machines: they repeat exactly, and what they charge is really waited for.
 
-use harbor_sim::MachineModel;
 use harbor_sim::experiment::{setup_for, simulate};
+use harbor_sim::{MachineModel, Setup, Story, ms, txn};
 use harbor_workload::{Report, Workload};
 
 /// Six racks of six nodes. `stream` adds keys to the only stream.
@@ -90,4 +90,17 @@ fn faults_cost_other_nodes_no_transaction() {
         assert_eq!(report.problems, [""; 0], "{report}");
         assert!(report.view_changes > 0, "{report}");
     }
+}
+
+#[test]
+fn new_intervals_do_not_undo_a_new_time_to_wait_for_a_majority() {
+    let setup = Setup::new(3).with(|settings| settings.timing.link_interval = ms(1));
+    let mut story = Story::with(Setup { machines: Some(MachineModel::QUIET), ..setup });
+    story.set_give_up_after(ms(20_000));
+    let (_, member) = story.hub_and_member();
+    (0..1000).for_each(|_| _ = story.commit(member, txn().add("berth", 1)));
+    story.nodes().into_iter().filter(|&id| id != member).for_each(|id| story.kill(id));
+    let ticket = story.submit(member, txn().add("berth", 1));
+    let ended = story.wait_for(ticket);
+    assert!(ended.ended_at - ended.submitted_at > ms(19_000));
 }

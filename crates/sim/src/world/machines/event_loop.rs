@@ -10,6 +10,7 @@ use crate::world::network::Ends;
 use crate::world::{Body, Event, Input, World};
 use harbor_core::client::Call;
 use harbor_core::pacer::Pacer;
+use harbor_core::settings::Timing;
 use harbor_core::{Effect, Node, NodeId, Packet, Time, wire};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -253,6 +254,8 @@ impl<B: Body> World<B> {
     fn review_intervals(&mut self, id: NodeId) {
         let (now, held) = (self.now, self.hosts.all[self.host_of(id)].cores.held);
         let cores = self.setup.machines.as_ref().map_or(1, |model| model.cores) as f64;
+        // The pacer has the timing from when the process started, and a run may have changed this since.
+        let give_up_after = self.setup.settings.timing.give_up_after;
         let process = self.process_mut(id).expect("the node is up");
         let EventLoop { pacer, gauge, wakeups, .. } = &mut process.event_loop;
         let busy = || {
@@ -260,7 +263,7 @@ impl<B: Body> World<B> {
             Some(((held - before) / (now - then).as_micros() as f64 / cores).min(1.0))
         };
         if let Some(timing) = pacer.review(now, *wakeups, busy) {
-            process.node.set_timing(timing);
+            process.node.set_timing(Timing { give_up_after, ..timing });
         }
     }
 
