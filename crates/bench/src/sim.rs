@@ -4,6 +4,7 @@ use crate::flags::{SettingFlags, WorkloadFlags, overrides};
 use anyhow::{Context, bail, ensure};
 use harbor_sim::experiment::{self, Progress};
 use harbor_sim::random::{Campaign, Failed, Passed, Skew};
+use harbor_sim::stability::{self, Draw, Finding};
 use harbor_sim::{MachineModel, Setup};
 use harbor_workload::{Report, Workload};
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
@@ -15,18 +16,23 @@ use std::time::Duration;
 #[derive(clap::Args)]
 pub struct SimArgs {
     /// A workload file. Without one, each seed draws its own cluster, traffic and faults
+    #[arg(group = "workloads")]
     file: Option<PathBuf>,
-    /// Half-open [default: 1..2 with a file, 0..1000 without]
+    /// Draw a feasible workload from each seed, disturb it, and check that it recovers and spares its bystanders.
+    /// A single seed also prints its workload file
+    #[arg(long, group = "workloads")]
+    stability: bool,
+    /// Half-open [default: 1..2 with a file, 0..300 for stability, and otherwise 0..1000]
     #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
     seeds: Option<Range<u64>>,
     /// Put each rack on a modelled machine of 4 cores, which charges for processor time, wake-ups, packets and syncs
-    #[arg(long, value_enum, default_value_t, requires = "file")]
+    #[arg(long, value_enum, default_value_t, requires = "workloads")]
     machines: MachineKind,
     /// Skew the random faults to long, overlapping partial partitions
-    #[arg(long, conflicts_with = "file")]
+    #[arg(long, conflicts_with = "workloads")]
     long_partitions: bool,
     /// Skew the random faults to two processes under one node's id
-    #[arg(long, conflicts_with_all = ["file", "long_partitions"])]
+    #[arg(long, conflicts_with_all = ["workloads", "long_partitions"])]
     stand_ins: bool,
     /// Also write the report here. Several seeds of a file give a list of reports
     #[arg(long, value_name = "OUT")]
@@ -76,6 +82,7 @@ pub fn run(args: SimArgs) -> anyhow::Result<()> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
     pool.install(|| match &args.file {
         Some(file) => run_file(&args, &args.size.read_workload(file)?),
+        None if args.stability => run_stability(&args),
         None => run_random(&args),
     })
 }
@@ -83,11 +90,7 @@ pub fn run(args: SimArgs) -> anyhow::Result<()> {
 fn run_file(args: &SimArgs, workload: &Workload) -> anyhow::Result<()> {
     let bars = MultiProgress::new();
     let simulate = |seed: u64| {
-        let mut setup = experiment::setup_for(workload, seed);
-        if let Some(model) = args.machines.model() {
-            setup = setup.on(model);
-        }
-        args.adjust(&mut setup);
+        let setup = args.on_machines(experiment::setup_for(workload, seed));
         let bar = bars.add(progress_bar(0));
         let mut report = experiment::simulate(workload, setup, &mut |Progress { stage, done, total }| {
             bar.set_message(stage);
@@ -135,7 +138,37 @@ fn run_random(args: &SimArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn run_stability(args: &SimArgs) -> anyhow::Result<()> {
+    let seeds = args.seeds.clone().unwrap_or(0..300);
+    let bar = progress_bar(seeds.end - seeds.start).with_message("draws");
+    let examine = |seed| stability::examine(seed, |setup| args.on_machines(setup));
+    let mut findings: Vec<Finding> = seeds.par_bridge().map(examine).inspect(|_| bar.inc(1)).collect();
+    bar.finish_and_clear();
+    findings.sort_by(|a, b| b.severity().total_cmp(&a.severity()).then(a.seed.cmp(&b.seed)));
+    if let [finding] = &findings[..] {
+        println!("{}\np99 in ms, for each second", Draw::new(finding.seed).workload.to_toml());
+        for (stream, seconds) in &finding.seconds {
+            println!("{stream:10}{}", String::from_iter(seconds.iter().map(|p99| format!("{p99:7.0}"))));
+        }
+    }
+    let failed = findings.iter().filter(|finding| !finding.breaches().is_empty()).count();
+    println!("The worst. p99 in ms: the workload's, before and after; the bystanders', alone and beside it");
+    println!("{}", Finding::HEADING);
+    findings.iter().take(failed.max(10)).for_each(|finding| println!("{finding}"));
+    args.write_json(&findings)?;
+    ensure!(failed == 0, "{failed} of {} draws are not stable", findings.len());
+    Ok(())
+}
+
 impl SimArgs {
+    fn on_machines(&self, mut setup: Setup) -> Setup {
+        if let Some(model) = self.machines.model() {
+            setup = setup.on(model);
+        }
+        self.adjust(&mut setup);
+        setup
+    }
+
     fn adjust(&self, setup: &mut Setup) {
         let (tuning, settings) = (&self.tuning, &mut setup.settings);
         setup.trace |= self.trace;

@@ -10,8 +10,9 @@ use crate::world::Agenda;
 use crate::{CutId, Files, MachineUsage, NetworkModel, Setup, World, ms};
 use harbor_core::{NodeId, Time};
 use harbor_workload::report::{self, Death, Injected, Measured, NodeUsage, Size};
-use harbor_workload::{Action, Arrivals, Micros, Observer, Report, SECOND, Step, Workload, timeline};
+use harbor_workload::{Action, Arrivals, Micros, Observer, Record, Report, SECOND, Step, Workload, timeline};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 /// One transaction of the load or the census has this much at most.
@@ -19,6 +20,7 @@ const BATCH_OBJECTS: usize = 250;
 const BATCH_BYTES: usize = 4 << 20;
 /// How long the cluster may take to start serving, and to answer the last transactions.
 const TIMEOUT: Duration = Duration::from_secs(30);
+const TICK: Duration = ms(2);
 
 /// How far a run has come.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +45,21 @@ pub fn setup_for(workload: &Workload, seed: u64) -> Setup {
 
 pub fn simulate(workload: &Workload, setup: Setup, progress: &mut dyn FnMut(Progress)) -> Report {
     let seed = setup.seed;
+    let Evidence { logs, measured, .. } = gather(workload, setup, progress);
+    progress(Progress { stage: "verifying", done: 0, total: 1 });
+    Report::new(workload, seed, &logs, &harbor_workload::check(workload, &logs), measured)
+}
+
+/// What a run leaves behind.
+pub(crate) struct Evidence {
+    pub logs: Vec<Vec<Record>>,
+    pub measured: Measured,
+    /// When some node that was awake did not serve the newest view.
+    pub outages: Vec<Range<Micros>>,
+}
+
+pub(crate) fn gather(workload: &Workload, setup: Setup, progress: &mut dyn FnMut(Progress)) -> Evidence {
+    let seed = setup.seed;
     let mut experiment = Experiment {
         workload,
         seed,
@@ -54,6 +71,7 @@ pub fn simulate(workload: &Workload, setup: Setup, progress: &mut dyn FnMut(Prog
         cuts: BTreeMap::new(),
         stopping: Stopping::default(),
         deaths: Vec::new(),
+        outages: Vec::new(),
     };
     experiment.world.set_charging(false);
     experiment.load();
@@ -62,12 +80,9 @@ pub fn simulate(workload: &Workload, setup: Setup, progress: &mut dyn FnMut(Prog
     experiment.take_census();
     experiment.note_deaths(0..workload.nodes);
     measured.deaths = std::mem::take(&mut experiment.deaths);
-    let Experiment { mut world, mut clients, progress, .. } = experiment;
+    let Experiment { mut world, mut clients, outages, .. } = experiment;
     clients.close(&mut world);
-    drop(world);
-    progress(Progress { stage: "verifying", done: 0, total: 1 });
-    let verdict = harbor_workload::check(workload, &clients.logs);
-    Report::new(workload, seed, &clients.logs, &verdict, measured)
+    Evidence { logs: clients.logs, measured, outages }
 }
 
 struct Experiment<'a> {
@@ -83,6 +98,7 @@ struct Experiment<'a> {
     cuts: BTreeMap<usize, CutId>,
     stopping: Stopping,
     deaths: Vec<Death>,
+    outages: Vec<Range<Micros>>,
 }
 
 enum ScheduledEvent {
@@ -131,16 +147,26 @@ impl Experiment<'_> {
                 ScheduledEvent::Fault(step) => self.take(step),
                 ScheduledEvent::Tick => {
                     self.stopping.tend(&mut self.world);
+                    self.note_outage(self.clients.micros(at)..self.clients.micros(at + TICK));
                     self.clients.collect(&mut self.world, |_| {});
                     let [done, total] = [self.clients.micros(at), workload.end()]
                         .map(|time| ((time - workload.begin()) * 1000 / SECOND) as u64);
                     (self.progress)(Progress { stage: "running (simulated ms)", done, total });
-                    agenda.add(at + ms(2), ScheduledEvent::Tick);
+                    agenda.add(at + TICK, ScheduledEvent::Tick);
                 }
             }
         }
         self.world.run_to(end);
         self.measure(before)
+    }
+
+    fn note_outage(&mut self, tick: Range<Micros>) {
+        let is_out = |node| self.world.is_awake(node) && !self.world.serves_newest(node);
+        if !self.injected.is_empty() && (0..self.workload.nodes).map(id).any(is_out) {
+            let start =
+                self.outages.pop_if(|last| last.end == tick.start).map_or(tick.start, |last| last.start);
+            self.outages.push(start..tick.end);
+        }
     }
 
     fn plan(&self, arrivals: &[Arrivals]) -> Agenda<ScheduledEvent> {

@@ -4,10 +4,12 @@
 //! - [`Story`] scripts a world, for tests that set one named trap.
 //! - [`random`] draws clusters, traffic and faults from a seed, and checks every promise.
 //! - [`experiment`] runs a workload file, at full size if need be.
+//! - [`stability`] draws a feasible workload from a seed, disturbs it, and checks that it does not collapse.
 
 mod clients;
 pub mod experiment;
 pub mod random;
+pub mod stability;
 mod stopping;
 mod story;
 mod world;

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-pub(super) trait Dice {
+pub(crate) trait Dice {
     fn one_in(&mut self, odds: u32) -> bool;
     /// Every order of magnitude is equally likely, so extremes are common.
     fn scale(&mut self, range: RangeInclusive<u64>) -> u64;

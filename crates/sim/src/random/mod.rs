@@ -16,7 +16,7 @@
 //! | With too many disks lost, no wrong answer | [`Severity::Beyond`] |
 
 mod chaos;
-mod dice;
+pub(crate) mod dice;
 mod judge;
 mod membership;
 mod memory;
