@@ -223,7 +223,7 @@ impl Node {
         let Some(view) = self.view.as_ref().filter(|_| !self.halted) else { return Time::NEVER };
         let (wake, silent) = self.links.probe(&mut self.cx.for_links(), self.roles.is_some());
         match silent {
-            Some(peer) if view.holders.contains_key(&self.cx.me) => self.halt(peer),
+            Some(peer) if view.needs(self.cx.me) => self.halt(peer),
             Some(_) => self.complaints.push(Complaint::Stalled),
             None => {}
         }
@@ -288,7 +288,7 @@ impl Node {
             self.cx.effects.push(Effect::Discard(Box::new(roles)));
         }
         // A role belongs to an incarnation: one that restarted has lost what the role must remember.
-        self.halted = view.holders.get(&self.cx.me).is_some_and(|&holder| holder != self.cx.incarnation);
+        self.halted = view.needs(self.cx.me) && view.holders.get(&self.cx.me) != Some(&self.cx.incarnation);
         if !self.halted {
             self.log.enter(&mut self.cx, &view);
         }
@@ -347,7 +347,7 @@ impl Node {
 
     fn lose_messages(&mut self, peer: NodeId) {
         let Some(view) = self.view.as_ref().filter(|_| !self.halted) else { return };
-        if view.holders.contains_key(&peer) && view.holders.contains_key(&self.cx.me) {
+        if view.needs(peer) && view.needs(self.cx.me) {
             return self.halt(peer);
         }
         self.log.link_broken(&mut self.cx, peer);

@@ -59,7 +59,8 @@ impl Leaver {
         let Some(node) = world.node(id) else { return true };
         let (is_live, is_late) = (node.status().views.live, world.now() >= self.deadline);
         if self.has_drained {
-            return is_late || is_live && world.roles(id).is_empty();
+            let is_needed = node.is_leader() || node.view().is_some_and(|view| view.needs(id));
+            return is_late || is_live && !is_needed;
         }
         if !is_late && !world.open_txns(id).is_empty() {
             return false;

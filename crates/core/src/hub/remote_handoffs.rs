@@ -59,7 +59,7 @@ impl RemoteHandoffs {
         let cells = &self.view.cells;
         let ahead = (usize::from(to.cell) + cells.len() - usize::from(self.cell)) % cells.len();
         // A view ends if a link between two role holders fails, so it should depend on no more of them.
-        let risks_view = [giver, taker].iter().all(|node| self.view.holders.contains_key(node));
+        let risks_view = [giver, taker].iter().all(|&node| self.view.needs(node));
         let cell = cells.get(usize::from(to.cell)).filter(|_| (1..=REACH).contains(&ahead) && !risks_view);
         cell.inspect(|cell| {
             cx.send_now(

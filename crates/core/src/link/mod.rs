@@ -40,6 +40,8 @@ const EARLY_PACKETS: usize = 4096;
 #[derive(Default)]
 pub(crate) struct Links {
     view: Option<Arc<View>>,
+    /// Whether that view needs this node.
+    is_needed: bool,
     probes: Probes,
     reroutes: Reroutes,
     /// From peers that entered a view before this node did.
@@ -69,7 +71,7 @@ impl Links {
         generation: Generation,
     ) -> Vec<(NodeId, Packet)> {
         cx.outbox.enter(view, generation);
-        std::mem::replace(self, Links { view: Some(view.clone()), ..Links::default() }).early
+        std::mem::replace(self, Links { view: Some(view.clone()), is_needed: view.needs(cx.me), ..Links::default() }).early
     }
 
     pub fn receive(&mut self, cx: &mut LinkContext, from: NodeId, packet: Packet) -> Option<Received> {
@@ -129,7 +131,7 @@ impl Links {
     /// Returns when it next needs a call, and any role holder whose link has fallen silent.
     pub fn probe(&mut self, cx: &mut LinkContext, is_live: bool) -> (Time, Option<NodeId>) {
         let Some(view) = &self.view else { return (Time::NEVER, None) };
-        let (wake, silent) = (self.probes.tick(cx, view, is_live), self.probes.take_silent());
+        let (wake, silent) = (self.probes.tick(cx, view, is_live, self.is_needed), self.probes.take_silent());
         if silent.is_some() {
             cx.reached(Rare::LinkFellSilent);
         }

@@ -167,6 +167,11 @@ impl Outbox {
         }
     }
 
+    /// How many messages to that peer wait behind a full packet.
+    pub fn backlog(&self, to: NodeId) -> usize {
+        self.outgoing.get(&to).map_or(0, |link| link.messages.backlog())
+    }
+
     /// Whether anything has been sent to that peer in this view.
     pub fn has_link(&self, to: NodeId) -> bool {
         to == self.me || self.outgoing.contains_key(&to)

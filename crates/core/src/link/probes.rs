@@ -39,8 +39,8 @@ impl Probes {
     }
 
     /// A view depends on every link between role holders, and its recovery on those of plain members too.
-    pub fn tick(&mut self, cx: &mut LinkContext, view: &View, live: bool) -> Time {
-        if live && !view.holders.contains_key(&cx.me) || self.unanswered.is_empty() && !cx.outbox.has_used() {
+    pub fn tick(&mut self, cx: &mut LinkContext, view: &View, live: bool, is_needed: bool) -> Time {
+        if self.unanswered.is_empty() && !cx.outbox.has_used() || live && !is_needed {
             *self = Probes::default();
             return Time::NEVER;
         }
@@ -50,7 +50,7 @@ impl Probes {
         if cx.now < last_sent + period {
             return last_sent + period;
         }
-        for peer in cx.outbox.take_used().into_iter().filter(|peer| view.holders.contains_key(peer)) {
+        for peer in cx.outbox.take_used().into_iter().filter(|&peer| view.needs(peer)) {
             self.unanswered.entry(peer).or_default();
         }
         for (&peer, probes) in &mut self.unanswered {

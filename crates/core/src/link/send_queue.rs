@@ -28,6 +28,11 @@ impl SendQueue {
         self.long.is_some() || !self.behind.is_empty()
     }
 
+    /// How many whole messages wait behind the next packet.
+    pub fn backlog(&self) -> usize {
+        self.behind.len()
+    }
+
     #[inline]
     pub fn push(&mut self, message: Message, packet_bytes: usize) {
         if self.has_backlog() || self.next.bytes() >= packet_bytes {

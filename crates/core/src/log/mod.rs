@@ -88,7 +88,7 @@ impl Log {
             live: false,
             coordinator: (view.root == cx.me).then(Box::default),
             writer: cell.map(|cell| Box::new(LogWriter::new(cx, view, cell))),
-            standby: Standby::default(),
+            standby: Standby::new(cx, view),
             scans: Scans::default(),
         });
     }
@@ -159,10 +159,11 @@ impl Log {
         }
     }
 
-    /// Messages to or from `peer` may have been lost. If both hold roles, the node ends the view itself.
+    /// Messages to or from `peer` may have been lost. If the view needs both, the node ends the view itself.
     pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
         let Some(roles) = &mut self.roles else { return };
         self.server.link_broken(cx, peer);
+        roles.standby.link_broken(cx, &roles.view, peer);
         if let Some(writer) = &mut roles.writer {
             writer.fanout.link_broken(cx, peer);
         }

@@ -1,32 +1,43 @@
 //! A standby keeps a second table of a shard, so that losing the home needs no rebuild from the log.
 //!
 //! It is sent every update. If it has no table to apply them to, it copies the home's, page by page, while the
-//! updates keep coming. Nothing ever waits for a standby.
+//! updates keep coming. Nothing ever waits for a standby, so its loss ends no view. One that has missed
+//! something, or has restarted, asks the home to begin again.
 
-use super::replica::{ReplicaState, Replicas};
+use super::replica::{Replica, ReplicaState, Replicas};
 use crate::context::Context;
-use crate::types::messages::{Copied, CopyRequest, ToStandby};
+use crate::types::messages::{Copied, CopyRequest, LogMessage, ShardUpdate, ToStandby};
 use crate::types::recovery_point::ViewTag;
 use crate::types::view::View;
-use crate::types::{Epoch, NodeId, ObjectId, Time};
+use crate::types::{Epoch, NodeId, ObjectId, Rare, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Between pages, so that copying takes little of the home's time.
 const PAUSE: Duration = Duration::from_millis(5);
+/// A standby misses the updates for which this many messages already wait on its link.
+const LONGEST_BACKLOG: usize = 64;
 
-#[derive(Default)]
 pub(super) struct Standby {
-    shards: BTreeMap<usize, Warmth>,
+    /// Each with the time at which to ask its home for what is missing.
+    shards: BTreeMap<usize, (Warmth, Time)>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
 enum Warmth {
+    /// It takes no updates until the home says where they begin.
+    Adrift,
+    /// The next page begins here.
+    Cold(ObjectId),
     Warm,
-    /// The next page begins here, and is to be asked for then.
-    Cold(ObjectId, Time),
 }
 
 impl Standby {
+    pub fn new(cx: &Context, view: &View) -> Standby {
+        let own = (0..view.shards.len()).filter(|&shard| view.shards[shard].standby == Some(cx.me));
+        Standby { shards: own.map(|shard| (shard, adrift(cx))).collect() }
+    }
+
     pub fn receive(
         &mut self,
         cx: &mut Context,
@@ -37,11 +48,11 @@ impl Standby {
     ) {
         let (ToStandby::Follow { shard, .. } | ToStandby::Update { shard, .. }) = message;
         let (shard, shards) = (usize::from(shard), view.shards.len());
-        if !view.shards.get(shard).is_some_and(|roles| roles.home == from && roles.standby == Some(cx.me)) {
+        let Some(state) = self.shards.get_mut(&shard).filter(|_| view.shards[shard].home == from) else {
             return;
-        }
-        match message {
-            ToStandby::Follow { after, log_id, next_log_id, .. } => {
+        };
+        match (message, state.0) {
+            (ToStandby::Follow { after, log_id, next_log_id, .. }, Warmth::Adrift) => {
                 let warm = replicas.get_mut(shard, shards).is_some_and(|replica| {
                     replica.apply(after);
                     replica.is_complete() && replica.log_id == *log_id && replica.through == after
@@ -50,42 +61,93 @@ impl Standby {
                     replicas.reset(cx, shard, shards, *log_id, after);
                 }
                 replicas.own(shard, shards).follow(ViewTag::of(view), *next_log_id);
-                self.shards
-                    .insert(shard, if warm { Warmth::Warm } else { Warmth::Cold(ObjectId(0), cx.now) });
+                *state = if warm { (Warmth::Warm, Time::NEVER) } else { (Warmth::Cold(ObjectId(0)), cx.now) };
             }
-            ToStandby::Update { update, applied, .. } if self.shards.contains_key(&shard) => {
+            (ToStandby::Follow { .. }, _) | (ToStandby::Update { .. }, Warmth::Adrift) => {}
+            (ToStandby::Update { epoch, update, applied, .. }, _) => {
                 let replica = replicas.own(shard, shards);
-                replica.push(*update);
-                replica.apply(applied);
+                if epoch == replica.next_epoch() {
+                    replica.push(*update);
+                    replica.apply(applied);
+                } else if epoch > replica.next_epoch() {
+                    *state = adrift(cx);
+                }
             }
-            ToStandby::Update { .. } => {}
         }
     }
 
-    /// The page came down the same link as the updates, so all those that it reflects are here.
+    /// The page came down the same link as the updates, so all those that it reflects should be here.
     pub fn copied(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, copied: Copied) {
-        let Some(warmth @ Warmth::Cold(..)) = self.shards.get_mut(&copied.shard) else { return };
-        let Some(through) = copied.through else { return };
+        let state = self.shards.get_mut(&copied.shard).filter(|state| state.0 == Warmth::Cold(copied.from));
+        let (Some(state), Some(through)) = (state, copied.through) else { return };
         let replica = replicas.own(copied.shard, view.shards.len());
         replica.apply(through);
+        if replica.through != through {
+            *state = adrift(cx);
+            return;
+        }
         replica.fill(copied.objects);
         replica.state = if copied.next.is_none() { ReplicaState::Complete } else { ReplicaState::Copying };
-        *warmth = copied.next.map_or(Warmth::Warm, |next| Warmth::Cold(next, cx.now + PAUSE));
+        *state = copied.next.map_or((Warmth::Warm, Time::NEVER), |next| (Warmth::Cold(next), cx.now + PAUSE));
+    }
+
+    pub fn link_broken(&mut self, cx: &Context, view: &View, peer: NodeId) {
+        for (&shard, state) in &mut self.shards {
+            if view.shards[shard].home == peer && state.0 != Warmth::Adrift {
+                *state = adrift(cx);
+            }
+        }
     }
 
     /// Only in a live view.
     pub fn tick(&mut self, cx: &mut Context, view: &View) -> Time {
-        let mut wake = Time::NEVER;
-        for (&shard, warmth) in &mut self.shards {
-            let Warmth::Cold(from, ask_at) = warmth else { continue };
-            if *ask_at <= cx.now {
-                let request =
-                    CopyRequest { shard, source: (shard, view.shards.len()), from: *from, durable: Epoch(0) };
-                cx.send(view.shards[shard].home, request);
-                *ask_at = Time::NEVER;
+        let now = cx.now;
+        for (&shard, state) in self.shards.iter_mut().filter(|(_, (_, ask_at))| *ask_at <= now) {
+            let home = view.shards[shard].home;
+            if let Warmth::Cold(from) = state.0 {
+                let source = (shard, view.shards.len());
+                cx.send(home, CopyRequest { shard, source, from, durable: Epoch(0) });
+                state.1 = Time::NEVER;
+            } else {
+                cx.reached(Rare::StandbyBeganAgain);
+                cx.send(home, LogMessage::StandbyAdrift { shard: shard as u16 });
+                *state = adrift(cx);
             }
-            wake = wake.min(*ask_at);
         }
-        wake
+        self.shards.values().map(|&(_, ask_at)| ask_at).min().unwrap_or(Time::NEVER)
     }
+}
+
+fn adrift(cx: &Context) -> (Warmth, Time) {
+    (Warmth::Adrift, cx.now + cx.settings.timing.suspect_after)
+}
+
+/// On a home: tells the shard's standby where its updates begin, and sends those that wait to be applied.
+pub(super) fn lead(cx: &mut Context, view: &View, shard: usize, replica: &Replica) {
+    let Some(standby) = listener(cx, view, shard) else { return };
+    let (log_id, next_log_id) = (replica.log_id.into(), replica.next_log_id().into());
+    cx.send(standby, ToStandby::Follow { shard: shard as u16, after: replica.through, log_id, next_log_id });
+    for (epoch, update) in replica.pending() {
+        feed(cx, view, shard, epoch, update, replica.through);
+    }
+}
+
+/// On a home: sends the shard's standby one update.
+pub(super) fn feed(
+    cx: &mut Context,
+    view: &View,
+    shard: usize,
+    epoch: Epoch,
+    update: &ShardUpdate,
+    applied: Epoch,
+) {
+    if let Some(standby) = listener(cx, view, shard) {
+        let (shard, update) = (shard as u16, Box::new(update.clone()));
+        cx.send(standby, ToStandby::Update { shard, epoch, update, applied });
+    }
+}
+
+/// A standby that has stopped reading must not fill its home's memory. One with another role would end the view.
+fn listener(cx: &Context, view: &View, shard: usize) -> Option<NodeId> {
+    view.shards[shard].standby.filter(|&standby| cx.outbox.backlog(standby) < LONGEST_BACKLOG || view.needs(standby))
 }

@@ -1,7 +1,7 @@
 //! The log writer, which every hub runs for one view: it loads its shards, logs the recovered tail again, and
 //! then logs new epochs.
 
-use super::batch_bytes;
+use super::{batch_bytes, standby};
 use super::fanout::Fanout;
 use super::home::{Home, checkpoint};
 use super::recovery::{Headway, Loader};
@@ -113,6 +113,11 @@ impl LogWriter {
             }
             (LogMessage::Hub(ToFanout::Report(_)), Phase::Loading(_) | Phase::Carrying(_) | Phase::Ready) => {
                 self.headway.reassure(cx, from);
+            }
+            (LogMessage::StandbyAdrift { shard }, Phase::Live(_)) => {
+                if let Some(shard) = self.home.shards().find(|&own| own == usize::from(shard)) {
+                    standby::lead(cx, view, shard, replicas.own(shard, view.shards.len()));
+                }
             }
             (LogMessage::Loader(ToLoader::Headway), _) => self.headway.hear(cx.now),
             (LogMessage::Hub(message), _) => {

@@ -56,6 +56,7 @@ rare_events! {
     RebuildWentOnInLaterView: "log: a rebuild went on in a later view",
     RecoveryWaitsForAbsentees: "log: a recovery waits for absentees",
     ShardRebuiltFromFragments: "log: a shard was rebuilt from fragments",
+    StandbyBeganAgain: "log: a standby began again",
     TableSourceFellSilent: "log: a table's source fell silent",
     ViewNeverWentLive: "log: a view never went live",
     AuditFoundDamage: "log: an audit found damage",

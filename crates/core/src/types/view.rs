@@ -7,7 +7,7 @@ use super::recovery_point::{RecoveryPoint, ViewTag};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Immutable once assigned. Role holders are fixed incarnations: if one restarts, the view is over.
+/// Immutable once assigned. Role holders are fixed incarnations: if one that it [needs](View::needs) restarts, the view is over.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub id: ViewId,
@@ -95,12 +95,28 @@ impl View {
         ]
     }
 
+    /// Whether the view ends if this node is lost: it has some role other than a standby's.
+    pub fn needs(&self, node: NodeId) -> bool {
+        self.root == node
+            || self.sites.contains(&node)
+            || self.root_shards.contains(&node)
+            || self.cells.iter().any(|cell| cell.hub == node)
+    }
+
     pub fn shard_of(&self, object: ObjectId) -> usize {
         object.shard(self.shards.len())
     }
 
     pub fn home_of(&self, object: ObjectId) -> NodeId {
         self.shards[self.shard_of(object)].home
+    }
+}
+
+impl Placement {
+    /// The role holders that it [needs](View::needs). Some may come more than once.
+    pub fn needed(&self) -> impl Iterator<Item = NodeId> {
+        let of_tree = self.sites.iter().chain([&self.root]).chain(&self.root_shards).copied();
+        self.cells.iter().map(|cell| cell.hub).chain(of_tree)
     }
 }
 

@@ -124,9 +124,8 @@ impl Harbor {
             self.runtime().command(Command::StepDown);
             self.await_condition(HANDOVER_LIMIT, || {
                 let views = self.runtime().status().views;
-                let holds_role =
-                    self.runtime().view().is_some_and(|view| view.holders.contains_key(&runtime.id));
-                views.live && views.leader != Some(runtime.id) && !holds_role
+                let is_needed = self.runtime().view().is_some_and(|view| view.needs(runtime.id));
+                views.live && views.leader != Some(runtime.id) && !is_needed
             });
         }
         self.halt();

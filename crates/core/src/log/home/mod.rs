@@ -7,13 +7,13 @@
 
 pub(crate) mod checkpoint;
 
-use super::block;
+use super::{block, standby};
 use super::fanout::Fanout;
 use super::replica::{Replica, Replicas};
 use super::scatter::Scatter;
 use super::store::FragmentStore;
 use crate::context::Context;
-use crate::types::messages::{CellFragments, CheckpointEntry, Plan, ShardUpdate, ToStandby, Write};
+use crate::types::messages::{CellFragments, CheckpointEntry, Plan, ShardUpdate, Write};
 use crate::types::recovery_point::{ViewTag, before};
 use crate::types::view::View;
 use crate::types::{Epoch, Value};
@@ -87,13 +87,7 @@ impl Home {
             let replica = replicas.own(shard, view.shards.len());
             let next_log_id = if plan.rewrite { ViewTag::of(view) } else { replica.log_id };
             replica.follow(ViewTag::of(view), next_log_id);
-            if let Some(standby) = view.shards[shard].standby.filter(|&standby| standby != cx.me) {
-                let (log_id, next_log_id) = (replica.log_id.into(), next_log_id.into());
-                cx.send(
-                    standby,
-                    ToStandby::Follow { shard: shard as u16, after: plan.durable, log_id, next_log_id },
-                );
-            }
+            standby::lead(cx, view, shard, replica);
             let checkpointer = if plan.rewrite {
                 // The new log owes nothing to old checkpoints, which may have what a forced start has lost.
                 tail.iter_mut().for_each(|update| update.checkpoint.clear());
@@ -225,10 +219,7 @@ impl ShardLog {
     fn push(&self, cx: &mut Context, view: &View, replica: &mut Replica, mut update: ShardUpdate) {
         // Only a table that is rebuilt from the log needs a checkpoint's values.
         update.checkpoint.iter_mut().for_each(|entry| entry.value = Value::ABSENT);
-        if let Some(standby) = view.shards[self.shard].standby.filter(|&standby| standby != cx.me) {
-            let (shard, update) = (self.shard as u16, Box::new(update.clone()));
-            cx.send(standby, ToStandby::Update { shard, update, applied: replica.through });
-        }
+        standby::feed(cx, view, self.shard, replica.next_epoch(), &update, replica.through);
         replica.push(update);
     }
 }

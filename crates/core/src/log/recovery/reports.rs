@@ -60,9 +60,9 @@ impl Reports {
         if self.complain_at.is_some_and(|at| cx.now >= at) {
             self.complain(cx, view);
         }
-        // Role holders have the newest tables and watermarks. If one is dead, the view is over anyway.
+        // Hubs have the newest tables and watermarks. If a needed node is dead, the view is over anyway.
         let changed = std::mem::take(&mut self.changed);
-        if !changed || !view.holders.keys().all(|holder| self.reports.contains_key(holder)) {
+        if !changed || view.holders.keys().any(|&holder| !self.has_heard(holder) && view.needs(holder)) {
             return None;
         }
         let verdict = self.judge(cx, view);
@@ -176,7 +176,7 @@ impl Reports {
             }
             for &(shard, through) in report.tables.iter().filter(|&&(shard, _)| shard < history.shards) {
                 // Among equals, prefer a role holder: its link cannot fail without the view ending.
-                let rank = |(through, member)| (through, view.holders.contains_key(&member));
+                let rank = |(through, member)| (through, view.needs(member));
                 if tables[shard].is_none_or(|best| rank(best) < rank((through, member))) {
                     tables[shard] = Some((through, member));
                 }

@@ -115,7 +115,7 @@ impl Replicas {
 
     /// One page of a table, for the holder of one of `shards`.
     pub fn copy(&mut self, cx: &Context, shards: usize, request: &CopyRequest) -> Copied {
-        let mut copied = Copied { shard: request.shard, through: None, objects: Vec::new(), next: None };
+        let mut copied = Copied { shard: request.shard, from: request.from, through: None, objects: Vec::new(), next: None };
         let (source, source_shards) = request.source;
         let replica = self.get_mut(source, source_shards);
         let Some(replica) = replica.filter(|replica| replica.is_complete() && request.shard < shards) else {
@@ -146,6 +146,20 @@ impl Replica {
     pub fn follow(&mut self, tag: ViewTag, log_id: ViewTag) {
         self.pending.clear();
         self.source = (tag, log_id);
+    }
+
+    /// The log id that the waiting updates belong to.
+    pub fn next_log_id(&self) -> ViewTag {
+        self.source.1
+    }
+
+    pub fn pending(&self) -> impl Iterator<Item = (Epoch, &ShardUpdate)> {
+        (self.through.next().0..).map(Epoch).zip(&self.pending)
+    }
+
+    /// The epoch of the next update to be pushed.
+    pub fn next_epoch(&self) -> Epoch {
+        Epoch(self.through.next().0.saturating_add(self.pending.len() as u64))
     }
 
     pub fn push(&mut self, update: ShardUpdate) {

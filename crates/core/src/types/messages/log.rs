@@ -22,6 +22,9 @@ pub(crate) enum LogMessage {
     Hub(ToFanout),
     Member(ToLogServer),
     Standby(ToStandby),
+    /// From a standby to its home, which answers with [`ToStandby::Follow`].
+    StandbyAdrift {
+ shard: u16 },
     Root(ToRoot),
     Loader(ToLoader),
     Scan(Scanning),
@@ -149,8 +152,8 @@ pub(crate) struct Fetched {
 pub(crate) enum ToStandby {
     /// The updates to come follow on a table of `log_id` as of `after`, and belong to `next_log_id`.
     Follow { shard: u16, after: Epoch, log_id: Box<ViewTag>, next_log_id: Box<ViewTag> },
-    /// The shard's next update. The home has applied those through `applied`.
-    Update { shard: u16, update: Box<ShardUpdate>, applied: Epoch },
+    /// The shard's update of that epoch. The home has applied those through `applied`.
+    Update { shard: u16, epoch: Epoch, update: Box<ShardUpdate>, applied: Epoch },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -230,6 +233,8 @@ pub(crate) struct CopyRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Copied {
     pub shard: usize,
+    /// Where the page begins.
+    pub from: ObjectId,
     /// The epoch as of which these objects are current. `None`: there is no such table here.
     pub through: Option<Epoch>,
     pub objects: Vec<(ObjectId, Epoch, Value)>,

@@ -119,7 +119,7 @@ impl ViewChanger {
         let reason = self.reason(cx, state, detector);
         self.ending = reason.is_some();
         let timeout = self.backed_off(cx.timeouts.timeout);
-        let doubt = holders(state, detector).any(|(_, peer)| peer.is_doubtful(cx.now, timeout));
+        let doubt = needed(state, detector).any(|(_, peer)| peer.is_doubtful(cx.now, timeout));
         if reason.is_none() && !doubt {
             self.poll = None;
             return None;
@@ -165,7 +165,7 @@ impl ViewChanger {
         self.fallback.note_calm(cx.now - since, cx.timeouts.calm);
         let better = self.draft(cx, state, state.view_members(), detector, Reason::Improvement);
         let improvable = better.is_some_and(|better| {
-            better.improves_on(current) || current.lopsided && self.is_warm(cx.now, cx.timeouts)
+            better.improves_on(current, state.view_members()) || current.lopsided && self.is_warm(cx.now, cx.timeouts)
         });
         self.improvable_since = improvable.then(|| self.improvable_since.unwrap_or(cx.now));
     }
@@ -193,7 +193,7 @@ impl ViewChanger {
             Complaint::Stalled => had_its_chance,
             Complaint::Absentees => false,
         };
-        if holders(state, detector).any(lost) {
+        if needed(state, detector).any(lost) {
             Some(Reason::HolderLost)
         } else if placement.k > 1 && up < placement.k + (members.len() - 1) / 2 {
             Some(Reason::TooFewForK)
@@ -224,7 +224,7 @@ impl ViewChanger {
         placement: &Placement,
         detector: &FailureDetector,
     ) -> bool {
-        placement.holders.keys().any(|&holder| self.is_slow(cx, holder, detector))
+        placement.needed().any(|holder| self.is_slow(cx, holder, detector))
     }
 
     /// If an epoch cannot be durable without a slow member, every commit is as slow.
@@ -377,6 +377,16 @@ fn holders<'a>(
 ) -> impl Iterator<Item = (Incarnation, &'a Peer)> {
     let holders = state.placement().into_iter().flat_map(|placement| &placement.holders);
     holders.filter_map(|(node, &incarnation)| Some((incarnation, detector.peers.get(node)?)))
+}
+
+/// The role holders without whom the view cannot go on.
+fn needed<'a>(
+    state: &'a ClusterState,
+    detector: &'a FailureDetector,
+) -> impl Iterator<Item = (Incarnation, &'a Peer)> {
+    state.placement().into_iter().flat_map(|placement| {
+        placement.needed().filter_map(|node| Some((*placement.holders.get(&node)?, detector.peers.get(&node)?)))
+    })
 }
 
 fn is_admitted(detector: &FailureDetector, node: NodeId) -> bool {

@@ -8,7 +8,7 @@ use crate::types::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) struct Loads {
-    group_of_hub: BTreeMap<NodeId, usize>,
+    hubs: BTreeMap<NodeId, Player>,
     /// Only groups that have a hub.
     shards: BTreeMap<usize, usize>,
     some_hub_has_two: bool,
@@ -17,38 +17,41 @@ pub(super) struct Loads {
 impl Loads {
     /// Hubs and homes that are not among the `players` do not count.
     pub fn new(players: &BTreeMap<NodeId, Player>, hubs: &[NodeId], homes: &[NodeId]) -> Loads {
-        let group_of_hub: BTreeMap<NodeId, usize> =
-            hubs.iter().filter_map(|hub| Some((*hub, players.get(hub)?.group))).collect();
-        let mut shards: BTreeMap<usize, usize> = group_of_hub.values().map(|&group| (group, 0)).collect();
-        for group in homes.iter().filter_map(|home| group_of_hub.get(home)) {
-            *shards.entry(*group).or_default() += 1;
+        let hubs: BTreeMap<NodeId, Player> =
+            hubs.iter().filter_map(|hub| Some((*hub, *players.get(hub)?))).collect();
+        let mut shards: BTreeMap<usize, usize> = hubs.values().map(|hub| (hub.group, 0)).collect();
+        for hub in homes.iter().filter_map(|home| hubs.get(home)) {
+            *shards.entry(hub.group).or_default() += 1;
         }
         let some_hub_has_two = BTreeSet::from_iter(homes).len() < homes.len();
-        Loads { group_of_hub, shards, some_hub_has_two }
+        Loads { hubs, shards, some_hub_has_two }
     }
 
-    pub fn lightest_hub(&self) -> NodeId {
-        let hubs = self.group_of_hub.iter();
-        *hubs.min_by_key(|(_, group)| self.shards[group]).expect("there is a hub").0
+    /// Of those that may be that home's standby.
+    pub fn lightest_hub_for(&self, home: NodeId) -> Option<NodeId> {
+        let home = self.hubs.get(&home)?;
+        let apart = self.hubs.values().filter(|hub| hub.domain != home.domain);
+        apart.min_by_key(|hub| self.shards[&hub.group]).map(|hub| hub.id)
     }
 
     /// Counts a shard as moved from one hub to another, if that makes their groups more even.
     pub fn shift(&mut self, from: NodeId, to: NodeId) -> bool {
-        let (Some(&from), Some(&to)) = (self.group_of_hub.get(&from), self.group_of_hub.get(&to)) else {
-            return false;
-        };
-        let (more, fewer) = (self.shards[&from], self.shards[&to]);
-        if more >= fewer + 2 {
-            self.shards.extend([(from, more - 1), (to, fewer + 1)]);
-        }
-        more >= fewer + 2
+        let Some((from, to)) = self.groups_to_even(from, to) else { return false };
+        self.shards.extend([(from, self.shards[&from] - 1), (to, self.shards[&to] + 1)]);
+        true
     }
 
     /// A surplus hub or two is not worth a stall.
     pub fn are_lopsided(&self) -> bool {
-        let loads = || self.shards.values().copied();
-        let surplus_hubs = loads().filter(|&load| load == 0).count();
-        let can_improve = loads().max() > loads().min().map(|fewest| fewest + 1);
-        can_improve && (self.some_hub_has_two || surplus_hubs >= (self.shards.len() / 8).max(2))
+        let surplus_hubs = self.shards.values().filter(|&&load| load == 0).count();
+        let can_shed = |&hub: &NodeId| self.groups_to_even(hub, self.lightest_hub_for(hub)?);
+        (self.some_hub_has_two || surplus_hubs >= (self.shards.len() / 8).max(2))
+            && self.hubs.keys().any(|hub| can_shed(hub).is_some())
+    }
+
+    fn groups_to_even(&self, from: NodeId, to: NodeId) -> Option<(usize, usize)> {
+        let (from, to) = (self.hubs.get(&from)?, self.hubs.get(&to)?);
+        let evens = from.domain != to.domain && self.shards[&from.group] >= self.shards[&to.group] + 2;
+        evens.then_some((from.group, to.group))
     }
 }

@@ -87,7 +87,7 @@ struct Assigner<'a> {
     players: BTreeMap<NodeId, Player>,
     /// How many roles each group has. A group is often one machine, so roles are spread over them.
     group_roles: Vec<usize>,
-    /// The loss of any role holder ends the view, so making them all hubs makes no failure cost more.
+    /// A small cluster needs more hubs than it has groups. Then even a standby's loss ends the view.
     holders_are_hubs: bool,
 }
 
@@ -96,14 +96,19 @@ struct Player {
     id: NodeId,
     site: u16,
     group: usize,
+    /// A home and its standby must differ in this: their rack or, if all players share one, their id.
+    domain: (u16, u16),
     roles: usize,
 }
 
 impl<'a> Assigner<'a> {
     fn new(table: &'a PlacementInput, groups: &[Vec<&Member>]) -> Assigner<'a> {
+        let eligible = table.members.iter().filter(|member| table.eligible.contains_key(&member.id));
+        let has_one_rack = BTreeSet::from_iter(eligible.map(|member| (member.site, member.rack))).len() == 1;
+        let domain = move |member: &Member| (member.site, if has_one_rack { member.id.0 } else { member.rack });
         let players = groups.iter().enumerate().flat_map(|(group, members)| {
             let eligible = members.iter().filter(|member| table.eligible.contains_key(&member.id));
-            eligible.map(move |m| (m.id, Player { id: m.id, site: m.site, group, roles: 0 }))
+            eligible.map(move |m| (m.id, Player { id: m.id, site: m.site, group, domain: domain(m), roles: 0 }))
         });
         let mut assigner = Assigner {
             table,
@@ -156,11 +161,18 @@ impl<'a> Assigner<'a> {
         let homes: Vec<NodeId> = last.shards.iter().map(|shard| shard.home).collect();
         let mut loads = Loads::new(&self.players, &hubs, &homes);
         let mut inherit = |shard: &Shard| {
-            let mut survivors =
-                [Some(shard.home), shard.standby].into_iter().flatten().filter(|&n| self.survives(n));
+            // A standby that restarts while its home serves soon has the table again.
+            let is_warm = |&standby: &NodeId| {
+                self.survives(standby) || self.players.contains_key(&standby) && self.table.reason != Reason::ColdStart
+            };
+            let home = Some(shard.home).filter(|&home| self.survives(home));
+            let mut survivors = home.into_iter().chain(shard.standby.filter(is_warm));
             match (survivors.next(), survivors.next()) {
                 (Some(home), Some(standby)) if self.table.rebalance && loads.shift(home, standby) => {
                     (Some(standby), Some(home))
+                }
+                (Some(home), Some(standby)) if self.players[&home].domain == self.players[&standby].domain => {
+                    (Some(home), None)
                 }
                 pair => pair,
             }
@@ -243,7 +255,7 @@ impl<'a> Assigner<'a> {
         root_shards
     }
 
-    /// A standby is as far from its home as can be. But a shard in a group with too many gets the hub of a
+    /// A standby is as far from its home as can be, and never in its rack if there is another. But a shard in a group with too many gets the hub of a
     /// group with too few, so that a later view can hand the shard over warm.
     fn choose_standbys(
         &mut self,
@@ -257,13 +269,13 @@ impl<'a> Assigner<'a> {
         unpromised.retain(|shard| !shard.standby.is_some_and(|standby| loads.shift(shard.home, standby)));
         for shard in unpromised.into_iter().filter(|shard| shard.standby.is_none() || self.table.rebalance) {
             let home = self.players[&shard.home];
-            let lightest = loads.lightest_hub();
-            if loads.shift(home.id, lightest) {
+            let is_apart = |player: &Player| player.domain != home.domain;
+            if let Some(lightest) = loads.lightest_hub_for(home.id).filter(|&hub| loads.shift(home.id, hub)) {
                 shard.standby = Some(self.give(lightest));
             } else if shard.standby.is_none_or(|standby| self.players[&standby].site == home.site) {
                 shard.standby = (self.pick(|player| player.site != home.site).or(shard.standby))
-                    .or_else(|| self.pick(|player| player.group != home.group))
-                    .or_else(|| self.pick(|player| player.id != home.id));
+                    .or_else(|| self.pick(|player| is_apart(player) && player.group != home.group))
+                    .or_else(|| self.pick(is_apart));
             }
         }
         shards
@@ -306,14 +318,15 @@ fn form_cells(groups: &[Vec<&Member>], hubs: &[Vec<NodeId>]) -> Vec<(u16, Cell)>
 impl Placement {
     fn roles(&self) -> impl Iterator<Item = NodeId> {
         let of_shards = self.shards.iter().flat_map(|shard| [Some(shard.home), shard.standby]).flatten();
-        let of_tree = self.sites.iter().chain([&self.root]).chain(&self.root_shards).copied();
-        self.cells.iter().map(|cell| cell.hub).chain(of_tree).chain(of_shards)
+        self.needed().chain(of_shards)
     }
 
     /// Whether it gains enough over `old` to be worth the stall of a view change.
-    pub fn improves_on(&self, old: &Placement) -> bool {
-        let standbys =
-            |placement: &Placement| placement.shards.iter().filter(|shard| shard.standby.is_some()).count();
+    pub fn improves_on(&self, old: &Placement, members: &[Member]) -> bool {
+        let rack = |node| Member::find(members, node).map(|member| (member.site, member.rack));
+        // One in another rack counts twice.
+        let worth = |shard: &Shard| Some(1 + usize::from(rack(shard.standby?) != rack(shard.home)));
+        let standbys = |placement: &Placement| placement.shards.iter().filter_map(worth).sum::<usize>();
         self.k >= 2 * old.k || self.cells.len() > old.cells.len() || standbys(self) > standbys(old)
     }
 

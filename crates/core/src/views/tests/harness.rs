@@ -222,13 +222,13 @@ impl Cluster {
                 && self.unreachable_holder(view, node.0 as usize).is_none()
         };
         let up = || view.members.iter().map(|member| member.id.0 as usize).filter(|&node| counts(node));
-        view.holders.iter().all(holds)
+        view.holders.iter().filter(|&(&node, _)| view.needs(node)).all(holds)
             && up().count() >= view.k + view.f()
             && up().map(|node| self.status(node)).all(|s| s.live && s.view == view.id && s.trouble.is_none())
     }
 
     fn unreachable_holder(&self, view: &View, from: usize) -> Option<NodeId> {
-        view.holders.keys().copied().find(|peer| self.cut_links.contains(&(peer.0 as usize, from)))
+        view.holders.keys().copied().find(|&peer| self.cut_links.contains(&(peer.0 as usize, from)) && view.needs(peer))
     }
 
     pub fn settle(&mut self, within: Duration) -> Duration {
@@ -315,7 +315,7 @@ impl Cluster {
         };
         // As a role holder would that misses another.
         if let Some(view) =
-            process.view.as_ref().filter(|view| view.holders.contains_key(&process.node_cx.me))
+            process.view.as_ref().filter(|view| view.needs(process.node_cx.me))
             && let Some(peer) = self.unreachable_holder(view, node)
         {
             process.views.complain(&mut process.node_cx, view.id, Complaint::Link(peer));

@@ -2,7 +2,7 @@
 
 use super::harness::members;
 use crate::types::membership::Member;
-use crate::types::view::{Placement, Reason};
+use crate::types::view::{Placement, Reason, Shard};
 use crate::types::{Incarnation, NodeId, ViewId};
 use crate::views::placement::{PlacementInput, assign};
 use std::collections::BTreeSet;
@@ -42,6 +42,11 @@ fn assign_sharded(
     });
     assert!(assigned.fits(members), "{assigned:?}");
     assert!(assigned.holders.keys().all(|holder| eligible.contains_key(holder)));
+    let rack = |node: NodeId| (members[usize::from(node.0)].site, members[usize::from(node.0)].rack);
+    if BTreeSet::from_iter(eligible.keys().copied().map(rack)).len() > 1 {
+        let is_apart = |shard: &Shard| shard.standby.is_some_and(|standby| rack(standby) != rack(shard.home));
+        assert!(assigned.shards.iter().all(is_apart), "a home shares its standby's rack: {assigned:?}");
+    }
     assigned
 }
 
@@ -133,7 +138,7 @@ fn after_any_failures_a_warm_node_is_home_and_calm_spreads_the_homes() {
             last = assign_to(&members, &[], Some(&last), cell_size);
         }
         assert!(!last.lopsided, "seed {seed}");
-        assert!(!assign_to(&members, &[], Some(&last), cell_size).improves_on(&last), "seed {seed}");
+        assert!(!assign_to(&members, &[], Some(&last), cell_size).improves_on(&last, &members), "seed {seed}");
     }
 }
 
