@@ -116,7 +116,7 @@ impl Node {
     /// A connection closed, could not be made, or was dropped because its queue overflowed.
     pub fn link_broken(&mut self, now: Time, peer: NodeId, lane: Lane) {
         self.cx.advance(now);
-        self.views.link_broken(&mut self.cx, peer);
+        self.views.link_broken(&mut self.cx, peer, lane);
         if lane == Lane::Data {
             self.cx.outbox.link_broken(peer);
             self.lose_messages(peer);

@@ -71,7 +71,11 @@ impl Links {
         generation: Generation,
     ) -> Vec<(NodeId, Packet)> {
         cx.outbox.enter(view, generation);
-        std::mem::replace(self, Links { view: Some(view.clone()), is_needed: view.needs(cx.me), ..Links::default() }).early
+        std::mem::replace(
+            self,
+            Links { view: Some(view.clone()), is_needed: view.needs(cx.me), ..Links::default() },
+        )
+        .early
     }
 
     pub fn receive(&mut self, cx: &mut LinkContext, from: NodeId, packet: Packet) -> Option<Received> {

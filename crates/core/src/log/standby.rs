@@ -149,5 +149,7 @@ pub(super) fn feed(
 
 /// A standby that has stopped reading must not fill its home's memory. One with another role would end the view.
 fn listener(cx: &Context, view: &View, shard: usize) -> Option<NodeId> {
-    view.shards[shard].standby.filter(|&standby| cx.outbox.backlog(standby) < LONGEST_BACKLOG || view.needs(standby))
+    view.shards[shard]
+        .standby
+        .filter(|&standby| cx.outbox.backlog(standby) < LONGEST_BACKLOG || view.needs(standby))
 }

@@ -1,12 +1,12 @@
 //! The log writer, which every hub runs for one view: it loads its shards, logs the recovered tail again, and
 //! then logs new epochs.
 
-use super::{batch_bytes, standby};
 use super::fanout::Fanout;
 use super::home::{Home, checkpoint};
 use super::recovery::{Headway, Loader};
 use super::replica::Replicas;
 use super::store::FragmentStore;
+use super::{batch_bytes, standby};
 use crate::context::Context;
 use crate::types::messages::{LogMessage, ToFanout, ToLoader, ToRoot};
 use crate::types::recovery_point::{RecoveryPoint, before};

@@ -85,6 +85,7 @@ rare_events! {
     CandidateGivenBetterLog: "views: a candidate was given a better log",
     ColdStartAbandoned: "views: a cold start was abandoned",
     ConnectivityProbeFoundDeadLinks: "views: a connectivity probe found dead links",
+    DoubtPassed: "views: a doubt about a role holder passed",
     FollowerFellBehindLog: "views: a follower fell behind the log",
     LeaderGaveUp: "views: a leader gave up",
     ProcessFoundItReplaced: "views: a process found that it was replaced",

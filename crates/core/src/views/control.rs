@@ -14,6 +14,7 @@ use crate::types::messages::{
     ClusterState, ColdMessage, Complaint, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog, RaftMessage,
     VoterId,
 };
+use crate::types::packet::Lane;
 use crate::types::{Incarnation, NodeId, Time, ViewId};
 use std::sync::Arc;
 
@@ -251,9 +252,9 @@ impl Control {
         }
     }
 
-    pub fn link_broken(&mut self, cx: &mut ControlContext, peer: NodeId) {
+    pub fn link_broken(&mut self, cx: &mut ControlContext, peer: NodeId, lane: Lane) {
         match (&mut self.leader, self.joining.group()) {
-            (Some((_, leader)), Some(group)) => leader.link_broken(cx, group, peer),
+            (Some((_, leader)), Some(group)) => leader.link_broken(cx, group, peer, lane),
             _ => self.follower.link_broken(cx, peer),
         }
     }

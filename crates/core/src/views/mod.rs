@@ -34,6 +34,7 @@ use crate::context::Context;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::ViewStatus;
 use crate::types::messages::{Complaint, ControlMessage, Order, RaftLog};
+use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Effect, Incarnation, NodeId, Time, ViewId};
 use consensus::RaftStore;
@@ -113,8 +114,8 @@ impl Views {
     }
 
     /// A connection to `peer`, on either lane, closed or could not be made: a hint that it is down.
-    pub fn link_broken(&mut self, node_cx: &mut Context, peer: NodeId) {
-        self.act(node_cx, |control, cx, _| control.link_broken(cx, peer));
+    pub fn link_broken(&mut self, node_cx: &mut Context, peer: NodeId, lane: Lane) {
+        self.act(node_cx, |control, cx, _| control.link_broken(cx, peer, lane));
     }
 
     pub fn disk_done(&mut self, node_cx: &mut Context, op: OpId, data: Vec<u8>) {

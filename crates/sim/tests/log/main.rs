@@ -5,6 +5,7 @@ mod log;
 mod recovery;
 mod scans;
 mod scrub;
+mod standbys;
 mod traps;
 
 use harbor_core::disk::ALIGN;

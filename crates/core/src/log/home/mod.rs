@@ -7,11 +7,11 @@
 
 pub(crate) mod checkpoint;
 
-use super::{block, standby};
 use super::fanout::Fanout;
 use super::replica::{Replica, Replicas};
 use super::scatter::Scatter;
 use super::store::FragmentStore;
+use super::{block, standby};
 use crate::context::Context;
 use crate::types::messages::{CellFragments, CheckpointEntry, Plan, ShardUpdate, Write};
 use crate::types::recovery_point::{ViewTag, before};

@@ -115,7 +115,13 @@ impl Replicas {
 
     /// One page of a table, for the holder of one of `shards`.
     pub fn copy(&mut self, cx: &Context, shards: usize, request: &CopyRequest) -> Copied {
-        let mut copied = Copied { shard: request.shard, from: request.from, through: None, objects: Vec::new(), next: None };
+        let mut copied = Copied {
+            shard: request.shard,
+            from: request.from,
+            through: None,
+            objects: Vec::new(),
+            next: None,
+        };
         let (source, source_shards) = request.source;
         let replica = self.get_mut(source, source_shards);
         let Some(replica) = replica.filter(|replica| replica.is_complete() && request.shard < shards) else {

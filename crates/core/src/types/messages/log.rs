@@ -24,7 +24,8 @@ pub(crate) enum LogMessage {
     Standby(ToStandby),
     /// From a standby to its home, which answers with [`ToStandby::Follow`].
     StandbyAdrift {
- shard: u16 },
+        shard: u16,
+    },
     Root(ToRoot),
     Loader(ToLoader),
     Scan(Scanning),

@@ -14,6 +14,7 @@ use crate::types::membership::{Generation, Member};
 use crate::types::messages::{
     Ack, ClusterState, ControlMessage, Heartbeat, IndirectHeartbeat, SuccessionRank, VoterId,
 };
+use crate::types::packet::Lane;
 use crate::types::{Incarnation, NodeId, Time};
 use crate::views::consensus::Group;
 use crate::views::context::{ControlContext, Timeouts};
@@ -51,6 +52,8 @@ pub(super) struct Peer {
     link_asked: Option<Time>,
     /// A link to it has broken since its last answer.
     hinted: bool,
+    /// How often its control link has. The first time, it is dialled again. If that fails, nobody is listening.
+    breaks: u8,
     /// About its slowest answer of the last few hundred.
     pub slowest: Duration,
     /// The round trip of the last heartbeat that it answered.
@@ -93,6 +96,10 @@ impl Peer {
         self.is_up()
             && !self.hinted
             && (timeouts.grace..timeouts.longest_stall).contains(&self.link_silent_for(now))
+    }
+
+    fn has_refused(&self) -> bool {
+        self.breaks >= 2
     }
 
     pub fn is_doubtful(&self, now: Time, timeout: Duration) -> bool {
@@ -200,10 +207,11 @@ impl FailureDetector {
     }
 
     /// Returns whether the hint is news.
-    pub fn link_broken(&mut self, cx: &mut ControlContext, group: &Group, node: NodeId) -> bool {
-        let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.hinted) else { return false };
-        peer.hinted = true;
-        if !peer.is_down() {
+    pub fn link_broken(&mut self, cx: &mut ControlContext, group: &Group, node: NodeId, lane: Lane) -> bool {
+        let is_news = |peer: &&mut Peer| !peer.hinted || lane == Lane::Control && !peer.has_refused();
+        let Some(peer) = self.peers.get_mut(&node).filter(is_news) else { return false };
+        (peer.hinted, peer.breaks) = (true, peer.breaks + u8::from(lane == Lane::Control));
+        if !peer.is_down() && !peer.has_refused() {
             self.heartbeat_one(cx, group, node);
         }
         true
@@ -229,8 +237,12 @@ impl FailureDetector {
         let delays = voters.filter(|peer| !peer.is_down()).map(|p| p.round_trip.max(p.silent_for(cx.now)));
         self.usual_delay = lower_median(delays.collect());
         for peer in self.peers.values_mut() {
-            // One that has lately been slow is more likely busy than gone.
-            let allowed = if peer.hinted { grace } else { (3 * peer.slowest).clamp(timeout, 4 * timeout) };
+            let allowed = match peer.hinted {
+                true if peer.has_refused() => grace / 16,
+                true => grace,
+                // One that has lately been slow is more likely busy than gone.
+                false => (3 * peer.slowest).clamp(timeout, 4 * timeout),
+            };
             if peer.silent_for(cx.now) >= allowed + self.usual_delay {
                 peer.down_since.get_or_insert(cx.now);
             }

@@ -14,6 +14,7 @@ use super::context::ControlContext;
 use crate::types::Rare;
 use crate::types::membership::Command;
 use crate::types::messages::{Ack, ClusterState, ControlMessage, Order, VoterConfig, VoterId};
+use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Incarnation, NodeId, Time, ViewId};
 use detector::{FailureDetector, Peer, Standing};
@@ -46,7 +47,7 @@ impl Leader {
         let mut leader = Leader { stays_until, ..Leader::default() };
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
-            leader.link_broken(cx, group, ousted);
+            leader.link_broken(cx, group, ousted, Lane::Data);
         }
         leader
     }
@@ -129,8 +130,8 @@ impl Leader {
         self.detector.hear_indirect_heartbeat(cx, from);
     }
 
-    pub fn link_broken(&mut self, cx: &mut ControlContext, group: &Group, peer: NodeId) {
-        self.news |= self.detector.link_broken(cx, group, peer);
+    pub fn link_broken(&mut self, cx: &mut ControlContext, group: &Group, peer: NodeId, lane: Lane) {
+        self.news |= self.detector.link_broken(cx, group, peer, lane);
     }
 
     pub fn note_news(&mut self) {

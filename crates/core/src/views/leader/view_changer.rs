@@ -121,7 +121,9 @@ impl ViewChanger {
         let timeout = self.backed_off(cx.timeouts.timeout);
         let doubt = needed(state, detector).any(|(_, peer)| peer.is_doubtful(cx.now, timeout));
         if reason.is_none() && !doubt {
-            self.poll = None;
+            if self.poll.take().is_some() {
+                cx.node.reached(Rare::DoubtPassed);
+            }
             return None;
         }
         // A new poll would make the connectivity probe stale before it had been used.
@@ -165,7 +167,8 @@ impl ViewChanger {
         self.fallback.note_calm(cx.now - since, cx.timeouts.calm);
         let better = self.draft(cx, state, state.view_members(), detector, Reason::Improvement);
         let improvable = better.is_some_and(|better| {
-            better.improves_on(current, state.view_members()) || current.lopsided && self.is_warm(cx.now, cx.timeouts)
+            better.improves_on(current, state.view_members())
+                || current.lopsided && self.is_warm(cx.now, cx.timeouts)
         });
         self.improvable_since = improvable.then(|| self.improvable_since.unwrap_or(cx.now));
     }
@@ -385,7 +388,9 @@ fn needed<'a>(
     detector: &'a FailureDetector,
 ) -> impl Iterator<Item = (Incarnation, &'a Peer)> {
     state.placement().into_iter().flat_map(|placement| {
-        placement.needed().filter_map(|node| Some((*placement.holders.get(&node)?, detector.peers.get(&node)?)))
+        placement
+            .needed()
+            .filter_map(|node| Some((*placement.holders.get(&node)?, detector.peers.get(&node)?)))
     })
 }
 

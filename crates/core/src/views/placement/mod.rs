@@ -105,10 +105,12 @@ impl<'a> Assigner<'a> {
     fn new(table: &'a PlacementInput, groups: &[Vec<&Member>]) -> Assigner<'a> {
         let eligible = table.members.iter().filter(|member| table.eligible.contains_key(&member.id));
         let has_one_rack = BTreeSet::from_iter(eligible.map(|member| (member.site, member.rack))).len() == 1;
-        let domain = move |member: &Member| (member.site, if has_one_rack { member.id.0 } else { member.rack });
+        let domain =
+            move |member: &Member| (member.site, if has_one_rack { member.id.0 } else { member.rack });
         let players = groups.iter().enumerate().flat_map(|(group, members)| {
             let eligible = members.iter().filter(|member| table.eligible.contains_key(&member.id));
-            eligible.map(move |m| (m.id, Player { id: m.id, site: m.site, group, domain: domain(m), roles: 0 }))
+            eligible
+                .map(move |m| (m.id, Player { id: m.id, site: m.site, group, domain: domain(m), roles: 0 }))
         });
         let mut assigner = Assigner {
             table,
@@ -163,7 +165,8 @@ impl<'a> Assigner<'a> {
         let mut inherit = |shard: &Shard| {
             // A standby that restarts while its home serves soon has the table again.
             let is_warm = |&standby: &NodeId| {
-                self.survives(standby) || self.players.contains_key(&standby) && self.table.reason != Reason::ColdStart
+                self.survives(standby)
+                    || self.players.contains_key(&standby) && self.table.reason != Reason::ColdStart
             };
             let home = Some(shard.home).filter(|&home| self.survives(home));
             let mut survivors = home.into_iter().chain(shard.standby.filter(is_warm));
@@ -171,7 +174,9 @@ impl<'a> Assigner<'a> {
                 (Some(home), Some(standby)) if self.table.rebalance && loads.shift(home, standby) => {
                     (Some(standby), Some(home))
                 }
-                (Some(home), Some(standby)) if self.players[&home].domain == self.players[&standby].domain => {
+                (Some(home), Some(standby))
+                    if self.players[&home].domain == self.players[&standby].domain =>
+                {
                     (Some(home), None)
                 }
                 pair => pair,

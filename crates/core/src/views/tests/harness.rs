@@ -228,7 +228,10 @@ impl Cluster {
     }
 
     fn unreachable_holder(&self, view: &View, from: usize) -> Option<NodeId> {
-        view.holders.keys().copied().find(|&peer| self.cut_links.contains(&(peer.0 as usize, from)) && view.needs(peer))
+        view.holders
+            .keys()
+            .copied()
+            .find(|&peer| self.cut_links.contains(&(peer.0 as usize, from)) && view.needs(peer))
     }
 
     pub fn settle(&mut self, within: Duration) -> Duration {
@@ -287,7 +290,7 @@ impl Cluster {
                     views.receive(node_cx, NodeId(from as u16), sender, message);
                 }
             }
-            Happening::Broken(peer) => views.link_broken(node_cx, NodeId(peer as u16)),
+            Happening::Broken(peer) => views.link_broken(node_cx, NodeId(peer as u16), crate::Lane::Control),
             Happening::Disk(incarnation, ..) if incarnation != node_cx.incarnation => return,
             Happening::Disk(_, op, file, Op::Write { data, .. }) => {
                 overwrite(machine.disk.entry(file).or_default(), &data);
@@ -314,8 +317,7 @@ impl Cluster {
             }
         };
         // As a role holder would that misses another.
-        if let Some(view) =
-            process.view.as_ref().filter(|view| view.needs(process.node_cx.me))
+        if let Some(view) = process.view.as_ref().filter(|view| view.needs(process.node_cx.me))
             && let Some(peer) = self.unreachable_holder(view, node)
         {
             process.views.complain(&mut process.node_cx, view.id, Complaint::Link(peer));

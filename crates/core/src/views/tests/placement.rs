@@ -138,7 +138,10 @@ fn after_any_failures_a_warm_node_is_home_and_calm_spreads_the_homes() {
             last = assign_to(&members, &[], Some(&last), cell_size);
         }
         assert!(!last.lopsided, "seed {seed}");
-        assert!(!assign_to(&members, &[], Some(&last), cell_size).improves_on(&last, &members), "seed {seed}");
+        assert!(
+            !assign_to(&members, &[], Some(&last), cell_size).improves_on(&last, &members),
+            "seed {seed}"
+        );
     }
 }
 

@@ -1,0 +1,66 @@
+//! Nothing waits for a standby, so its loss ends no view. When it is back it catches up by itself.
+
+use super::{await_view_after, expect_filled, fill, three_cells};
+use harbor_core::views::Command;
+use harbor_core::{Lane, NodeId, Rare};
+use harbor_sim::{Story, ms, txn};
+
+/// The standby of the first shard is struck, misses some writes, and comes back. Then it must take over.
+fn outlives(strike: impl Fn(&mut Story, NodeId, NodeId), mend: impl Fn(&mut Story, NodeId)) -> Story {
+    // Small windows, so that a link that is not read soon has a backlog.
+    let mut story = Story::with(three_cells().with(|settings| settings.limits.window_bytes = 64 << 10));
+    let view = story.view();
+    let (home, standby) = (view.shards[0].home, view.shards[0].standby.expect("the shard has a standby"));
+    assert!(!view.needs(standby));
+    let berth = story.name_at(home, "berth");
+    fill(&mut story, home, 400);
+
+    strike(&mut story, home, standby);
+    for _ in 0..300 {
+        let ended = story.commit(home, txn().add(&berth, 1).padded_to(1000));
+        assert!(ended.ended_at - ended.submitted_at < ms(50));
+        story.run_for(ms(20));
+    }
+    mend(&mut story, standby);
+    story.run_for(ms(1000));
+    story.commit(home, txn().add(&berth, 1));
+    story.run_for(ms(1000));
+    assert_eq!(story.view().id, view.id);
+
+    story.kill(home);
+    await_view_after(&mut story, view.id);
+    assert_eq!((story.home_of(&berth), story.reached(Rare::ShardRebuiltFromFragments)), (standby, 0));
+    expect_filled(&mut story, 400);
+    story.expect(&berth, 301);
+    story
+}
+
+#[test]
+fn a_standby_is_killed() {
+    outlives(|story, _, standby| story.kill(standby), |story, standby| story.start(standby));
+}
+
+#[test]
+fn a_standby_is_asked_to_stop() {
+    let stop = |story: &mut Story, _, standby| {
+        story.command(standby, Command::StepDown);
+        story.run_for(ms(500));
+        story.kill(standby);
+    };
+    outlives(stop, |story, standby| story.start(standby));
+}
+
+#[test]
+fn a_standby_loses_some_updates() {
+    let lose = |story: &mut Story, home, standby| story.hold(home, standby, Lane::Data);
+    outlives(lose, |story, standby| {
+        let home = story.view().shards[0].home;
+        story.break_link(home, standby, Lane::Data)
+    });
+}
+
+#[test]
+fn a_home_keeps_no_endless_backlog_for_a_paused_standby() {
+    let story = outlives(|story, _, standby| story.pause(standby), |story, standby| story.resume(standby));
+    assert!(story.reached(Rare::StandbyBeganAgain) > 0, "it was sent every update");
+}
