@@ -41,6 +41,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Slices](slices.md) | Root shards: splitting the root, by ordering what it does not read |
 | [Detours](detours.md) | Rerouting around a stalled link |
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before assigning roles |
+| [Standbys](standbys.md) | Their loss ends no view; and where a killed hub's time goes |
 | [Hails](hails.md) | Indirect heartbeats: a stalled link must not end a view |
 | [Running bodies](running-bodies.md) | A stack for each run, and few threads |
 | [Syncing](syncing.md), [the process profile](process-profile.md) | What a sync and an allocation cost |

@@ -17,7 +17,7 @@ Officers are the role holders, and six successors to the leader. Three things ma
 - **A survey.** At the first doubt about a holder (a broken link, or half the timeout) the leader asks everybody. When the doubt is certain,
   it already knows who is left, so losing a site costs one view change, with the right k.
 - **Silence counts from an unanswered question, on a clock that stops while its own node does.** A leader that was paused accuses nobody.
-- **Patience adapts.** It is a quarter after a broken link, double during a recovery, half as much again after each failure, and up to four
+- **Patience adapts.** It is a quarter after a broken link, [next to none](standbys.md) if a second dial is refused, double during a recovery, half as much again after each failure, and up to four
   times for a node whose answers have lately been slow.
 
 **Elections are ranked.** The leader numbers its followers, with neighbours in line far apart in the cluster, and each waits its turn. A
