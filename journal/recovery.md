@@ -3,6 +3,8 @@
 Every view opens with a recovery, which decides what counts of the views before. The code is in
 `crates/core/src/log/recovery`, and the stories in `crates/sim/tests/log`.
 
+Since this was written, an even cluster asks for one more acknowledgement than k + f, and [may recover without one member](cold-start.md).
+
 ## What happens
 1. **Seal and report.** A node that enters the view acknowledges nothing older, and tells the root which rounds it holds.
 2. **Plan.** The root waits until those who are missing or not [whole](ledger.md#believing-a-disk) number at most f, or

@@ -39,6 +39,8 @@ and an election needs no sync until the winner's first entry.
 7. **A change of membership** is a view with other members. Its cut commits under the old voters; then the voters change;
    and only then is the view live. So nothing is ever acknowledged under a membership whose minority could stop Raft.
 
+[Since then](cold-start.md), "all" has become all but one in an even cluster, less those that the operator writes off.
+
 One asking would not do in 5. Node X answers and restarts; L and M readmit it; L and X commit an entry; L is wiped; L and
 M answer. One disk was lost, all three have answered, and no answer has the entry.
 

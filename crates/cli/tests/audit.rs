@@ -17,6 +17,11 @@ fn seven_nodes_keep_every_promise() {
 }
 
 #[test]
+fn four_nodes_keep_every_promise_when_they_start_without_one() {
+    run(4, &[Blackout, Blackout, Blackout]);
+}
+
+#[test]
 fn nine_nodes_keep_every_promise_in_a_partial_partition() {
     run(9, &[Halves]);
 }

@@ -34,6 +34,12 @@ impl<'a> Admin<'a> {
         self.0.runtime().command(Command::Remove(nodes.to_vec()));
     }
 
+    /// Lets a cluster that waits for these members start without them. Their disks count as lost, among the
+    /// minority that may be. It does nothing to a cluster that serves.
+    pub fn write_off(self, nodes: &[NodeId]) {
+        self.0.runtime().command(Command::WriteOff(nodes.to_vec()));
+    }
+
     /// Starts the cluster with the members that are here, though others are missing.
     /// **Acknowledged writes may be lost.**
     pub fn force_start(self) {

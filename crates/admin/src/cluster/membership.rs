@@ -99,6 +99,24 @@ impl Cluster {
         }
     }
 
+    /// Starts a cluster that is waiting for these members, by counting their disks as lost. One that serves is
+    /// left as it is.
+    pub fn write_off(&self, nodes: &[NodeId]) -> Result<()> {
+        let status = self.status();
+        let members = Vec::from_iter(status.nodes.iter().filter(|node| node.member));
+        if let Some(id) = nodes.iter().find(|&&id| !is_member(&status, id)) {
+            bail!("this cluster has no member {id}");
+        }
+        let lost = members.iter().filter(|node| nodes.contains(&node.id)).count();
+        ensure!(
+            2 * lost < members.len(),
+            "{lost} of {} members are no minority, so acknowledged writes may be gone with them. \
+             See `harbor cluster force-start`",
+            members.len()
+        );
+        self.repeat_until(&Command::WriteOff(nodes.to_vec()), |_| true)
+    }
+
     /// Starts a cluster that is waiting for missing members. Without `confirmed`, only says what that risks.
     pub fn force_start(&self, confirmed: bool) -> Result<()> {
         let status = self.status();
@@ -117,7 +135,8 @@ impl Cluster {
             "This starts the cluster without {without}. It sets aside Harbor's promises:\n\
              \x20 - Acknowledged writes may be lost for good, if the disks here hold too little of them.\n\
              \x20 - If the missing nodes are only out of reach, there may be two clusters that disagree.\n\
-             Starting the missing nodes, even on empty disks, risks nothing. If you cannot, copy the disks first."
+             Starting the missing nodes, even on empty disks, or `harbor cluster write-off`, keeps the promises. \
+             If you can do neither, copy the disks first."
         );
         ensure!(confirmed, "{risks}\nTo go ahead, add --accept-data-loss.");
         eprintln!("{risks}");
@@ -126,7 +145,11 @@ impl Cluster {
 
     /// Gives `command` until the newest view serves, and the command is `done` in it.
     fn repeat_until(&self, command: &Command, done: impl Fn(&ClusterStatus) -> bool) -> Result<()> {
-        let timeout = if *command == Command::ForceStart { START_TIMEOUT } else { Cluster::CHANGE_TIMEOUT };
+        let timeout = if matches!(command, Command::ForceStart | Command::WriteOff(_)) {
+            START_TIMEOUT
+        } else {
+            Cluster::CHANGE_TIMEOUT
+        };
         let (start, mut given) = (Instant::now(), None::<Instant>);
         let spinner = crate::progress::spinner("waiting for the cluster");
         loop {

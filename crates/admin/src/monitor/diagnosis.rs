@@ -206,7 +206,9 @@ fn quoted_troubles(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> V
     troubles.retain(|(trouble, _)| !(serving && trouble.contains(FORCE)));
     let problem = |(trouble, ids): (&str, _)| Problem {
         what: format!("From {}: {trouble}.", words::nodes(ids)),
-        advice: trouble.contains(FORCE).then(|| "See `harbor cluster force-start`.".to_owned()),
+        advice: trouble
+            .contains(FORCE)
+            .then(|| "See `harbor cluster write-off` and `harbor cluster force-start`.".to_owned()),
     };
     troubles.into_iter().take(MOST_QUOTED).map(problem).collect()
 }

@@ -23,7 +23,7 @@ pub enum Episode {
     Partition,
     /// Quick blows to any nodes, each during the recovery from the last.
     Flurry,
-    /// Everything is killed, and a minority's disks are harmed.
+    /// Everything is killed, and a minority's disks are harmed. The cluster must then start without some.
     Blackout,
     /// Members are added, removed or replaced, perhaps while one restarts.
     Membership,
@@ -213,7 +213,25 @@ impl FaultInjector<'_> {
                 self.harm(harm, &nodes[..self.largest_minority()])?;
             }
         }
-        Ok(())
+        self.start_without_some(&nodes)
+    }
+
+    /// All are dead, and the first minority of `nodes` may have bad disks. An even cluster must start by itself
+    /// without one of the others. Any cluster must start once some of that minority are written off.
+    fn start_without_some(&mut self, nodes: &[NodeId]) -> Result<()> {
+        let (fragile, sound) = nodes.split_at(self.largest_minority());
+        let by_itself = nodes.len().is_multiple_of(2) && self.rng.bool();
+        let absent = if by_itself { &sound[..1] } else { &fragile[..self.rng.usize(1..=fragile.len())] };
+        self.say(format!("Start without {absent:?}"));
+        self.dead.retain(|node| !absent.contains(node));
+        self.start_the_dead()?;
+        self.dead.extend(absent);
+        self.replace_refused_disks(&self.cluster.status()?)?;
+        if !by_itself {
+            let names: Vec<_> = absent.iter().map(NodeId::to_string).collect();
+            self.cluster.run(&format!("cluster write-off --node {}", names.join(",")))?;
+        }
+        self.expect_commits(&sound[1..])
     }
 
     fn membership(&mut self) -> Result<()> {

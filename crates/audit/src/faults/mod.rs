@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
-use crate::cluster::{Cluster, Node};
+use crate::cluster::{Cluster, Node, Status};
 use crate::history::{NodeId, State};
 use crate::load::Load;
 pub use episodes::Episode;
@@ -85,15 +85,20 @@ impl<'a> FaultInjector<'a> {
                 return Ok(());
             }
             ensure!(self.load.now() < deadline, "no recovery in {:?}: {status}", self.load.timeout);
-            for node in status.nodes.iter().filter(|node| node.pid.is_none()) {
-                ensure!(self.damaged.remove(&node.id), "node {} stopped by itself", node.id);
-                self.say(format!("node {} refuses its damaged disk; starting it empty", node.id));
-                disk::wipe(&node.data_dir)?;
-                self.cluster.start(node.id)?;
-                self.mended = self.load.now();
-            }
+            self.replace_refused_disks(&status)?;
             sleep(Duration::from_millis(100));
         }
+    }
+
+    fn replace_refused_disks(&mut self, status: &Status) -> Result<()> {
+        for node in status.nodes.iter().filter(|node| node.pid.is_none() && !self.dead.contains(&node.id)) {
+            ensure!(self.damaged.remove(&node.id), "node {} stopped by itself", node.id);
+            self.say(format!("node {} refuses its damaged disk; starting it empty", node.id));
+            disk::wipe(&node.data_dir)?;
+            self.cluster.start(node.id)?;
+            self.mended = self.load.now();
+        }
+        Ok(())
     }
 
     fn harm(&mut self, harm: Harm, nodes: &[NodeId]) -> Result<()> {

@@ -37,7 +37,15 @@ enum Action {
         #[arg(long, required = !cfg!(feature = "bench"))]
         host: Option<String>,
     },
-    /// Start a cluster that waits for members that will not come back. This can lose data
+    /// Start a cluster that waits for a minority of its members, by counting their disks as lost
+    WriteOff {
+        #[command(flatten)]
+        dir: Dir,
+        /// One id, or several with commas
+        #[arg(long, required = true, value_delimiter = ',')]
+        node: Vec<u16>,
+    },
+    /// Start a cluster that has lost more than a minority. This can lose data
     ForceStart {
         #[command(flatten)]
         dir: Dir,
@@ -90,6 +98,11 @@ pub fn run(args: ClusterArgs) -> Result<()> {
             });
             remove(cluster, &[old.id])
         }),
+        Action::WriteOff { dir, node } => {
+            open(&dir)?.write_off(&Vec::from_iter(node.into_iter().map(NodeId)))?;
+            println!("The cluster serves. Start the missing nodes again, on any disk, or remove them.");
+            Ok(())
+        }
         Action::ForceStart { dir, accept_data_loss } => {
             open(&dir)?.force_start(accept_data_loss)?;
             println!(

@@ -71,3 +71,18 @@ fn a_cold_start_without_a_member_waits_for_the_operators_informed_word() {
     cluster.run("cluster force-start --accept-data-loss");
     assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
 }
+
+#[test]
+fn a_cold_start_goes_on_without_a_minority_that_is_written_off() {
+    let cluster = Cluster::up("--nodes 5");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster down");
+    (2..5).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+
+    cluster.refuses("cluster write-off --node 0,1,2", "3 of 5 members are no minority");
+    cluster.run("cluster write-off --node 0,1");
+    assert_eq!(eventually(|| cluster.redis::<String>(3, "GET berth:1")), "Aurora");
+
+    (0..2).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    cluster.wait_until_healthy();
+}

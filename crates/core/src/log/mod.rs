@@ -7,7 +7,7 @@
 //!
 //! With N members and f = ⌊(N-1)/2⌋, each hub codes its own writes of an epoch into N fragments, any k of which
 //! rebuild them. Each [`fanout`] batches its members' fragments, each member's [`server`] syncs its fragment
-//! batch, and the epoch is durable once k + f have: lose any f, and k remain. Meanwhile each [`home`] merges the
+//! batch, and the epoch is durable once k + ⌊N/2⌋ have: lose any f, and k remain. Meanwhile each [`home`] merges the
 //! writes to its shards, and applies them once they are durable. Checkpoints go in the same log. Every view
 //! begins with [`recovery`], which decides what counts of the views before.
 

@@ -13,6 +13,9 @@ pub struct Generation(pub(crate) u64);
 pub enum Command {
     Add(Vec<Member>),
     Remove(Vec<NodeId>),
+    /// Count these members' disks as lost, so that a cluster that waits for them can start. Each then is one of
+    /// the minority that may fail, exactly as if it had been started on an empty disk.
+    WriteOff(Vec<NodeId>),
     /// Start with whoever is here, though members are missing. Acknowledged writes may be lost.
     ForceStart,
     /// This node is about to stop: give its roles and its leadership to others.

@@ -11,6 +11,7 @@ pub(crate) mod messages;
 pub(crate) mod packet;
 pub mod planted;
 pub(crate) mod prefetch;
+pub mod quorum;
 mod rare;
 pub(crate) mod recovery_point;
 pub mod scan;

@@ -2,10 +2,11 @@
 
 use super::ids::{Incarnation, NodeId, ObjectId, ViewId};
 use super::membership::Member;
+use super::quorum;
 use super::rare::Rare;
 use super::recovery_point::{RecoveryPoint, ViewTag};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Immutable once assigned. Role holders are fixed incarnations: if one that it [needs](View::needs) restarts, the view is over.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub struct View {
     pub k: usize,
     /// The recovery point of the last view that went live. `None` only in a cluster that has never served.
     pub previous: Option<RecoveryPoint>,
+    /// Members whose disks this view's recovery counts as lost, on the operator's word, unless they report.
+    pub written_off: BTreeSet<NodeId>,
     /// The operator has said to recover from whoever is here, whatever that may lose.
     pub forced: bool,
     pub reason: Reason,
@@ -41,11 +44,12 @@ pub enum Reason {
     ColdStart,
     /// A role holder fell silent, restarted, or stepped down.
     HolderLost,
-    /// Fewer than k + f members answered, or answered quickly.
+    /// Fewer members than a write quorum answered, or answered quickly.
     TooFewForK,
     /// Role holders lost touch with each other, or the log stood still.
     Complaints,
     Membership,
+    /// The operator wrote members off, or forced a start.
     Forced,
     /// After a time without failures: for a larger k, a cell that is back, or homes spread more evenly.
     Improvement,
@@ -75,7 +79,12 @@ pub struct Shard {
 impl View {
     /// The largest minority: how many members may be lost.
     pub fn f(&self) -> usize {
-        (self.members.len() - 1) / 2
+        quorum::largest_minority(self.members.len())
+    }
+
+    /// How many members must sync an epoch.
+    pub fn write_quorum(&self) -> usize {
+        quorum::write_quorum(self.members.len(), self.k)
     }
 
     /// An index into `cells`. It searches, so look once a view.
@@ -154,6 +163,7 @@ pub(crate) struct Placement {
     pub shards: Vec<Shard>,
     pub holders: BTreeMap<NodeId, Incarnation>,
     pub k: usize,
+    pub written_off: BTreeSet<NodeId>,
     pub forced: bool,
     pub reason: Reason,
     /// The homes are spread so unevenly that it is worth view changes to move them.

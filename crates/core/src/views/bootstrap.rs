@@ -1,19 +1,22 @@
 //! The cold start: founding a Raft group when there is none, or too few of its voter ids are left alive.
 //!
-//! The member with the lowest id coordinates it, in three steps:
-//! 1. A *census* finds the most advanced log, and waits until all of that log's members are here. It disturbs
-//!    nothing, and refuses to go on if too many disks are blank.
+//! The member with the lowest id coordinates it; or the next, if that one is missing; or whichever the operator
+//! tells to start without some. It takes three steps:
+//! 1. A *census* finds the most advanced log, and waits until [enough](has_heard_enough) of that log's members
+//!    are here. It disturbs nothing, and refuses to go on if too many disks are blank.
 //! 2. A *roll call* has each give up its voter id and draw one that only the bootstrap coordinator knows.
-//! 3. Each *confirms* that it still has that voter id and no other.
+//! 3. Each *confirms* that it still has that voter id and no other, and records the new group's number.
 //!
-//! Between steps 2 and 3, then, there was a moment when no member was in any group, and all logs were as
-//! reported. Every committed entry was on a majority of disks, of which only a minority can have been lost or
-//! put back, so the most advanced log has them all. The new group starts from it.
+//! Between steps 2 and 3, then, there was a moment when no group had a majority, and the logs were as reported.
+//! Every committed entry was on a majority of disks, one of which is here and neither lost nor put back, so the
+//! most advanced log has them all. The new group starts from it. For the same reason its number is greater than
+//! that of any earlier group, even one that only a missing member has joined.
 
 use super::context::ControlContext;
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ColdMessage, ControlMessage, Position, Presence, RaftLog, VoterId};
+use crate::types::quorum::{has_heard_enough, largest_minority};
 use crate::types::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,7 +27,8 @@ pub(super) struct BootstrapCoordinator {
     present: BTreeMap<NodeId, (Presence, Time)>,
     best: Option<Best>,
     attempt: Option<Attempt>,
-    /// Since when everybody has been here, and since when the operator has wanted a start without them.
+    orders: Orders,
+    /// Since when enough have been here, and since when the operator has wanted a forced start.
     complete_since: Option<Time>,
     forced_since: Option<Time>,
     news: bool,
@@ -32,6 +36,13 @@ pub(super) struct BootstrapCoordinator {
     next_census: Time,
     next_fetch: Time,
     pub verdict: Option<String>,
+}
+
+/// What the operator has told this node.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Orders {
+    pub force: bool,
+    pub written_off: Vec<NodeId>,
 }
 
 /// The most advanced log so far, with every entry applied, as a new leader would commit them.
@@ -50,6 +61,14 @@ struct Attempt {
     pledges: BTreeMap<NodeId, Presence>,
     confirmed: BTreeSet<NodeId>,
     forced: bool,
+    written_off: Vec<NodeId>,
+}
+
+impl Attempt {
+    fn group_number(&self, best: &Best) -> u64 {
+        let promised = self.pledges.values().map(|presence| presence.promised);
+        promised.fold(best.log.group_number, u64::max).saturating_add(1)
+    }
 }
 
 impl Best {
@@ -71,6 +90,14 @@ impl Best {
             .extend(configured.iter().map(|member| member.id).filter(|&node| !log.state.has_seen_off(node)));
         Best { log, electorates, needed }
     }
+
+    /// Whether neither the log nor any cluster file hints at other members. After a change, a missing member may
+    /// be the only one whose disk tells of it.
+    fn is_settled(&self, here: &BTreeMap<NodeId, Presence>) -> bool {
+        let expected = roster(self.needed.iter().copied());
+        self.electorates.iter().all(|nodes| *nodes == self.needed)
+            && here.values().all(|presence| presence.roster == expected)
+    }
 }
 
 impl BootstrapCoordinator {
@@ -87,7 +114,7 @@ impl BootstrapCoordinator {
         match message {
             ColdMessage::Present(presence) => {
                 self.news |= self.present.insert(from, (presence, cx.now)).is_none();
-                if let Some(verdict) = self.verdict.clone().filter(|_| self.rightful() == Some(cx.node.me)) {
+                if let Some(verdict) = self.verdict.clone() {
                     send(cx, from, ColdMessage::Verdict(verdict));
                 }
             }
@@ -112,7 +139,7 @@ impl BootstrapCoordinator {
         own: &RaftLog,
         me: impl Fn(&ControlContext) -> Presence,
         unprompted: bool,
-        force: bool,
+        orders: Orders,
     ) -> Time {
         if let Some(attempt) = &self.attempt {
             if cx.now < attempt.deadline {
@@ -120,6 +147,7 @@ impl BootstrapCoordinator {
             }
             self.abandon(cx);
         }
+        self.orders = orders;
         if !std::mem::take(&mut self.news) && cx.now < self.next_decision {
             return self.next_decision;
         }
@@ -130,9 +158,9 @@ impl BootstrapCoordinator {
         // Nobody is asked during a fetch. Were that time counted, a forced start could leave the best disk
         // out.
         let fetching = self.fetch_better_log(cx);
-        self.forced_since = (force && !fetching).then(|| self.forced_since.unwrap_or(cx.now));
+        self.forced_since = (self.orders.force && !fetching).then(|| self.forced_since.unwrap_or(cx.now));
         if !fetching {
-            self.decide(cx, unprompted || force || self.present.len() > 1);
+            self.decide(cx, unprompted || self.orders != Orders::default() || self.present.len() > 1);
         }
         self.next_decision
     }
@@ -153,11 +181,14 @@ impl BootstrapCoordinator {
 
     fn decide(&mut self, cx: &mut ControlContext, ask_around: bool) {
         let Some(best) = &self.best else { return };
-        if !best.log.state.is_member(cx.node.me)
-            || self.rightful() != Some(cx.node.me) && self.forced_since.is_none()
-        {
+        let state = &best.log.state;
+        let mut ahead = state.members().iter().take_while(|member| member.id != cx.node.me);
+        let leads = ahead.clone().count() <= 1 && ahead.all(|member| !self.present.contains_key(&member.id));
+        if !state.is_member(cx.node.me) || !leads && self.orders == Orders::default() {
+            (self.verdict, self.complete_since) = (None, None);
             return;
         }
+        let written_off = Vec::from_iter(state.written_off.iter().chain(&self.orders.written_off).copied());
         let here = best.needed.iter().filter_map(|node| Some((*node, self.present.get(node)?.0.clone())));
         let here: BTreeMap<NodeId, Presence> = here.collect();
         if ask_around && cx.now >= self.next_census {
@@ -171,19 +202,28 @@ impl BootstrapCoordinator {
         let forced = self
             .forced_since
             .is_some_and(|since| cx.now - since >= 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat));
-        self.verdict = objection(best, &here, forced);
+        self.verdict = objection(best, &here, &written_off, forced);
         self.complete_since = self.verdict.is_none().then(|| self.complete_since.unwrap_or(cx.now));
         let Some(since) = self.complete_since else { return };
-        // If enough voter ids seem to be alive, an ordinary election gets its chance first.
+        // If enough voter ids seem to be alive, an ordinary election gets its chance first. So does the last
+        // member, which would otherwise miss epochs and have to catch up.
+        let awaits_one =
+            !forced && best.needed.iter().any(|id| !here.contains_key(id) && !written_off.contains(id));
         let alive = |voter_id: VoterId| {
             here.get(&voter_id.node()).is_some_and(|presence| presence.voter_id == voter_id)
         };
-        if !best.log.state.voter_config.has_majority(alive) || cx.now - since >= cx.timeouts.calm {
-            self.call_the_roll(cx, here.into_keys().collect(), forced);
+        if !(awaits_one || state.voter_config.has_majority(alive)) || cx.now - since >= cx.timeouts.calm {
+            self.call_the_roll(cx, here.into_keys().collect(), written_off, forced);
         }
     }
 
-    fn call_the_roll(&mut self, cx: &mut ControlContext, called: BTreeSet<NodeId>, forced: bool) {
+    fn call_the_roll(
+        &mut self,
+        cx: &mut ControlContext,
+        called: BTreeSet<NodeId>,
+        written_off: Vec<NodeId>,
+        forced: bool,
+    ) {
         let (nonce, coordinator) = (cx.node.rng.u64(..), cx.me());
         let generations = &self.best.as_ref().expect("a census has found a log").log.state.generations;
         for &node in &called {
@@ -192,7 +232,7 @@ impl BootstrapCoordinator {
         }
         let deadline = cx.now + 3 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat;
         let (pledges, confirmed) = Default::default();
-        self.attempt = Some(Attempt { nonce, deadline, called, pledges, confirmed, forced });
+        self.attempt = Some(Attempt { nonce, deadline, called, pledges, confirmed, forced, written_off });
     }
 
     fn abandon(&mut self, cx: &mut ControlContext) {
@@ -215,15 +255,12 @@ impl BootstrapCoordinator {
         }
         // The census was only a guess. The pledges are what counts.
         let outdone = attempt.pledges.values().any(|presence| presence.position > best.log.end());
-        if outdone || objection(best, &attempt.pledges, attempt.forced).is_some() {
+        if outdone || objection(best, &attempt.pledges, &attempt.written_off, attempt.forced).is_some() {
             return self.abandon(cx);
         }
+        let (group_number, enrol) = (attempt.group_number(best), best.log.group_number == 0);
         for (&node, presence) in &attempt.pledges {
-            send(
-                cx,
-                node,
-                ColdMessage::Confirm { voter_id: presence.voter_id, enrol: best.log.group_number == 0 },
-            );
+            send(cx, node, ColdMessage::Confirm { voter_id: presence.voter_id, group_number, enrol });
         }
     }
 
@@ -236,15 +273,23 @@ impl BootstrapCoordinator {
         {
             return;
         }
-        cx.node.reached(if attempt.forced { Rare::ForcedColdStart } else { Rare::ColdStart });
+        let (written_off, others): (Vec<NodeId>, Vec<NodeId>) =
+            best.needed.difference(&attempt.called).partition(|node| attempt.written_off.contains(node));
+        cx.node.reached(match (attempt.forced, others.is_empty(), written_off.is_empty()) {
+            (true, ..) => Rare::ForcedColdStart,
+            (_, false, _) => Rare::ColdStartWithoutOne,
+            (_, _, false) => Rare::ColdStartWithoutWrittenOff,
+            _ => Rare::ColdStart,
+        });
         let mut state = best.log.state.clone();
         state.refound(voter_id_of, attempt.forced);
+        state.write_off(&attempt.written_off);
         for (&node, presence) in
             attempt.pledges.iter().filter(|(_, p)| state.voter_config.contains(p.voter_id))
         {
             state.generations.note_joined(node, presence.incarnation);
         }
-        let log = Arc::new(RaftLog::begin(best.log.group_number + 1, state));
+        let log = Arc::new(RaftLog::begin(attempt.group_number(best), state));
         let from = voter_id_of(cx.node.me).expect("the bootstrap coordinator is a member");
         for &to in
             log.state.voter_config.voters.iter().filter(|voter_id| attempt.called.contains(&voter_id.node()))
@@ -255,7 +300,12 @@ impl BootstrapCoordinator {
 }
 
 /// Why the cluster must not start with those who are `here`, in words for the operator.
-fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, forced: bool) -> Option<String> {
+fn objection(
+    best: &Best,
+    here: &BTreeMap<NodeId, Presence>,
+    written_off: &[NodeId],
+    forced: bool,
+) -> Option<String> {
     let foreign = |presence: &Presence| {
         presence.cluster_id.is_some() && presence.cluster_id != best.log.state.cluster_id
     };
@@ -272,7 +322,12 @@ fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, forced: bool) -> Op
     }
     let founded = best.log.group_number > 0 || here.values().any(|presence| presence.knows_of_a_cluster);
     let missing: Vec<NodeId> = best.needed.iter().copied().filter(|node| !here.contains_key(node)).collect();
-    if !missing.is_empty() {
+    let awaited = missing.iter().filter(|node| !written_off.contains(node)).count();
+    let members = best.needed.len();
+    let can_spare = best.log.group_number > 0
+        && missing.len() <= largest_minority(members)
+        && (awaited == 0 || best.is_settled(here) && has_heard_enough(members, awaited, members));
+    if !missing.is_empty() && !can_spare {
         let nodes = list(&missing);
         let restarted =
             here.values().filter(|presence| !best.log.state.voter_config.contains(presence.voter_id)).count();
@@ -280,8 +335,9 @@ fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, forced: bool) -> Op
             format!("a new cluster waits for all of its first members; start {nodes}")
         } else if 2 * restarted >= best.log.state.members().len() {
             format!(
-                "too many nodes have restarted to trust a majority, so the cluster waits for every member; \
-                 start {nodes}. Only if those are gone for good, force a start, which may lose acknowledged writes"
+                "too many nodes have restarted to trust a majority, so the cluster waits for more; start \
+                 {nodes}. If a minority is gone for good, write it off; if more, force a start, which may lose \
+                 acknowledged writes"
             )
         } else {
             format!(
@@ -291,18 +347,28 @@ fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, forced: bool) -> Op
         });
     }
     best.electorates.iter().filter(|_| founded).find_map(|nodes| {
-        let blank: Vec<NodeId> =
-            nodes.iter().copied().filter(|node| here[node].blank || best.log.group_number == 0).collect();
+        let is_blank = |node: &NodeId| match here.get(node) {
+            Some(presence) => presence.blank || best.log.group_number == 0,
+            None => written_off.contains(node),
+        };
+        let blank: Vec<NodeId> = nodes.iter().copied().filter(is_blank).collect();
         (2 * blank.len() >= nodes.len()).then(|| {
             format!(
-                "refusing to serve: {} of {} disks are empty or damaged ({}), so acknowledged writes may be \
-                 gone; put the disks back, restore a backup, or force a start with what is left",
+                "refusing to serve: {} of {} disks are empty, damaged or written off ({}), so acknowledged \
+                 writes may be gone; put the disks back, restore a backup, or force a start with what is left",
                 blank.len(),
                 nodes.len(),
                 list(&blank)
             )
         })
     })
+}
+
+/// A checksum of a set of ids.
+pub(super) fn roster(nodes: impl Iterator<Item = NodeId>) -> u32 {
+    crc32fast::hash(&Vec::from_iter(
+        BTreeSet::from_iter(nodes).into_iter().flat_map(|node| node.0.to_le_bytes()),
+    ))
 }
 
 fn list(nodes: &[NodeId]) -> String {

@@ -1,6 +1,6 @@
 //! The control plane of one node, once its log is loaded: routes each message to the piece that owns it.
 
-use super::bootstrap::BootstrapCoordinator;
+use super::bootstrap::{BootstrapCoordinator, Orders};
 use super::consensus::RaftStore;
 use super::context::ControlContext;
 use super::follower::Follower;
@@ -236,7 +236,9 @@ impl Control {
                 self.remember(&coordinator);
                 self.joining.pledge(cx, store, nonce, &coordinator, generation);
             }
-            ColdMessage::Confirm { voter_id, enrol } => self.joining.confirm(store, voter_id, enrol),
+            ColdMessage::Confirm { voter_id, group_number, enrol } => {
+                self.joining.confirm(store, voter_id, group_number, enrol)
+            }
             ColdMessage::Verdict(verdict) if verdict.len() <= LONGEST_VERDICT => {
                 self.verdict = Some((verdict, cx.now))
             }
@@ -326,6 +328,7 @@ impl Control {
     fn look_for_a_cold_start(&mut self, cx: &mut ControlContext, store: &RaftStore) -> Time {
         let leaderless = self.follower.leaderless_for(cx.now);
         let force = self.requests.wants_force() && !(self.joining.has_joined() && self.state().forced);
+        let orders = Orders { force, written_off: self.requests.wants_written_off() };
         // A node with a voter id first gives an election its chance.
         let electing = self.joining.has_joined() && leaderless < 3 * cx.timeouts.timeout;
         if electing && !force && self.coordinator.is_none() {
@@ -333,7 +336,7 @@ impl Control {
         }
         let (joining, coordinator) = (&self.joining, self.coordinator.get_or_insert_default());
         let unprompted = leaderless >= cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat;
-        let wake = coordinator.tick(cx, joining.log(), |cx| joining.presence(cx, store), unprompted, force);
+        let wake = coordinator.tick(cx, joining.log(), |cx| joining.presence(cx, store), unprompted, orders);
         if let Some(rightful) =
             coordinator.rightful().filter(|&node| node != cx.node.me && cx.now >= self.next_presence)
         {

@@ -13,6 +13,7 @@
 //! That makes it the newest [`Generation`] of its id. It may change voter ids after that, but once another
 //! process has had one under its id, it is *replaced*, and stops.
 
+use super::bootstrap::roster;
 use super::consensus::{Group, LARGEST, RaftStore, voters};
 use super::context::ControlContext;
 use super::follower::Follower;
@@ -245,7 +246,9 @@ impl Joining {
                 let voter_config = &group.state().voter_config;
                 let settled =
                     !voter_config.is_joint() || voters::has(&voter_config.outgoing, group.voter_id());
-                self.admitted = settled && logged.is_some() && store.is_saved();
+                // A cold start that has committed nothing may be passed over, with the generations that it gave.
+                let has_begun = group.log().applied > 1;
+                self.admitted = settled && has_begun && logged.is_some() && store.is_saved();
                 if self.admitted {
                     self.generation = logged;
                 }
@@ -265,7 +268,9 @@ impl Joining {
             incarnation: cx.node.incarnation,
             voter_id: self.voter_id(),
             position: self.log().end(),
+            promised: store.promised,
             cluster_id: self.log().state.cluster_id,
+            roster: roster(cx.node.settings.members.iter().map(|member| member.id).chain([cx.node.me])),
             blank: store.is_blank(),
             knows_of_a_cluster: self.knows_of_a_cluster,
         }
@@ -293,12 +298,14 @@ impl Joining {
     }
 
     /// Enrolling every founder first means that a blank disk is, ever after, a lost one.
-    pub fn confirm(&mut self, store: &mut RaftStore, asked: VoterId, enrol: bool) {
+    pub fn confirm(&mut self, store: &mut RaftStore, asked: VoterId, group_number: u64, enrol: bool) {
         if let GroupPlace::Outside { voter_id, pledge: Some(pledge), .. } = &mut self.place
             && *voter_id == asked
+            && group_number < LARGEST
         {
             pledge.asked = true;
-            if enrol && store.is_blank() {
+            store.promised = store.promised.max(group_number);
+            if enrol || !store.is_blank() {
                 store.save();
             }
         }

@@ -59,6 +59,14 @@ impl LeaderRequests {
         self.commands.iter().any(|(order, _)| order.command == Command::ForceStart)
     }
 
+    pub fn wants_written_off(&self) -> Vec<NodeId> {
+        let lists = self.commands.iter().filter_map(|(order, _)| match &order.command {
+            Command::WriteOff(nodes) => Some(nodes),
+            _ => None,
+        });
+        lists.flatten().copied().collect()
+    }
+
     pub fn tick(&mut self, cx: &mut ControlContext, state: &ClusterState, leader: Option<NodeId>) -> Time {
         // This node's state may be behind, so a command is sent once even if it seems to ask for nothing.
         while let Some((order, lapses)) = self.commands.front()

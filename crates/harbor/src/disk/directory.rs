@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// Raise this with any change to what nodes store.
-pub const DISK_VERSION: u32 = 5;
+pub const DISK_VERSION: u32 = 6;
 const IDENTITY: &str = "identity.toml";
 /// Where [`Harbor::open`](crate::Harbor::open) keeps the configuration that it makes up.
 pub(crate) const OWN_CONFIG: &str = "harbor.toml";

@@ -35,6 +35,8 @@ pub(super) struct Chaos {
     stranded: Stranded,
     twins: Twins,
     old_disks: BTreeMap<NodeId, Files>,
+    /// Those whom the operator gives up after a blackout.
+    written_off: Vec<NodeId>,
     pub struck: BTreeMap<Kind, u64>,
 }
 
@@ -139,6 +141,7 @@ impl Chaos {
             touched: Nodes::new(),
             stranded: Stranded::new(setup.settings.timing.give_up_after),
             old_disks: BTreeMap::new(),
+            written_off: Vec::new(),
             struck: BTreeMap::new(),
         }
     }
@@ -203,13 +206,36 @@ impl Chaos {
             Kind::BrokenLink => self.break_links(world),
             Kind::Fade if !self.fade(world) => return,
             Kind::Fade => {}
-            Kind::Blackout => self.inflict(world, Kind::PowerCut, self.living()),
+            Kind::Blackout => self.black_out(world),
             _ => match self.targets(world, kind, victim) {
                 targets if targets.is_empty() => return,
                 targets => self.inflict(world, kind, targets),
             },
         }
         *self.struck.entry(kind).or_default() += 1;
+    }
+
+    /// Some nodes may stay down for long enough that the others start without them.
+    fn black_out(&mut self, world: &mut World<impl Body>) {
+        let mut late = match self.rng.u32(..4) {
+            0 => self.rng.some(&self.living(), 1),
+            1 => {
+                self.written_off = self.targets(world, Kind::Wipe, None);
+                self.emptied.extend(&self.written_off);
+                self.written_off.clone()
+            }
+            _ => Vec::new(),
+        };
+        let mut others = self.living();
+        others.retain(|id| !late.contains(id));
+        self.inflict(world, Kind::PowerCut, others);
+        self.touched.extend(&late);
+        for id in late.drain(..) {
+            world.cut_power(id);
+            let until =
+                world.now() + self.rng.span(5 * self.timing.suspect_after..=25 * self.timing.suspect_after);
+            self.active.push(Active { until, nodes: vec![id], undo: Undo::Start });
+        }
     }
 
     fn inflict(&mut self, world: &mut World<impl Body>, kind: Kind, nodes: Vec<NodeId>) {
@@ -321,7 +347,7 @@ impl Chaos {
         let is_near = |id| world.member(id).site == world.member(standby).site;
         behind.sort_by_key(|&id| (id != standby, is_near(id), world.leader() == Some(id), id));
         let ahead =
-            behind.split_off((view.members.len() - view.f()).saturating_sub(view.k).min(behind.len()));
+            behind.split_off(view.members.len().saturating_sub(view.write_quorum()).min(behind.len()));
         ahead.iter().for_each(|&id| world.hold(id, standby, Lane::Data));
         let (cut, suspect_after) = (world.partition(&[home], &behind), self.timing.suspect_after);
         let dies = world.now() + self.rng.span(suspect_after / 4..=suspect_after);
@@ -428,6 +454,10 @@ impl Chaos {
         if self.rng.one_in(20) {
             self.membership.insist(world, &mut self.rng);
         }
+        self.written_off.retain(|&id| world.node(id).is_none());
+        if !self.written_off.is_empty() && self.rng.one_in(20) {
+            world.command(self.rng.pick(&self.living()), Command::WriteOff(self.written_off.clone()));
+        }
         for id in self.living() {
             self.see_why_stopped(world, id);
         }
@@ -485,13 +515,27 @@ impl Chaos {
         assert!(self.active.iter().any(repair_due), "node {id} stopped for no good reason: {reason}");
     }
 
-    /// Cuts the power everywhere, wipes as many disks as the promise allows, and starts everything again.
+    /// Cuts the power everywhere, and wipes or puts back as many disks as the promise allows. Some of those may
+    /// be written off instead, and in an even cluster one more node may never return.
     pub fn last_blow(&mut self, world: &mut World<impl Body>) {
         let living = self.living();
         living.iter().for_each(|&id| world.cut_power(id));
         let count = if self.rng.bool() { (living.len() - 1) / 2 } else { 0 };
-        self.rng.some(&living, count).into_iter().for_each(|id| world.wipe(id));
-        living.iter().for_each(|&id| world.start(id));
+        let shuffled = self.rng.some(&living, usize::MAX);
+        let (lost, sound) = shuffled.split_at(count);
+        for &id in lost {
+            match self.old_disks.get(&id).filter(|_| self.rng.one_in(3)) {
+                Some(old) => world.rewind(id, old.clone()),
+                None => world.wipe(id),
+            }
+        }
+        if living.len() >= 4 && living.len().is_multiple_of(2) && self.rng.bool() {
+            self.gone.insert(sound[0]);
+        } else if self.rng.bool() {
+            self.written_off = lost[..self.rng.usize(..=count)].to_vec();
+            self.gone.extend(&self.written_off);
+        }
+        self.living().into_iter().for_each(|id| world.start(id));
         self.touched.extend(living);
     }
 

@@ -5,11 +5,12 @@ use harbor_core::inspect::Holdings;
 use harbor_core::{Epoch, Node};
 
 /// Call it when every member that is up says that it is caught up. Each durable epoch that the log still
-/// needs must then be on so many of them that k remain, whichever minority is lost.
+/// needs must then be on so many of them that k remain, whichever minority is lost, and in an even cluster
+/// whichever other member is missing.
 pub(super) fn check(world: &World<impl Body>) {
     let view = world.view().expect("a cluster that has settled has a view");
     let nodes = Vec::from_iter(view.members.iter().filter_map(|member| world.node(member.id)));
-    let may_yet_fail = view.f().saturating_sub(view.members.len() - nodes.len());
+    let may_yet_fail = (view.members.len() / 2).saturating_sub(view.members.len() - nodes.len());
     let durable = nodes.iter().map(|node| node.status().log.watermark).max().unwrap_or_default();
     let holdings: Vec<Holdings> = nodes.into_iter().map(Node::holdings).collect();
     let log_start = holdings.iter().map(|held| held.log_start).max().unwrap_or_default();

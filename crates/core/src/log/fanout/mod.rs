@@ -55,9 +55,7 @@ struct EpochSlot {
 
 impl Fanout {
     pub fn new(cx: &Context, view: &View, cell: usize) -> Fanout {
-        // With k = 1, k + f is just half of an even cluster. That would be safe, but we promise a majority.
-        let need = (view.k + view.f()).max(view.members.len() / 2 + 1)
-            - usize::from(cx.planted(Bug::AcknowledgeOneShort));
+        let need = view.write_quorum() - usize::from(cx.planted(Bug::AcknowledgeOneShort));
         Fanout {
             streams: view.cells[cell].members.iter().map(|&member| MemberStream::new(member)).collect(),
             slots: VecDeque::new(),

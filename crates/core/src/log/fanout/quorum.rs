@@ -12,7 +12,7 @@ use crate::types::{Epoch, NodeId};
 use std::collections::BTreeMap;
 
 pub(super) struct Quorum {
-    /// k + f.
+    /// The write quorum.
     pub need: usize,
     /// Every epoch through this one has that many acknowledgements.
     pub durable: Epoch,

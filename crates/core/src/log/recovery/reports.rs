@@ -1,7 +1,7 @@
 //! From the members' reports to a plan.
 //!
-//! A durable epoch was synced by k + f members. If at most f members are missing or not caught up, k of those
-//! have reported it. So every epoch that fewer than k report was never durable, and never will be, since
+//! A durable epoch was synced by a write quorum. Once [enough](has_heard_enough) members have reported, k of
+//! them have reported it. So every epoch that fewer than k report was never durable, and never will be, since
 //! those members have sealed its view.
 
 use crate::context::Context;
@@ -9,6 +9,7 @@ use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{Complaint, Plan, RecoveryReport};
 use crate::types::planted::Bug;
+use crate::types::quorum::{has_heard_enough, largest_minority};
 use crate::types::recovery_point::{RecoveryPoint, Span, before};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
@@ -125,7 +126,7 @@ impl Reports {
             if missing > view.f() {
                 return Err(format!("{missing} of {members} members have not reported; start them"));
             }
-            view.previous.iter().try_for_each(|previous| self.check_quorum(cx, &previous.members))?;
+            view.previous.iter().try_for_each(|previous| self.check_quorum(cx, view, &previous.members))?;
         }
         let Some(previous) = &view.previous else { return Ok(founding()) };
         match self.read_log(view, previous) {
@@ -138,29 +139,35 @@ impl Reports {
         }
     }
 
-    fn check_quorum(&self, cx: &mut Context, members: &[Member]) -> Result<(), String> {
-        let (n, f, missing) = (members.len(), (members.len() - 1) / 2, self.missing(members));
+    fn check_quorum(&self, cx: &mut Context, view: &View, members: &[Member]) -> Result<(), String> {
+        let (n, f) = (members.len(), largest_minority(members.len()));
+        let absent = members.iter().map(|member| member.id).filter(|id| !self.reports.contains_key(id));
+        // One that is written off counts as if it had reported an empty disk.
+        let (lost, missing): (Vec<_>, Vec<_>) = absent.partition(|id| view.written_off.contains(id));
         let doubtful = self.reports_of(members).filter(|(_, report)| !report.caught_up).count();
-        let wiped = self.reports_of(members).filter(|(_, report)| report.wiped).count();
-        if missing + doubtful <= f {
-            Ok(())
-        } else if wiped > f {
+        let wiped = self.reports_of(members).filter(|(_, report)| report.wiped).count() + lost.len();
+        if wiped > f {
             Err(format!(
                 "{wiped} of {n} members have lost their disks, and the cluster survives {f}; bring the disks \
                  back, restore a backup, {FORCE}"
             ))
-        } else if missing > 0 {
-            let absent = members.iter().filter(|member| !self.reports.contains_key(&member.id));
-            let names: Vec<String> = absent.take(8).map(|member| member.id.to_string()).collect();
+        } else if !has_heard_enough(n, missing.len(), doubtful + lost.len()) {
+            let names: Vec<String> = missing.iter().take(8).map(NodeId::to_string).collect();
             Err(format!(
-                "waiting for {missing} of {n} members (node {}{}): {doubtful} others have restarted and cannot \
-                 vouch for their disks; start the missing ones, {FORCE}",
+                "waiting for {} of {n} members (node {}{}): {doubtful} others have restarted and cannot vouch \
+                 for their disks; start the missing ones, write them off, {FORCE}",
+                missing.len(),
                 names.join(", "),
-                if missing > names.len() { ", ..." } else { "" },
+                if missing.len() > names.len() { ", ..." } else { "" },
             ))
         } else {
-            // No disk is known to be good, but if at most f are bad, the good ones are among these reports.
-            cx.reached(Rare::RecoveryPointOnAllMembersReports);
+            if doubtful > f {
+                // Too few disks are known to be good, but at most f are bad.
+                cx.reached(match self.missing(members) {
+                    0 => Rare::RecoveryPointOnAllMembersReports,
+                    _ => Rare::RecoveryPointOnDoubtfulReports,
+                });
+            }
             Ok(())
         }
     }

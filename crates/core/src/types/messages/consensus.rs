@@ -78,6 +78,7 @@ pub(crate) struct ClusterState {
     /// What operators have asked for, and no recovery point has yet brought about. Sorted by id.
     pub joining: Vec<Member>,
     pub leaving: BTreeSet<NodeId>,
+    pub written_off: BTreeSet<NodeId>,
     pub forced: bool,
 }
 

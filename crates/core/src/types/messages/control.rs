@@ -156,10 +156,11 @@ pub(crate) enum ColdMessage {
         nonce: u64,
         presence: Presence,
     },
-    /// Confirm that you have joined no Raft group since the roll call. With `enrol`, first record on disk
-    /// that you took part.
+    /// Confirm that you have joined no Raft group since the roll call, and first record the new group's number
+    /// on disk. A blank disk stays blank, unless this is the founding and it is to `enrol`.
     Confirm {
         voter_id: VoterId,
+        group_number: u64,
         enrol: bool,
     },
     Confirmed(VoterId),
@@ -172,7 +173,11 @@ pub(crate) struct Presence {
     /// The voter id that it has, or would take.
     pub voter_id: VoterId,
     pub position: Position,
+    /// The greatest group number that it has confirmed. That group may exist on a missing member alone.
+    pub promised: u64,
     pub cluster_id: Option<Incarnation>,
+    /// A checksum of the ids in its cluster file.
+    pub roster: u32,
     /// Its disk held no log.
     pub blank: bool,
     /// It may not found a cluster: it joined later, or has seen signs that there was one.
@@ -184,7 +189,7 @@ pub(crate) struct Presence {
 pub(crate) enum Complaint {
     /// Messages between this role holder and another were lost, or that one has long been silent.
     Link(NodeId),
-    /// The log gets nowhere, for instance because fewer than k + f members answer.
+    /// The log gets nowhere, for instance because fewer members than a write quorum answer.
     Stalled,
     /// Recovery must wait for members that have not reported. Other hubs or another leader may reach them.
     Absentees,

@@ -126,7 +126,7 @@ impl ClusterState {
         let is_newer = |node: &NodeId| self.orders.get(node).is_some_and(|&last| last > order.after);
         match &order.command {
             Command::Add(members) => members.iter().map(|member| &member.id).any(is_newer),
-            Command::Remove(nodes) => nodes.iter().any(is_newer),
+            Command::Remove(nodes) | Command::WriteOff(nodes) => nodes.iter().any(is_newer),
             Command::ForceStart | Command::StepDown => false,
         }
     }
@@ -139,6 +139,9 @@ impl ClusterState {
             }
             Command::Remove(nodes) => {
                 nodes.iter().all(|node| !self.expects(*node) || self.leaving.contains(node))
+            }
+            Command::WriteOff(nodes) => {
+                self.is_live() || self.members_among(nodes).all(|node| self.written_off.contains(&node))
             }
             Command::ForceStart => self.forced || self.is_live(),
             Command::StepDown => true,
@@ -172,6 +175,7 @@ impl ClusterState {
                 members.into_iter().for_each(|member| self.add(member));
             }
             ClusterEntry::Command(Command::Remove(nodes)) => self.remove(&nodes),
+            ClusterEntry::Command(Command::WriteOff(nodes)) => self.write_off(&nodes),
             ClusterEntry::Command(Command::ForceStart) => self.forced |= !self.is_live(),
             ClusterEntry::Command(Command::StepDown) => {}
         }
@@ -207,6 +211,7 @@ impl ClusterState {
         let newest = self.newest.as_mut().expect("a view awaits its recovery point");
         newest.recovery_point = Some(recovery_point);
         self.forced = false;
+        self.written_off.clear();
         let members = newest.members.as_ref().unwrap_or(&self.members_before);
         self.joining.retain(|member| Member::find(members, member.id).is_none());
         self.leaving.retain(|&node| Member::find(members, node).is_some());
@@ -237,8 +242,20 @@ impl ClusterState {
         self.leaving.extend(known);
     }
 
-    /// Starts a new Raft group with the voter ids of those who are here. Only a forced start can lack any
-    /// member.
+    fn members_among(&self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {
+        nodes.iter().copied().filter(|&node| self.is_member(node))
+    }
+
+    /// It holds until the next recovery point. Being numbered, a late copy of the order does not hold again.
+    pub fn write_off(&mut self, nodes: &[NodeId]) {
+        if !self.is_live() {
+            let nodes: Vec<NodeId> = self.members_among(nodes).collect();
+            self.note_order(nodes.iter().copied());
+            self.written_off.extend(nodes);
+        }
+    }
+
+    /// Starts a new Raft group with the voter ids of those who are here.
     pub fn refound(&mut self, voter_id_of: impl Fn(NodeId) -> Option<VoterId>, forced: bool) {
         let members = || self.members().iter().map(|member| member.id);
         let absent: Vec<NodeId> = members().filter(|&node| voter_id_of(node).is_none()).collect();

@@ -12,7 +12,7 @@ use crate::types::{NodeId, Time};
 use std::time::Duration;
 
 const MAGIC: [u8; 8] = *b"HRBVIEWS";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 /// The magic, then checksum, version and length (4 bytes each). The checksum covers all that follows it.
 const HEADER: usize = 20;
 const LARGEST_FILE: u64 = 64 << 20;
@@ -26,6 +26,8 @@ pub(crate) struct RaftStore {
     loaded: Option<RaftLog>,
     /// Counts writes, across restarts: the copy with the greater count is the newer.
     sequence: u64,
+    /// The greatest group number that this node has confirmed in a cold start. It is saved beside the log.
+    pub promised: u64,
     next_file: u32,
     asked: u64,
     durable: u64,
@@ -72,8 +74,8 @@ impl RaftStore {
             self.durable = writing.serves;
         } else if let Some(at) = self.reading.iter().position(|&(read, _)| read == op) {
             let (_, number) = self.reading.swap_remove(at);
-            if let Some((sequence, log)) = decode(me, data)?.filter(|&(sequence, _)| sequence > self.sequence)
-            {
+            if let Some((sequence, promised, log)) = decode(me, data)?.filter(|copy| copy.0 > self.sequence) {
+                self.promised = promised;
                 (self.sequence, self.loaded, self.next_file) = (sequence, Some(log), 1 - number);
             }
         }
@@ -117,7 +119,8 @@ impl RaftStore {
         }
         self.stale_since = (!self.is_saved()).then_some(now);
         self.sequence += 1;
-        let write = Op::Write { offset: 0, data: encode(node_cx.me, self.sequence, log), sync: true };
+        let write =
+            Op::Write { offset: 0, data: encode(node_cx.me, self.sequence, self.promised, log), sync: true };
         let op = node_cx.disk(File::Views(self.next_file), write);
         self.next_file = 1 - self.next_file;
         self.writing = Some(RaftWrite { op, serves: self.asked, since: now });
@@ -125,8 +128,9 @@ impl RaftStore {
     }
 }
 
-fn encode(me: NodeId, sequence: u64, log: &RaftLog) -> Vec<u8> {
-    let mut file = postcard::to_extend(&(me, sequence, log), vec![0; HEADER]).expect("a log can be encoded");
+fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog) -> Vec<u8> {
+    let mut file =
+        postcard::to_extend(&(me, sequence, promised, log), vec![0; HEADER]).expect("a log can be encoded");
     let len = (file.len() - HEADER) as u32;
     file[..8].copy_from_slice(&MAGIC);
     file[12..16].copy_from_slice(&VERSION.to_le_bytes());
@@ -137,7 +141,7 @@ fn encode(me: NodeId, sequence: u64, log: &RaftLog) -> Vec<u8> {
 }
 
 /// `None` if the file is torn or damaged.
-fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, RaftLog)>, String> {
+fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog)>, String> {
     let Some((version, body)) = unwrap(file) else { return Ok(None) };
     if version != VERSION {
         return Err(format!(
@@ -145,7 +149,8 @@ fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, RaftLog)>, String> {
              run the version of Harbor that wrote it"
         ));
     }
-    let Ok((owner, sequence, log)) = postcard::from_bytes::<(NodeId, u64, RaftLog)>(body) else {
+    let Ok((owner, sequence, promised, log)) = postcard::from_bytes::<(NodeId, u64, u64, RaftLog)>(body)
+    else {
         return Ok(None);
     };
     if owner != me {
@@ -153,7 +158,7 @@ fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, RaftLog)>, String> {
             "the data directory belongs to node {owner}, not to node {me}; check `data_dir`"
         ));
     }
-    Ok((log.is_valid() && sequence < LARGEST).then_some((sequence, log)))
+    Ok((log.is_valid() && sequence.max(promised) < LARGEST).then_some((sequence, promised, log)))
 }
 
 fn unwrap(file: &[u8]) -> Option<(u32, &[u8])> {
@@ -169,13 +174,13 @@ mod tests {
 
     fn file() -> Vec<u8> {
         let member = Member { id: NodeId(3), site: 0, rack: 0, address: "here".into() };
-        encode(NodeId(3), 7, &RaftLog::genesis(&[member]))
+        encode(NodeId(3), 7, 0, &RaftLog::genesis(&[member]))
     }
 
     #[test]
     fn the_tail_of_a_longer_older_copy_is_ignored() {
         let longer = [file(), vec![0xAB; 100]].concat();
-        assert!(matches!(decode(NodeId(3), &longer), Ok(Some((7, _)))));
+        assert!(matches!(decode(NodeId(3), &longer), Ok(Some((7, ..)))));
     }
 
     #[test]

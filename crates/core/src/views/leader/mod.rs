@@ -314,7 +314,7 @@ impl Leader {
             // a node that restarted.
             let votes_still = !state.is_member(me) && voters::find(&voter_config.voters, node).is_some();
             if state.is_member(node) || votes_still {
-                // Only a forced start leaves a member without a voter id, and that one is on its way out.
+                // Only a forced minority leaves a member without a voter id, and that one is on its way out.
                 let vacant = (!state.leaving.contains(&node)).then_some(VoterId::vacant(node));
                 next.voters.extend(asked_for.or(voter_config.voter_id_of(node)).or(vacant));
             } else if state.expects(node) {

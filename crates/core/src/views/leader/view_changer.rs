@@ -9,6 +9,7 @@ use super::fallback::Fallback;
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Complaint, ControlMessage};
+use crate::types::quorum::write_quorum;
 use crate::types::view::{Placement, Reason};
 use crate::types::{Incarnation, NodeId, Time, ViewId};
 use crate::views::consensus::{ClusterEntry, Group};
@@ -198,9 +199,9 @@ impl ViewChanger {
         };
         if needed(state, detector).any(lost) {
             Some(Reason::HolderLost)
-        } else if placement.k > 1 && up < placement.k + (members.len() - 1) / 2 {
+        } else if placement.k > 1 && up < write_quorum(members.len(), placement.k) {
             Some(Reason::TooFewForK)
-        } else if state.forced && !placement.forced {
+        } else if state.forced && !placement.forced || !state.written_off.is_subset(&placement.written_off) {
             Some(Reason::Forced)
         } else if self.connectivity.has_strays {
             Some(Reason::DeadLinks)
@@ -209,7 +210,7 @@ impl ViewChanger {
         } else if self.has_a_slow_holder(cx, placement, detector) {
             Some(Reason::HolderSlow)
         } else if placement.k > 1
-            && self.count_quick(cx, members, detector) < placement.k + (members.len() - 1) / 2
+            && self.count_quick(cx, members, detector) < write_quorum(members.len(), placement.k)
         {
             Some(Reason::TooFewForK)
         } else if self.membership_is_due(cx, state, detector) {
@@ -368,6 +369,7 @@ impl ViewChanger {
             root_shards: settings.root_shards,
             max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),
             rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.timeouts),
+            written_off: &state.written_off,
             forced: state.forced,
             reason: if self.connectivity.is_clear() { reason } else { Reason::DeadLinks },
         }))

@@ -33,6 +33,7 @@ pub(super) struct PlacementInput<'a> {
     pub max_k: Option<usize>,
     /// The last view has lasted long enough for its standbys to be warm, so shards may move to even the load.
     pub rebalance: bool,
+    pub written_off: &'a BTreeSet<NodeId>,
     pub forced: bool,
     pub reason: Reason,
 }
@@ -59,6 +60,7 @@ pub(super) fn assign(table: &PlacementInput) -> Placement {
         shards,
         holders: BTreeMap::new(),
         k: choose_k(table),
+        written_off: table.written_off.clone(),
         forced: table.forced,
         reason: table.reason,
         lopsided,
@@ -368,10 +370,25 @@ impl Placement {
             shards,
             holders,
             k,
+            written_off,
             forced,
             reason,
             lopsided: _,
         } = self;
-        View { id, members, cells, sites, root, root_shards, shards, holders, k, previous, forced, reason }
+        View {
+            id,
+            members,
+            cells,
+            sites,
+            root,
+            root_shards,
+            shards,
+            holders,
+            k,
+            previous,
+            written_off,
+            forced,
+            reason,
+        }
     }
 }

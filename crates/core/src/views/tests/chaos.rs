@@ -46,6 +46,10 @@ impl Chaos {
             11 => cluster.loss = cluster.rng.f64() / 4.0,
             12 => cluster.command(node, Command::StepDown),
             13 if cluster.garbling > 0.0 => cluster.command(node, Command::ForceStart),
+            14 if may_lose && !cluster.is_running(node) => {
+                lost.insert(node);
+                cluster.command(some[0], Command::WriteOff(vec![all[node].id]));
+            }
             _ => self.mend(),
         }
     }

@@ -1,6 +1,7 @@
 //! Starting when no Raft group is left: whom it waits for, and when it refuses.
 
 use super::harness::{Cluster, Disk, members, ms};
+use crate::types::NodeId;
 use crate::types::membership::Command;
 
 fn trouble(cluster: &Cluster, node: usize) -> String {
@@ -120,4 +121,84 @@ fn a_disk_from_another_cluster_is_neither_used_nor_overwritten() {
     cluster.run(ms(5000));
     assert!(trouble(&cluster, 0).contains("two different clusters"));
     assert_eq!(cluster.machines[2].disk, foreign);
+}
+
+fn after_a_power_cut(nodes: usize, absent: &[usize]) -> Cluster {
+    let mut cluster = Cluster::serving(nodes, 1, 1);
+    (0..nodes).for_each(|node| cluster.kill(node));
+    (0..nodes).filter(|node| !absent.contains(node)).for_each(|node| cluster.start(node));
+    cluster
+}
+
+#[test]
+fn an_even_cluster_starts_without_any_one_member_but_not_two() {
+    for (nodes, absent) in [(4, 0), (4, 1), (6, 5), (600, 0)] {
+        let mut cluster = after_a_power_cut(nodes, &[absent]);
+        cluster.settle(ms(12_000));
+        assert!(!cluster.view().forced && cluster.view().previous.is_some());
+        cluster.start(absent);
+        cluster.settle(ms(3000));
+    }
+    let mut cluster = after_a_power_cut(6, &[0, 3]);
+    cluster.run(ms(30_000));
+    assert_eq!(cluster.views.len(), 1);
+    assert!(trouble(&cluster, 1).contains("start nodes 0, 3"), "{}", trouble(&cluster, 1));
+}
+
+#[test]
+fn members_that_are_written_off_count_as_empty_disks() {
+    let mut cluster = after_a_power_cut(5, &[0, 1]);
+    cluster.restart(2, Some(Disk::new()));
+    cluster.command(4, Command::WriteOff(vec![NodeId(0), NodeId(1)]));
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.views.len(), 1);
+    assert!(trouble(&cluster, 4).contains("3 of 5 disks are empty"), "{}", trouble(&cluster, 4));
+    cluster.start(1);
+    cluster.settle(ms(3000));
+    assert!(!cluster.view().forced && cluster.view().previous.is_some());
+}
+
+/// The cluster shrinks from six to three while nodes 2 and 5 are down. Node 0 is put back, the two that saw their
+/// removal are erased, and node 1, which alone knows of the change, is missing.
+#[test]
+fn it_waits_for_all_if_a_cluster_file_lists_other_members_than_the_log() {
+    let mut cluster = Cluster::serving(6, 1, 1);
+    let old = cluster.machines[0].disk.clone();
+    [2, 5].into_iter().for_each(|node| cluster.kill(node));
+    cluster.settle(ms(3000));
+    cluster.command(0, Command::Remove([3, 4, 5].map(NodeId).into()));
+    cluster.run_until(ms(5000), |cluster| cluster.view().members.len() == 3 && cluster.is_settled(&[]));
+    let views = cluster.views.len();
+    (0..6).for_each(|node| cluster.kill(node));
+    cluster.machines[2].settings.members.truncate(3);
+    cluster.restart(0, Some(old));
+    [3, 4].into_iter().for_each(|node| cluster.restart(node, Some(Disk::new())));
+    [2, 5].into_iter().for_each(|node| cluster.start(node));
+    cluster.run(ms(30_000));
+    assert_eq!(cluster.views.len(), views);
+    assert!(trouble(&cluster, 0).contains("start node 1"), "{}", trouble(&cluster, 0));
+}
+
+#[test]
+fn trap_53_a_group_that_only_a_missing_member_joined_is_outranked() {
+    let mut cluster = Cluster::serving(4, 1, 1);
+    for _ in 0..2 {
+        (0..4).for_each(|node| cluster.restart(node, None));
+        let before = Vec::from_iter(cluster.machines.iter().map(|machine| machine.disk.clone()));
+        // Once the others confirm, they hear no more of the coordinator, which goes on to found the group.
+        while (1..4).all(|node| cluster.machines[node].disk == before[node]) {
+            cluster.run(ms(1) / 20);
+        }
+        cluster.cut_links.extend((1..4).map(|node| (0, node)));
+        cluster.run(ms(100));
+        (0..4).for_each(|node| cluster.kill(node));
+        cluster.cut_links.clear();
+    }
+    assert_eq!(cluster.views.len(), 1);
+    (1..4).for_each(|node| cluster.start(node));
+    cluster.settle(ms(12_000));
+    let last = cluster.view().id;
+    (0..4).for_each(|node| cluster.restart(node, None));
+    cluster.settle(ms(3000));
+    assert_eq!(cluster.view().previous.as_ref().unwrap().first_epoch.0, last.0);
 }

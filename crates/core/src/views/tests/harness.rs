@@ -223,7 +223,7 @@ impl Cluster {
         };
         let up = || view.members.iter().map(|member| member.id.0 as usize).filter(|&node| counts(node));
         view.holders.iter().filter(|&(&node, _)| view.needs(node)).all(holds)
-            && up().count() >= view.k + view.f()
+            && up().count() >= view.write_quorum()
             && up().map(|node| self.status(node)).all(|s| s.live && s.view == view.id && s.trouble.is_none())
     }
 

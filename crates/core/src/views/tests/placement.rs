@@ -37,6 +37,7 @@ fn assign_sharded(
         widest_rtt: std::time::Duration::ZERO,
         max_k: None,
         rebalance: down.is_empty(),
+        written_off: &Default::default(),
         forced: false,
         reason: Reason::HolderLost,
     });

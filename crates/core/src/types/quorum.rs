@@ -1,0 +1,22 @@
+//! How many members must store a write, and how many must be heard before a start or a recovery goes on.
+//!
+//! Both of the things that Harbor stores leave ⌊N/2⌋ disks to spare: a Raft entry is on a majority and needs one
+//! copy, and an epoch is on k + ⌊N/2⌋ and needs k. Up to f of those may be lost or old without showing it. What
+//! is left over, one in an even cluster and none in an odd one, may be missing. `tests/model` checks these rules,
+//! and `journal/cold-start.md` says why no rule can spare more.
+
+/// f: how many members may be lost, with their disks.
+pub fn largest_minority(members: usize) -> usize {
+    (members - 1) / 2
+}
+
+/// How many members must sync an epoch that any `k` fragments rebuild. With k = 1 it is a majority.
+pub fn write_quorum(members: usize, k: usize) -> usize {
+    k + members / 2
+}
+
+/// Whether those who have answered are sure to show all that a quorum has stored. The `missing` may be alive
+/// and sound. The `doubtful` cannot vouch for their disks, but only a minority of them can be wrong.
+pub fn has_heard_enough(members: usize, missing: usize, doubtful: usize) -> bool {
+    missing + doubtful.min(largest_minority(members)) <= members / 2
+}

@@ -1,0 +1,127 @@
+//! Checks the rules of [`harbor_core::quorum`] in every state of small clusters, together with sealing, the
+//! recovery point and rewound disks. Each rule is then weakened, and the checker must find what that loses.
+
+mod cluster;
+
+use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WITHOUT_ONE, WRITE_SURVIVES};
+use harbor_core::quorum::{has_heard_enough, largest_minority, write_quorum};
+use stateright::{Checker, HasDiscoveries, Model};
+
+const RULES: Rules = Rules {
+    write_quorum,
+    may_start: has_heard_enough,
+    may_recover: has_heard_enough,
+    seals: true,
+    doubts_disks: true,
+    logs_again: true,
+    newest_only: true,
+    promises: true,
+    counts_written_off: true,
+};
+
+fn cluster(members: usize, views: u8, cold_starts: u8) -> Cluster {
+    Cluster { members, views, cold_starts, writes: true, restarts: false, rules: RULES }
+}
+
+fn raft_alone(members: usize) -> Cluster {
+    Cluster { writes: false, ..cluster(members, 1, 3) }
+}
+
+fn holds(cluster: Cluster) {
+    let checker = cluster.checker().threads(2).spawn_dfs().join();
+    let Cluster { members, views, cold_starts, writes, .. } = cluster;
+    println!(
+        "{members} members, {views} views, {cold_starts} cold starts: {} states",
+        checker.unique_state_count()
+    );
+    checker.assert_no_discovery(WRITE_SURVIVES);
+    checker.assert_no_discovery(ENTRIES_SURVIVE);
+    if writes && cold_starts > 0 {
+        checker.assert_any_discovery(STARTS_AFTER_WRITE_OFF);
+        assert_eq!(checker.discovery(STARTS_WITHOUT_ONE).is_some(), members.is_multiple_of(2));
+    }
+}
+
+/// Prints the shortest way to break the property.
+fn breaks(property: &'static str, mut cluster: Cluster, weaken: impl FnOnce(&mut Rules)) {
+    weaken(&mut cluster.rules);
+    let checker = cluster.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+    let path = checker.discovery(property).expect("the weakened rule went unnoticed");
+    println!("{:?}", path.into_actions());
+}
+
+fn spares_one_more(members: usize, missing: usize, doubtful: usize) -> bool {
+    has_heard_enough(members, missing.saturating_sub(1), doubtful)
+}
+
+#[test]
+fn the_rules_hold_for_three_members() {
+    holds(Cluster { restarts: true, ..cluster(3, 1, 1) });
+    holds(cluster(3, 2, 1));
+    holds(raft_alone(3));
+}
+
+#[test]
+fn the_rules_hold_for_four_members() {
+    holds(cluster(4, 1, 2));
+    holds(raft_alone(4));
+}
+
+#[test]
+fn the_rules_hold_for_five_members() {
+    holds(cluster(5, 1, 1));
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn the_rules_hold_further() {
+    holds(Cluster { restarts: true, ..cluster(4, 1, 1) });
+    holds(cluster(4, 2, 1));
+    holds(cluster(6, 1, 1));
+}
+
+#[test]
+fn a_cold_start_can_spare_no_more() {
+    // Four members need three for a majority anyway.
+    for members in [3, 5, 6] {
+        breaks(ENTRIES_SURVIVE, raft_alone(members), |rules| rules.may_start = spares_one_more);
+    }
+}
+
+/// A majority goes on alone and acknowledges a write. One of them is then put back, and the other is missing.
+#[test]
+fn a_cold_start_that_spares_more_loses_a_write_though_recovery_is_strict() {
+    breaks(WRITE_SURVIVES, cluster(3, 2, 1), |rules| rules.may_start = spares_one_more);
+}
+
+#[test]
+fn a_recovery_can_spare_no_more() {
+    for members in [3, 5] {
+        breaks(WRITE_SURVIVES, cluster(members, 1, 0), |rules| rules.may_recover = spares_one_more);
+    }
+}
+
+#[test]
+fn k_plus_f_is_too_few_to_start_without_one() {
+    breaks(WRITE_SURVIVES, cluster(4, 1, 1), |rules| {
+        rules.write_quorum = |members, k| (k + largest_minority(members)).max(members / 2 + 1)
+    });
+}
+
+#[test]
+fn a_group_number_must_be_on_disk_before_its_group_exists() {
+    breaks(ENTRIES_SURVIVE, raft_alone(4), |rules| rules.promises = false);
+}
+
+#[test]
+fn a_member_that_is_written_off_must_count_as_lost() {
+    breaks(WRITE_SURVIVES, cluster(3, 1, 1), |rules| rules.counts_written_off = false);
+}
+
+#[test]
+fn each_rule_of_recovery_is_needed() {
+    breaks(WRITE_SURVIVES, cluster(3, 1, 0), |rules| rules.seals = false);
+    breaks(WRITE_SURVIVES, cluster(3, 1, 0), |rules| rules.doubts_disks = false);
+    breaks(WRITE_SURVIVES, cluster(3, 2, 0), |rules| rules.logs_again = false);
+    breaks(WRITE_SURVIVES, cluster(3, 2, 0), |rules| rules.newest_only = false);
+}
