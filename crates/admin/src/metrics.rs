@@ -57,6 +57,11 @@ fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
         ("failures_total", "Transactions of this node that were refused or left in doubt.", counters.failed),
         ("retries_total", "Runs of a body beyond its first, and turns given up.", counters.retries),
         ("local_commits_total", "Commits on objects that this node had cached.", counters.local_commits),
+        (
+            "hosted_calls_total",
+            "Calls of procedures that this node, as a hub, ran for its members.",
+            counters.hosted_calls,
+        ),
         ("object_hops_total", "Links crossed by objects that this node sent.", counters.object_hops),
         ("rerouted_packets_total", "Packets that were rerouted around a stalled link.", counters.rerouted),
         (

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use harbor::Scheduler;
-use harbor_workload::Workload;
+use harbor_workload::{AccessKind, Workload};
 use serde::de::{Deserialize, IntoDeserializer, value};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -24,6 +24,9 @@ pub struct WorkloadFlags {
     duration: Option<f64>,
     #[arg(long, value_name = "SECONDS", requires = "file")]
     warmup: Option<f64>,
+    /// Every stream that declares its objects calls a procedure, which Harbor may run on another node
+    #[arg(long, requires = "file")]
+    procedures: bool,
 }
 
 #[derive(clap::Args)]
@@ -67,6 +70,9 @@ impl WorkloadFlags {
         self.objects.into_iter().for_each(|objects| workload.set_objects(objects));
         self.duration.into_iter().for_each(|seconds| workload.set_duration(seconds));
         workload.warmup_s = self.warmup.unwrap_or(workload.warmup_s);
+        for stream in workload.streams.iter_mut().filter(|stream| stream.access == AccessKind::Declared) {
+            stream.access = if self.procedures { AccessKind::Procedure } else { stream.access };
+        }
         workload.validate().context("with the changes on the command line")?;
         Ok(workload)
     }
@@ -81,6 +87,7 @@ pub fn overrides(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<String
         ("rate_scale", text(size.rate_scale)),
         ("objects", text(size.objects)),
         ("warmup_s", text(size.warmup)),
+        ("procedures", text(size.procedures.then_some(true))),
         ("scheduler", text(tuning.scheduler)),
         ("cell_size", text(tuning.cell_size)),
         ("max_k", text(tuning.max_k)),

@@ -177,6 +177,19 @@ fn every_fault_is_survived_and_its_victims_take_up_their_traffic() {
 }
 
 #[test]
+fn calls_of_procedures_count_once_when_their_hubs_and_their_callers_fail() {
+    // Each strikes as a storm begins, when calls are at the hub.
+    let faults = [
+        (1.51, "kill", "role:hub", Some(0.5)),
+        (4.51, "kill", "random:1", Some(0.5)),
+        (7.51, "isolate", "role:hub", Some(1.5)),
+    ];
+    let experiment = Experiment::new(11, &faults);
+    let report = experiment.report(experiment.bench().arg("--procedures").output().unwrap());
+    assert!(count(&report["counters"]["hosted_calls"]) > 0 && count(&report["view_changes"]) >= 1);
+}
+
+#[test]
 fn a_root_that_is_stopped_leaves_nothing_in_doubt_and_comes_back() {
     let experiment = Experiment::new(8, &[(1.0, "stop", "role:root", Some(0.1))]);
     let report = experiment.report(experiment.bench().output().unwrap());

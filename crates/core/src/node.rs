@@ -6,7 +6,7 @@ use crate::link::{Links, Received, Undecodable};
 use crate::log::Log;
 use crate::member::LocalMember;
 use crate::roles::Roles;
-use crate::types::client::{Failure, RunId, Step, TxnId, Wants};
+use crate::types::client::{Failure, HostedRun, ProcedureCall, RunId, Step, TxnId, Wants};
 use crate::types::disk::{File, OpId, OpResult};
 use crate::types::inspect::{Counters, Holdings, HotObject, Sighting, Status};
 use crate::types::membership::{Command, Member};
@@ -140,17 +140,41 @@ impl Node {
         self.member.submit(&mut self.cx, declared, within)
     }
 
+    /// The same for a transaction whose body the hub may run instead, if it knows the procedure.
+    pub fn submit_call(
+        &mut self,
+        now: Time,
+        declared: Wants,
+        within: Option<Duration>,
+        call: ProcedureCall,
+    ) -> Result<TxnId, Failure> {
+        self.cx.advance(now);
+        self.member.submit_call(&mut self.cx, declared, within, call)
+    }
+
     /// Ends those of these transactions that still wait for room, as if their deadlines had passed.
     pub fn withdraw(&mut self, now: Time, unwanted: &[TxnId]) {
         self.cx.advance(now);
         self.member.withdraw(&mut self.cx, unwanted);
     }
 
-    /// A thread has taken up a `Run` or a `Resume`. Returns false if the run must not go on: its `Abandon`
+    /// A thread has taken up a `Run`, a `Resume` or a `Host`. Returns false if the run must not go on: its `Abandon`
     /// follows.
     pub fn body_begins(&mut self, now: Time, run: RunId) -> bool {
         self.cx.advance(now);
+        if run.is_hosted() {
+            let hub = self.roles.as_mut().and_then(Roles::hub_mut);
+            return hub.is_some_and(|hub| hub.hosted_run_begins(&mut self.cx, run));
+        }
         self.member.body_begins(&mut self.cx, run)
+    }
+
+    /// Reports what became of a `Host`.
+    pub fn hosted_run_ended(&mut self, now: Time, run: RunId, end: HostedRun) {
+        self.cx.advance(now);
+        if let Some(hub) = self.roles.as_mut().and_then(Roles::hub_mut) {
+            hub.hosted_run_ended(&mut self.cx, run, end);
+        }
     }
 
     /// A body that has waited for something of its own now waits for its thread, as after a `Resume`.
@@ -284,6 +308,9 @@ impl Node {
         self.complaints.clear();
         self.before_live.clear();
         self.member.enter(&self.cx, &view, self.views.is_given_up_in(view.id));
+        if let Some(hub) = self.roles.as_mut().and_then(Roles::hub_mut) {
+            hub.abandon_hosted_runs(&mut self.cx);
+        }
         if let Some(roles) = self.roles.take().filter(|roles| !roles.is_empty()) {
             self.cx.effects.push(Effect::Discard(Box::new(roles)));
         }

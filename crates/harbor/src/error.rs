@@ -5,7 +5,7 @@ use harbor_core::client::Failure;
 /// A result whose error is Harbor's.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// After any error but [`Failure::Unknown`], the transaction certainly changed nothing.
+/// After any error but [`Failure::Unknown`] and [`Error::UnreadableResult`], the transaction certainly changed nothing.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -21,6 +21,12 @@ pub enum Error {
     /// A value does not fit the type of the [`Object`](crate::Object) through which it was used.
     #[error("the object {key:?} does not fit its type: {problem}")]
     Encoding { key: String, problem: String },
+    /// A [`Procedure`](crate::Procedure) could not be registered or called.
+    #[error("the procedure {name:?}: {problem}")]
+    Procedure { name: &'static str, problem: String },
+    /// The call **has committed**, but on a node where the procedure's result has another type.
+    #[error("a call of the procedure {name:?} committed, but its result does not fit: {problem}")]
+    UnreadableResult { name: &'static str, problem: String },
     /// Seen only inside a body, which should pass it on with `?`: this run's result will not be used.
     #[error("this run of the body was abandoned")]
     Abandoned,
@@ -67,7 +73,7 @@ impl Error {
 
     /// Whether the transaction may have committed all the same.
     pub fn is_unknown(&self) -> bool {
-        matches!(self, Error::Failed(Failure::Unknown))
+        matches!(self, Error::Failed(Failure::Unknown) | Error::UnreadableResult { .. })
     }
 
     /// Whether the transaction changed nothing, and may well succeed if submitted again.

@@ -40,6 +40,7 @@
 //!
 //! # Where to look
 //! - [`Harbor`] is a running node. [`Transaction`] describes a transaction, and [`Tx`] is what its body sees.
+//! - A [`Procedure`] is a body that Harbor may run on another node, which helps with the very busiest objects.
 //! - [`Harbor::inspect`] watches a node, and [`Harbor::admin`] changes the cluster and takes [backups](backup).
 //! - [`config`] describes a cluster, and [`tls`] secures it.
 
@@ -75,7 +76,7 @@ pub mod tls;
 
 pub use admin::Admin;
 pub use api::inspect::{self, Inspect};
-pub use api::{Entry, Harbor, Idempotent, Page, Pending, Snapshot, Transaction};
+pub use api::{Entry, Harbor, Idempotent, Page, Pending, Portable, Procedure, Snapshot, Transaction};
 pub use body::{Bytes, Object, Tx};
 pub use config::{Config, NodeConfig};
 pub use disk::DISK_VERSION;
@@ -83,8 +84,8 @@ pub use encoding::envelope::{Envelope, Kind};
 pub use error::{Error, Result};
 pub use harbor_core::NodeId;
 pub use harbor_core::client::{
-    FREE_CONFIRMATIONS, Failure, MAX_BUSY_BODIES, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_READ_BYTES, MAX_RETRIES,
-    MAX_WRITE_BYTES, Mode, Trace,
+    FREE_CONFIRMATIONS, Failure, MAX_BUSY_BODIES, MAX_MOVED_BYTES, MAX_OBJECT_BYTES, MAX_OBJECTS,
+    MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,
 };
 pub use harbor_core::settings::Scheduler;
 pub use net::{WIRE_VERSION, listen};

@@ -45,14 +45,16 @@ pub fn setup_for(workload: &Workload, seed: u64) -> Setup {
 
 pub fn simulate(workload: &Workload, setup: Setup, progress: &mut dyn FnMut(Progress)) -> Report {
     let seed = setup.seed;
-    let Evidence { logs, measured, .. } = gather(workload, setup, progress);
+    let Evidence { logs, hosted_runs, measured, .. } = gather(workload, setup, progress);
     progress(Progress { stage: "verifying", done: 0, total: 1 });
-    Report::new(workload, seed, &logs, &harbor_workload::check(workload, &logs), measured)
+    let verdict = harbor_workload::check_with_calls(workload, &logs, hosted_runs.into_iter());
+    Report::new(workload, seed, &logs, &verdict, measured)
 }
 
 /// What a run leaves behind.
 pub(crate) struct Evidence {
     pub logs: Vec<Vec<Record>>,
+    pub hosted_runs: Vec<Record>,
     pub measured: Measured,
     /// When some node that was awake did not serve the newest view.
     pub outages: Vec<Range<Micros>>,
@@ -82,7 +84,7 @@ pub(crate) fn gather(workload: &Workload, setup: Setup, progress: &mut dyn FnMut
     measured.deaths = std::mem::take(&mut experiment.deaths);
     let Experiment { mut world, mut clients, outages, .. } = experiment;
     clients.close(&mut world);
-    Evidence { logs: clients.logs, measured, outages }
+    Evidence { logs: clients.logs, hosted_runs: clients.hosted_runs, measured, outages }
 }
 
 struct Experiment<'a> {

@@ -18,7 +18,7 @@
 
 use crate::object_id;
 use crate::world::{Body, Ended, Missing, Outcome, Setup, Ticket, Tx, World};
-use harbor_core::client::{Mode, Want, Wants};
+use harbor_core::client::{Mode, ProcedureId, Want, Wants};
 use harbor_core::views::View;
 use harbor_core::{NodeId, ObjectId, Rare, Value};
 use std::collections::BTreeMap;
@@ -187,6 +187,8 @@ pub struct Txn {
     /// Values are padded to this size.
     bytes: usize,
     within: Option<Duration>,
+    procedure: Option<ProcedureId>,
+    is_unknown_to_hubs: bool,
     seen: BTreeMap<ObjectId, i64>,
     /// By all its runs.
     pub revealed: Vec<i64>,
@@ -250,6 +252,15 @@ impl Txn {
         Txn { within: Some(span), ..self }
     }
 
+    /// Makes it a call of this procedure, which its hub may run.
+    pub fn calling(self, procedure: &str) -> Txn {
+        Txn { procedure: Some(ProcedureId(named(procedure).0)), ..self }
+    }
+
+    pub fn unknown_to_hubs(self) -> Txn {
+        Txn { is_unknown_to_hubs: true, ..self }
+    }
+
     pub fn padded_to(self, bytes: usize) -> Txn {
         Txn { bytes, ..self }
     }
@@ -284,6 +295,22 @@ impl Body for Txn {
 
     fn within(&self) -> Option<Duration> {
         self.within
+    }
+
+    fn procedure(&self) -> Option<ProcedureId> {
+        self.procedure
+    }
+
+    fn for_hub(&self) -> Option<Txn> {
+        (self.procedure.is_some() && !self.is_unknown_to_hubs).then(|| self.clone())
+    }
+
+    fn result(&self) -> Value {
+        postcard::to_stdvec(&self.seen).expect("numbers can be written")[..].into()
+    }
+
+    fn take_result(&mut self, result: &[u8]) {
+        self.seen = postcard::from_bytes(result).expect("it is what `result` wrote");
     }
 
     fn run(&mut self, tx: &mut Tx) -> Result<(), Missing> {

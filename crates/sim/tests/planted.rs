@@ -21,7 +21,10 @@ fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
         let failed = random::run(seed, skew, |setup| setup.settings.planted = Some(bug)).err();
         failed.filter(|failed| signs.iter().any(|sign| failed.message.contains(sign)))
     };
-    let can_show_it = |&seed: &u64| signs != NO_ORDER || random::has_redis_clients(seed);
+    let can_show_it = |&seed: &u64| match bug {
+        Bug::RerunHostedCall => random::has_procedures(seed),
+        _ => signs != NO_ORDER || random::has_redis_clients(seed),
+    };
     let failed = (0..).filter(can_show_it).take(MOST_SEEDS as usize).par_bridge().find_map_any(hunt);
     let failed = failed.unwrap_or_else(|| panic!("{MOST_SEEDS} seeds did not catch {bug:?}"));
     println!("{bug:?}: {failed}");
@@ -36,8 +39,8 @@ macro_rules! caught {
         })*
 
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those
-        /// named here, so skewed ones, `cancelled_handoffs.rs` and `root_shards.rs` hunt those.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipCancel | Bug::MergeEarly => {} };
+        /// named here, so skewed ones, `cancelled_handoffs.rs`, `procedures.rs` and `root_shards.rs` hunt those.
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipCancel | Bug::MergeEarly | Bug::HostExpiredCall => {} };
     };
 }
 
@@ -52,6 +55,7 @@ caught! {
     accepting_a_revoked_record: AcceptRevokedRecord => APPLIED_TWICE,
     acknowledging_before_durable: AcknowledgeBeforeDurable => WRONG_ANSWER,
     rerunning_without_settling: RerunWithoutSettling => APPLIED_TWICE,
+    rerunning_a_call_that_the_hub_has_run: RerunHostedCall => APPLIED_TWICE,
     waiting_on_threads: WaitOnThreads => &["Failed(TimeLimit) with no excuse"],
     refusing_for_no_reason: RefuseHalf => &["with no excuse"],
     overfilling_an_epoch: OverfillEpoch => &["an epoch is over the limit"],

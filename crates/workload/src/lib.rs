@@ -16,7 +16,7 @@ pub mod report;
 mod topology;
 mod traffic;
 
-pub use check::{Anomaly, Verified, Violation, check};
+pub use check::{Anomaly, Verified, Violation, check, check_with_calls};
 pub use fault::{Action, Fault, Observer, Step, Target, timeline};
 pub use file::{AccessKind, Affinity, Invalid, Network, Pick, Rtt, Stream, Workload};
 pub use history::{Log, Outcome, Record, Stages};

@@ -1,6 +1,8 @@
 //! The checker must reject every kind of wrong answer, and nothing else.
 
-use harbor_workload::{Anomaly, Arrival, Log, Micros, Outcome, Record, Seen, Stages, Tag, Workload, check};
+use harbor_workload::{
+    Anomaly, Arrival, Log, Micros, Outcome, Record, Seen, Stages, Tag, Workload, check_with_calls,
+};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
@@ -13,6 +15,7 @@ const LOADED: Tag = Tag::LOADED;
 #[derive(Default)]
 struct Story {
     records: Vec<Record>,
+    runs_of_calls: Vec<Record>,
     clock_error: Micros,
 }
 
@@ -46,6 +49,20 @@ impl Story {
         self.records[number as usize].tag()
     }
 
+    /// A call that writes X, and whose caller saw no run. Each run elsewhere reads what the last wrote.
+    fn call(&mut self, outcome: Outcome, runs: usize) -> Vec<Tag> {
+        let mut tags = vec![self.tell(outcome, [0, 10], &[(X, LOADED)], &[])];
+        let record = self.records.last_mut().unwrap();
+        self.runs_of_calls.push(record.clone());
+        for _ in 1..runs {
+            record.finish_run(&[Seen { object: X, tag: *tags.last().unwrap() }]);
+            self.runs_of_calls.push(record.clone());
+            tags.push(record.tag());
+        }
+        (record.ran, record.seen) = (false, Default::default());
+        tags
+    }
+
     fn census(&mut self, versions: &[Tag]) {
         let reads: Vec<(u32, Tag)> = (0..).zip(versions.iter().copied()).collect();
         self.commit([1000, 1001], &[], &reads);
@@ -70,8 +87,25 @@ impl Story {
         let file = "name = 't'\nnodes = 99\nobjects = 3\nvalue_bytes = [8, 8]\nduration_s = 1\n\
                     [[stream]]\nname = 's'\nrate = 1\nwrites = [1, 1]\nalways = [0]";
         let logs: Vec<Node> = self.records.iter().map(|record| Node(record, self.clock_error)).collect();
-        check(&Workload::parse(file).unwrap(), &logs).err().map(|violation| violation.anomaly)
+        check_with_calls(&Workload::parse(file).unwrap(), &logs, self.runs_of_calls.iter().cloned())
+            .err()
+            .map(|violation| violation.anomaly)
     }
+}
+
+#[test]
+fn a_call_in_doubt_may_have_run_elsewhere_but_only_one_run_may_count() {
+    let ending_with_run = |outcome, run: Option<usize>| {
+        let mut story = Story::default();
+        let tags = story.call(outcome, 2);
+        story.ending_with(run.map_or(LOADED, |run| tags[run]), LOADED)
+    };
+    for outcome in [Outcome::Open, Outcome::Unknown] {
+        assert_eq!(ending_with_run(outcome, None), None);
+        assert_eq!(ending_with_run(outcome, Some(0)), None);
+        assert_eq!(ending_with_run(outcome, Some(1)), Some(Anomaly::Phantom));
+    }
+    assert_eq!(ending_with_run(Outcome::Refused, Some(0)), Some(Anomaly::Phantom));
 }
 
 #[test]

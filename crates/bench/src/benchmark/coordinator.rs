@@ -3,6 +3,7 @@
 use super::agent::{self, Progress, Request};
 use super::clock::Clock;
 use super::faults::{Faults, ids, roles_of};
+use super::history::History;
 use super::hosts::{Hosts, Order, Usage};
 use super::phase::Phase;
 use super::{Plan, all_objects};
@@ -10,7 +11,7 @@ use crate::launcher::LocalCluster;
 use anyhow::{Context, Result, bail};
 use harbor::NodeId;
 use harbor_workload::report::{Death, Measured, NodeUsage};
-use harbor_workload::{Action, Micros, Report, SECOND, Workload, check};
+use harbor_workload::{Action, Micros, Report, SECOND, Workload, check_with_calls};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -49,8 +50,9 @@ impl Coordinator {
 
         let phase = Phase::begin("Verifying the history".into(), None);
         let (histories, workload) = (self.hosts.finish()?, &self.plan.workload);
-        let report =
-            Report::new(workload, self.plan.seed, &histories, &check(workload, &histories), measured);
+        let verdict =
+            check_with_calls(workload, &histories, histories.iter().flat_map(History::runs_of_calls));
+        let report = Report::new(workload, self.plan.seed, &histories, &verdict, measured);
         phase.end();
         if report.verified && report.problems.is_empty() {
             self.hosts.all_went_well();

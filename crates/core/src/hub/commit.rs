@@ -10,7 +10,7 @@ use crate::types::Rare;
 use crate::types::client::Mode;
 use crate::types::messages::{Level, Record, Report, Ticket, ToMember, Up};
 use crate::types::planted::Bug;
-use crate::types::{MemberIndex, ObjectId};
+use crate::types::{MemberIndex, ObjectId, Value};
 use std::time::Duration;
 
 impl Hub {
@@ -101,6 +101,9 @@ impl Hub {
             }
             Next::Grant => {
                 self.admission_queue.leave(number);
+                if self.try_to_host(cx, number) {
+                    return;
+                }
                 match self.turns.give_way(cx, number, &self.table, &mut self.sessions, &mut self.throttle) {
                     Some((member_index, request)) => {
                         self.admission_queue.wait(Waiting::new(cx.now, member_index, request))
@@ -112,7 +115,11 @@ impl Hub {
                 let (member_index, record) = self.turns.confirm(cx, number, self.epochs.open());
                 self.accept(cx, member_index, record);
             }
-            Next::Finish => self.finish(cx, number),
+            Next::Finish => {
+                if self.commit_if_hosted(cx, number) {
+                    self.finish(cx, number)
+                }
+            }
         }
     }
 
@@ -157,15 +164,19 @@ impl Hub {
     /// The commit point. From here on other turns see the writes, and the transaction stands if the open
     /// epoch becomes durable. Only then is it acknowledged, in `log/epochs.rs`.
     fn accept(&mut self, cx: &mut Context, member_index: MemberIndex, record: Record) {
-        for (object, value) in record.writes {
+        self.apply(cx, record.writes);
+        let records = self.sessions.accepted(member_index);
+        records.accept(record.number);
+        self.epochs.note_record(member_index, records);
+    }
+
+    pub(super) fn apply(&mut self, cx: &Context, writes: Vec<(ObjectId, Value)>) {
+        for (object, value) in writes {
             if value.is_empty() {
                 self.eviction.note_absent(cx.now, object);
             }
             let version = self.table.write(object, value.clone());
             self.epochs.append(object, version, value);
         }
-        let records = self.sessions.accepted(member_index);
-        records.accept(record.number);
-        self.epochs.note_record(member_index, records.clone());
     }
 }

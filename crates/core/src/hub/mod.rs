@@ -10,6 +10,7 @@
 //! | [`fetch_queue`] | as a home: objects that leave the shard, or come back to it |
 //! | [`eviction`] | which idle objects to send home |
 //! | [`flow_control`] | how many bytes of objects are on their way over each link |
+//! | [`procedures`] | members' calls that it runs itself, and how much of its time they may have |
 //! | [`commit`] | (no state) how a turn ends: the commit point |
 //!
 //! It also has an `AdmissionQueue` and a `Throttle`, from the admission module, and its `Epochs`, from the
@@ -23,6 +24,7 @@ mod flow_control;
 mod object_table;
 mod postponed;
 mod prefetch;
+mod procedures;
 mod remote_handoffs;
 mod sessions;
 mod turns;
@@ -46,6 +48,7 @@ use fetch_queue::FetchQueue;
 use flow_control::FlowControl;
 use object_table::{ObjectTable, QueueStep};
 use postponed::Postponed;
+use procedures::Procedures;
 use remote_handoffs::RemoteHandoffs;
 use sessions::SessionTable;
 use std::sync::Arc;
@@ -63,6 +66,7 @@ pub(crate) struct Hub {
     sessions: SessionTable,
     epochs: Epochs,
     postponed: Postponed,
+    procedures: Procedures,
     fetch_queue: FetchQueue,
     eviction: Eviction,
     next_check: Time,
@@ -83,6 +87,7 @@ impl Hub {
             sessions: SessionTable::new(&view.cells[usize::from(cell)].members),
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
             postponed: Postponed::default(),
+            procedures: Procedures::default(),
             fetch_queue: FetchQueue::new(view.clone()),
             eviction: Eviction::default(),
             next_check: Time::NEVER,
@@ -136,6 +141,8 @@ impl Hub {
                     self.parent.send_up(cx, Up::ReleaseToken(token_id));
                 }
             }
+            ToHub::Collected(txn) => self.sessions.accepted(member_index).drop_results_through(txn),
+            ToHub::ExpireCalls { until } => self.expire_calls(cx, member_index, until),
             ToHub::Slow { round_trip_us } => {
                 self.sessions.set_lag(cx, member_index, Duration::from_micros(round_trip_us.into()))
             }
@@ -198,7 +205,9 @@ impl Hub {
             self.run_until_idle(cx);
         }
         if self.next_check == Time::NEVER
-            && (self.sessions.needs_watching() || self.admission_queue.holds_any())
+            && (self.sessions.needs_watching()
+                || self.procedures.needs_watching()
+                || self.admission_queue.holds_any())
         {
             self.next_check = cx.now + cx.settings.timing.turn_deadline / 8;
         }
@@ -323,6 +332,7 @@ impl Hub {
             self.fence(cx, member_index);
         }
         self.turns.revoke_overdue(cx, &mut self.sessions);
+        self.stop_late_runs(cx);
         for Waiting { member_index, request, .. } in self.admission_queue.take_expired(cx.now) {
             cx.reached(Rare::RequestMissesDeadlineInAdmissionQueue);
             cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
@@ -336,6 +346,7 @@ impl Hub {
         let Some(debts) = self.sessions.detach(cx, member_index) else { return };
         self.admission_queue.drop_all_of(member_index);
         self.postponed.drop_all_of(member_index);
+        self.procedures.forget_session(member_index);
         self.turns.drop_all_of(cx, member_index, &mut self.sessions);
         for object in debts.recalls {
             self.table.mark_ready(object);

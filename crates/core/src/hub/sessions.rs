@@ -102,6 +102,14 @@ impl SessionTable {
         &mut self.at_mut(member_index).accepted
     }
 
+    pub fn result_bytes(&self, member_index: MemberIndex) -> usize {
+        self.at(member_index).accepted.result_bytes()
+    }
+
+    pub fn is_memory_full(&self) -> bool {
+        self.memory_full
+    }
+
     pub fn hear(&mut self, now: Time, from: NodeId) -> Option<MemberIndex> {
         let member_index = self.member_index_of(from)?;
         let member = self.at_mut(member_index);

@@ -13,7 +13,7 @@
 
 use super::{Log, block, epoch_allowance};
 use crate::context::Context;
-use crate::types::messages::{AcceptedRecords, LogMessage, Write};
+use crate::types::messages::{AcceptedRecords, CallResult, LogMessage, Write};
 use crate::types::planted::Bug;
 use crate::types::settings::Timing;
 use crate::types::view::View;
@@ -117,11 +117,23 @@ impl Epochs {
         self.writes.push(Write { object, version, value });
     }
 
-    pub fn note_record(&mut self, member_index: MemberIndex, outcome: AcceptedRecords) {
-        match self.member_indexes.iter_mut().find(|(noted, _)| *noted == member_index) {
-            Some((_, noted)) => *noted = outcome,
-            None => self.member_indexes.push((member_index, outcome)),
-        }
+    pub fn note_record(&mut self, member_index: MemberIndex, outcome: &AcceptedRecords) {
+        self.noted(member_index, outcome);
+    }
+
+    /// `outcome` does not have the result yet.
+    pub fn note_result(&mut self, member_index: MemberIndex, outcome: &AcceptedRecords, result: CallResult) {
+        self.noted(member_index, outcome).add_result(result);
+    }
+
+    fn noted(&mut self, member_index: MemberIndex, outcome: &AcceptedRecords) -> &mut AcceptedRecords {
+        let place = self.member_indexes.iter().position(|(noted, _)| *noted == member_index);
+        let place =
+            place.inspect(|&place| self.member_indexes[place].1.follow(outcome)).unwrap_or_else(|| {
+                self.member_indexes.push((member_index, outcome.clone()));
+                self.member_indexes.len() - 1
+            });
+        &mut self.member_indexes[place].1
     }
 
     /// Makes sure that the open epoch will close, and returns it.

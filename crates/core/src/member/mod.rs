@@ -7,6 +7,7 @@
 //! | [`timing`] | (no state) bodies that run too long, or wait too long for a thread |
 //! | [`contention`] | how a transaction meets a conflict; the [`rivals`] are behind it |
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
+//! | [`calls`] | calls of procedures, which it offers to its hub to run |
 //! | [`cache`] | the objects that it may use without asking |
 //! | [`read_ahead`] | which discovery has followed which |
 //! | [`scans`] | the pages of scans that it has asked for |
@@ -16,6 +17,7 @@
 //! hub, or after a view change the log, has said that its record never will be.
 
 mod cache;
+mod calls;
 mod contention;
 mod give_up_timer;
 mod read_ahead;
@@ -40,6 +42,7 @@ use crate::types::scan::{Scan, ScanId};
 use crate::types::view::View;
 use crate::types::{Effect, NodeId, ObjectId, Time, Value};
 use cache::Cache;
+use calls::Calls;
 use give_up_timer::GiveUpTimer;
 use read_ahead::ReadAhead;
 use scans::Asker;
@@ -54,6 +57,7 @@ pub(crate) struct LocalMember {
     last_txn: u64,
     session: Session,
     cached: Cache,
+    calls: Calls,
     read_ahead: ReadAhead,
     budget: Budget,
     places: Places,
@@ -224,6 +228,8 @@ impl LocalMember {
                 self.refused(cx, ask.txn, failure);
                 self.forget(ask);
             }
+            ToMember::RunDiscarded(ask) if self.is_current(ask) => self.txn(ask.txn).count_retry(cx),
+            ToMember::CallsExpired { until, accepted } => self.offers_expired(cx, Time(until), &accepted),
             ToMember::Cache(object, mode, value) => {
                 self.cached.insert(cx, &self.session, object, mode, value)
             }
@@ -236,7 +242,10 @@ impl LocalMember {
             ToMember::Ping => self.session.send(cx, true, ToHub::Pong),
             ToMember::RttProbe { started_us } => self.session.send(cx, true, ToHub::RttProbe { started_us }),
             ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => self.forget(ask),
-            ToMember::Revoked(_) | ToMember::Handoff { .. } | ToMember::Attached { .. } => {}
+            ToMember::Revoked(_)
+            | ToMember::RunDiscarded(_)
+            | ToMember::Handoff { .. }
+            | ToMember::Attached { .. } => {}
         }
     }
 
@@ -288,6 +297,7 @@ impl LocalMember {
         let now = cx.now;
         self.fail_open(cx, Failure::DeadlineMissed, |txn| txn.is_overdue(now));
         self.fail_waiting(cx, Failure::DeadlineMissed, |_, bounds| bounds.deadline <= now);
+        self.expire_offers(cx);
         self.time_bodies(cx);
         self.stop_slow_borrowers(cx);
         if self.give_up_timer.wait(elapsed, cx.settings.timing.give_up_after) {
@@ -308,7 +318,9 @@ impl LocalMember {
         self.stray_handoffs.clear();
         self.orphans.drain().for_each(|(_, (_, place))| self.places.leave(&place));
         for txn in self.txns.values_mut() {
-            if !matches!(txn.hold, Hold::Reported | Hold::Asleep) {
+            if txn.is_offered {
+                txn.hold = Hold::Reported;
+            } else if !matches!(txn.hold, Hold::Reported | Hold::Asleep) {
                 txn.hold = Hold::Nothing;
                 self.session.void(txn.record.take());
             }
@@ -322,13 +334,14 @@ impl LocalMember {
         accepted: &AcceptedRecords,
         durable: &AcceptedRecords,
     ) {
-        if !self.session.take_attached(cx, attempt, accepted.incarnation) {
+        if !self.session.take_attached(cx, attempt, accepted.incarnation, self.has_offers()) {
             return;
         }
         if self.give_up_timer.has_run_out() {
             self.give_up_timer.note_progress();
         }
         if self.session.stage() == SessionStage::Serving {
+            self.void_offers(cx, accepted);
             self.acknowledge(cx, durable);
             return self.resume_after(cx, accepted);
         }
@@ -342,6 +355,7 @@ impl LocalMember {
             reserved: false,
             age_us: 0,
             deadline_ms: None,
+            offer: None,
         };
         self.session.send(cx, true, ToHub::Request(Box::new(request)));
     }
@@ -354,6 +368,10 @@ impl LocalMember {
             let accepted =
                 if forgetful { AcceptedRecords::default() } else { AcceptedRecords::from_value(logged) };
             self.session.settled(cx);
+            if accepted.results(cx.incarnation).iter().any(|result| self.txns.contains_key(&result.txn)) {
+                cx.reached(Rare::HostedCallSettledFromLog);
+            }
+            self.void_offers(cx, &accepted);
             self.acknowledge(cx, &accepted);
             self.resume_after(cx, &accepted);
         }
@@ -371,6 +389,7 @@ impl LocalMember {
     }
 
     fn acknowledge(&mut self, cx: &mut Context, durable: &AcceptedRecords) {
+        self.collect_results(cx, durable);
         for id in self.session.take_records(cx, durable, true) {
             let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
             txn.record = None;
@@ -400,6 +419,7 @@ impl LocalMember {
     ) {
         for (id, bounds) in self.places.remove_all(unwanted) {
             cx.counters.failed += 1;
+            self.calls.take(id);
             let trace = Trace { directory: cx.now - bounds.submitted, ..Trace::default() };
             cx.effects.push(Effect::Client(Call::Done(id, Err(failure), trace)));
         }
@@ -434,6 +454,7 @@ impl LocalMember {
     fn finish(&mut self, cx: &mut Context, id: TxnId, result: Result<(), Failure>) -> Place {
         let mut txn = self.txns.remove(&id).expect("a transaction ends once");
         self.budget.release(id);
+        self.calls.take(id);
         *(if result.is_ok() { &mut cx.counters.committed } else { &mut cx.counters.failed }) += 1;
         cx.effects.push(Effect::Client(Call::Done(id, result, txn.close_trace(cx.now))));
         txn.place

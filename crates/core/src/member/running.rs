@@ -21,7 +21,7 @@ use crate::types::Rare;
 use crate::types::client::{
     Failure, MAX_OBJECT_BYTES, MAX_WANTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want,
 };
-use crate::types::messages::{Grant, GrantId, Record, Report, ToHub, ToMember};
+use crate::types::messages::{Grant, GrantId, Record, Report, ToHub, ToMember, TurnRequest};
 use crate::types::{ObjectId, Value};
 use std::time::Duration;
 
@@ -97,7 +97,9 @@ impl LocalMember {
         txn.read_ahead(cx, &self.read_ahead);
         // The hub would only have to recall them.
         self.cached.give_back_conflicting(cx, &self.session, &txn.wants);
-        self.session.send(cx, false, ToHub::Request(Box::new(txn.ask(cx.now))));
+        let request = TurnRequest { offer: self.calls.offer(cx, self.session.hub(), txn), ..txn.ask(cx.now) };
+        self.report_collected(cx);
+        self.session.send(cx, false, ToHub::Request(Box::new(request)));
     }
 
     fn run_body(&mut self, cx: &mut Context, id: TxnId) {
@@ -256,6 +258,7 @@ impl LocalMember {
             return self.hand_back(cx, grant.id);
         }
         let txn = self.txns.get_mut(&id).expect("a current request is of an open transaction");
+        txn.is_offered = false;
         self.session.void(txn.record.take());
         let waited = txn.lap(cx.now);
         let travel = Duration::from_micros(grant.travel_us).min(waited);
@@ -301,6 +304,7 @@ impl LocalMember {
     /// The hub took its request for expired. But only this node's clock can say so.
     pub(super) fn withdrawn(&mut self, cx: &mut Context, id: TxnId) {
         self.let_go(cx, id);
+        self.txn(id).is_offered = false;
         if self.txn(id).is_overdue(cx.now) {
             self.fail(cx, id, Failure::DeadlineMissed)
         } else {

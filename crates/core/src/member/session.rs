@@ -92,13 +92,19 @@ impl Session {
     }
 
     /// Takes the hub's answer, if it is to the latest attempt.
-    pub fn take_attached(&mut self, cx: &mut Context, attempt: u32, incarnation: Incarnation) -> bool {
+    pub fn take_attached(
+        &mut self,
+        cx: &mut Context,
+        attempt: u32,
+        incarnation: Incarnation,
+        has_offers: bool,
+    ) -> bool {
         if self.stage != SessionStage::Attaching || (attempt, incarnation) != (self.attempt, cx.incarnation) {
             return false;
         }
         self.retry = None;
         self.report_slowness(cx);
-        if self.unsettled.is_empty() || self.recorded_in == cx.outbox.view() {
+        if self.unsettled.is_empty() && !has_offers || self.recorded_in == cx.outbox.view() {
             self.settled(cx);
         } else {
             self.stage = SessionStage::Settling;

@@ -36,6 +36,8 @@ pub(super) struct Txn {
     pub run: Option<Run>,
     /// The number of its unsettled record.
     pub record: Option<u64>,
+    /// The hub may have run its body, or may yet.
+    pub is_offered: bool,
     asks: u32,
     runs: u32,
     revocations: u8,
@@ -125,6 +127,7 @@ impl Txn {
             hold: Hold::Nothing,
             run: None,
             record: None,
+            is_offered: false,
             asks: 0,
             runs: 0,
             revocations: 0,
@@ -192,6 +195,7 @@ impl Txn {
             age_us: now.0.saturating_sub(self.bounds.submitted.0),
             // One that is under way is not to be passed over for a newcomer.
             deadline_ms: allowed.as_micros().div_ceil(1000).try_into().ok().filter(|_| self.asks == 1),
+            offer: None,
         }
     }
 
@@ -218,7 +222,7 @@ impl Txn {
         let is_running = matches!(self.run, Some(Run { state: RunState::Running, .. }));
         let lacks_thread = self.run.as_ref().is_some_and(Run::lacks_thread);
         let waits = lacks_thread || !is_running && self.record.is_none() && self.objects().is_none();
-        self.bounds.deadline <= now && waits
+        self.bounds.deadline <= now && waits && !self.is_offered
     }
 
     /// The request to which the hub has yet to reply, if any.
@@ -327,7 +331,8 @@ impl Txn {
     pub fn may_have_written(&self) -> bool {
         let writes =
             matches!(&self.run, Some(Run { state: RunState::Finished(writes), .. }) if !writes.is_empty());
-        writes && self.record.is_some()
+        let offers_writes = self.is_offered && self.wants.iter().any(|want| want.mode == Mode::Write);
+        writes && self.record.is_some() || offers_writes
     }
 
     /// The time since the last call, for the caller to book on one stage of the trace.

@@ -91,6 +91,10 @@ impl Roles {
         self.hub.as_deref()
     }
 
+    pub fn hub_mut(&mut self) -> Option<&mut Hub> {
+        self.hub.as_deref_mut()
+    }
+
     pub fn sighting(&self, now: Time, object: ObjectId) -> Sighting {
         Sighting {
             parked: self.gates().flat_map(|gate| gate.parked_for(now, object)).collect(),

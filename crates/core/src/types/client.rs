@@ -14,8 +14,11 @@
 //!
 //! `Abandon` may come at any point after `Run`, and is followed by another `Run` or by `Done`.
 //! A committed transaction's result is that of its last run.
+//!
+//! A call of a procedure may instead be run by the member's hub. Its own driver then sees only `Returned` and `Done`,
+//! and the hub's sees `Host`, which it answers with a [`HostedRun`] unless `Abandon` comes first.
 
-use super::ids::{ObjectId, Value};
+use super::ids::{ObjectId, Value, ViewId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -38,6 +41,8 @@ pub(crate) const MAX_WANTS: usize = MAX_OBJECTS + 2;
 pub const MAX_READ_BYTES: usize = 64 << 20;
 /// The most that one transaction may write.
 pub const MAX_WRITE_BYTES: usize = 16 << 20;
+/// A call of a procedure moves only if its arguments and its result each fit in this.
+pub const MAX_MOVED_BYTES: usize = 1024;
 
 /// Unique within one incarnation of one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,6 +53,48 @@ pub struct TxnId(pub u64);
 pub struct RunId {
     pub txn: TxnId,
     pub run: u32,
+}
+
+impl RunId {
+    const HOSTED: u64 = 1 << 63;
+
+    /// A hub's run of a member's call. No transaction of the hub's own node has such an id.
+    pub(crate) fn hosted(turn: u64, view: ViewId) -> RunId {
+        RunId { txn: TxnId(Self::HOSTED | turn), run: view.0 as u32 }
+    }
+
+    pub(crate) fn hosted_turn(self) -> Option<u64> {
+        self.is_hosted().then_some(self.txn.0 & !Self::HOSTED)
+    }
+
+    /// Whether it came with [`Call::Host`].
+    pub fn is_hosted(self) -> bool {
+        self.txn.0 & Self::HOSTED != 0
+    }
+}
+
+/// Means the same code on every node that knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProcedureId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// All that another node needs to run a transaction's body.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcedureCall {
+    pub procedure: ProcedureId,
+    pub args: Value,
+}
+
+/// How a run that came with [`Call::Host`] ended. Unless it returned, the caller's own node runs the call.
+#[derive(Debug)]
+pub enum HostedRun {
+    Returned {
+        writes: Vec<(ObjectId, Value)>,
+        result: Value,
+    },
+    /// It failed, panicked, or would have had to wait for something.
+    Failed,
+    /// It was not started: this node does not know the procedure, or will not run it now.
+    Refused,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -77,6 +124,10 @@ pub enum Call {
     Resume(RunId, Objects),
     /// This run's result will not be used. If it waits for objects, make it fail and return.
     Abandon(RunId),
+    /// Run another node's call on these objects.
+    Host(RunId, ProcedureCall, Objects),
+    /// The hub has run this call, with this result. `Done` follows.
+    Returned(TxnId, Value),
     /// The end. Nothing further is said of this transaction.
     Done(TxnId, Result<(), Failure>, Trace),
 }

@@ -15,6 +15,8 @@ pub struct Counters {
     pub retries: u64,
     /// Commits that ran on cached objects, with no turn.
     pub local_commits: u64,
+    /// Calls of procedures that it committed as a hub, for its members.
+    pub hosted_calls: u64,
     pub packets_sent: u64,
     /// Messages inside those packets.
     pub messages_sent: u64,

@@ -18,6 +18,9 @@ pub enum Bug {
     AcknowledgeBeforeDurable,
     RerunWithoutSettling,
     SkipCancel,
+    /// A member that has lost its session runs its offered calls itself, whatever became of them.
+    RerunHostedCall,
+    HostExpiredCall,
     /// A body that waits for objects keeps its thread, and one that waits for a thread is charged for it.
     WaitOnThreads,
     RefuseHalf,

@@ -256,6 +256,11 @@ impl Limits {
     pub(crate) fn light_bytes(&self) -> usize {
         self.window_bytes / 4096
     }
+
+    /// The results of calls that a hub holds for one member. Beyond this it hosts no more of them.
+    pub(crate) fn result_bytes(&self) -> usize {
+        self.window_bytes / 512
+    }
 }
 
 impl Default for Limits {

@@ -8,6 +8,7 @@ mod handle;
 pub mod inspect;
 mod local_node;
 mod pending;
+mod procedure;
 mod receipts;
 pub(crate) mod restore_check;
 pub(crate) mod scan;
@@ -16,6 +17,7 @@ mod transaction;
 
 pub use handle::Harbor;
 pub use pending::Pending;
+pub use procedure::{Portable, Procedure};
 pub use scan::{Entry, Page, Snapshot};
 pub use token::Idempotent;
 pub use transaction::Transaction;

@@ -24,6 +24,12 @@ impl<T> Pending<T> {
         (Pending { answer, withdraw: None }, move |result, trace| _ = sender.send((result, trace)))
     }
 
+    pub(super) fn failed(error: Error) -> Pending<T> {
+        let (pending, fulfil) = Pending::new();
+        fulfil(Err(error), Trace::default());
+        pending
+    }
+
     /// Has `withdraw` called if this is dropped before its result has come.
     pub(super) fn if_dropped(&mut self, withdraw: impl FnOnce() + Send + Sync + 'static) {
         self.withdraw = Some(Box::new(withdraw));

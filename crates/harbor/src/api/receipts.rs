@@ -11,6 +11,7 @@ use harbor_core::Time;
 use harbor_core::client::Mode;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 const LISTS: u32 = 1 << 22;
 /// Receipts that one node undertakes to remove. Any beyond are left to the next writer of their list.
@@ -18,13 +19,13 @@ const MAX_QUEUED: usize = 1 << 20;
 const LISTS_AT_ONCE: usize = 256;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Receipt {
+struct Receipt {
     /// Of the token.
-    pub digest: [u8; 32],
+    digest: [u8; 32],
     /// In Unix milliseconds.
-    pub expires: i64,
-    pub kind: Kind,
-    pub result: Vec<u8>,
+    expires: i64,
+    kind: Kind,
+    result: Vec<u8>,
 }
 
 /// Names a list by its number, which is also its hidden key.
@@ -40,11 +41,31 @@ impl ReceiptList {
         Key { name: &self.0, hidden: true }
     }
 
-    pub fn read(self, tx: &mut Tx) -> Result<Vec<Receipt>> {
+    /// Returns the result that is stored for the token. If there is none, runs `body` and stores its.
+    pub fn once(
+        self,
+        tx: &mut Tx,
+        digest: [u8; 32],
+        retention: Duration,
+        body: impl FnOnce(&mut Tx) -> Result<(Kind, Vec<u8>)>,
+    ) -> Result<(Kind, Vec<u8>)> {
+        let mut receipts = self.read(tx)?;
+        if let Some(receipt) = receipts.iter().find(|receipt| receipt.digest == digest) {
+            return Ok((receipt.kind, receipt.result.clone()));
+        }
+        let (kind, result) = body(tx)?;
+        let now = tx.unix_millis();
+        receipts.retain(|receipt| receipt.expires > now);
+        let expires = now.saturating_add(retention.as_millis() as i64);
+        receipts.push(Receipt { digest, expires, kind, result: result.clone() });
+        self.write(tx, &receipts).map(|()| (kind, result))
+    }
+
+    fn read(self, tx: &mut Tx) -> Result<Vec<Receipt>> {
         Ok(tx.read_record(self.key(), Mode::Write)?.unwrap_or_default())
     }
 
-    pub fn write(self, tx: &mut Tx, receipts: &[Receipt]) -> Result<()> {
+    fn write(self, tx: &mut Tx, receipts: &[Receipt]) -> Result<()> {
         let bytes = postcard::to_stdvec(receipts).map_err(|error| self.key().encoding_error(error))?;
         tx.write(self.key(), Some((Envelope::default(), &bytes[..])).filter(|_| !receipts.is_empty()))
     }

@@ -5,7 +5,7 @@
 
 use super::local_node::LocalNode;
 use super::pending::Pending;
-use super::receipts::{Receipt, ReceiptList};
+use super::receipts::ReceiptList;
 use super::transaction::Transaction;
 use crate::body::{Tx, nesting};
 use crate::encoding::keys::Key;
@@ -42,9 +42,9 @@ use std::time::Duration;
 /// ```
 #[must_use = "nothing happens until `run`, `run_async` or `submit`"]
 pub struct Idempotent<'a> {
-    transaction: Transaction<'a>,
+    pub(super) transaction: Transaction<'a>,
     /// Not keyed by the cluster's secret, so that receipts outlive a restore into another cluster.
-    digest: [u8; 32],
+    pub(super) digest: [u8; 32],
 }
 
 impl<'a> Transaction<'a> {
@@ -76,8 +76,11 @@ impl<'a> Idempotent<'a> {
     where
         T: Serialize + DeserializeOwned + Send + 'static,
     {
-        let (body, on_end) = self.once(body);
-        self.transaction.run_async_then(body, on_end)
+        let (body, on_end) = (self.once(body), self.on_end());
+        self.transaction.run_async_then(body, |result| {
+            on_end(result.is_ok());
+            result
+        })
     }
 
     /// See [`Transaction::submit`].
@@ -88,50 +91,45 @@ impl<'a> Idempotent<'a> {
     ) where
         T: Serialize + DeserializeOwned + Send + 'static,
     {
-        let (body, on_end) = self.once(body);
+        let (body, on_end) = (self.once(body), self.on_end());
         self.transaction.submit(body, move |result, trace| {
             on_end(result.is_ok());
             done(result, trace);
         });
     }
 
-    /// The body with its receipt, and what to call with whether it committed.
-    fn once<T, B>(
-        &self,
-        body: B,
-    ) -> (impl Fn(&mut Tx) -> Result<T> + Send + Sync + use<T, B>, impl FnOnce(bool) + Send + use<T, B>)
+    /// The body with its receipt.
+    fn once<T, B>(&self, body: B) -> impl Fn(&mut Tx) -> Result<T> + Send + Sync + use<T, B>
     where
         T: Serialize + DeserializeOwned + Send + 'static,
         B: Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
     {
-        let (digest, list) = (self.digest, ReceiptList::of(&self.digest));
-        let retention = self.transaction.node.runtime.config.settings.token_retention();
-        let weak = Arc::downgrade(self.transaction.node);
-        let once = move |tx: &mut Tx| {
+        let (digest, retention) = (self.digest, self.retention());
+        move |tx: &mut Tx| {
             let encoding_error = |problem| Key::plain("the token's result").encoding_error(problem);
-            let mut receipts = list.read(tx)?;
-            if let Some(receipt) = receipts.iter().find(|receipt| receipt.digest == digest) {
-                return typed::decode(receipt.kind, &receipt.result).map_err(encoding_error);
-            }
-            let value = body(tx)?;
-            let (kind, result) = typed::encode(&value).map_err(encoding_error)?;
-            let now = tx.unix_millis();
-            receipts.retain(|receipt| receipt.expires > now);
-            receipts.push(Receipt {
-                digest,
-                expires: now.saturating_add(retention.as_millis() as i64),
-                kind,
-                result,
-            });
-            list.write(tx, &receipts).map(|()| value)
-        };
-        (once, move |committed| {
+            let mut fresh = None;
+            let (kind, stored) = ReceiptList::of(&digest).once(tx, digest, retention, |tx| {
+                typed::encode(fresh.insert(body(tx)?)).map_err(encoding_error)
+            })?;
+            fresh.map_or_else(|| typed::decode(kind, &stored).map_err(encoding_error), Ok)
+        }
+    }
+
+    /// What to call with whether it committed.
+    pub(super) fn on_end(&self) -> impl FnOnce(bool) + Send + use<> {
+        let (list, retention) = (ReceiptList::of(&self.digest), self.retention());
+        let weak = Arc::downgrade(self.transaction.node);
+        move |committed| {
             let Some(node) = weak.upgrade().filter(|_| committed) else { return };
             let due = node.runtime.clock.now() + retention;
             if node.cleanup.lock().push(due, list) {
                 schedule_cleanup(&node, due);
             }
-        })
+        }
+    }
+
+    fn retention(&self) -> Duration {
+        self.transaction.node.runtime.config.settings.token_retention()
     }
 }
 

@@ -7,7 +7,7 @@ use crate::body::{Tx, nesting};
 use crate::encoding::keys::{Key, Names};
 use crate::error::{Error, Result};
 use crate::runtime::{Input, Outcome, Submission};
-use harbor_core::client::{Failure, MAX_OBJECTS, Mode, Trace, TxnId, Want, Wants};
+use harbor_core::client::{Failure, MAX_OBJECTS, Mode, ProcedureCall, Trace, TxnId, Want, Wants};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -38,6 +38,8 @@ pub struct Transaction<'a> {
     deadline: Option<Instant>,
     /// Only a restore's own transactions may enter a half-restored cluster, or pass the memory limit.
     is_restore: bool,
+    /// What another node would need to run its body.
+    pub(super) call: Option<ProcedureCall>,
 }
 
 impl<'a> Transaction<'a> {
@@ -49,6 +51,7 @@ impl<'a> Transaction<'a> {
             hidden: 0,
             deadline: None,
             is_restore: false,
+            call: None,
         }
     }
 
@@ -100,25 +103,22 @@ impl<'a> Transaction<'a> {
         self,
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
     ) -> Pending<T> {
-        self.run_async_then(body, drop)
+        self.run_async_then(body, |result| result)
     }
 
-    /// Also tells `ended` whether it committed.
-    pub(crate) fn run_async_then<T: Send + 'static>(
+    /// The result passes through `ended` first.
+    pub(crate) fn run_async_then<T: Send + 'static, U: Send + 'static>(
         self,
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
-        ended: impl FnOnce(bool) + Send + 'static,
-    ) -> Pending<T> {
+        ended: impl FnOnce(Result<T>) -> Result<U> + Send + 'static,
+    ) -> Pending<U> {
         let (mut pending, fulfil) = Pending::new();
         let id = self.node.capacity.is_full().then(Arc::<OnceLock<TxnId>>::default);
         if let Some(id) = id.clone() {
             let inbox = self.node.runtime.inbox.clone();
             pending.if_dropped(move || inbox.post(Input::Withdraw(id)));
         }
-        self.send(id, body, move |result, trace| {
-            ended(result.is_ok());
-            fulfil(result, trace);
-        });
+        self.send(id, body, move |result, trace| fulfil(ended(result), trace));
         pending
     }
 
@@ -158,6 +158,8 @@ impl<'a> Transaction<'a> {
         let (check, most_objects) = ((!self.is_restore).then(|| check.clone()), MAX_OBJECTS + self.hidden);
         let permit = self.node.capacity.take();
         self.node.runtime.inbox.submit(Submission {
+            // A hub makes neither of the checks below for this node.
+            call: self.call.filter(|_| !reads_marker && self.declared.len() <= most_objects),
             declared: self.declared,
             names: self.names,
             deadline: self.deadline.map(|deadline| self.node.runtime.clock.time_of(deadline)),

@@ -1,6 +1,7 @@
 //! The driver: feeds events to the protocol's [`Node`], and carries out its effects.
 
 use super::inbox::{Inbox, Input};
+use super::procedures::Procedures;
 use super::runs::Runs;
 use super::state_log::StateLog;
 use super::stats::TransactionStats;
@@ -33,6 +34,7 @@ pub(crate) struct Driver {
     pub scans: FxHashMap<ScanId, SyncSender<Result<Page, ScanFailure>>>,
     clock: Clock,
     pub(super) inbox: Arc<Inbox>,
+    pub(super) procedures: Arc<Procedures>,
     timers: Timers,
     /// The last view, and whether this node was its leader.
     view_noted: (ViewId, bool),
@@ -61,6 +63,7 @@ impl Driver {
         directory: Arc<Directory>,
         epoll: &Arc<Epoll>,
         inbox: &Arc<Inbox>,
+        procedures: &Arc<Procedures>,
         clock: Clock,
     ) -> Result<Driver> {
         let (id, timing) = (settings.id, settings.timing.clone());
@@ -91,6 +94,7 @@ impl Driver {
             scans: FxHashMap::default(),
             clock,
             inbox: inbox.clone(),
+            procedures: procedures.clone(),
             timers: Timers::default(),
             view_noted: (ViewId(0), false),
             watchers: Watchers::default(),
@@ -286,5 +290,6 @@ impl Driver {
             }
         }
         self.workers.dispose((std::mem::take(&mut self.timers), std::mem::take(&mut self.watchers)));
+        self.workers.dispose(self.procedures.forget_all());
     }
 }

@@ -8,6 +8,7 @@
 
 mod driver;
 mod inbox;
+mod procedures;
 mod runs;
 mod shared;
 mod state_log;
@@ -22,6 +23,7 @@ mod workers;
 
 pub(crate) use driver::Resources;
 pub(crate) use inbox::Input;
+pub(crate) use procedures::Registered;
 pub(crate) use shared::Runtime;
 pub(crate) use submission::{Outcome, Submission};
 pub(crate) use threads::start;

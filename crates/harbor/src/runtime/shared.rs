@@ -2,6 +2,7 @@
 
 use super::driver::Driver;
 use super::inbox::Inbox;
+use super::procedures::Procedures;
 use super::watchdog::Watchdog;
 use crate::config::Config;
 use crate::disk::Directory;
@@ -29,6 +30,7 @@ pub(crate) struct Runtime {
     /// Signalled when the driver stops.
     pub stopped: Condvar,
     pub inbox: Arc<Inbox>,
+    pub procedures: Arc<Procedures>,
     /// Alive for as long as anything may still touch the disk.
     pub directory: Weak<Directory>,
     pub(super) epoll: Arc<Epoll>,
@@ -43,18 +45,28 @@ impl Runtime {
         let epoll = Arc::new(Epoll::new().map_err(no_loop())?);
         let inbox = Arc::new(Inbox::new(&epoll).map_err(no_loop())?);
         let clock = Clock::start();
+        let procedures = Arc::new(Procedures::new());
         Ok(Runtime {
             id: settings.id,
             timing: settings.timing.clone(),
             cell_interval_us: AtomicU64::new(settings.timing.cell_interval.as_micros() as u64),
             hasher: Hasher::new(&config.secret),
             directory: Arc::downgrade(&directory),
-            driver: Mutex::new(Driver::new(&config, settings, directory, &epoll, &inbox, clock)?),
+            driver: Mutex::new(Driver::new(
+                &config,
+                settings,
+                directory,
+                &epoll,
+                &inbox,
+                &procedures,
+                clock,
+            )?),
             stopped: Condvar::new(),
             watchdog: Watchdog::new().map_err(no_loop())?,
             config,
             clock,
             inbox,
+            procedures,
             epoll,
         })
     }

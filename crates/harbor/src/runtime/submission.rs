@@ -4,7 +4,7 @@ use crate::body::Tx;
 use crate::encoding::keys::Names;
 use crate::error::Result;
 use harbor_core::Time;
-use harbor_core::client::{Trace, TxnId, Wants};
+use harbor_core::client::{ProcedureCall, Trace, TxnId, Wants};
 use std::any::Any;
 use std::sync::{Arc, OnceLock};
 
@@ -16,10 +16,29 @@ pub(crate) type Body = Arc<dyn Fn(&mut Tx) -> Outcome + Send + Sync>;
 pub(crate) struct Submission {
     pub declared: Wants,
     pub names: Names,
+    /// Lets the hub run it. The body must then return a [`Value`](harbor_core::Value).
+    pub call: Option<ProcedureCall>,
     pub deadline: Option<Time>,
     /// Where to put its id, if it may be withdrawn.
     pub id: Option<Arc<OnceLock<TxnId>>>,
     pub ignores_memory_limit: bool,
     pub body: Body,
     pub done: Box<dyn FnOnce(Outcome, Trace) + Send>,
+}
+
+impl Submission {
+    /// Another node's call, for which nobody here waits.
+    pub(super) fn hosted(body: Body) -> Submission {
+        let (declared, names, call, deadline, id) = Default::default();
+        Submission {
+            declared,
+            names,
+            call,
+            deadline,
+            id,
+            ignores_memory_limit: false,
+            body,
+            done: Box::new(|_, _| {}),
+        }
+    }
 }

@@ -9,13 +9,16 @@ use crate::body::handle::{Pause, RunHandle};
 use crate::body::run::Progress;
 use crate::error::{Error, Result};
 use harbor_core::Time;
-use harbor_core::client::{Call, Failure, RunId, Trace};
+use harbor_core::client::{Call, Failure, HostedRun, Objects, RunId, Step, Thread, Trace};
 
 impl Driver {
     pub(super) fn submit(&mut self, now: Time, mut submission: Submission) {
         let declared = std::mem::take(&mut submission.declared);
         let within = submission.deadline.map(|deadline| deadline - now);
-        let accepted = self.guarded(|driver| driver.node_mut().submit(now, declared, within));
+        let accepted = self.guarded(|driver| match submission.call.clone() {
+            Some(call) => driver.node_mut().submit_call(now, declared, within, call),
+            None => driver.node_mut().submit(now, declared, within),
+        });
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {
                 submission.id.take().inspect(|id| _ = id.set(txn));
@@ -32,21 +35,21 @@ impl Driver {
 
     pub(super) fn handle_call(&mut self, now: Time, call: Call) {
         match call {
-            Call::Run(id, objects, thread) => {
-                let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
-                let inbox = self.inbox.clone();
-                let handle = RunHandle::new(move || inbox.post(Input::Wake(id)));
-                let run = Running {
-                    id,
-                    handle,
-                    worker: None,
-                    taken_up: now,
-                    objects,
-                    waits_for_waker: false,
-                    woken: false,
-                };
-                assert!(open.running.replace(run).is_none(), "a run starts before the last is abandoned");
-                self.workers.start(id, thread);
+            Call::Run(id, objects, thread) => self.start_run(now, id, objects, thread),
+            Call::Host(id, call, objects) => match self.procedures.host(call) {
+                Some(body) => {
+                    let submission = Submission::hosted(body);
+                    self.runs
+                        .open
+                        .insert(id.txn, Open { submission, since: now, running: None, outcome: None });
+                    self.start_run(now, id, objects, Thread::Shared);
+                }
+                None => self.node_mut().hosted_run_ended(now, id, HostedRun::Refused),
+            },
+            Call::Abandon(run) if run.is_hosted() => self.drop_hosted(run),
+            Call::Returned(txn, result) => {
+                self.runs.open.get_mut(&txn).expect("only open transactions return").outcome =
+                    Some(Ok(Box::new(result)));
             }
             Call::Resume(run, objects) => {
                 if let Some(running) = self.runs.running(run) {
@@ -67,6 +70,46 @@ impl Driver {
         }
     }
 
+    fn start_run(&mut self, now: Time, id: RunId, objects: Objects, thread: Thread) {
+        let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
+        let inbox = self.inbox.clone();
+        let handle = RunHandle::new(move || inbox.post(Input::Wake(id)));
+        let run = Running {
+            id,
+            handle,
+            worker: None,
+            taken_up: now,
+            objects,
+            waits_for_waker: false,
+            woken: false,
+        };
+        assert!(open.running.replace(run).is_none(), "a run starts before the last is abandoned");
+        self.workers.start(id, thread);
+    }
+
+    fn drop_hosted(&mut self, run: RunId) {
+        if let Some(running) = self.runs.running(run) {
+            running.abandon(&mut self.workers);
+            self.runs.open.remove(&run.txn);
+        }
+    }
+
+    /// A hosted run may not pause, so its first step is its last.
+    fn end_hosted(&mut self, now: Time, run: RunId, progress: Progress<Returned>) {
+        let end = match progress {
+            Progress::Finished(Step::Finished { writes, .. }, Ok(result)) => {
+                self.runs.open.remove(&run.txn);
+                HostedRun::Returned { writes, result: *result.downcast().expect("it came from a procedure") }
+            }
+            progress => {
+                self.drop_hosted(run);
+                self.workers.dispose(progress);
+                HostedRun::Failed
+            }
+        };
+        self.guarded(|driver| driver.node_mut().hosted_run_ended(now, run, end));
+    }
+
     /// What a worker needs to start or resume a run. `None` if the run has been abandoned, and must be wound up.
     pub(super) fn begin_task(&mut self, now: Time, run: RunId, worker: WorkerId) -> Option<Task> {
         self.runs.running(run)?;
@@ -80,6 +123,9 @@ impl Driver {
 
     pub(super) fn note_progress(&mut self, now: Time, run: RunId, progress: Progress<Returned>) {
         let Some(open) = self.runs.open_with(run) else { return self.workers.dispose(progress) };
+        if run.is_hosted() {
+            return self.end_hosted(now, run, progress);
+        }
         let step = match progress {
             Progress::Paused(Pause::Waker) => {
                 let running = open.running.as_mut().expect("it has this run");
@@ -122,8 +168,9 @@ impl Driver {
 
     pub(super) fn fail_open_transactions(&mut self) {
         for (_, open) in std::mem::take(&mut self.runs.open) {
-            // Nothing can commit before a run has ended.
-            let failure = if open.outcome.is_some() { Failure::Unknown } else { Failure::Unavailable };
+            // Nothing can commit before a run has ended, here or at the hub.
+            let is_in_doubt = open.outcome.is_some() || open.submission.call.is_some();
+            let failure = if is_in_doubt { Failure::Unknown } else { Failure::Unavailable };
             self.finish(open, Err(failure), Trace::default());
         }
     }

@@ -6,6 +6,7 @@ mod cluster;
 mod config;
 mod large_values;
 mod overload;
+mod procedures;
 mod transactions;
 
 use harbor::{Config, Harbor, NodeConfig, NodeId, Object, Result, Tx};

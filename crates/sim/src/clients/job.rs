@@ -6,7 +6,7 @@
 //! the spot, which also shows that a run that is later abandoned saw a consistent state.
 
 use crate::{Body, Missing, Tx, object_id};
-use harbor_core::client::{Mode, Want, Wants};
+use harbor_core::client::{Mode, ProcedureId, Want, Wants};
 use harbor_core::{ObjectId, Time, Value};
 use harbor_workload::{Access, Generator, Record, Seen, Tag, Transaction};
 use std::ops::Range;
@@ -25,6 +25,7 @@ pub(crate) enum Job {
     Real(Wants),
 }
 
+#[derive(Clone)]
 pub(crate) struct Work {
     pub generator: Generator,
     pub transaction: Transaction,
@@ -54,6 +55,9 @@ pub(crate) struct Quirks {
     pub works_first: bool,
     /// It reveals what it has read after this many objects, as a Redis client in a `WATCH` turn does.
     pub confirms_after: Option<usize>,
+    /// It is a call of a procedure, whatever its stream says.
+    pub is_call: bool,
+    pub is_unknown_to_hubs: bool,
 }
 
 impl Body for Job {
@@ -85,6 +89,33 @@ impl Body for Job {
         let Job::Work(work) = self else { return None };
         let deadline = work.transaction.deadline.filter(|_| !work.quirks.has_no_deadline)?;
         Some(Duration::from_micros((deadline - work.record.submitted).max(0) as u64))
+    }
+
+    /// Each stream has its own.
+    fn procedure(&self) -> Option<ProcedureId> {
+        let Job::Work(work) = self else { return None };
+        let id = u64::from(work.record.arrival.stream) << 1 | u64::from(work.quirks.is_unknown_to_hubs);
+        (work.transaction.is_call || work.quirks.is_call).then_some(ProcedureId(id))
+    }
+
+    fn for_hub(&self) -> Option<Job> {
+        let Job::Work(work) = self else { return None };
+        (self.procedure().is_some() && !work.quirks.is_unknown_to_hubs).then(|| Job::Work(work.clone()))
+    }
+
+    fn result(&self) -> Value {
+        let Job::Work(work) = self else { unreachable!("no other job is a call") };
+        let seen = Vec::from_iter(work.record.seen.iter().map(|seen| (seen.object, seen.tag.0)));
+        postcard::to_stdvec(&(work.record.writes, seen)).expect("numbers can be written")[..].into()
+    }
+
+    fn take_result(&mut self, result: &[u8]) {
+        let Job::Work(work) = self else { unreachable!("no other job is a call") };
+        let (writes, seen): (_, Vec<_>) = postcard::from_bytes(result).expect("it is what `result` wrote");
+        work.record.finish_run(&Vec::from_iter(
+            seen.into_iter().map(|(object, tag)| Seen { object, tag: Tag(tag) }),
+        ));
+        work.record.writes = writes;
     }
 
     fn run(&mut self, tx: &mut Tx) -> Result<(), Missing> {

@@ -7,7 +7,7 @@ pub(crate) use job::{Job, Quirks, ballast, check_shadow, id_of, shadow_of};
 use crate::{Ended, Outcome, World, ms};
 use harbor_core::client::{Failure, Trace};
 use harbor_core::{NodeId, Time};
-use harbor_workload::{Arrival, Generator, Micros, Record, Seen, Transaction, Workload};
+use harbor_workload::{Arrival, Generator, Micros, Record, Seen, Transaction, Verified, Violation, Workload};
 use job::Work;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,6 +23,8 @@ pub(crate) struct Clients {
     pub logs: Vec<Vec<Record>>,
     /// Reads that were answered outside any transaction's result. Each counts as a reader of its own.
     revealed: Vec<Record>,
+    /// What hubs read when they ran calls, which a caller that gets no answer never learns.
+    pub hosted_runs: Vec<Record>,
     /// The world's time at the workload's second 0.
     pub epoch: Time,
 }
@@ -35,6 +37,7 @@ impl Clients {
             generators,
             logs: vec![Vec::new(); workload.nodes],
             revealed: Vec::new(),
+            hosted_runs: Vec::new(),
             epoch: Time(0),
         }
     }
@@ -76,6 +79,11 @@ impl Clients {
 
     /// Enters what has ended in the history, and shows each to `inspect`.
     pub fn collect(&mut self, world: &mut World<Job>, mut inspect: impl FnMut(&Ended<Job>)) {
+        for job in world.take_hosted_runs() {
+            if let Job::Work(work) = job {
+                self.hosted_runs.push(work.record);
+            }
+        }
         for ended in world.take_ended() {
             inspect(&ended);
             let Job::Work(mut work) = ended.body else { continue };
@@ -114,6 +122,10 @@ impl Clients {
             self.revealed.sort_by_key(|record| record.submitted);
             self.logs.push(std::mem::take(&mut self.revealed));
         }
+    }
+
+    pub fn check(&self, workload: &Workload) -> Result<Verified, Violation> {
+        harbor_workload::check_with_calls(workload, &self.logs, self.hosted_runs.iter().cloned())
     }
 
     /// Each node loads an even share, `batch` objects at a time. `progress` hears how many are done.

@@ -13,6 +13,7 @@
 //! | No frame, queue or epoch is over its limit | every step, in `world/bytes.rs` |
 //! | `OutOfMemory` at the memory limit, and only there | `memory.rs` |
 //! | Redis clients: all of the above as they see it, `WATCH`, and tokens | their own history, in `redis/` |
+//! | A call of a procedure takes effect once, wherever it runs | the history, in three runs of eleven |
 //! | With too many disks lost, no wrong answer | [`Severity::Beyond`] |
 
 mod chaos;
@@ -32,6 +33,7 @@ mod twins;
 pub use chaos::Kind;
 pub use plan::{Severity, Skew};
 pub use redis::has_redis_clients;
+pub use traffic::has_procedures;
 
 use crate::Setup;
 use rayon::prelude::*;

@@ -16,11 +16,18 @@ pub(super) struct Traffic {
     has_deadlines: bool,
     confirms: bool,
     hides_writes: bool,
+    /// Decides which transactions are calls of procedures, in the runs that have any.
+    calls: Option<Rng>,
     /// The streams before this one have quick bodies. The others would clog every wait queue if they were
     /// common.
     slow_from: u16,
     due: Agenda<(NodeId, u16)>,
     sent: u64,
+}
+
+/// Whether most transactions of this seed's run are calls of procedures.
+pub fn has_procedures(seed: u64) -> bool {
+    seed % 11 < 3
 }
 
 impl Traffic {
@@ -61,6 +68,7 @@ impl Traffic {
             has_deadlines: rng.one_in(4),
             confirms: rng.one_in(4),
             hides_writes: rng.one_in(3),
+            calls: has_procedures(setup.seed).then(|| Rng::with_seed(setup.seed)),
             rng,
             workload,
             shadowed,
@@ -109,6 +117,8 @@ impl Traffic {
                 hides_writes: self.hides_writes && self.rng.bool(),
                 works_first: self.rng.bool(),
                 confirms_after: (self.confirms && self.rng.one_in(5)).then(|| self.rng.usize(1..=3)),
+                is_call: self.calls.as_mut().is_some_and(|rng| !rng.one_in(4)),
+                is_unknown_to_hubs: self.calls.as_mut().is_some_and(|rng| rng.one_in(50)),
             };
             if world.is_up(node) {
                 clients.submit(

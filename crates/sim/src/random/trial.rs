@@ -323,7 +323,7 @@ impl Trial {
     /// Stops every node, and returns how many transactions took effect.
     fn check_history(&mut self) -> u64 {
         self.clients.close(&mut self.world);
-        match harbor_workload::check(&self.traffic.workload, &self.clients.logs) {
+        match self.clients.check(&self.traffic.workload) {
             Ok(verified) => verified.transactions,
             Err(wrong) if wrong.anomaly == Anomaly::IncompleteCensus && self.severity == Severity::Beyond => {
                 0

@@ -59,7 +59,8 @@ pub fn examine(seed: u64, adjust: impl Fn(Setup) -> Setup) -> Finding {
     };
     let (workload, period) = (&draw.workload, micros(PERIOD_S));
     let (alone, mut evidence) = (run(&draw.bystanders_alone()), run(workload));
-    let verdict = harbor_workload::check(workload, &evidence.logs);
+    let verdict =
+        harbor_workload::check_with_calls(workload, &evidence.logs, evidence.hosted_runs.iter().cloned());
     evidence.forget_the_killed(workload);
     let (began, ended) = (micros(draw.disturbed.start), micros(draw.disturbed.end));
     let recovered = ended + micros(RECOVERY_S);

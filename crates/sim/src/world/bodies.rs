@@ -4,11 +4,11 @@
 //! its start when the object comes. That is the same, since the node promises not to change what it has read.
 
 use super::{Outcome, Real};
-use harbor_core::client::{Mode, Objects, RunId, Step, Trace, Want, Wants};
+use harbor_core::client::{Mode, Objects, ProcedureId, RunId, Step, Trace, Want, Wants};
 use harbor_core::{NodeId, ObjectId, Time, Value};
 use std::time::Duration;
 
-pub trait Body {
+pub trait Body: Sized {
     fn declared(&self) -> Wants;
 
     /// How soon after it is submitted it must have its objects.
@@ -18,6 +18,17 @@ pub trait Body {
 
     /// Must do the same again when it reads the same. It keeps whatever it wants to remember of its last run.
     fn run(&mut self, tx: &mut Tx) -> Result<(), Missing>;
+
+    /// The procedure that it calls, if its hub may run it.
+    fn procedure(&self) -> Option<ProcedureId>;
+
+    /// A copy that has not run, unless it is no call, or hubs do not know its procedure.
+    fn for_hub(&self) -> Option<Self>;
+
+    /// What that copy wants to remember of its run.
+    fn result(&self) -> Value;
+
+    fn take_result(&mut self, result: &[u8]);
 }
 
 /// One play of a body.
@@ -92,6 +103,7 @@ pub(crate) struct Open<B> {
     pub taken_at: Time,
     runs: u32,
     run: Option<Run>,
+    has_result: bool,
 }
 
 struct Run {
@@ -126,7 +138,16 @@ impl Played {
 
 impl<B: Body> Open<B> {
     pub fn new(ticket: Ticket, body: B, real: Option<Box<Real>>, submitted_at: Time) -> Open<B> {
-        Open { ticket, body, real, submitted_at, taken_at: submitted_at, runs: 0, run: None }
+        Open {
+            ticket,
+            body,
+            real,
+            submitted_at,
+            taken_at: submitted_at,
+            runs: 0,
+            run: None,
+            has_result: false,
+        }
     }
 
     pub fn start(&mut self, now: Time, id: RunId, objects: &Objects) -> Played {
@@ -154,6 +175,12 @@ impl<B: Body> Open<B> {
         self.play(now, objects)
     }
 
+    /// The hub has run it.
+    pub fn take_result(&mut self, result: &[u8]) {
+        self.body.take_result(result);
+        self.has_result = true;
+    }
+
     pub fn abandon(&mut self, id: RunId) {
         self.run.take_if(|run| run.id == id);
         self.real.iter_mut().for_each(|real| real.abandon(id));
@@ -168,8 +195,8 @@ impl<B: Body> Open<B> {
     }
 
     pub fn end(self, node: NodeId, now: Time, outcome: Outcome, trace: Trace) -> Ended<B> {
-        let Open { ticket, body, real, submitted_at, taken_at, runs, run } = self;
-        let finished = matches!(run, Some(Run { state: RunState::Finished, .. }));
+        let Open { ticket, body, real, submitted_at, taken_at, runs, run, has_result } = self;
+        let finished = has_result || matches!(run, Some(Run { state: RunState::Finished, .. }));
         assert!(
             finished || outcome != Outcome::Committed,
             "{ticket:?} committed, but its last run did not finish"

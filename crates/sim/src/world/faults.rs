@@ -44,6 +44,7 @@ impl<B: Body> World<B> {
         machine.process = Some(Process {
             node: Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount() }),
             started_at: now,
+            hosted: Default::default(),
             threads,
             event_loop,
             txns: FxHashMap::default(),

@@ -176,6 +176,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.failed += more.failed;
     total.retries += more.retries;
     total.local_commits += more.local_commits;
+    total.hosted_calls += more.hosted_calls;
     total.packets_sent += more.packets_sent;
     total.messages_sent += more.messages_sent;
     total.messages_handled += more.messages_handled;

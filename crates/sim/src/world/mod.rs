@@ -8,6 +8,7 @@ mod bodies;
 mod bytes;
 mod disk;
 mod faults;
+mod hosting;
 mod look;
 mod machines;
 mod network;
@@ -67,6 +68,7 @@ pub struct World<B> {
     writable: Writable,
     bytes: Bytes,
     reals: real::Reals,
+    hosting: hosting::Hosting<B>,
     /// The counters of processes that are gone.
     past_counters: Counters,
     fingerprint: FxHasher,
@@ -95,6 +97,8 @@ struct Process<B> {
     node: Node,
     started_at: Time,
     txns: FxHashMap<TxnId, Open<B>>,
+    /// Other nodes' calls.
+    hosted: FxHashMap<RunId, Open<B>>,
     threads: Threads,
     event_loop: EventLoop<B>,
     pages: FxHashMap<ScanId, Result<Page, ScanFailure>>,
@@ -142,6 +146,7 @@ impl<B: Body> World<B> {
             writable: Writable::default(),
             bytes: Bytes::new(&setup.settings.limits),
             reals: real::Reals::default(),
+            hosting: hosting::Hosting::default(),
             past_counters: Counters::default(),
             fingerprint: FxHasher::default(),
             novelty: None,
@@ -182,6 +187,7 @@ impl<B: Body> World<B> {
     fn submit_with(&mut self, node: NodeId, body: B, real: Option<Box<Real>>) -> Ticket {
         let ticket = Ticket(self.submitted);
         self.submitted += 1;
+        self.hosting.register(ticket, &body);
         let open = Open::new(ticket, body, real, self.now);
         match self.is_up(node) {
             true => self.give(node, Input::Submit(open)),
@@ -293,6 +299,7 @@ impl<B: Body> World<B> {
             Input::Broken(peer, lane) => node.link_broken(clock, peer, lane),
             Input::Disk(op, file, result) => node.disk_done(clock, op, file, result),
             Input::Command(command) => node.command(clock, command),
+            Input::Played(played) if played.run.is_hosted() => self.end_hosted(id, clock, played),
             Input::Played(played) => {
                 let (run, step) = Open::report(txns.get_mut(&played.run.txn), played);
                 threads.release(run);
@@ -311,10 +318,17 @@ impl<B: Body> World<B> {
                     threads.resume(run, Vec::new());
                 }
             }
-            Input::Submit(open) => match node.submit(clock, open.body.declared(), open.within(now)) {
-                Ok(txn) => assert!(txns.insert(txn, open).is_none(), "node {id} gave out {txn:?} twice"),
-                Err(failure) => self.end(id, open, Outcome::Failed(failure), Trace::default()),
-            },
+            Input::Submit(open) => {
+                let (declared, within) = (open.body.declared(), open.within(now));
+                let submitted = match open.call() {
+                    Some(call) => node.submit_call(clock, declared, within, call),
+                    None => node.submit(clock, declared, within),
+                };
+                match submitted {
+                    Ok(txn) => assert!(txns.insert(txn, open).is_none(), "node {id} gave out {txn:?} twice"),
+                    Err(failure) => self.end(id, open, Outcome::Failed(failure), Trace::default()),
+                }
+            }
         }
     }
 
@@ -426,11 +440,16 @@ impl<B: Body> World<B> {
     }
 
     fn obey(&mut self, id: NodeId, call: Call) {
-        let (Call::Run(RunId { txn, .. }, ..)
-        | Call::Resume(RunId { txn, .. }, _)
-        | Call::Abandon(RunId { txn, .. })
-        | Call::Done(txn, ..)) = call;
-        let Process { txns, threads, .. } = self.process_mut(id).expect("the node is up");
+        let Process { txns, hosted, threads, .. } = self.process_mut(id).expect("the node is up");
+        let txn = match call {
+            Call::Host(run, call, objects) => return self.host(id, run, &call, objects),
+            Call::Abandon(run) if run.is_hosted() => {
+                hosted.remove(&run);
+                return threads.forget(run);
+            }
+            Call::Run(run, ..) | Call::Resume(run, _) | Call::Abandon(run) => run.txn,
+            Call::Returned(txn, _) | Call::Done(txn, ..) => txn,
+        };
         let Entry::Occupied(mut open) = txns.entry(txn) else {
             panic!("node {id}: {call:?}, but it is not open")
         };
@@ -441,6 +460,8 @@ impl<B: Body> World<B> {
                 threads.forget(run);
                 open.get_mut().abandon(run);
             }
+            Call::Host(..) => unreachable!("it is not this node's transaction"),
+            Call::Returned(_, result) => open.get_mut().take_result(&result),
             Call::Done(_, result, trace) => {
                 let open = open.remove();
                 self.end(id, open, result.map_or_else(Outcome::Failed, |()| Outcome::Committed), trace);
@@ -456,11 +477,12 @@ impl<B: Body> World<B> {
             threads.release(run);
             return self.poll_soon(id);
         }
-        let open = txns.get_mut(&run.txn).expect("a run that begins is of an open transaction");
-        if open.real.is_some() {
-            return self.take_up_real(id, Task { run, objects, starts });
-        }
-        let played = if starts { open.start(now, run, &objects) } else { open.resume(now, run, &objects) };
+        let played = match txns.get_mut(&run.txn) {
+            None => self.play_hosted(id, Task { run, objects, starts }),
+            Some(open) if open.real.is_some() => return self.take_up_real(id, Task { run, objects, starts }),
+            Some(open) if starts => open.start(now, run, &objects),
+            Some(open) => open.resume(now, run, &objects),
+        };
         if played.after.is_zero() {
             // The node has just polled, so this only sets its alarm.
             self.give(id, Input::Played(played));
@@ -473,7 +495,9 @@ impl<B: Body> World<B> {
 
     fn end(&mut self, id: NodeId, open: Open<B>, outcome: Outcome, trace: Trace) {
         self.note(id, format_args!("{:?} ends: {outcome:?}", open.ticket()));
-        self.ended.push(open.end(id, self.now, outcome, trace));
+        let mut ended = open.end(id, self.now, outcome, trace);
+        ended.runs += self.hosting.end(ended.ticket, outcome);
+        self.ended.push(ended);
     }
 
     fn start_disk_op(&mut self, id: NodeId, file: File) {

@@ -2,6 +2,9 @@
 //!
 //! A write that took effect is always read: by the next writer of its object, or else by the census. So
 //! one of these committed exactly if a committed transaction read its tag. Nothing is guessed.
+//!
+//! A call of a procedure may have been run in several places. One of those runs at most is taken for the transaction, so
+//! if another took effect too, its writes are values that nobody committed.
 
 use crate::{Log, Outcome, Record, Tag};
 use rayon::prelude::*;
@@ -9,18 +12,23 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(super) struct Doubts {
     count: u64,
-    applied: FxHashSet<Tag>,
+    /// By seed: the run that took effect.
+    applied: FxHashMap<u64, Record>,
 }
 
-pub(super) fn settle(logs: &[impl Log]) -> Doubts {
-    let in_doubt = |record: &Record| {
-        matches!(record.outcome, Outcome::Open | Outcome::Unknown) && record.ran && record.writes > 0
-    };
-    let doubtful: FxHashMap<Tag, Record> = logs
+pub(super) fn settle(logs: &[impl Log], runs_of_calls: impl Iterator<Item = Record>) -> Doubts {
+    let unanswered: Vec<Record> = logs
         .par_iter()
-        .flat_map_iter(|log| log.records().filter(in_doubt).map(|record| (record.tag(), record)))
+        .flat_map_iter(|log| {
+            log.records().filter(|record| matches!(record.outcome, Outcome::Open | Outcome::Unknown))
+        })
         .collect();
-    let mut doubts = Doubts { count: doubtful.len() as u64, applied: FxHashSet::default() };
+    let seeds = FxHashSet::from_iter(unanswered.iter().map(|record| record.seed));
+    let runs = unanswered.into_iter().chain(runs_of_calls.filter(|run| seeds.contains(&run.seed)));
+    let doubtful: FxHashMap<Tag, Record> =
+        runs.filter(|run| run.ran && run.writes > 0).map(|run| (run.tag(), run)).collect();
+    let count = FxHashSet::from_iter(doubtful.values().map(|run| run.seed)).len() as u64;
+    let mut doubts = Doubts { count, applied: FxHashMap::default() };
     if doubtful.is_empty() {
         return doubts;
     }
@@ -32,18 +40,21 @@ pub(super) fn settle(logs: &[impl Log]) -> Doubts {
         .collect();
     // One that committed is a witness in its turn.
     while let Some(tag) = witnessed.pop() {
-        if let Some(record) = doubtful.get(&tag)
-            && doubts.applied.insert(tag)
-        {
-            witnessed.extend(record.seen.iter().map(|seen| seen.tag));
+        if let Some(run) = doubtful.get(&tag).filter(|run| !doubts.applied.contains_key(&run.seed)) {
+            witnessed.extend(run.seen.iter().map(|seen| seen.tag));
+            doubts.applied.insert(run.seed, run.clone());
         }
     }
     doubts
 }
 
 impl Doubts {
-    pub fn was_applied(&self, record: &Record) -> bool {
-        record.ran && self.applied.contains(&record.tag())
+    /// Returns whether the transaction took effect. If so, its record now shows the run that did.
+    pub fn take_applied_run(&self, record: &mut Record) -> bool {
+        let Some(run) = self.applied.get(&record.seed) else { return false };
+        record.finish_run(&run.seen);
+        record.writes = run.writes;
+        true
     }
 
     pub fn count(&self) -> u64 {

@@ -65,13 +65,24 @@ pub enum Anomaly {
 
 /// Checks the logs of all nodes, given in the order of their numbers.
 pub fn check(workload: &Workload, logs: &[impl Log]) -> Result<Verified, Violation> {
-    let doubts = doubt::settle(logs);
+    check_with_calls(workload, logs, std::iter::empty())
+}
+
+/// The same for a history with calls of procedures. A caller that got no answer does not know what its call read, so
+/// `runs` has a record from wherever one was run.
+pub fn check_with_calls(
+    workload: &Workload,
+    logs: &[impl Log],
+    runs: impl Iterator<Item = Record>,
+) -> Result<Verified, Violation> {
+    let doubts = doubt::settle(logs, runs);
     let mut replay = Replay::new(workload.objects);
     let explain = |stuck| explain::explain(stuck, workload, logs);
-    for (node, begun, record) in in_order_of_submission(logs) {
-        let deadline = match record.outcome {
+    for (node, begun, mut record) in in_order_of_submission(logs) {
+        let outcome = record.outcome;
+        let deadline = match outcome {
             Outcome::Committed => Some(record.answered + logs[node].clock_error()),
-            Outcome::Open | Outcome::Unknown if doubts.was_applied(&record) => None,
+            Outcome::Open | Outcome::Unknown if doubts.take_applied_run(&mut record) => None,
             Outcome::Open | Outcome::Unknown | Outcome::Refused => continue,
         };
         replay.place_all_due_before(begun).map_err(explain)?;

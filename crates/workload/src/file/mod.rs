@@ -85,6 +85,8 @@ pub enum AccessKind {
     Declared,
     /// Only the first object is named ahead. Each next one depends on the value just read.
     Discovered,
+    /// Declared, and a call of a procedure: Harbor may run it on another node.
+    Procedure,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

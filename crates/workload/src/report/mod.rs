@@ -231,6 +231,7 @@ pub struct Size {
 pub fn counters(counters: &harbor_core::inspect::Counters) -> BTreeMap<String, u64> {
     let common = [
         ("local_commits", counters.local_commits),
+        ("hosted_calls", counters.hosted_calls),
         ("packets_sent", counters.packets_sent),
         ("messages_sent", counters.messages_sent),
         ("object_hops", counters.object_hops),

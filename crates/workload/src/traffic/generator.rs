@@ -45,6 +45,8 @@ pub struct Transaction {
     pub work: Duration,
     /// By when it must have its objects. The census has no deadline.
     pub deadline: Option<Micros>,
+    /// Whether to submit it as a call of a procedure.
+    pub is_call: bool,
     /// The objects known ahead. It discovers the others.
     pub(super) known: SmallVec<[u32; 8]>,
     declared: usize,
@@ -84,14 +86,15 @@ impl Generator {
             (writes, reads) => (writes.max(stream.always.len()), reads),
         };
         let objects = writes + reads;
-        let declared = if stream.access == AccessKind::Declared { objects } else { objects.min(1) };
+        let declared = if stream.access == AccessKind::Discovered { objects.min(1) } else { objects };
         let mut known = SmallVec::from_slice(&stream.always);
         while known.len() < declared {
             known.push(self.draw(&arrival, &mut random, |object| known.contains(&object)));
         }
         let work = Duration::from_secs_f64(stream.work_us / 1e6);
         let deadline = Some(arrival.due + stream.deadline());
-        Transaction { arrival, seed, objects, writes, work, deadline, known, declared }
+        let is_call = stream.access == AccessKind::Procedure;
+        Transaction { arrival, seed, objects, writes, work, deadline, is_call, known, declared }
     }
 
     /// A transaction that only reads these objects. Once the traffic has ended, such transactions must
@@ -107,6 +110,7 @@ impl Generator {
             writes: 0,
             work: Duration::ZERO,
             deadline: None,
+            is_call: false,
             known,
             declared: count,
         }

@@ -3,19 +3,28 @@
 use crate::benchmark::clock::{self, Clock};
 use crate::benchmark::history::{Gauge, Gauges, Slot, Writer};
 use anyhow::Result;
-use harbor::{Harbor, Trace, Tx};
-use harbor_workload::{Access, Generator, Outcome, Target, Transaction, Workload};
+use harbor::{Harbor, Procedure, Trace, Tx};
+use harbor_workload::{
+    Access, AccessKind, Arrival, Generator, Micros, Outcome, Run, Seen, Tag, Target, Transaction, Workload,
+};
 use std::io::Write;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
+
+/// Takes the caller's node and the transaction's arrival, and returns the tags that it read.
+type Call = Procedure<(u16, u64, Micros), Vec<u64>>;
 
 pub struct Client {
     pub harbor: Harbor,
     pub workload: Workload,
     pub seed: u64,
     pub generator: Generator,
+    /// By stream, for those that call one.
+    procedures: Vec<Option<Call>>,
+    /// By node: the generators of those whose calls have run here.
+    callers: Vec<OnceLock<Box<Generator>>>,
     history: Mutex<Writer>,
     gauges: Gauges,
     /// The objects whose holder some fault wants, each with that fault.
@@ -40,7 +49,12 @@ impl Client {
             Target::Holder(object) => Some((object, index)),
             _ => None,
         });
+        let procedures = workload.streams.iter().enumerate().map(|(index, stream)| {
+            (stream.access == AccessKind::Procedure).then(|| Procedure::new(format!("stream {index}").leak()))
+        });
         Ok(Client {
+            procedures: procedures.collect(),
+            callers: vec![OnceLock::new(); workload.nodes],
             generator: Generator::new(&workload, seed, harbor.id().0.into()),
             history: Mutex::new(writer),
             watched: watched.collect(),
@@ -78,7 +92,18 @@ impl Client {
         if let Some(deadline) = transaction.deadline {
             declared = declared.deadline(Instant::now() + clock.until(deadline));
         }
+        let Arrival { number, stream, due } = transaction.arrival;
         let flight = Arc::new(InFlight { client: self.clone(), transaction, slot: Mutex::new(slot) });
+        if let Some(&Some(procedure)) = self.procedures.get(usize::from(stream)) {
+            let unfinished = Unfinished::new(self.clone());
+            declared.submit_call(procedure, &(self.harbor.id().0, number, due), move |result, trace| {
+                let result = result.map(|tags| flight.note_result(&tags));
+                flight.answer(clock, &result, &trace);
+                drop(unfinished);
+                done(result);
+            });
+            return Ok(());
+        }
         let (running, unfinished) = (flight.clone(), Unfinished::new(self.clone()));
         declared.submit(
             move |tx| running.run(tx),
@@ -90,30 +115,65 @@ impl Client {
         );
         Ok(())
     }
-}
 
-impl InFlight {
-    fn run(&self, tx: &mut Tx) -> harbor::Result<()> {
-        let client = &self.client;
-        let mut run = client.generator.run(&self.transaction);
+    /// The body of a call, whichever node has made it.
+    fn run_call(&self, tx: &mut Tx, caller: u16, arrival: Arrival) -> harbor::Result<Vec<u64>> {
+        let generator = self.callers[usize::from(caller)]
+            .get_or_init(|| Box::new(Generator::new(&self.workload, self.seed, caller.into())));
+        let transaction = generator.transaction(arrival);
+        let run = self.run(tx, generator, &transaction)?;
+        let mut history = self.history.lock().expect("no holder panics");
+        history.append_run(&transaction.record(arrival.due), run.seen()).map_err(harbor::Error::abort)?;
+        Ok(run.seen().iter().map(|seen| seen.tag.0).collect())
+    }
+
+    fn run(&self, tx: &mut Tx, generator: &Generator, transaction: &Transaction) -> harbor::Result<Run> {
+        let mut run = generator.run(transaction);
         while let Some(Access { object, write }) = run.next_access() {
             let value =
                 if write { tx.get_raw_for_update(Key::of(object))? } else { tx.get_raw(Key::of(object))? };
             run.read(value.as_deref().unwrap_or_default());
-            for &(_, fault) in client.watched.iter().filter(|(watched, _)| *watched == object) {
-                client.gauges.get(Gauge::LastRan { fault }).store(clock::uptime(), Relaxed);
+            for &(_, fault) in self.watched.iter().filter(|(watched, _)| *watched == object) {
+                self.gauges.get(Gauge::LastRan { fault }).store(clock::uptime(), Relaxed);
             }
         }
-        burn(self.transaction.work, tx)?;
+        burn(transaction.work, tx)?;
         for (object, value) in run.writes() {
             tx.set_raw(Key::of(object), value)?;
         }
+        Ok(run)
+    }
+}
+
+/// One for each stream that calls one.
+pub fn register_procedures(client: &Arc<Client>) -> harbor::Result<()> {
+    for (stream, procedure) in (0..).zip(&client.procedures) {
+        let (Some(procedure), runner) = (*procedure, client.clone()) else { continue };
+        client.harbor.register(procedure, move |tx, (caller, number, due)| {
+            runner.run_call(tx, caller, Arrival { number, stream, due })
+        })?;
+    }
+    Ok(())
+}
+
+impl InFlight {
+    fn run(&self, tx: &mut Tx) -> harbor::Result<()> {
+        let run = self.client.run(tx, &self.client.generator, &self.transaction)?;
         // An abandoned run may overlap its successor. Asking under the lock means that it cannot overwrite
         // the successor's record: a run that is still wanted has none yet.
         let mut slot = self.slot.lock().expect("no holder panics");
         tx.check()?;
         slot.finish_run(run.seen());
         Ok(())
+    }
+
+    fn note_result(&self, tags: &[u64]) {
+        let seen = self
+            .transaction
+            .declared()
+            .zip(tags)
+            .map(|(access, &tag)| Seen { object: access.object, tag: Tag(tag) });
+        self.slot.lock().expect("no holder panics").finish_run(&Vec::from_iter(seen));
     }
 
     fn answer(&self, clock: Clock, result: &harbor::Result<()>, trace: &Trace) {

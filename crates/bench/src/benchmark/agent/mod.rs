@@ -104,7 +104,9 @@ impl Agent {
             Request::Prepare { workload, seed, history } => {
                 workload.validate()?;
                 let client = Client::new(self.harbor.clone(), *workload, seed, &history)?;
-                self.client.get_or_init(|| Arc::new(client));
+                if self.client.set(Arc::new(client)).is_ok() {
+                    client::register_procedures(self.client.wait())?;
+                }
             }
             Request::Load(objects) => bulk::load(client()?, objects)?,
             Request::Generate { clock, slack, restarted } => {

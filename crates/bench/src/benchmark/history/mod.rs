@@ -25,6 +25,8 @@ const _: () = assert!(words_for(harbor::MAX_OBJECTS) <= CHUNK_WORDS);
 
 /// The header's words. Times that take one word count from the due time.
 const LENGTH: usize = 0;
+/// In that word: the record is no transaction of this node's, but one run here of some node's call.
+const IS_RUN: u32 = 1 << 31;
 const STREAM_AND_WRITES: usize = 1;
 const NUMBER: usize = 2;
 const DUE: usize = 4;
@@ -102,15 +104,26 @@ pub struct History {
     clock_error: Micros,
 }
 
-impl Log for History {
-    fn records(&self) -> impl Iterator<Item = Record> {
-        self.bytes.chunks(CHUNK_BYTES).skip(1).flat_map(|chunk| {
+impl History {
+    pub fn runs_of_calls(&self) -> impl Iterator<Item = Record> {
+        self.entries(IS_RUN)
+    }
+
+    fn entries(&self, kind: u32) -> impl Iterator<Item = Record> {
+        let entries = self.bytes.chunks(CHUNK_BYTES).skip(1).flat_map(|chunk| {
             let (mut rest, _) = chunk.as_chunks();
             std::iter::from_fn(move || {
-                let length = u32::from_le_bytes(*rest.first()?) as usize;
-                rest.split_off(..length).filter(|words| words.len() >= HEADER).map(decode)
+                let length = (u32::from_le_bytes(*rest.first()?) & !IS_RUN) as usize;
+                rest.split_off(..length).filter(|words| words.len() >= HEADER)
             })
-        })
+        });
+        entries.filter(move |words| u32::from_le_bytes(words[LENGTH]) & IS_RUN == kind).map(decode)
+    }
+}
+
+impl Log for History {
+    fn records(&self) -> impl Iterator<Item = Record> {
+        self.entries(0)
     }
 
     fn clock_error(&self) -> Micros {
@@ -156,6 +169,15 @@ impl Writer {
 
     /// Enters a transaction that is about to be submitted, and that will use so many objects.
     pub fn append(&mut self, record: &Record, objects: usize) -> Result<Slot> {
+        self.add_entry(record, objects, 0)
+    }
+
+    /// Enters what a run of a call has read, before the store has its writes. The caller may never hear of it.
+    pub fn append_run(&mut self, record: &Record, seen: &[Seen]) -> Result<()> {
+        self.add_entry(record, seen.len(), IS_RUN).map(|mut slot| slot.finish_run(seen))
+    }
+
+    fn add_entry(&mut self, record: &Record, objects: usize, kind: u32) -> Result<Slot> {
         let length = words_for(objects);
         if self.used + length > CHUNK_WORDS {
             let end = self.file.metadata()?.len();
@@ -169,7 +191,7 @@ impl Writer {
         slot.put_pair(DUE, record.arrival.due as u64);
         slot.put_pair(SEED, record.seed);
         slot.put_time(SUBMITTED, record.submitted);
-        slot.put(LENGTH, length as u32);
+        slot.put(LENGTH, length as u32 | kind);
         Ok(slot)
     }
 }

@@ -5,7 +5,7 @@
 use crate::benchmark::{Plan, history};
 use crate::launcher::available_memory;
 use anyhow::{Result, ensure};
-use harbor_workload::{Stream, Workload};
+use harbor_workload::{AccessKind, Stream, Workload};
 use std::path::Path;
 
 /// An object's key, and its place in a table.
@@ -48,7 +48,11 @@ fn history_bytes(workload: &Workload) -> f64 {
         let seconds = warmup_s + stream.stop_s.unwrap_or(workload.duration_s) - stream.start_s;
         let bursts = stream.every_s.map_or(1.0, |every_s| seconds / every_s);
         let transactions = stream.rate.unwrap_or(0.0) * seconds + stream.burst.unwrap_or(0) as f64 * bursts;
-        transactions * history::record_bytes((mean(stream.writes) + mean(stream.reads)) as usize) as f64
+        // A call has a second record, where it runs.
+        let records = if stream.access == AccessKind::Procedure { 2.0 } else { 1.0 };
+        records
+            * transactions
+            * history::record_bytes((mean(stream.writes) + mean(stream.reads)) as usize) as f64
     };
     workload.streams.iter().map(of_stream).sum()
 }

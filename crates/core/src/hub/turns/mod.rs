@@ -1,6 +1,7 @@
 //! Each request of this cell, from its arrival until its turn is over.
 
 mod handoffs;
+mod hosted;
 mod remote;
 
 use super::flow_control::ByteWindow;
@@ -76,6 +77,13 @@ enum TurnStage {
     Granted,
     /// Held until the turns ahead are accepted.
     Reported(Report),
+    /// The hub's own node runs its body.
+    Hosted,
+    /// And has done so.
+    Returned {
+        writes: Vec<(ObjectId, Value)>,
+        result: Value,
+    },
     /// It runs empty. It must still wait for its objects and their copies, or the next writer never gets
     /// them.
     Dropped,
@@ -94,7 +102,7 @@ impl Turn {
         wants.binary_search_by_key(&object, |want| want.object).ok().map(|index| wants[index].mode)
     }
 
-    fn is_first(&self) -> bool {
+    pub fn is_first(&self) -> bool {
         self.after.is_empty() && self.awaited.is_empty()
     }
 
@@ -103,7 +111,7 @@ impl Turn {
         Duration::from_micros(self.slowness_us.into())
     }
 
-    fn is_awaited(&self, number: u64, table: &ObjectTable) -> bool {
+    pub fn is_awaited(&self, number: u64, table: &ObjectTable) -> bool {
         self.hot || self.request.wants.iter().any(|want| table.is_awaited_after(want.object, number))
     }
 
@@ -193,6 +201,8 @@ impl Turns {
         if turn.uncleared == Some(0) {
             self.ready.push_back(number);
         }
+        // A call that has met another turn is worth hosting, though that one will be over by then.
+        turn.hot |= after.is_some() && turn.request.offer.is_some();
         match after {
             Some(Ahead::Turn(ahead)) => {
                 turn.after.push((object, ahead));
@@ -214,6 +224,7 @@ impl Turns {
     pub fn writes(&self, number: u64) -> &[(ObjectId, Value)] {
         match &self.turns[&number].stage {
             TurnStage::Reported(Report { record: Some(record), .. }) => &record.writes,
+            TurnStage::Returned { writes, .. } => writes,
             _ => &[],
         }
     }
@@ -233,9 +244,9 @@ impl Turns {
                 if is_ready { Next::Grant } else { Next::Wait }
             }
             _ if !turn.is_first() => Next::Wait,
-            TurnStage::Granted => Next::Wait,
+            TurnStage::Granted | TurnStage::Hosted => Next::Wait,
             TurnStage::Reported(Report { record: Some(record), .. }) if record.confirms => Next::Confirm,
-            TurnStage::Reported(_) | TurnStage::Dropped => Next::Finish,
+            TurnStage::Reported(_) | TurnStage::Returned { .. } | TurnStage::Dropped => Next::Finish,
         }
     }
 
@@ -478,7 +489,7 @@ impl Turns {
         sessions: &SessionTable,
     ) -> Option<Waiter> {
         let turn = self.turns.get(&number)?;
-        let running = turn.is_out() && turn.is_first();
+        let running = turn.is_out() && turn.is_first() || matches!(turn.stage, TurnStage::Hosted);
         Some(Waiter {
             node: sessions.id(turn.member_index),
             mode: turn.mode_of(object)?,

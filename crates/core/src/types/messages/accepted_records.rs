@@ -1,8 +1,10 @@
 //! Which of a member's records a hub accepted.
 //!
 //! A hub logs this as one more write in every epoch in which it changes. So it is durable exactly when the
-//! records are, and after a view change it tells the member which of them survived recovery.
+//! records are, and after a view change it tells the member which of them survived recovery. The results
+//! of the calls that the hub ran for the member are part of it, so those survive exactly when their writes do.
 
+use crate::types::client::TxnId;
 use crate::types::ids::{Incarnation, Value};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,23 @@ pub(crate) struct AcceptedRecords {
     pub through: u64,
     /// Not accepted: refused, or still waiting for the turn before.
     except: Vec<u64>,
+    /// Oldest first, until the member has collected them.
+    results: Vec<CallResult>,
 }
+
+/// A call that committed at the hub.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CallResult {
+    pub txn: TxnId,
+    pub value: Value,
+    /// Its transaction's age by then, and two parts of that.
+    pub age_us: u64,
+    pub travel_us: u64,
+    pub wait_queue_us: u64,
+}
+
+/// What a result costs beyond its value, roughly.
+const RESULT_BYTES: usize = 16;
 
 impl AcceptedRecords {
     pub fn new(incarnation: Incarnation) -> AcceptedRecords {
@@ -35,6 +53,37 @@ impl AcceptedRecords {
 
     pub fn accept(&mut self, number: u64) {
         self.except.retain(|&excepted| excepted != number);
+    }
+
+    /// Brings an earlier copy up to date, if that already has every result.
+    pub fn follow(&mut self, later: &AcceptedRecords) {
+        if self.incarnation != later.incarnation {
+            self.results.clone_from(&later.results);
+        }
+        (self.incarnation, self.through) = (later.incarnation, later.through);
+        self.except.clone_from(&later.except);
+    }
+
+    pub fn results(&self, incarnation: Incarnation) -> &[CallResult] {
+        if self.incarnation == incarnation { &self.results } else { &[] }
+    }
+
+    pub fn has_result(&self, incarnation: Incarnation, txn: TxnId) -> bool {
+        self.results(incarnation).iter().any(|result| result.txn == txn)
+    }
+
+    pub fn result_bytes(&self) -> usize {
+        self.results.iter().map(|result| result.value.len() + RESULT_BYTES).sum()
+    }
+
+    pub fn add_result(&mut self, result: CallResult) {
+        self.results.push(result);
+    }
+
+    pub fn drop_results_through(&mut self, txn: TxnId) {
+        if let Some(last) = self.results.iter().position(|result| result.txn == txn) {
+            self.results.drain(..=last);
+        }
     }
 
     pub fn to_value(&self) -> Value {

@@ -10,7 +10,7 @@
 
 use super::accepted_records::AcceptedRecords;
 use super::directory::Destination;
-use crate::types::client::{Failure, Mode, Objects, TxnId, Want};
+use crate::types::client::{Failure, Mode, Objects, ProcedureCall, TxnId, Want};
 use crate::types::ids::{CellId, Incarnation, NodeId, ObjectId, Value};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,12 @@ pub(crate) enum ToHub {
     /// An empty record, to see whether the cluster commits anything. It waits behind no other.
     Test(Box<Record>),
     ReleaseToken(TxnId),
+    /// The member has the results up to this call's, so they need be logged no longer.
+    Collected(TxnId),
+    /// No call with a deadline up to this time may commit at the hub from now on.
+    ExpireCalls {
+        until: u64,
+    },
     Pong,
     /// The answer to `Attach` took this long, which is longer than a turn may.
     Slow {
@@ -94,6 +100,13 @@ pub(crate) enum ToMember {
     Refused(Ask, Failure),
     /// The request is gone: its transaction had ended, or its deadline had passed by the hub's clock.
     Withdrawn(Ask),
+    /// The hub ran the offered call in vain. A grant follows.
+    RunDiscarded(Ask),
+    /// The answer to `ExpireCalls`: of those calls, only the ones in `accepted` have committed.
+    CallsExpired {
+        until: u64,
+        accepted: Box<AcceptedRecords>,
+    },
     Cache(ObjectId, Mode, Value),
     Recall(ObjectId),
     /// These records are durable.
@@ -148,6 +161,15 @@ pub(crate) struct TurnRequest {
     pub age_us: u64,
     /// The age at which it is given up, if it has a deadline and this is its first request.
     pub deadline_ms: Option<u32>,
+    pub offer: Option<Box<CallOffer>>,
+}
+
+/// Lets the hub run the transaction's body, in place of granting the turn.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CallOffer {
+    pub call: ProcedureCall,
+    /// On the member's clock. The hub compares it only with the member's own `ExpireCalls`.
+    pub deadline: Option<u64>,
 }
 
 impl TurnRequest {
