@@ -15,6 +15,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [The sweep](scheduler.md) | Superseded: the scheduler before it, and the four rivals |
 | [Discovery](discovery.md) | Bodies that name nothing ahead, and the bound on retries |
 | [Procedures](procedures.md) | Moving the call in place of its objects, exactly once, without endangering the hub |
+| [Snapshots](snapshots.md) | Readers that lock nothing, and wait for no writer |
 | [Large values](large-values.md) | Bounding the bytes of every frame, link and epoch, by waiting |
 | [Stamps](stamps.md) | Epochs in place of clocks |
 | [The ledger](ledger.md) | The log: erasure coding over every node, and checkpoints in the same log |

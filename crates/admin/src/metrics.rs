@@ -62,6 +62,12 @@ fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
             "Calls of procedures that this node, as a hub, ran for its members.",
             counters.hosted_calls,
         ),
+        ("snapshot_commits_total", "Commits of readers that ran on a snapshot.", counters.snapshot_commits),
+        (
+            "snapshot_bytes_total",
+            "Bytes of values that other homes sent for snapshots.",
+            counters.snapshot_bytes,
+        ),
         ("object_hops_total", "Links crossed by objects that this node sent.", counters.object_hops),
         ("rerouted_packets_total", "Packets that were rerouted around a stalled link.", counters.rerouted),
         (

@@ -6,7 +6,7 @@ use crate::link::{Links, Received, Undecodable};
 use crate::log::Log;
 use crate::member::LocalMember;
 use crate::roles::Roles;
-use crate::types::client::{Failure, HostedRun, ProcedureCall, RunId, Step, TxnId, Wants};
+use crate::types::client::{Failure, HostedRun, ProcedureCall, Reads, RunId, Step, TxnId, Wants};
 use crate::types::disk::{File, OpId, OpResult};
 use crate::types::inspect::{Counters, Holdings, HotObject, Sighting, Status};
 use crate::types::membership::{Command, Member};
@@ -135,9 +135,15 @@ impl Node {
     /// Takes a transaction, however many wait already: it is for the driver to hold its callers back.
     /// `declared` may be in any order, repeat objects, or be empty. The transaction fails unless it has its
     /// objects `within` that time.
-    pub fn submit(&mut self, now: Time, declared: Wants, within: Option<Duration>) -> Result<TxnId, Failure> {
+    pub fn submit(
+        &mut self,
+        now: Time,
+        declared: Wants,
+        reads: Reads,
+        within: Option<Duration>,
+    ) -> Result<TxnId, Failure> {
         self.cx.advance(now);
-        self.member.submit(&mut self.cx, declared, within)
+        self.member.submit(&mut self.cx, declared, reads, within)
     }
 
     /// The same for a transaction whose body the hub may run instead, if it knows the procedure.
@@ -145,11 +151,12 @@ impl Node {
         &mut self,
         now: Time,
         declared: Wants,
+        reads: Reads,
         within: Option<Duration>,
         call: ProcedureCall,
     ) -> Result<TxnId, Failure> {
         self.cx.advance(now);
-        self.member.submit_call(&mut self.cx, declared, within, call)
+        self.member.submit_call(&mut self.cx, declared, reads, within, call)
     }
 
     /// Ends those of these transactions that still wait for room, as if their deadlines had passed.

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
 pub use harbor_core::ObjectId;
+pub use harbor_core::client::Reads;
 pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
 pub use harbor_core::planted;
 pub use harbor_core::views::{Command, Member, View};

@@ -18,7 +18,7 @@
 
 use crate::object_id;
 use crate::world::{Body, Ended, Missing, Outcome, Setup, Ticket, Tx, World};
-use harbor_core::client::{Mode, ProcedureId, Want, Wants};
+use harbor_core::client::{Mode, ProcedureId, Reads, Want, Wants};
 use harbor_core::views::View;
 use harbor_core::{NodeId, ObjectId, Rare, Value};
 use std::collections::BTreeMap;
@@ -110,11 +110,17 @@ impl Story {
         self.commit(node, txn().read(name)).body.saw(name)
     }
 
-    /// Checks an object's value on every node that serves in the newest view. Heal the network first.
+    #[track_caller]
+    pub fn read_snapshot_on(&mut self, node: NodeId, name: &str) -> i64 {
+        self.commit(node, reader().read(name)).body.saw(name)
+    }
+
+    /// Checks an object's value on every node that serves in the newest view, in a snapshot and in a turn. Heal the network first.
     #[track_caller]
     pub fn expect(&mut self, name: &str, value: i64) {
         self.run_until("some node serves", |story| !story.serving().is_empty());
         for node in self.serving() {
+            assert_eq!(self.read_snapshot_on(node, name), value, "{name}, in a snapshot on node {node}");
             assert_eq!(self.read_on(node, name), value, "{name}, as node {node} reads it");
         }
     }
@@ -189,6 +195,7 @@ pub struct Txn {
     within: Option<Duration>,
     procedure: Option<ProcedureId>,
     is_unknown_to_hubs: bool,
+    reads: Reads,
     seen: BTreeMap<ObjectId, i64>,
     /// By all its runs.
     pub revealed: Vec<i64>,
@@ -204,7 +211,13 @@ enum Action {
     Reveal(ObjectId),
 }
 
+/// It takes a turn, even if it only reads.
 pub fn txn() -> Txn {
+    Txn { reads: Reads::Locked, ..Txn::default() }
+}
+
+/// It runs on a snapshot, if it declares only reads.
+pub fn reader() -> Txn {
     Txn::default()
 }
 
@@ -291,6 +304,10 @@ impl Body for Txn {
             Action::Work(_) | Action::Compare(..) | Action::Reveal(_) => None,
         };
         declaring.iter().filter_map(want).collect()
+    }
+
+    fn reads(&self) -> Reads {
+        self.reads
     }
 
     fn within(&self) -> Option<Duration> {

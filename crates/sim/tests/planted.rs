@@ -12,6 +12,7 @@ const MOST_SEEDS: u64 = 20_000;
 const APPLIED_TWICE: &[&str] = &["a value that no transaction committed"];
 const MISSING_WRITE: &[&str] = &["lost write", "stale read"];
 const WRONG_ANSWER: &[&str] = &[APPLIED_TWICE[0], "lost write", "stale read", "read from the future"];
+const WRONG_SNAPSHOT: &[&str] = &["cycle", "an inconsistent state"];
 const LOST_LOG: &[&str] = &["cannot be rebuilt", "have lost their disks", TOO_FEW_COPIES[0]];
 const NO_ORDER: &[&str] = &["no order explains what the Redis clients saw"];
 const TOO_FEW_COPIES: &[&str] = &["a minority could lose"];
@@ -61,6 +62,10 @@ caught! {
     overfilling_an_epoch: OverfillEpoch => &["an epoch is over the limit"],
     never_splitting_a_packet: NeverSplit => &["a frame is over the limit"],
     writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
+    answering_a_snapshot_at_the_watermark: AnswerAtWatermark => WRONG_SNAPSHOT,
+    mixing_a_snapshot_with_the_object_table: MixSnapshotWithTable => WRONG_SNAPSHOT,
+    answering_a_reader_before_its_epoch_is_durable: AnswerReaderEarly => WRONG_ANSWER,
+    answering_a_reader_of_a_former_session: AnswerFormerSession,
     answering_a_watch_before_its_marks_are_durable: WatchWithoutConfirming => NO_ORDER,
     keeping_the_marks_of_a_turn_uncommitted: KeepMarksUncommitted => NO_ORDER,
     forgetting_a_watch_when_its_exec_is_refused: ForgetRefusedWatch => NO_ORDER,

@@ -1,7 +1,8 @@
 //! Which of the submitted transactions are open. The rest wait here, where they claim nothing. Nobody is refused.
 //!
 //! A member has a fixed number of *places*, which bounds the queues at its hub. A transaction waits first for its
-//! objects' [share](super::shares), and then for a place.
+//! objects' [share](super::shares), and then for a place. A reader on a snapshot adds to no object's backlog, so it needs
+//! only the place.
 
 use super::deadline_queue::{DeadlineQueue, TimeBounds};
 use super::shares::{LEAST_SHARE, Shares};
@@ -20,6 +21,7 @@ pub(crate) struct Places {
 /// The right to be open, with what it was given for. Return it with [`Places::leave`].
 pub(crate) struct Place {
     pub declared: Wants,
+    pub takes_snapshot: bool,
     is_counted: bool,
     waited_for: Option<ObjectId>,
 }
@@ -32,19 +34,20 @@ impl Places {
         id: TxnId,
         bounds: TimeBounds,
         declared: Wants,
+        takes_snapshot: bool,
     ) -> Option<Place> {
         let has_room = self.free(cx) > 0 && self.for_place.is_empty();
         // So few cannot be a backlog, and are not worth counting.
-        if has_room && self.taken < LEAST_SHARE && !self.shares.has_waiters() {
-            self.taken += 1;
-            return Some(Place { declared, is_counted: false, waited_for: None });
-        }
-        if let Some(object) = self.shares.obstacle(&declared, self.free(cx)) {
+        let is_among_few = has_room && self.taken < LEAST_SHARE && !self.shares.has_waiters();
+        let place = if is_among_few || takes_snapshot {
+            Place { declared, takes_snapshot, is_counted: false, waited_for: None }
+        } else if let Some(object) = self.shares.obstacle(&declared, self.free(cx)) {
             cx.reached(Rare::TransactionWaitsForObjectShare);
             self.shares.wait(object, id, bounds, declared);
             return None;
-        }
-        let place = self.count(declared, None);
+        } else {
+            self.count(declared, None)
+        };
         if has_room {
             self.taken += 1;
             return Some(place);
@@ -68,6 +71,10 @@ impl Places {
 
     pub fn leave(&mut self, place: &Place) {
         self.taken -= 1;
+        self.discount(place);
+    }
+
+    fn discount(&mut self, place: &Place) {
         if place.is_counted {
             self.shares.discount(&place.declared, place.waited_for);
         }
@@ -80,7 +87,7 @@ impl Places {
     ) -> Vec<(TxnId, TimeBounds)> {
         let mut removed = Vec::new();
         for (id, bounds, place) in self.for_place.remove_all(|id, bounds, _| unwanted(id, bounds)) {
-            self.shares.discount(&place.declared, place.waited_for);
+            self.discount(&place);
             removed.push((id, bounds));
         }
         self.shares.prune(|queue| {
@@ -100,7 +107,7 @@ impl Places {
 
     fn count(&mut self, declared: Wants, waited_for: Option<ObjectId>) -> Place {
         self.shares.count(&declared, waited_for);
-        Place { declared, is_counted: true, waited_for }
+        Place { declared, takes_snapshot: false, is_counted: true, waited_for }
     }
 
     fn free(&self, cx: &Context) -> usize {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`object_table`] | the objects that are here, and each one's wait queue |
 //! | [`turns`] | each request, from when it is let in until its record is accepted |
+//! | [`snapshots`] | read-only transactions, which take no turn |
 //! | [`remote_handoffs`] | which handoffs from other cells may be trusted |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
 //! | [`postponed`] | turns and records that wait for room in an epoch |
@@ -27,6 +28,7 @@ mod prefetch;
 mod procedures;
 mod remote_handoffs;
 mod sessions;
+mod snapshots;
 mod turns;
 
 use crate::admission::{AdmissionQueue, Throttle, Waiting};
@@ -37,8 +39,7 @@ use crate::types::Rare;
 use crate::types::client::Failure;
 use crate::types::inspect::{HotObject, Sighting};
 use crate::types::messages::{
-    Admission, Claim, Destination, Down, Level, ObjectTransfer, Request, Ticket, ToHub, ToMember,
-    TurnRequest, Up,
+    Admission, Claim, Destination, Down, Level, ObjectTransfer, Request, Ticket, ToHub, ToMember, Up,
 };
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -51,6 +52,7 @@ use postponed::Postponed;
 use procedures::Procedures;
 use remote_handoffs::RemoteHandoffs;
 use sessions::SessionTable;
+use snapshots::Snapshots;
 use std::sync::Arc;
 use std::time::Duration;
 use turns::Turns;
@@ -63,6 +65,7 @@ pub(crate) struct Hub {
     admission_queue: AdmissionQueue,
     throttle: Throttle,
     turns: Turns,
+    snapshots: Snapshots,
     sessions: SessionTable,
     epochs: Epochs,
     postponed: Postponed,
@@ -84,6 +87,7 @@ impl Hub {
             admission_queue: AdmissionQueue::new(cx.now, view.cells.len()),
             throttle: Throttle::default(),
             turns: Turns::new(RemoteHandoffs::new(view.clone(), cell)),
+            snapshots: Snapshots::new(view.clone()),
             sessions: SessionTable::new(&view.cells[usize::from(cell)].members),
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
             postponed: Postponed::default(),
@@ -100,6 +104,7 @@ impl Hub {
             ToHub::PreGrant { object, turn, cancel_count } => self.table.expect(object, turn, cancel_count),
             ToHub::Cancel { cancel_count } => self.turns.cancel(cx, cancel_count, &mut self.sessions),
             ToHub::Landed { bytes } => self.table.flow_control.take_receipt(cx, from, bytes),
+            ToHub::Answer(answer) => self.snapshots.take_answer(cx, from, *answer),
             _ => self.hear_member(cx, from, message),
         }
     }
@@ -132,7 +137,21 @@ impl Hub {
             return cx.send(from, ToMember::Fenced);
         }
         match message {
-            ToHub::Request(request) => self.take_request(cx, member_index, *request),
+            ToHub::Request(request) if !request.wants.is_sorted_by(|a, b| a.object < b.object) => {
+                self.fence(cx, member_index)
+            }
+            ToHub::Request(request)
+                if cx.planted(Bug::RefuseHalf)
+                    && request.is_for_client()
+                    && request.ask.txn.0.is_multiple_of(2) =>
+            {
+                cx.send(from, ToMember::Refused(request.ask, Failure::DeadlineMissed))
+            }
+            ToHub::Request(request) if request.takes_snapshot => {
+                self.snapshots.enqueue(Waiting::new(cx.now, member_index, *request), &self.sessions)
+            }
+            ToHub::Request(request) => self.take_request(cx, Waiting::new(cx.now, member_index, *request)),
+            ToHub::SnapshotDropped { bytes } => self.snapshots.release(cx, member_index, bytes),
             ToHub::Report(report) => self.take_report(cx, member_index, *report),
             ToHub::Return(object) => self.take_return(member_index, object),
             ToHub::Test(record) => self.take_test(cx, member_index, *record),
@@ -176,6 +195,9 @@ impl Hub {
 
     /// Another hub has closed `epoch`. Whatever it sends from now on may be from a later one.
     pub fn note_peer_closed(&mut self, cx: &mut Context, from: NodeId, epoch: Epoch) {
+        if epoch == self.epochs.open() {
+            self.snapshots.take(cx, epoch, &self.table);
+        }
         self.epochs.witness(cx, from, epoch);
         // What has waited goes ahead of whatever comes next.
         if self.postponed.wake(self.epochs.open(), self.epochs.watermark()) {
@@ -195,6 +217,10 @@ impl Hub {
         self.epochs.acknowledge(cx, log.watermark(), |cx, member_index, records| {
             self.sessions.tell_durable(cx, member_index, records)
         });
+        for left_short in self.snapshots.answer(cx, log.watermark(), &self.sessions) {
+            cx.reached(Rare::ReaderLeftShortTakesTurn);
+            self.take_request(cx, left_short);
+        }
         self.sessions.tell_memory(cx, log.memory_full());
         self.turns.resume_confirmed(cx, log.watermark());
         self.admission_queue.expire(cx);
@@ -213,30 +239,33 @@ impl Hub {
         }
         let supplies = self.turns.supply_late(cx, &self.table, &self.sessions);
         let eviction = self.eviction.tick(cx, &mut self.table, &self.sessions, self.parent);
-        let epochs = self.epochs.tick(cx, log, view_is_ending);
+        let epochs = self.close_epoch_if_due(cx, log, view_is_ending);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         self.next_check.min(admissions).min(supplies).min(eviction).min(epochs)
     }
 
-    fn take_request(&mut self, cx: &mut Context, member_index: MemberIndex, request: TurnRequest) {
-        if !request.wants.is_sorted_by(|a, b| a.object < b.object) {
-            return self.fence(cx, member_index);
+    /// Returns when it next needs a call. Closing sends this hub messages, which bring one.
+    fn close_epoch_if_due(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
+        let due = self.epochs.due(cx, log, self.snapshots.is_wanted(), view_is_ending);
+        if cx.now < due {
+            return due;
         }
-        if cx.planted(Bug::RefuseHalf) && request.is_for_client() && request.ask.txn.0.is_multiple_of(2) {
-            return cx.send(
-                self.sessions.id(member_index),
-                ToMember::Refused(request.ask, Failure::DeadlineMissed),
-            );
-        }
+        self.snapshots.take(cx, self.epochs.open(), &self.table);
+        self.epochs.close(cx);
+        Time::NEVER
+    }
+
+    fn take_request(&mut self, cx: &mut Context, waiting: Waiting) {
+        let request = &waiting.request;
         // A request with reservations skips the queue: others wait for it, and its reservations would end if
         // the news of its last turn reached the root first.
-        let is_slow = self.sessions.is_slow(member_index);
+        let is_slow = self.sessions.is_slow(waiting.member_index);
         let is_urgent = request.uses_token || !request.is_for_client() || (request.reserved && !is_slow);
-        if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx, &request)) {
-            self.let_in(cx, Waiting::new(cx.now, member_index, request));
+        if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx, request)) {
+            self.let_in(cx, waiting);
         } else {
             cx.reached(Rare::RequestWaitsInAdmissionQueue);
-            self.admission_queue.wait(Waiting::new(cx.now, member_index, request));
+            self.admission_queue.wait(waiting);
         }
     }
 
@@ -347,6 +376,7 @@ impl Hub {
         self.admission_queue.drop_all_of(member_index);
         self.postponed.drop_all_of(member_index);
         self.procedures.forget_session(member_index);
+        self.snapshots.drop_all_of(member_index);
         self.turns.drop_all_of(cx, member_index, &mut self.sessions);
         for object in debts.recalls {
             self.table.mark_ready(object);

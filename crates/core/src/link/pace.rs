@@ -40,7 +40,7 @@ impl Pace {
                 DirectoryMessage::Up(Level::Site, _) | DirectoryMessage::Down(Level::Hub, _),
             ) => per_child() * self.hub_siblings.max(self.root_children),
             Message::Directory(_) | Message::RootShards(_) => per_child() * self.root_children,
-            Message::Hub(ToHub::Move { .. }) => match timing.transfer_interval {
+            Message::Hub(ToHub::Move { .. } | ToHub::Answer(_)) => match timing.transfer_interval {
                 Some(interval) => interval,
                 // It rides on the packet that closes the next epoch. But that may be waiting for this object.
                 None => return last_sent + self.tick * 5 / 4,

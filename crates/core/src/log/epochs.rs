@@ -142,6 +142,7 @@ impl Epochs {
         self.open
     }
 
+    /// Another hub has closed `epoch`.
     pub fn witness(&mut self, cx: &mut Context, from: NodeId, epoch: Epoch) {
         if epoch > self.open {
             return cx.protocol_violation("a hub skipped an epoch");
@@ -158,23 +159,19 @@ impl Epochs {
         }
     }
 
-    /// Closes the open epoch if it is time, and returns when it will be.
-    pub fn tick(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
-        let waited_for = self.wanted || !self.member_indexes.is_empty() || log.wants_epoch();
+    /// When to close the open epoch.
+    pub fn due(&self, cx: &Context, log: &Log, has_readers: bool, view_is_ending: bool) -> Time {
+        let waited_for = has_readers || self.wanted || !self.member_indexes.is_empty() || log.wants_epoch();
         let in_flight = self.open.0.saturating_sub(log.watermark().0 + 1);
         // An epoch that is in flight when the view ends must be recovered and logged again, which delays
         // everyone.
         if !waited_for || view_is_ending || in_flight >= cx.settings.limits.epochs_in_flight {
             return Time::NEVER;
         }
-        if cx.now < self.next_close && !self.is_full() {
-            return self.next_close;
-        }
-        self.close(cx);
-        Time::NEVER
+        if self.is_full() { cx.now } else { self.next_close }
     }
 
-    fn close(&mut self, cx: &mut Context) {
+    pub fn close(&mut self, cx: &mut Context) {
         for (member_index, outcome) in std::mem::take(&mut self.member_indexes) {
             self.append(
                 ObjectId::outcomes_of(

@@ -17,6 +17,7 @@ mod epochs;
 mod fanout;
 mod home;
 mod objects;
+mod reads;
 mod recovery;
 mod replica;
 mod scan;

@@ -3,12 +3,14 @@
 
 use super::fanout::Fanout;
 use super::home::{Home, checkpoint};
+use super::reads::Questions;
 use super::recovery::{Headway, Loader};
 use super::replica::Replicas;
 use super::store::FragmentStore;
 use super::{batch_bytes, standby};
 use crate::context::Context;
 use crate::types::messages::{LogMessage, ToFanout, ToLoader, ToRoot};
+use crate::types::planted::Bug;
 use crate::types::recovery_point::{RecoveryPoint, before};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
@@ -19,6 +21,7 @@ const THROTTLED_FROM: usize = 16;
 pub(super) struct LogWriter {
     pub fanout: Fanout,
     home: Home,
+    questions: Questions,
     phase: Phase,
     headway: Headway,
     /// Its tables are as of this epoch, and have so many bytes.
@@ -54,6 +57,7 @@ impl LogWriter {
         LogWriter {
             fanout: Fanout::new(cx, view, cell),
             home: Home::new(view),
+            questions: Questions::default(),
             phase: Phase::Reporting,
             headway: Headway::default(),
             applied: Epoch(0),
@@ -107,6 +111,9 @@ impl LogWriter {
                     *phase = Phase::Live(epoch);
                 }
                 self.home.closed(epoch, writes);
+            }
+            (LogMessage::Question(question), _) if view.cells.iter().any(|cell| cell.hub == from) => {
+                self.questions.add(cx, view, from, *question, self.applied)
             }
             (LogMessage::OwnBlock(block), Phase::Live(_)) if from == cx.me => {
                 self.home.take_own_block(block.into_vec())
@@ -182,7 +189,8 @@ impl LogWriter {
             }
             Phase::Live(_) => {
                 self.home.log_epochs(cx, view, replicas, store, &self.fanout);
-                if self.applied < self.fanout.durable().min(self.home.merged()) {
+                self.answer_questions(cx, view, replicas);
+                if self.applied < self.applicable() {
                     self.apply(cx, view, replicas);
                 }
                 self.bloated = self
@@ -213,8 +221,21 @@ impl LogWriter {
         })
     }
 
+    fn applicable(&self) -> Epoch {
+        self.fanout.durable().min(self.home.merged())
+    }
+
+    /// Several epochs may become applicable at once, so the tables stop at each one that is asked about.
+    fn answer_questions(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) {
+        while let Some(asked) = self.questions.first().filter(|&asked| asked <= self.applicable()) {
+            let stop = if cx.planted(Bug::AnswerAtWatermark) { self.applicable() } else { asked };
+            self.home.shards().for_each(|shard| replicas.own(shard, view.shards.len()).apply(stop));
+            self.questions.answer_first(cx, view, replicas);
+        }
+    }
+
     fn apply(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) {
-        self.applied = self.fanout.durable().min(self.home.merged());
+        self.applied = self.applicable();
         self.home.shards().for_each(|shard| replicas.own(shard, view.shards.len()).apply(self.applied));
         let (_, bytes) = self.size(view, replicas);
         (self.shrunk, self.bytes) = (bytes + batch_bytes(cx) as u64 <= self.bytes / 2, bytes);

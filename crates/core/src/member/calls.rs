@@ -11,7 +11,7 @@ use super::session::SessionStage;
 use super::txn::{Hold, Txn};
 use crate::context::Context;
 use crate::table::Map;
-use crate::types::client::{Call, Failure, MAX_MOVED_BYTES, ProcedureCall, TxnId, Wants};
+use crate::types::client::{Call, Failure, MAX_MOVED_BYTES, ProcedureCall, Reads, TxnId, Wants};
 use crate::types::messages::{AcceptedRecords, CallOffer, CallResult, ToHub};
 use crate::types::planted::Bug;
 use crate::types::{Effect, NodeId, Rare, Time};
@@ -43,6 +43,7 @@ impl LocalMember {
         &mut self,
         cx: &mut Context,
         declared: Wants,
+        reads: Reads,
         within: Option<Duration>,
         call: ProcedureCall,
     ) -> Result<TxnId, Failure> {
@@ -50,7 +51,7 @@ impl LocalMember {
         if call.args.len() <= MAX_MOVED_BYTES {
             self.calls.unoffered.insert(id, call);
         }
-        self.submit(cx, declared, within).inspect_err(|_| drop(self.calls.take(id)))
+        self.submit(cx, declared, reads, within).inspect_err(|_| drop(self.calls.take(id)))
     }
 
     pub(super) fn has_offers(&self) -> bool {

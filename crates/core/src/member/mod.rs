@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`txn`] | one transaction: what it wants, what it holds, and how far its body has got |
 //! | [`running`] | (no state) the loop that takes a transaction from request to record |
+//! | [`snapshots`] | (no state) the short way of a transaction that only reads |
 //! | [`timing`] | (no state) bodies that run too long, or wait too long for a thread |
 //! | [`contention`] | how a transaction meets a conflict; the [`rivals`] are behind it |
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
@@ -25,6 +26,7 @@ mod rivals;
 mod running;
 mod scans;
 mod session;
+mod snapshots;
 mod timing;
 mod txn;
 
@@ -32,7 +34,7 @@ use crate::admission::{Budget, Place, Places, TimeBounds};
 use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::Rare;
-use crate::types::client::{Call, Failure, MAX_WANTS, Mode, Trace, TxnId, Want, Wants};
+use crate::types::client::{Call, Failure, MAX_WANTS, Mode, Reads, Trace, TxnId, Want, Wants};
 use crate::types::messages::{
     AcceptedRecords, Allowance, Answer, Ask, Grant, GrantId, OWN_BUSINESS, ProbeMessage, Report, ToHub,
     ToMember, TurnRequest,
@@ -85,6 +87,7 @@ impl LocalMember {
         &mut self,
         cx: &mut Context,
         declared: Wants,
+        reads: Reads,
         within: Option<Duration>,
     ) -> Result<TxnId, Failure> {
         let declared = txn::tidy(declared);
@@ -98,7 +101,9 @@ impl LocalMember {
         let id = TxnId(self.last_txn);
         let bounds =
             TimeBounds { submitted: cx.now, deadline: within.map_or(Time::NEVER, |span| cx.now + span) };
-        if let Some(place) = self.places.arrive(cx, id, bounds, declared) {
+        let only_reads = !declared.is_empty() && declared.iter().all(|want| want.mode == Mode::Read);
+        let takes_snapshot = only_reads && reads == Reads::Snapshot;
+        if let Some(place) = self.places.arrive(cx, id, bounds, declared, takes_snapshot) {
             self.open(cx, id, bounds, place);
         }
         Ok(id)
@@ -211,6 +216,7 @@ impl LocalMember {
             ToMember::Fenced => self.link_broken(cx, from),
             ToMember::Grant(grant) if grant.ask.txn == OWN_BUSINESS => self.settle_from_log(cx, &grant),
             ToMember::Grant(grant) => self.take_grant(cx, *grant),
+            ToMember::Snapshot { ask, values, is_counted } => self.take_snapshot(cx, ask, values, is_counted),
             ToMember::OrderHandoff { from, object, member, to } => {
                 if let Some(turn) = self.turn_of(from).and_then(|id| self.txns.get_mut(&id)?.hold.turn_mut())
                 {
@@ -318,11 +324,15 @@ impl LocalMember {
         self.stray_handoffs.clear();
         self.orphans.drain().for_each(|(_, (_, place))| self.places.leave(&place));
         for txn in self.txns.values_mut() {
-            if txn.is_offered {
-                txn.hold = Hold::Reported;
-            } else if !matches!(txn.hold, Hold::Reported | Hold::Asleep) {
-                txn.hold = Hold::Nothing;
-                self.session.void(txn.record.take());
+            match &mut txn.hold {
+                _ if txn.is_offered => txn.hold = Hold::Reported,
+                Hold::Reported | Hold::Asleep => {}
+                // It is acknowledged already, and outlasts the session's window.
+                Hold::Snapshot { counted_bytes, .. } => *counted_bytes = 0,
+                _ => {
+                    txn.hold = Hold::Nothing;
+                    self.session.void(txn.record.take());
+                }
             }
         }
     }
@@ -349,6 +359,7 @@ impl LocalMember {
         let request = TurnRequest {
             ask: Ask { txn: OWN_BUSINESS, number: attempt },
             wants: vec![Want { object: ObjectId::outcomes_of(cx.me), mode: Mode::Read }],
+            takes_snapshot: false,
             retries: 1,
             allowance: Allowance::Full,
             uses_token: false,

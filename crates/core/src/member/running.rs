@@ -32,6 +32,7 @@ impl LocalMember {
         let running = |run: &&mut Run| run.id == run_id && matches!(run.state, RunState::Running);
         let Some(run) = txn.run.as_mut().filter(running) else { return };
         run.book_time(cx);
+        let confirms = matches!(step, Step::Confirm { .. });
         let written = |writes: &[(ObjectId, Value)]| {
             writes.iter().map(|&(object, _)| Want { object, mode: Mode::Write }).collect()
         };
@@ -48,7 +49,11 @@ impl LocalMember {
         let ran = txn.lap(cx.now);
         txn.trace.body += ran;
         txn.bounds.deadline = txn.bounds.deadline + ran;
-        if !txn.run.iter().flat_map(|run| &run.needed).all(|&want| txn.has(want)) {
+        let strays = !txn.run.iter().flat_map(|run| &run.needed).all(|&want| txn.has(want));
+        if txn.takes_snapshot() && (strays || confirms) {
+            self.outgrow_snapshot(cx, id);
+        }
+        if strays {
             cx.reached(Rare::BodyAsksForMoreObjects);
             self.let_go(cx, id);
             let txn = self.txn(id);
@@ -81,12 +86,18 @@ impl LocalMember {
             None | Some(RunState::NeedsObjects) => self.run_body(cx, id),
             Some(RunState::Queued | RunState::Overdue | RunState::Running) => {}
             Some(RunState::NeedsConfirmation(_)) if txn.record.is_some() => {}
+            Some(RunState::Finished(_)) if matches!(txn.hold, Hold::Snapshot { .. }) => {
+                self.commit_on_snapshot(cx, id)
+            }
             Some(RunState::NeedsConfirmation(_) | RunState::Finished(_)) => self.send_record(cx, id),
         }
     }
 
     fn acquire(&mut self, cx: &mut Context, id: TxnId) {
         let txn = self.txns.get_mut(&id).expect("a transaction that proceeds is open");
+        if txn.takes_snapshot() {
+            return self.session.send(cx, false, ToHub::Request(Box::new(txn.ask(cx.now))));
+        }
         // Cached objects can be taken from a slow body, however often that has happened.
         if txn.trace.retries < UNHURRIED_FROM
             && let Some(objects) = self.cached.borrow(id, &txn.wants)
@@ -219,6 +230,7 @@ impl LocalMember {
         match std::mem::replace(&mut txn.hold, Hold::Nothing) {
             Hold::Turn(turn) => self.end_turn(cx, turn, None),
             Hold::Cached(objects) => self.cached.release(cx, &self.session, &objects),
+            Hold::Snapshot { counted_bytes, .. } => self.drop_snapshot(cx, counted_bytes),
             Hold::Nothing | Hold::Asleep | Hold::Asked | Hold::Reported => {}
         }
     }
@@ -267,6 +279,8 @@ impl LocalMember {
         txn.trace.travel += travel;
         txn.trace.wait_queue += wait_queue;
         txn.trace.directory += waited - travel - wait_queue;
+        // The hub may grant a reader a turn in place of a snapshot.
+        txn.place.takes_snapshot = false;
         txn.hold = Hold::Turn(HeldTurn {
             id: grant.id,
             objects: grant.objects,

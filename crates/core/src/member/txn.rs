@@ -63,6 +63,11 @@ pub(super) enum Hold {
     Turn(HeldTurn),
     /// It uses cached objects, which these are.
     Cached(Objects),
+    /// It locks nothing. The hub counts so many bytes against this member's window.
+    Snapshot {
+        objects: Objects,
+        counted_bytes: usize,
+    },
     /// Its last record is with the hub.
     Reported,
 }
@@ -188,6 +193,7 @@ impl Txn {
         TurnRequest {
             ask: Ask { txn: self.id, number: self.asks },
             wants: self.wants.to_vec(),
+            takes_snapshot: self.takes_snapshot(),
             retries: self.trace.retries,
             allowance,
             uses_token: self.uses_token,
@@ -211,6 +217,11 @@ impl Txn {
     pub fn use_cached(&mut self, objects: Objects) {
         self.asks += 1;
         self.hold = Hold::Cached(objects);
+    }
+
+    /// The priority token comes only with a turn.
+    pub fn takes_snapshot(&self) -> bool {
+        self.place.takes_snapshot && !self.uses_token
     }
 
     pub fn has_run(&self) -> bool {
@@ -238,7 +249,7 @@ impl Txn {
     /// All that it wants, if it has that in hand.
     pub fn objects(&self) -> Option<&Objects> {
         match &self.hold {
-            Hold::Turn(HeldTurn { objects, .. }) | Hold::Cached(objects)
+            Hold::Turn(HeldTurn { objects, .. }) | Hold::Cached(objects) | Hold::Snapshot { objects, .. }
                 if objects.len() == self.wants.len() =>
             {
                 Some(objects)

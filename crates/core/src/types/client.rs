@@ -109,6 +109,16 @@ pub struct Want {
     pub mode: Mode,
 }
 
+/// How a transaction that declares only reads gets its objects. Any other locks them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reads {
+    /// It neither waits for writers nor delays them. If its body then writes, confirms or needs another object, it
+    /// takes a turn, and starts over if what it read has changed.
+    #[default]
+    Snapshot,
+    Locked,
+}
+
 pub type Wants = SmallVec<[Want; 8]>;
 
 /// Objects and their values, sorted by id.
@@ -192,6 +202,6 @@ pub struct Trace {
     pub travel: Duration,
     /// Running, or waiting for a thread to run on.
     pub body: Duration,
-    /// From its record until that was durable.
+    /// From its record until that was durable; or from its request until it had a snapshot.
     pub log: Duration,
 }

@@ -17,6 +17,10 @@ pub struct Counters {
     pub local_commits: u64,
     /// Calls of procedures that it committed as a hub, for its members.
     pub hosted_calls: u64,
+    /// Commits that ran on a snapshot, with no turn and no record.
+    pub snapshot_commits: u64,
+    /// Bytes of values that other homes have sent this hub for its snapshots.
+    pub snapshot_bytes: u64,
     pub packets_sent: u64,
     /// Messages inside those packets.
     pub messages_sent: u64,

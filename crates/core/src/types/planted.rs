@@ -25,6 +25,11 @@ pub enum Bug {
     WaitOnThreads,
     RefuseHalf,
     OverfillEpoch,
+    // Snapshots
+    AnswerAtWatermark,
+    MixSnapshotWithTable,
+    AnswerReaderEarly,
+    AnswerFormerSession,
     // Links
     NeverSplit,
     // Directory

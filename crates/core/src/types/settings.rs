@@ -252,6 +252,11 @@ impl Limits {
         self.window_bytes / 4
     }
 
+    /// How many objects a hub reads in one snapshot, give or take one reader's.
+    pub(crate) fn snapshot_objects(&self) -> usize {
+        self.window_bytes.div_ceil(1024)
+    }
+
     /// A turn or a record this light never waits for a window, so that large ones do not hold up small ones.
     pub(crate) fn light_bytes(&self) -> usize {
         self.window_bytes / 4096

@@ -7,7 +7,7 @@ use crate::body::{Tx, nesting};
 use crate::encoding::keys::{Key, Names};
 use crate::error::{Error, Result};
 use crate::runtime::{Input, Outcome, Submission};
-use harbor_core::client::{Failure, MAX_OBJECTS, Mode, ProcedureCall, Trace, TxnId, Want, Wants};
+use harbor_core::client::{Failure, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -32,6 +32,7 @@ use std::time::Instant;
 pub struct Transaction<'a> {
     pub(super) node: &'a Arc<LocalNode>,
     declared: Wants,
+    reads: Reads,
     names: Names,
     /// How many of those are the library's own.
     hidden: usize,
@@ -47,6 +48,7 @@ impl<'a> Transaction<'a> {
         Transaction {
             node,
             declared: Wants::new(),
+            reads: Reads::Snapshot,
             names: Names::default(),
             hidden: 0,
             deadline: None,
@@ -59,7 +61,11 @@ impl<'a> Transaction<'a> {
         Transaction { is_restore: true, ..self }
     }
 
-    /// Declares keys that the body will only read. They can be served from copies.
+    /// Declares keys that the body will only read.
+    ///
+    /// A transaction that declares nothing else runs on a snapshot, which has all that was acknowledged before it was
+    /// submitted. It waits for no writer, and delays none. If its body then writes, confirms or uses another key, it
+    /// locks them all, and runs again if they have changed meanwhile.
     pub fn reads<K: AsRef<[u8]>>(mut self, keys: impl IntoIterator<Item = K>) -> Self {
         keys.into_iter().for_each(|key| self.declare(Key::plain(&key), Mode::Read));
         self
@@ -69,6 +75,12 @@ impl<'a> Transaction<'a> {
     pub fn writes<K: AsRef<[u8]>>(mut self, keys: impl IntoIterator<Item = K>) -> Self {
         keys.into_iter().for_each(|key| self.declare(Key::plain(&key), Mode::Write));
         self
+    }
+
+    /// Locks the keys of [`Transaction::reads`] even if a snapshot would do, so that nobody changes them while the body
+    /// runs. That spares a second run to a body that is likely to write or confirm.
+    pub fn lock_reads(self) -> Self {
+        Transaction { reads: Reads::Locked, ..self }
     }
 
     /// Gives the transaction up if it still waits for objects by then. It fails with
@@ -161,6 +173,7 @@ impl<'a> Transaction<'a> {
             // A hub makes neither of the checks below for this node.
             call: self.call.filter(|_| !reads_marker && self.declared.len() <= most_objects),
             declared: self.declared,
+            reads: self.reads,
             names: self.names,
             deadline: self.deadline.map(|deadline| self.node.runtime.clock.time_of(deadline)),
             id,

@@ -93,6 +93,7 @@ impl Tx {
     /// Waits until all that this run has read is durable, and was still current after this call began.
     /// Only then may a body that talks to the outside show what it read. The run keeps its turn meanwhile.
     /// After [`FREE_CONFIRMATIONS`](crate::FREE_CONFIRMATIONS) calls, the waits count as the body's own time.
+    /// A transaction that declares only reads should [lock them](crate::Transaction::lock_reads), or it may run twice.
     pub fn confirm(&mut self) -> Result<()> {
         self.pause(|read| Step::Confirm { read, writes: Vec::new() }, std::iter::empty())
     }

@@ -4,7 +4,7 @@ use crate::body::Tx;
 use crate::encoding::keys::Names;
 use crate::error::Result;
 use harbor_core::Time;
-use harbor_core::client::{ProcedureCall, Trace, TxnId, Wants};
+use harbor_core::client::{ProcedureCall, Reads, Trace, TxnId, Wants};
 use std::any::Any;
 use std::sync::{Arc, OnceLock};
 
@@ -15,6 +15,7 @@ pub(crate) type Body = Arc<dyn Fn(&mut Tx) -> Outcome + Send + Sync>;
 
 pub(crate) struct Submission {
     pub declared: Wants,
+    pub reads: Reads,
     pub names: Names,
     /// Lets the hub run it. The body must then return a [`Value`](harbor_core::Value).
     pub call: Option<ProcedureCall>,
@@ -31,6 +32,7 @@ impl Submission {
     pub(super) fn hosted(body: Body) -> Submission {
         let (declared, names, call, deadline, id) = Default::default();
         Submission {
+            reads: Reads::Locked,
             declared,
             names,
             call,

@@ -16,8 +16,8 @@ impl Driver {
         let declared = std::mem::take(&mut submission.declared);
         let within = submission.deadline.map(|deadline| deadline - now);
         let accepted = self.guarded(|driver| match submission.call.clone() {
-            Some(call) => driver.node_mut().submit_call(now, declared, within, call),
-            None => driver.node_mut().submit(now, declared, within),
+            Some(call) => driver.node_mut().submit_call(now, declared, submission.reads, within, call),
+            None => driver.node_mut().submit(now, declared, submission.reads, within),
         });
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {

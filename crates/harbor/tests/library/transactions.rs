@@ -284,3 +284,22 @@ fn what_a_body_commits_in_mid_run_is_seen_by_it_and_outlasts_its_failure() {
     assert_eq!(failed.unwrap_err().to_string(), "11");
     assert_eq!((read(node, "mark"), read(node, "cargo")), (Some(1), None));
 }
+
+#[test]
+fn a_reader_waits_for_no_writer_unless_it_locks_its_keys() {
+    let cluster = Cluster::start(3, |config, _| config.settings.turn_deadline_ms = Some(60_000.0));
+    let (berth, gate) = (Object::<i64>::new("berth"), Arc::new(RwLock::new(())));
+    cluster.nodes[0].atomically(|tx| add(tx, "berth", 1)).unwrap();
+    let (closed, for_writer, (began, has_begun)) = (gate.write().unwrap(), gate.clone(), mpsc::channel());
+    let writer = cluster.nodes[0].transaction().writes([&berth]).run_async(move |tx| {
+        _ = began.send(());
+        drop(for_writer.read());
+        add(tx, "berth", 1)
+    });
+    has_begun.recv_timeout(TIMEOUT).unwrap();
+    let look = move |tx: &mut Tx| tx.get(&berth);
+    let locking = cluster.nodes[1].transaction().reads(["berth"]).lock_reads().run_async(look.clone());
+    assert_eq!(cluster.nodes[1].transaction().reads(["berth"]).run(look).unwrap(), Some(1));
+    drop(closed);
+    assert_eq!((writer.wait().unwrap(), locking.wait().unwrap()), (2, Some(2)));
+}

@@ -170,13 +170,17 @@ impl Request {
 
     /// What it may do to its keys.
     pub fn mode(&self) -> Mode {
-        let writes = self.command.role > Role::ReadOnly || matches!(self.command.name, "eval" | "evalsha");
+        let writes = match (self.command.name, &self.args[1..]) {
+            ("eval", [source, ..]) => !script::never_writes(source),
+            (name, _) => name == "evalsha" || self.command.role > Role::ReadOnly,
+        };
         if writes { Mode::Write } else { Mode::Read }
     }
 
     /// Adds all the keys that it is known to need, in no stronger mode than `most`.
     pub fn declare(&self, keys: &mut KeySet, most: Mode) {
-        self.keys().for_each(|key| keys.add(key, self.mode().min(most)));
+        let mode = self.mode().min(most);
+        self.keys().for_each(|key| keys.add(key, mode));
         script::declare(self, keys);
     }
 

@@ -10,6 +10,7 @@ use crate::error::{Outcome, REPLY_TOO_LARGE, settle};
 use crate::keyspace::{Entry, KeySet, Keyspace, Kind, Mark, reserved_key};
 use crate::limits;
 use crate::resp::{Arg, Reply};
+use harbor::internal::Reads;
 use harbor::{Mode, Trace, Tx};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -82,7 +83,10 @@ impl Batch {
         host: &(dyn Host + 'static),
         keys: &KeySet,
     ) -> (harbor::Result<Vec<Answer>>, Trace) {
-        host.commit(keys, move |tx| self.run(tx).map(|(answers, _)| answers)).await
+        // A `WATCH` usually has to write a mark, which no snapshot can take.
+        let watches = self.jobs().iter().any(|job| matches!(job, Job::Watch(..)));
+        let reads = if watches && !self.read_only { Reads::Locked } else { Reads::Snapshot };
+        host.commit(keys, reads, move |tx| self.run(tx).map(|(answers, _)| answers)).await
     }
 
     /// Answers at least the first job, and leaves the rest once others have waited long enough.

@@ -5,6 +5,7 @@
 use crate::keyspace::KeySet;
 use async_lock::Semaphore;
 use futures_channel::oneshot;
+use harbor::internal::Reads;
 use harbor::internal::planted::Bug;
 use harbor::{Config, Failure, Harbor, Mode, NodeId, Trace, Tx};
 use std::any::Any;
@@ -25,7 +26,7 @@ pub type Sleep = Pin<Box<dyn Future<Output = ()> + Send>>;
 /// The node that runs a session's transactions.
 pub trait Host: Send + Sync {
     /// As [`harbor::Transaction::submit`], with these keys declared.
-    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, body: Body, done: Done);
+    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, reads: Reads, body: Body, done: Done);
 
     fn id(&self) -> NodeId;
 
@@ -71,12 +72,14 @@ impl dyn Host {
     pub(super) fn begin<T: Send + 'static>(
         &self,
         keys: &KeySet,
+        reads: Reads,
         body: impl Fn(&mut Tx) -> harbor::Result<T> + Send + Sync + 'static,
         done: impl FnOnce(harbor::Result<T>, Trace) + Send + 'static,
     ) {
         let typed = |value: Box<dyn Any + Send>| *value.downcast().expect("it came from this body");
         self.submit(
             &mut keys.iter(),
+            reads,
             Box::new(move |tx| Ok(Box::new(body(tx)?))),
             Box::new(move |returned, trace| done(returned.map(typed), trace)),
         );
@@ -86,10 +89,11 @@ impl dyn Host {
     pub(super) async fn commit<T: Send + 'static>(
         &self,
         keys: &KeySet,
+        reads: Reads,
         body: impl Fn(&mut Tx) -> harbor::Result<T> + Send + Sync + 'static,
     ) -> (harbor::Result<T>, Trace) {
         let (done, outcome) = oneshot::channel();
-        self.begin(keys, body, move |result, trace| drop(done.send((result, trace))));
+        self.begin(keys, reads, body, move |result, trace| drop(done.send((result, trace))));
         outcome.await.unwrap_or_else(|_| (Err(Failure::Unknown.into()), Trace::default()))
     }
 
@@ -110,12 +114,15 @@ impl dyn Host {
 }
 
 impl Host for Harbor {
-    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, body: Body, done: Done) {
+    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, reads: Reads, body: Body, done: Done) {
         let transaction = keys.fold(self.transaction(), |transaction, (key, mode)| match mode {
             Mode::Read => transaction.reads([key]),
             Mode::Write => transaction.writes([key]),
         });
-        transaction.submit(body, done);
+        match reads {
+            Reads::Snapshot => transaction.submit(body, done),
+            Reads::Locked => transaction.lock_reads().submit(body, done),
+        }
     }
 
     fn id(&self) -> NodeId {

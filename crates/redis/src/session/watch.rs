@@ -150,8 +150,9 @@ impl Watch {
         if self.marks.is_empty() {
             return;
         }
+        let writes = request.mode() == Mode::Write;
         for key in request.keys() {
-            if request.mode() == Mode::Write {
+            if writes {
                 self.used.remove(key);
             } else if self.weight + key.len() < limits::WATCH_BYTES / 2 && !self.used.contains(key) {
                 self.weight += key.len() + 32;

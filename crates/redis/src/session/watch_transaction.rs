@@ -18,6 +18,7 @@ use crate::limits;
 use crate::resp::Arg;
 use event_listener::Event;
 use futures_lite::future::or;
+use harbor::internal::Reads;
 use harbor::internal::planted::Bug;
 use harbor::{FREE_CONFIRMATIONS, Kind, Tx};
 use parking_lot::Mutex;
@@ -64,6 +65,7 @@ impl WatchTransaction {
         let (for_body, for_end) = (mailbox.clone(), mailbox.clone());
         service.host.begin(
             &keys,
+            Reads::Locked,
             move |tx| for_body.serve(tx),
             move |result, _| for_end.update(|state| state.ended = Some(result)),
         );

@@ -10,6 +10,7 @@ mod faults;
 mod hostile;
 mod library;
 mod other_clients;
+mod readers;
 mod scripts;
 mod security;
 mod transactions;

@@ -6,7 +6,7 @@
 //! the spot, which also shows that a run that is later abandoned saw a consistent state.
 
 use crate::{Body, Missing, Tx, object_id};
-use harbor_core::client::{Mode, ProcedureId, Want, Wants};
+use harbor_core::client::{Mode, ProcedureId, Reads, Want, Wants};
 use harbor_core::{ObjectId, Time, Value};
 use harbor_workload::{Access, Generator, Record, Seen, Tag, Transaction};
 use std::ops::Range;
@@ -22,7 +22,7 @@ pub(crate) enum Job {
         found: usize,
     },
     /// What a real body declares.
-    Real(Wants),
+    Real(Wants, Reads),
 }
 
 #[derive(Clone)]
@@ -45,6 +45,7 @@ pub(crate) struct Quirks {
     /// Objects below this number have a shadow. All transactions of one run must agree on it.
     pub shadowed: u32,
     pub has_no_deadline: bool,
+    pub locks_reads: bool,
     pub reads_shadows: bool,
     pub declares_shadows: bool,
     /// Depending on what it reads, it may return an error, and so write nothing.
@@ -70,7 +71,7 @@ impl Body for Job {
                     .collect();
             }
             Job::Ballast { .. } => return Wants::from_elem(Want { object: ballast(), mode: Mode::Write }, 1),
-            Job::Real(wants) => return wants.clone(),
+            Job::Real(wants, _) => return wants.clone(),
             Job::Work(work) => work,
         };
         let mut wants = Wants::new();
@@ -83,6 +84,14 @@ impl Body for Job {
             }
         }
         wants
+    }
+
+    fn reads(&self) -> Reads {
+        match self {
+            Job::Real(_, reads) => *reads,
+            Job::Work(work) if work.quirks.locks_reads => Reads::Locked,
+            _ => Reads::Snapshot,
+        }
     }
 
     fn within(&self) -> Option<Duration> {
@@ -132,7 +141,7 @@ impl Body for Job {
                 tx.set(ballast(), vec![0; *bytes][..].into());
                 Ok(())
             }
-            Job::Real(_) => unreachable!("the real body runs in its place"),
+            Job::Real(..) => unreachable!("the real body runs in its place"),
         }
     }
 }

@@ -136,7 +136,7 @@ impl Clients {
         assert!(done, "the objects could not be loaded\n{}", world.describe());
     }
 
-    /// Reads every object through these nodes. Returns false if the cluster would not answer.
+    /// Reads every object through these nodes, in turns, which show that the directory has lost none. Returns false if the cluster would not answer.
     pub fn census(
         &mut self,
         world: &mut World<Job>,
@@ -144,7 +144,13 @@ impl Clients {
         (batch, shadowed): (u32, u32),
         progress: impl FnMut(u32),
     ) -> bool {
-        let quirks = Quirks { shadowed, reads_shadows: true, declares_shadows: true, ..Quirks::default() };
+        let quirks = Quirks {
+            shadowed,
+            locks_reads: true,
+            reads_shadows: true,
+            declares_shadows: true,
+            ..Quirks::default()
+        };
         self.cover(world, nodes, batch, progress, |clients, now, node, objects| {
             let transaction = clients.generator(node).census(objects, clients.micros(now));
             clients.job(now, node, transaction, quirks)

@@ -358,6 +358,27 @@ impl Chaos {
         true
     }
 
+    /// Kills a node and starts it again at once, if the run allows that. Returns whether it did.
+    pub fn restart(&mut self, world: &mut World<impl Body>, id: NodeId) -> bool {
+        let is_free = world.is_awake(id) && !self.twins.nodes().contains(&id);
+        let is_allowed = matches!(self.severity, Severity::Minority | Severity::Rough) && is_free;
+        if !is_allowed || self.targets(world, Kind::Kill, Some(id)).first() != Some(&id) {
+            return false;
+        }
+        self.touched.insert(id);
+        *self.struck.entry(Kind::Kill).or_default() += 1;
+        world.restart(id);
+        true
+    }
+
+    /// For so long, a hub gets data only from one member. So no epoch becomes durable there.
+    pub fn deafen(&mut self, world: &mut World<impl Body>, hub: NodeId, but_to: NodeId, span: Duration) {
+        let senders = Vec::from_iter(self.living().into_iter().filter(|id| ![hub, but_to].contains(id)));
+        senders.iter().for_each(|&id| world.hold(id, hub, Lane::Data));
+        let undo = Undo::Release(senders, hub);
+        self.active.push(Active { until: world.now() + span, nodes: Vec::new(), undo });
+    }
+
     fn break_links(&mut self, world: &mut World<impl Body>) {
         let count = self.rng.scale(1..=8) as usize;
         for (from, to, lane) in self.rng.some(&world.connections(), count) {

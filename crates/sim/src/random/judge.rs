@@ -29,7 +29,7 @@ impl Judge<'_> {
             }
             // A `WATCH` turn may wait too long for its client. Any other overrun is an error that a client
             // gets.
-            Job::Real(_) => (true, true),
+            Job::Real(..) => (true, true),
             _ => return,
         };
         let Ended { ticket, node, outcome, runs, .. } = *ended;

@@ -21,6 +21,8 @@ pub(super) struct Traffic {
     /// The streams before this one have quick bodies. The others would clog every wait queue if they were
     /// common.
     slow_from: u16,
+    /// The last stream, which only reads, and has waves of its own.
+    readers: u16,
     due: Agenda<(NodeId, u16)>,
     sent: u64,
 }
@@ -46,6 +48,9 @@ impl Traffic {
                 streams.push(Stream { work_us: work.as_micros() as f64, ..stream });
             }
         }
+        let readers = streams.len() as u16;
+        let all = Pick { share: 1.0, range: [0, objects], zipf: 1.0, ..Pick::default() };
+        streams.push(Stream { name: "readers".into(), reads: [1, 6], picks: vec![all], ..Stream::default() });
         let largest = match rng.u32(..50) {
             0 if setup.settings.members.len() < 10 => 200_000,
             0..5 => 8000,
@@ -73,6 +78,7 @@ impl Traffic {
             workload,
             shadowed,
             slow_from,
+            readers,
             due: Agenda::default(),
             sent: 0,
         }
@@ -92,11 +98,17 @@ impl Traffic {
         let senders = if rng.bool() { nodes.len() } else { rng.scale(1..=nodes.len() as u64) as usize };
         let nodes = rng.some(nodes, senders);
         let only = rng.bool().then(|| rng.u16(..self.slow_from));
-        let streams = self.workload.streams.len() as u16;
+        let streams = self.readers;
         let slow = (streams > self.slow_from && rng.one_in(3)).then(|| rng.u16(self.slow_from..streams));
         for number in 0..rng.scale(most.div_ceil(16)..=most) {
             let stream = slow.filter(|_| number == 0).or(only).unwrap_or_else(|| rng.u16(..self.slow_from));
             self.due.add(now + span.mul_f64(rng.f64()), (rng.pick(&nodes), stream));
+        }
+    }
+
+    pub fn add_readers(&mut self, now: Time, span: Duration, count: u64, nodes: &[NodeId]) {
+        for _ in 0..count {
+            self.due.add(now + span.mul_f64(self.rng.f64()), (self.rng.pick(nodes), self.readers));
         }
     }
 
@@ -111,6 +123,7 @@ impl Traffic {
             let quirks = Quirks {
                 shadowed: self.shadowed,
                 has_no_deadline: !self.has_deadlines || self.rng.bool(),
+                locks_reads: self.sent.is_multiple_of(5),
                 reads_shadows: self.rng.one_in(3),
                 declares_shadows: !self.rng.one_in(4),
                 may_fail: self.rng.one_in(10),

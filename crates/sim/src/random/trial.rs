@@ -80,6 +80,9 @@ impl Trial {
         for _ in 0..self.rng.scale(1..=8) {
             self.episode();
         }
+        if self.rng.one_in(4) {
+            self.restart_a_reader();
+        }
         if self.severity != Severity::Beyond {
             self.work_as_faults_stop();
         }
@@ -201,6 +204,28 @@ impl Trial {
         let delay = self.rng.span(ms(0)..=8 * self.settings.timing.widest_rtt + ms(10));
         self.run_for(delay);
         self.chaos.strike(&mut self.world, victim.filter(|_| self.rng.bool()));
+    }
+
+    /// Restarts a member while its hub owes it snapshots, and has it ask again before those come. It is restarted
+    /// beforehand too, so that both incarnations give their requests the same numbers.
+    fn restart_a_reader(&mut self) {
+        let Some(view) = self.world.view().cloned() else { return };
+        let cell = self.rng.pick(&view.cells);
+        let (member, suspect_after) = (self.rng.pick(&cell.members), self.settings.timing.suspect_after);
+        for is_first in [true, false] {
+            if view.holders.contains_key(&member) || !self.chaos.restart(&mut self.world, member) {
+                return;
+            }
+            let end = self.world.now() + 4 * suspect_after;
+            self.run_until(end, ms(1), |trial| trial.world.serves_newest(member));
+            if is_first {
+                self.chaos.deafen(&mut self.world, cell.hub, member, suspect_after);
+            }
+            self.traffic.add_readers(self.world.now(), Duration::ZERO, 4, &[member]);
+            self.run_for(
+                self.settings.timing.widest_rtt + self.settings.timing.longest_epoch_interval + ms(1),
+            );
+        }
     }
 
     /// Waits until every member serves and is caught up, and every transaction has had its answer.
@@ -350,6 +375,9 @@ impl Trial {
     fn add_wave(&mut self, span: Duration, most: u64) {
         if self.is_loaded {
             self.traffic.add_wave(self.world.now(), span, most, &self.chaos.living());
+            if self.rng.one_in(3) {
+                self.traffic.add_readers(self.world.now(), span, most / 4, &self.chaos.living());
+            }
         }
     }
 

@@ -4,12 +4,16 @@
 //! its start when the object comes. That is the same, since the node promises not to change what it has read.
 
 use super::{Outcome, Real};
-use harbor_core::client::{Mode, Objects, ProcedureId, RunId, Step, Trace, Want, Wants};
+use harbor_core::client::{Mode, Objects, ProcedureId, Reads, RunId, Step, Trace, Want, Wants};
 use harbor_core::{NodeId, ObjectId, Time, Value};
 use std::time::Duration;
 
 pub trait Body: Sized {
     fn declared(&self) -> Wants;
+
+    fn reads(&self) -> Reads {
+        Reads::Snapshot
+    }
 
     /// How soon after it is submitted it must have its objects.
     fn within(&self) -> Option<Duration> {

@@ -177,6 +177,8 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.retries += more.retries;
     total.local_commits += more.local_commits;
     total.hosted_calls += more.hosted_calls;
+    total.snapshot_commits += more.snapshot_commits;
+    total.snapshot_bytes += more.snapshot_bytes;
     total.packets_sent += more.packets_sent;
     total.messages_sent += more.messages_sent;
     total.messages_handled += more.messages_handled;

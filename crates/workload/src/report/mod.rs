@@ -232,6 +232,7 @@ pub fn counters(counters: &harbor_core::inspect::Counters) -> BTreeMap<String, u
     let common = [
         ("local_commits", counters.local_commits),
         ("hosted_calls", counters.hosted_calls),
+        ("snapshot_commits", counters.snapshot_commits),
         ("packets_sent", counters.packets_sent),
         ("messages_sent", counters.messages_sent),
         ("object_hops", counters.object_hops),

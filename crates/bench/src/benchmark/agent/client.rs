@@ -89,6 +89,10 @@ impl Client {
                 .map(|access| Key::of(access.object))
         };
         let mut declared = self.harbor.transaction().writes(keys(true)).reads(keys(false));
+        // Only a turn shows that the directory has lost no object.
+        if transaction.arrival.stream == Arrival::CENSUS {
+            declared = declared.lock_reads();
+        }
         if let Some(deadline) = transaction.deadline {
             declared = declared.deadline(Instant::now() + clock.until(deadline));
         }

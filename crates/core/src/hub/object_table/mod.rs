@@ -349,6 +349,11 @@ impl ObjectTable {
         self.slots.get(object)?.transfer.as_ref()
     }
 
+    /// The last value that any hub has accepted, if a copy is here.
+    pub fn get(&self, object: ObjectId) -> Option<&Value> {
+        self.transfer(object).map(|transfer| &transfer.value)
+    }
+
     pub fn has(&self, object: ObjectId) -> bool {
         self.transfer(object).is_some()
     }

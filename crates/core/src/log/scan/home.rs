@@ -12,9 +12,9 @@ const PAGE_BYTES: usize = 1 << 20;
 
 /// Reads that wait for their epoch. Each hub limits how many it sends.
 #[derive(Default)]
-pub(super) struct Reads(Vec<Read>);
+pub(super) struct PageReads(Vec<Read>);
 
-impl Reads {
+impl PageReads {
     pub fn enqueue(&mut self, read: Read) {
         self.0.push(read);
     }

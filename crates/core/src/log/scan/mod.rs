@@ -19,14 +19,14 @@ use crate::context::Context;
 use crate::types::messages::Scanning;
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
-use home::Reads;
+use home::PageReads;
 use hub::Walks;
 
 /// A hub's and a home's part in scans, in one view.
 #[derive(Default)]
 pub(super) struct Scans {
     pub hub: Walks,
-    home: Reads,
+    home: PageReads,
 }
 
 impl Scans {

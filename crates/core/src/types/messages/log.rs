@@ -1,6 +1,6 @@
 //! What the log's parts say to each other. Everything is sent within one view, in order.
 
-use super::Message;
+use super::{HomeQuestion, Message};
 use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, Value};
 use crate::types::recovery_point::{Progress, Span, ViewTag};
 use crate::types::scan::{Page, Scan, ScanId};
@@ -19,6 +19,7 @@ pub(crate) enum LogMessage {
     },
     /// From a hub to itself, as it closes an epoch: all its writes, encoded as a block.
     OwnBlock(ByteBuf),
+    Question(Box<HomeQuestion>),
     Hub(ToFanout),
     Member(ToLogServer),
     Standby(ToStandby),
@@ -296,6 +297,7 @@ macro_rules! addressed {
 }
 
 addressed! {
+    Question(HomeQuestion),
     Hub(ToFanout),
     Member(ToLogServer),
     Standby(ToStandby),

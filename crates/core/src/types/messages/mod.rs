@@ -7,6 +7,7 @@ mod directory;
 mod link;
 mod log;
 mod root_shards;
+mod snapshots;
 mod turns;
 
 pub(crate) use accepted_records::*;
@@ -16,6 +17,7 @@ pub(crate) use directory::*;
 pub(crate) use link::*;
 pub(crate) use log::*;
 pub(crate) use root_shards::*;
+pub(crate) use snapshots::*;
 pub(crate) use turns::*;
 
 use serde::{Deserialize, Serialize};

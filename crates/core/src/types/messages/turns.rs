@@ -10,6 +10,7 @@
 
 use super::accepted_records::AcceptedRecords;
 use super::directory::Destination;
+use super::snapshots::HomeAnswer;
 use crate::types::client::{Failure, Mode, Objects, ProcedureCall, TxnId, Want};
 use crate::types::ids::{CellId, Incarnation, NodeId, ObjectId, Value};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,10 @@ pub(crate) enum ToHub {
         attempt: u32,
     },
     Request(Box<TurnRequest>),
+    /// The member has finished with a snapshot that was counted.
+    SnapshotDropped {
+        bytes: usize,
+    },
     /// Ends a turn, or with no turn, reports a run on cached objects.
     Report(Box<Report>),
     /// Gives back a cached object. It follows every record that used the object.
@@ -50,6 +55,7 @@ pub(crate) enum ToHub {
         to: Destination,
         transfer: ObjectTransfer,
     },
+    Answer(Box<HomeAnswer>),
     /// From another hub: this object will be handed off to the member that has this turn, ahead of its
     /// `Move`.
     PreGrant {
@@ -81,6 +87,13 @@ pub(crate) enum ToMember {
     Fenced,
     /// A second grant for one request voids the first, and any record made under it.
     Grant(Box<Grant>),
+    /// In place of a grant: the request's values, in its order. They are durable, and were current at some moment
+    /// after it was made. If they are counted against the member's window, it must say when it has dropped them.
+    Snapshot {
+        ask: Ask,
+        values: Vec<Value>,
+        is_counted: bool,
+    },
     /// When `from` ends, hand `object` straight to the member that has the next turn.
     OrderHandoff {
         from: GrantId,
@@ -121,8 +134,12 @@ pub(crate) enum ToMember {
 
 impl ToHub {
     pub(super) fn value_bytes(&self) -> usize {
-        let ToHub::Report(report) = self else { return 0 };
-        report.record.iter().flat_map(|record| &record.writes).map(|(_, value)| value.len()).sum()
+        let objects = match self {
+            ToHub::Report(report) => report.record.as_ref().map_or(&[][..], |record| &record.writes),
+            ToHub::Answer(answer) => &answer.changed,
+            _ => return 0,
+        };
+        objects.iter().map(|(_, value)| value.len()).sum()
     }
 }
 
@@ -132,8 +149,11 @@ impl ToMember {
     }
 
     pub(super) fn value_bytes(&self) -> usize {
-        let ToMember::Grant(grant) = self else { return 0 };
-        grant.objects.iter().map(|(_, value)| value.len()).sum()
+        match self {
+            ToMember::Grant(grant) => grant.objects.iter().map(|(_, value)| value.len()).sum(),
+            ToMember::Snapshot { values, .. } => values.iter().map(|value| value.len()).sum(),
+            _ => 0,
+        }
     }
 }
 
@@ -152,6 +172,8 @@ pub(crate) struct TurnRequest {
     pub ask: Ask,
     /// Sorted by object, each once.
     pub wants: Vec<Want>,
+    /// Whether a snapshot will do in place of a turn.
+    pub takes_snapshot: bool,
     pub retries: u8,
     pub allowance: Allowance,
     /// Whether it runs under the priority token.

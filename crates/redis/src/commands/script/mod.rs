@@ -42,14 +42,18 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     if !by_digest && !keyspace.read_only {
         remember(keyspace, &source, Some(keyspace.after(limits::SCRIPT_RETENTION)))?;
     }
-    let never_writes = memchr::memmem::find(sandbox::header(&source), b"no-writes").is_some();
-    let read_only = keyspace.read_only || never_writes || command.ends_with(b"_ro");
+    let read_only = keyspace.read_only || never_writes(&source) || command.ends_with(b"_ro");
     let outcome = DryRun::around(keyspace, |keyspace, dry_run| {
         let caller = Caller { keyspace: keyspace.into(), dry_run: dry_run.into(), read_only };
         Sandbox::with(|sandbox| sandbox.run(&source, keys, arguments, &caller))
     });
     // A script that fails is remembered all the same.
     Ok(settle(outcome)?)
+}
+
+/// Whether its first line says so.
+pub fn never_writes(source: &[u8]) -> bool {
+    memchr::memmem::find(sandbox::header(source), b"no-writes").is_some()
 }
 
 pub fn load(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {

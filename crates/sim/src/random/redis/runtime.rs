@@ -10,7 +10,7 @@ use futures_channel::oneshot;
 use futures_lite::FutureExt;
 use harbor::internal::simulation::Hasher;
 use harbor::{Config, Failure, Harbor, Mode, Trace};
-use harbor_core::client::{Want, Wants};
+use harbor_core::client::{Reads, Want};
 use harbor_core::planted::Bug;
 use harbor_core::{NodeId, Time};
 use harbor_redis::Service;
@@ -67,7 +67,7 @@ struct Shared(Mutex<State>);
 struct State {
     now: Time,
     timers: Agenda<oneshot::Sender<()>>,
-    submitted: Vec<(NodeId, Time, Wants, Body, Done)>,
+    submitted: Vec<(NodeId, Time, Job, Body, Done)>,
     dice: Rng,
     /// How far a node's wall clock may be from the world's, either way. Within that it jumps at will.
     skew: Duration,
@@ -167,14 +167,14 @@ impl Runtime {
             }
             let submitted = std::mem::take(&mut shared.0.lock().submitted);
             let had_work = !submitted.is_empty();
-            for (node, started_at, wants, body, done) in submitted {
+            for (node, started_at, job, body, done) in submitted {
                 let mishap = shared.0.lock().draw_mishap();
                 let done = match mishap {
                     Some(failure) => Box::new(move |_, trace| done(Err(failure.into()), trace)),
                     None => done,
                 };
                 match world.started_at(node) == started_at && mishap != Some(Failure::Unavailable) {
-                    true => world.submit_real(node, Job::Real(wants), Real::new(self.hasher, body, done)),
+                    true => world.submit_real(node, job, Real::new(self.hasher, body, done)),
                     false => done(Err(Failure::Unknown.into()), Trace::default()),
                 }
             }
@@ -264,7 +264,7 @@ impl Clock for Shared {
 }
 
 impl Host for SimulatedHost {
-    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, body: Body, done: Done) {
+    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, reads: Reads, body: Body, done: Done) {
         let wants = keys.map(|(key, mode)| Want { object: self.hasher.id_of(key), mode }).collect();
         let shared = self.shared.clone();
         let body: Body = Box::new(move |tx| {
@@ -272,7 +272,13 @@ impl Host for SimulatedHost {
             tx.simulate(move || shared.wall_clock(), dice);
             body(tx)
         });
-        self.shared.0.lock().submitted.push((self.node, self.started_at, wants, body, done));
+        self.shared.0.lock().submitted.push((
+            self.node,
+            self.started_at,
+            Job::Real(wants, reads),
+            body,
+            done,
+        ));
     }
 
     fn id(&self) -> NodeId {

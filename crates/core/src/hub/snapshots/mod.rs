@@ -1,0 +1,206 @@
+//! Readers: transactions that declare only reads. They are served from a snapshot, lock nothing, and make no record.
+//!
+//! Just before the hub closes epoch s, it takes one snapshot for all the readers that have come. A reader whose
+//! objects are all in the object table gets those values. Any other gets the state at the end of epoch s - 1, which
+//! the homes supply (`log/reads.rs`). The hub answers once s is durable, and that answer is the acknowledgement.
+//!
+//! Why that is strictly serializable:
+//! - Whatever was acknowledged before the reader began is in an epoch before s, since this hub still had s open.
+//! - Whatever begins after its answer is in an epoch after s, since every hub has closed s.
+//! - Most members stored s after the reader began, so no newer view was live by then.
+//! - The object table is one state too: nobody can write an object while a copy of it is here.
+//!
+//! Invariant: one reader's values never come from both sources, which are of different moments. And none of them
+//! enters the object table or a member's cache, from where no writer would recall it.
+//!
+//! Memory is bounded in three places. A snapshot takes only so many objects, and further readers wait for the next.
+//! Homes send only so many bytes, and a reader that is left short takes a turn. A member has only a window of bytes
+//! out, and a reader that finds it full is read again once there is room.
+
+mod large_values;
+
+use super::flow_control::ByteWindow;
+use super::object_table::ObjectTable;
+use super::sessions::SessionTable;
+use crate::admission::Waiting;
+use crate::context::Context;
+use crate::table::Map;
+use crate::types::client::{Failure, MAX_READ_BYTES};
+use crate::types::messages::{HomeAnswer, HomeQuestion, ToMember};
+use crate::types::planted::Bug;
+use crate::types::recovery_point::before;
+use crate::types::view::View;
+use crate::types::{Epoch, MemberIndex, NodeId, ObjectId, Rare, Value};
+use large_values::LargeValues;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+pub(super) struct Snapshots {
+    view: Arc<View>,
+    /// For the next snapshot, oldest first.
+    waiting: VecDeque<SnapshotReader>,
+    /// Oldest first.
+    taken: VecDeque<TakenSnapshot>,
+    large_values: LargeValues,
+    /// By member: the bytes of its readers' values, and the readers that wait for room.
+    windows: Map<MemberIndex, ByteWindow<SnapshotReader>>,
+}
+
+struct SnapshotReader {
+    asked: Waiting,
+    /// A restarted member numbers its requests afresh, so an answer is good only in the session that asked.
+    session: u32,
+    /// If it has had to wait for its member's window: the size that it had. Once woken, it has that much room.
+    bytes: usize,
+}
+
+struct TakenSnapshot {
+    /// The epoch that was open.
+    epoch: Epoch,
+    /// Each with its values, if those were at hand.
+    readers: Vec<(SnapshotReader, Option<Vec<Value>>)>,
+    /// What the others need. It is right only once all homes have answered.
+    values: Map<ObjectId, Value>,
+    homes_to_answer: usize,
+}
+
+impl Snapshots {
+    pub fn new(view: Arc<View>) -> Snapshots {
+        Snapshots {
+            view,
+            waiting: VecDeque::new(),
+            taken: VecDeque::new(),
+            large_values: LargeValues::default(),
+            windows: Map::default(),
+        }
+    }
+
+    pub fn enqueue(&mut self, asked: Waiting, sessions: &SessionTable) {
+        self.waiting.push_back(SnapshotReader {
+            session: sessions.session(asked.member_index),
+            asked,
+            bytes: 0,
+        });
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Call it while `open` is still open: the questions must reach each home before the news that it has closed.
+    pub fn take(&mut self, cx: &mut Context, open: Epoch, table: &ObjectTable) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        let (mut readers, mut values) = (Vec::new(), Map::default());
+        let mut questions = BTreeMap::<NodeId, Vec<_>>::new();
+        let mut room = cx.settings.limits.snapshot_objects();
+        while room > 0
+            && let Some(reader) = self.waiting.pop_front()
+        {
+            let objects = || reader.asked.request.wants.iter().map(|want| want.object);
+            room = room.saturating_sub(objects().len());
+            let at_hand: Option<Vec<_>> = objects().map(|object| table.get(object).cloned()).collect();
+            for object in objects().filter(|_| at_hand.is_none()) {
+                let Entry::Vacant(place) = values.entry(object) else { continue };
+                if let Some(value) = table.get(object).filter(|_| cx.planted(Bug::MixSnapshotWithTable)) {
+                    place.insert(value.clone());
+                    continue;
+                }
+                let (known_as_of, value) = self.large_values.get(cx, object).unwrap_or_default();
+                place.insert(value);
+                questions.entry(self.view.home_of(object)).or_default().push((object, known_as_of));
+            }
+            readers.push((reader, at_hand));
+        }
+        if !self.waiting.is_empty() {
+            cx.reached(Rare::ReaderWaitsForLaterSnapshot);
+        }
+        self.taken.push_back(TakenSnapshot {
+            epoch: open,
+            readers,
+            values,
+            homes_to_answer: questions.len(),
+        });
+        for (home, objects) in questions {
+            cx.send_now(home, HomeQuestion { as_of: before(open), objects });
+        }
+    }
+
+    pub fn take_answer(&mut self, cx: &mut Context, home: NodeId, answer: HomeAnswer) {
+        let is_its = |snapshot: &&mut TakenSnapshot| before(snapshot.epoch) == answer.as_of;
+        let Some(snapshot) = self.taken.iter_mut().find(is_its).filter(|its| its.homes_to_answer > 0) else {
+            return cx.protocol_violation("a home answered a question that was not put");
+        };
+        snapshot.homes_to_answer -= 1;
+        for (object, value) in answer.changed {
+            if home != cx.me {
+                cx.counters.snapshot_bytes += value.len() as u64;
+                self.large_values.note(cx, object, answer.as_of, &value);
+            }
+            snapshot.values.insert(object, value);
+        }
+        answer.left_out.iter().for_each(|object| _ = snapshot.values.remove(object));
+    }
+
+    /// Answers the readers of snapshots that are complete and durable. Returns those that need a turn after all.
+    pub fn answer(&mut self, cx: &mut Context, watermark: Epoch, sessions: &SessionTable) -> Vec<Waiting> {
+        let watermark = if cx.planted(Bug::AnswerReaderEarly) { Epoch(u64::MAX) } else { watermark };
+        let is_ready =
+            |snapshot: &mut TakenSnapshot| snapshot.homes_to_answer == 0 && snapshot.epoch <= watermark;
+        let mut left_short = Vec::new();
+        while let Some(TakenSnapshot { readers, values, .. }) = self.taken.pop_front_if(is_ready) {
+            for (reader, at_hand) in readers {
+                let member_index = reader.asked.member_index;
+                if reader.session != sessions.session(member_index) && !cx.planted(Bug::AnswerFormerSession) {
+                    continue;
+                }
+                let (wants, had_room) = (&reader.asked.request.wants, reader.bytes);
+                match at_hand.or_else(|| wants.iter().map(|want| values.get(&want.object).cloned()).collect())
+                {
+                    Some(values) => self.send(cx, sessions.id(member_index), reader, values),
+                    None => left_short.push(reader.asked),
+                }
+                if had_room > 0 {
+                    self.release(cx, member_index, had_room);
+                }
+            }
+        }
+        left_short
+    }
+
+    fn send(&mut self, cx: &mut Context, member: NodeId, reader: SnapshotReader, values: Vec<Value>) {
+        let (ask, bytes) = (reader.asked.request.ask, values.iter().map(|value| value.len()).sum());
+        if bytes > MAX_READ_BYTES {
+            return cx.send(member, ToMember::Refused(ask, Failure::TooLarge));
+        }
+        let is_counted = bytes > cx.settings.limits.light_bytes();
+        if is_counted {
+            let window = self.windows.entry(reader.asked.member_index).or_default();
+            if reader.bytes == 0 && !window.has_room(cx) {
+                cx.reached(Rare::ReaderWaitsForRoomOnMemberLink);
+                return window.waiting.push_back(SnapshotReader { bytes, ..reader });
+            }
+            window.fill(bytes);
+        }
+        cx.send_now(member, ToMember::Snapshot { ask, values, is_counted });
+    }
+
+    /// The member has so many bytes fewer out.
+    pub fn release(&mut self, cx: &Context, member_index: MemberIndex, bytes: usize) {
+        let window = self.windows.entry(member_index).or_default();
+        window.release(bytes);
+        while window.has_room(cx)
+            && let Some(reader) = window.waiting.pop_front()
+        {
+            window.fill(reader.bytes);
+            self.waiting.push_back(reader);
+        }
+    }
+
+    pub fn drop_all_of(&mut self, member_index: MemberIndex) {
+        self.windows.remove(&member_index);
+        self.waiting.retain(|reader| reader.asked.member_index != member_index);
+    }
+}

@@ -1,0 +1,79 @@
+//! A home's part in a snapshot (`hub/snapshots/`): it answers each question when it has applied exactly that epoch.
+//!
+//! So it keeps no old versions. No question comes too late: a hub asks about epoch e before it closes e + 1, and no
+//! home applies an epoch before every hub has closed it.
+
+use super::replica::Replicas;
+use crate::context::Context;
+use crate::types::messages::{HomeAnswer, HomeQuestion, ToHub};
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, Value};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Questions(BTreeMap<Epoch, Vec<(NodeId, HomeQuestion)>>);
+
+impl Questions {
+    pub fn add(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        hub: NodeId,
+        question: HomeQuestion,
+        applied: Epoch,
+    ) {
+        if question.as_of < applied
+            || question.objects.iter().any(|&(object, _)| view.home_of(object) != cx.me)
+        {
+            return cx.protocol_violation("a home was asked about what it does not have");
+        }
+        self.0.entry(question.as_of).or_default().push((hub, question));
+    }
+
+    /// The first epoch that is asked about.
+    pub fn first(&self) -> Option<Epoch> {
+        self.0.keys().next().copied()
+    }
+
+    /// Answers the questions about that epoch, from tables that are as of it.
+    pub fn answer_first(&mut self, cx: &mut Context, view: &View, replicas: &Replicas) {
+        for (hub, question) in self.0.pop_first().into_iter().flat_map(|(_, questions)| questions) {
+            let mut answer = read(view, replicas, question);
+            // Values are shared, so its own hub's cost nothing.
+            if hub != cx.me {
+                leave_out_largest(&mut answer, cx.settings.limits.window_bytes / view.cells.len());
+            }
+            cx.send(hub, ToHub::Answer(Box::new(answer)));
+        }
+    }
+}
+
+fn read(view: &View, replicas: &Replicas, HomeQuestion { as_of, objects }: HomeQuestion) -> HomeAnswer {
+    let table = |object| {
+        let replica = replicas.get(view.shard_of(object), view.shards.len());
+        &replica.expect("a home has its shards' tables").objects
+    };
+    let changed = objects.iter().enumerate().filter_map(|(place, &(object, known_as_of))| {
+        table(object).prefetch_ahead(|steps| Some(objects.get(place + steps)?.0));
+        match table(object).get(object) {
+            // No write is later than the epoch in which an object counts as logged.
+            Some(stored) if known_as_of != Epoch(0) && stored.logged <= known_as_of => None,
+            stored => Some((object, stored.map_or(Value::ABSENT, |stored| stored.value.clone()))),
+        }
+    });
+    HomeAnswer { as_of, changed: changed.collect(), left_out: Vec::new() }
+}
+
+/// Any room is room for one more, however large.
+fn leave_out_largest(answer: &mut HomeAnswer, most_bytes: usize) {
+    if answer.changed.iter().map(|(_, value)| value.len()).sum::<usize>() <= most_bytes {
+        return;
+    }
+    answer.changed.sort_by_key(|(_, value)| value.len());
+    let mut bytes = 0;
+    let overflow = answer.changed.extract_if(.., |(_, value)| {
+        bytes += value.len();
+        bytes - value.len() >= most_bytes
+    });
+    answer.left_out = overflow.map(|(object, _)| object).collect();
+}

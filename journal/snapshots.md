@@ -1,0 +1,51 @@
+# Readers on snapshots
+
+**Decision.** A transaction that declares only reads takes no turn. Its hub reads for it as it closes epoch s: from its own object table if all the objects are there, and otherwise
+from the homes, as of the end of s - 1. It answers once s is durable, and that answer is the acknowledgement. Homes keep no old versions, and the reader makes no record.
+A body that writes, confirms or strays takes a turn after all. `hub/snapshots/mod.rs` has the argument for safety, and [traps 37 to 48](../docs/traps.md) what could go wrong.
+
+## The problem
+Readers queued with writers. Each read of a written object lent a copy, which the next writer had to collect, and a report of 500 objects joined 500 wait queues.
+
+| p99 in ms, three seeds of 5 s, on ideal simulated machines | Writers alone | Writers, before | Readers, before | Writers, after | Readers, after |
+|---|--:|--:|--:|--:|--:|
+| `boards.toml` | 25, 25, 25 | 52, 51, 49 | 53, 52, 50 | 26, 26, 25 | 15, 15, 15 |
+| `boards-hot.toml`: the planners | 35, 36, 36 | 88, 89, 83 | 95, 96, 91 | 35, 35, 34 | 15, 15, 15 |
+| Its 1,000 writes a second to the most read object | 47, 47, 49 | 115, 111, 105 | | 47, 46, 46 | |
+
+On the main job, with as many readers again (`shift-readers.toml`; quiet modelled machines, 200,000 objects, two seeds), the writers' p99 goes from 46 and 46 ms to 48 and 50. The readers' is 33 and 36.
+
+## Which moment
+| Option | Verdict |
+|---|---|
+| The end of s, from homes that have applied it | The first design. A home applies s only once it is durable, so the answer comes a wide hop after a writer's acknowledgement |
+| The end of s - 1, from homes that have only merged it | Needs a search of the updates that wait. Not built: the answer is seldom the last thing to come |
+| **The end of s - 1, from homes that have applied it; acknowledged at s** | The question and its answer travel while s is logged. It is as strict, since nothing in s was acknowledged when the reader began |
+| Old versions at the homes | Only a body that discovers its objects within one snapshot would need them |
+
+Since [the log is by origin](log-by-origin.md), an epoch can be durable long before some home has applied it. So the hub waits for both the watermark and the homes, and a home stops at each epoch that it is asked about.
+
+**What is at hand.** We first meant to use the object table only for objects with no wait queue. But any copy at a hub has the last value that any hub has accepted, whoever waits for it or runs on it:
+a writer must first collect every copy. So the queue does not matter. What does is that the table is of another moment than the homes, so one reader never gets values from both.
+
+A member's cache is not used. A body on cached objects makes recalls wait, and would need the same trip to its hub afterwards.
+
+## Large values
+Nobody knows a value's size before it comes.
+
+| Option | Verdict |
+|---|---|
+| A reader of any large value takes a turn, which leaves a copy at hand | No new state. But a large object that is often written would have its readers in the queue again |
+| Homes answer with sizes, and the hub fetches what fits | A second trip, and homes would have to keep old values |
+| **A home sends each hub so many bytes an epoch, the smallest values first. A reader that is left short takes a turn** | One bound, and the overflow goes a way that has flow control already |
+
+The bound is 16 MiB divided among the hubs. A hub keeps the values over 4 KiB that it was sent, up to twice 16 MiB, and names their epoch when it asks again. A home knows the epoch in which each object was last logged, so it
+needs nothing new to say "unchanged". A checkpoint moves that epoch, so the value is sent once more in each pass.
+
+A reader whose member has 16 MiB out already is dropped from its snapshot, and joins a later one with its room set aside. Holding its values would let a slow member pin a new version in every epoch.
+
+## Making a rare trap common
+A restarted member numbers its requests from 1 again, and may be sent its former self's answer (trap 40). Planted in a prototype, that passed 2,000 random seeds: the answer must be late by a whole restart,
+and the numbers must meet. One random run in four now restarts a member twice, and keeps its hub's epochs from becoming durable in between. `planted.rs` checks that this catches the bug.
+
+Stories take turns unless they ask for a `reader()`, and so does the census. Otherwise tests of the directory that end in a read would have stopped testing it, and still passed.
