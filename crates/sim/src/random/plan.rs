@@ -149,10 +149,12 @@ fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
     let sync = setup.disk.sync.mul_f64(1.0 + setup.disk.jitter);
     let turn_deadline = rng.span(4 * exchange..=usual.turn_deadline);
     let suspect_after = rng.span((8 * (exchange + sync + epoch_interval)).max(ms(50))..=usual.suspect_after);
+    // As in a cluster with cores to spare, where only the tree's links are paced.
+    let is_roomy = link_interval.as_micros() % 4 < 2;
     Timing {
-        cell_interval: link_interval,
+        cell_interval: if is_roomy { Duration::ZERO } else { link_interval },
         transfer_interval: link_interval.as_micros().is_multiple_of(2).then_some(link_interval),
-        longest_epoch_interval: epoch_interval + link_interval,
+        longest_epoch_interval: epoch_interval + link_interval * if is_roomy { 5 } else { 1 },
         reroute_after: rng.one_in(2).then(|| epoch_interval + rng.span(100 * MICRO..=ms(20))),
         link_interval,
         epoch_interval,
