@@ -515,3 +515,45 @@ Times are the longest waits.
    Of 2,438 missed deadlines, 99% were told within 0.1 s, and the last after 0.32 s.
 4. **In a crawl, two requests on nodes that were *not* slowed waited 14.8 and 12.9 s. Not fixed.** Both were sent some 3 s into it, and answered 5 to 7 s after the links had recovered, while the slow nodes' backlog drained.
    The machine's load was at its highest then, and the log by origin had just come in. We have not told those causes apart.
+
+## After the ring
+One who wrote none of the code repeated it on `2450e01`, on a 32-core EPYC virtual machine at a load of 27 to 88. **No history had a wrong answer, or a refusal on the majority's side.
+The crawl still fails the 12 s when the machine is overfull.** Times are the longest waits.
+
+| Run | Seeds | Verdict |
+|---|---|---|
+| The default plan on 3, 4, 5, 9 and 24 nodes, with lockers, and library clients or chasers | 859369, 316692 | All kept; 9.1 s |
+| Stand-ins on 3, 5 and 9 nodes; large values on 5; five crawls | The same | All kept; 1.1, 8.9 and 10.0 s |
+| The default plan on 9 nodes, beside a throwaway client that checks `KEYS`, `SCAN` and backups against its acknowledged pairs of keys | 640211, 316693 | All kept, in 793 listings |
+| Finding 2 above, `--nodes 9 --large 3 --episodes minority,relay,flurry,blackout,partition,minority,flurry`: four times, and twice in release | 871374 | All kept; 8.8 s |
+| Finding 4, `--nodes 15 --clients 600 --chasers 8 --episodes crawl,crawl,crawl,crawl,crawl`: four times, at a load of about 30 | 205590 | All kept; 10.5, 7.7, 11.0 and 10.4 s |
+| **The same nine times more,** at a load of 30 to 88 | 205590 | **Three failed:** 12.1, 13.3 and 14.1 s |
+| The sixteen bugs' own scripts. Bug 2's now expects `UNKNOWN`, and that the old process stops | | No anomaly |
+| The README's first example, 3,000 at once; 1,000 buyers of the first free seat. On one node and on three | | 0.23 and 0.50 s; 0.43 and 0.84 s |
+
+Finding 2's episodes had not been written down, so these are our own. They also pass four times of four on the code before `67be50e`, and so do not show that it is fixed.
+
+**The crawl.** The longest waits are on quick nodes, mostly of chases, which wait once for each key. We traced the slow members' turns, and found two holes in the throttle.
+A hub calls a member slow only after 0.8 s, and meanwhile grants it dozens of contended turns. And it sees a jam only in the wait queues, while the ring keeps a jam parked: so the throttle lapses, and the slow members jam all again.
+
+| | Crawls: longest waits | `slow_minority.rs` on 15 nodes, 24 seeds: median; worst | Its commits |
+|---|---|---|--:|
+| As it is | Above | 5.2; 8.5 s | 38,700 |
+| Two queued writers make an object hot | 10.1, 8.5, 11.0, **18.4** s | | |
+| Parked time is a sign of a jam | **13.9**, 11.2, 10.6, 10.6 s | 5.1; 8.5 s | 48,900 |
+| That, and a slow member's own parked time too | **14.9**, 9.6, 11.7, 11.7 s | 5.1; 8.5 s | 50,500 |
+| Parked time, and a member is slow after 0.2 s | 9.8, 8.9, 6.6, 9.7 s | 4.8; 7.1 s | 51,500 |
+
+We kept none. [The last](../experiments/early-throttle) costs slow members a third of their commits, and on `5816699` fails both stories of `slow_minority.rs`: a quick node waited 10.2 s, where 9 are allowed.
+
+| Changed test | As strict? |
+|---|---|
+| `Fade` | Stricter. It excuses only the home that it cuts off, which counts against the minority |
+| [The second reading's](review-of-fixes.md) tightenings; `36b47e8` | Stricter, by reading. A crawling node's wait during its crawl has had no limit since `779c5be`, as the fifth promise now says |
+| Trap 5 | Yes. The old story's epoch is stored, and now rightly counts on both shards; a second story drops it. It fails if a home applies early |
+| The interrupted rebuild | Yes. The old timing no longer interrupts one. The new one resumes midway, and fails if that skips epochs |
+| Trap 8, and the turn that is pre-granted again | Yes. Under the ring the old stories miss their situations. The new ones fail without their rules |
+| The judge's list of schedulers; `2450e01` | Yes. The second makes modelled machines keep the time to give up that a run sets, and its story fails without it |
+| The random plan's new intervals | As strict, but no run paced the tree and not the cells, as a cluster with cores to spare does. A sixth now do |
+
+The audit itself still does not check scans, backups, expiry, clocks, the limits, a forced start, one-way cuts, or a loss of power.
