@@ -63,6 +63,7 @@ fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
             counters.hosted_calls,
         ),
         ("snapshot_commits_total", "Commits of readers that ran on a snapshot.", counters.snapshot_commits),
+        ("roll_calls_total", "Attempts to acknowledge reads with no sync.", counters.roll_calls),
         (
             "snapshot_bytes_total",
             "Bytes of values that other homes sent for snapshots.",

@@ -66,6 +66,8 @@ caught! {
     mixing_a_snapshot_with_the_object_table: MixSnapshotWithTable => WRONG_SNAPSHOT,
     answering_a_reader_before_its_epoch_is_durable: AnswerReaderEarly => WRONG_ANSWER,
     answering_a_reader_of_a_former_session: AnswerFormerSession,
+    answering_a_roll_call_without_the_cell: AnswerRollCallAlone => MISSING_WRITE,
+    answering_a_roll_call_despite_writes: AnswerRollCallDespiteWrites => WRONG_ANSWER,
     answering_a_watch_before_its_marks_are_durable: WatchWithoutConfirming => NO_ORDER,
     keeping_the_marks_of_a_turn_uncommitted: KeepMarksUncommitted => NO_ORDER,
     forgetting_a_watch_when_its_exec_is_refused: ForgetRefusedWatch => NO_ORDER,

@@ -112,7 +112,7 @@ impl Hub {
                 }
             }
             Next::Confirm => {
-                let (member_index, record) = self.turns.confirm(cx, number, self.epochs.open());
+                let (member_index, record) = self.turns.confirm(cx, number, self.epochs.next_cutoff());
                 self.accept(cx, member_index, record);
             }
             Next::Finish => {

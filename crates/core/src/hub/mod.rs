@@ -5,6 +5,7 @@
 //! | [`object_table`] | the objects that are here, and each one's wait queue |
 //! | [`turns`] | each request, from when it is let in until its record is accepted |
 //! | [`snapshots`] | read-only transactions, which take no turn |
+//! | [`roll_calls`] | acknowledging reads while nobody writes, with no sync |
 //! | [`remote_handoffs`] | which handoffs from other cells may be trusted |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
 //! | [`postponed`] | turns and records that wait for room in an epoch |
@@ -27,6 +28,7 @@ mod postponed;
 mod prefetch;
 mod procedures;
 mod remote_handoffs;
+mod roll_calls;
 mod sessions;
 mod snapshots;
 mod turns;
@@ -39,7 +41,7 @@ use crate::types::Rare;
 use crate::types::client::Failure;
 use crate::types::inspect::{HotObject, Sighting};
 use crate::types::messages::{
-    Admission, Claim, Destination, Down, Level, ObjectTransfer, Request, Ticket, ToHub, ToMember, Up,
+    Admission, Claim, Cutoff, Destination, Down, Level, ObjectTransfer, Request, Ticket, ToHub, ToMember, Up,
 };
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -51,6 +53,7 @@ use object_table::{ObjectTable, QueueStep};
 use postponed::Postponed;
 use procedures::Procedures;
 use remote_handoffs::RemoteHandoffs;
+use roll_calls::{HeadCount, RollCalls};
 use sessions::SessionTable;
 use snapshots::Snapshots;
 use std::sync::Arc;
@@ -66,6 +69,8 @@ pub(crate) struct Hub {
     throttle: Throttle,
     turns: Turns,
     snapshots: Snapshots,
+    roll_calls: RollCalls,
+    head_count: HeadCount,
     sessions: SessionTable,
     epochs: Epochs,
     postponed: Postponed,
@@ -88,6 +93,8 @@ impl Hub {
             throttle: Throttle::default(),
             turns: Turns::new(RemoteHandoffs::new(view.clone(), cell)),
             snapshots: Snapshots::new(view.clone()),
+            roll_calls: RollCalls::new(view.clone()),
+            head_count: HeadCount::new(view.clone(), cell),
             sessions: SessionTable::new(&view.cells[usize::from(cell)].members),
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
             postponed: Postponed::default(),
@@ -105,6 +112,8 @@ impl Hub {
             ToHub::Cancel { cancel_count } => self.turns.cancel(cx, cancel_count, &mut self.sessions),
             ToHub::Landed { bytes } => self.table.flow_control.take_receipt(cx, from, bytes),
             ToHub::Answer(answer) => self.snapshots.take_answer(cx, from, *answer),
+            ToHub::RollCall(cutoff) => self.head_count.take_call(cx, from, cutoff, &self.epochs),
+            ToHub::RollCallAnswer(cutoff) => self.roll_calls.take_answer(from, cutoff),
             _ => self.hear_member(cx, from, message),
         }
     }
@@ -131,7 +140,8 @@ impl Hub {
         let Some(member_index) = self.sessions.hear(cx.now, from) else { return };
         if let ToHub::Attach { incarnation, attempt } = message {
             self.fence(cx, member_index);
-            return self.sessions.attach(cx, member_index, incarnation, attempt);
+            self.sessions.attach(cx, member_index, incarnation, attempt);
+            return self.head_count.note_attached(cx, member_index, &self.sessions);
         }
         if !self.sessions.is_attached(member_index) && !cx.planted(Bug::AcceptFencedRecord) {
             return cx.send(from, ToMember::Fenced);
@@ -152,6 +162,7 @@ impl Hub {
             }
             ToHub::Request(request) => self.take_request(cx, Waiting::new(cx.now, member_index, *request)),
             ToHub::SnapshotDropped { bytes } => self.snapshots.release(cx, member_index, bytes),
+            ToHub::Present(number) => self.head_count.take_answer(cx, member_index, number, &self.sessions),
             ToHub::Report(report) => self.take_report(cx, member_index, *report),
             ToHub::Return(object) => self.take_return(member_index, object),
             ToHub::Test(record) => self.take_test(cx, member_index, *record),
@@ -196,7 +207,7 @@ impl Hub {
     /// Another hub has closed `epoch`. Whatever it sends from now on may be from a later one.
     pub fn note_peer_closed(&mut self, cx: &mut Context, from: NodeId, epoch: Epoch) {
         if epoch == self.epochs.open() {
-            self.snapshots.take(cx, epoch, &self.table);
+            self.snapshots.take(cx, Cutoff::closing(epoch), &self.table);
         }
         self.epochs.witness(cx, from, epoch);
         // What has waited goes ahead of whatever comes next.
@@ -214,15 +225,17 @@ impl Hub {
     /// Carries on as far as it can, and returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
         self.fetch_queue.serve(cx, log, &mut self.epochs, &mut self.table.flow_control);
-        self.epochs.acknowledge(cx, log.watermark(), |cx, member_index, records| {
-            self.sessions.tell_durable(cx, member_index, records)
-        });
-        for left_short in self.snapshots.answer(cx, log.watermark(), &self.sessions) {
+        let answered = self.roll_calls.answered_by_all();
+        let acknowledged =
+            self.epochs.acknowledge(cx, log.watermark(), answered, |cx, member_index, records| {
+                self.sessions.tell_durable(cx, member_index, records)
+            });
+        for left_short in self.snapshots.answer(cx, acknowledged, &self.sessions) {
             cx.reached(Rare::ReaderLeftShortTakesTurn);
             self.take_request(cx, left_short);
         }
         self.sessions.tell_memory(cx, log.memory_full());
-        self.turns.resume_confirmed(cx, log.watermark());
+        self.turns.resume_confirmed(cx, acknowledged);
         self.admission_queue.expire(cx);
         self.run_until_idle(cx);
         if cx.now >= self.next_check {
@@ -239,19 +252,33 @@ impl Hub {
         }
         let supplies = self.turns.supply_late(cx, &self.table, &self.sessions);
         let eviction = self.eviction.tick(cx, &mut self.table, &self.sessions, self.parent);
-        let epochs = self.close_epoch_if_due(cx, log, view_is_ending);
+        let head_count = self.head_count.tick(cx, &mut self.epochs, &self.sessions);
+        let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         self.next_check.min(admissions).min(supplies).min(eviction).min(epochs)
     }
 
-    /// Returns when it next needs a call. Closing sends this hub messages, which bring one.
-    fn close_epoch_if_due(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
-        let due = self.epochs.due(cx, log, self.snapshots.is_wanted(), view_is_ending);
+    /// Closes the epoch or calls the roll. Returns when it next needs a call. Both send this hub messages, which bring one.
+    fn cut_off_if_due(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
+        let must_close = self.epochs.must_close(log);
+        let due = match must_close {
+            true => self.epochs.due(cx, log, view_is_ending),
+            false if self.epochs.has_records() || self.snapshots.is_wanted() => {
+                self.roll_calls.due(cx, self.epochs.open())
+            }
+            false => Time::NEVER,
+        };
         if cx.now < due {
             return due;
         }
-        self.snapshots.take(cx, self.epochs.open(), &self.table);
-        self.epochs.close(cx);
+        if must_close {
+            self.snapshots.take(cx, Cutoff::closing(self.epochs.open()), &self.table);
+            self.epochs.close(cx);
+        } else {
+            let cutoff = self.epochs.cut_off();
+            self.snapshots.take(cx, cutoff, &self.table);
+            self.roll_calls.call(cx, cutoff);
+        }
         Time::NEVER
     }
 

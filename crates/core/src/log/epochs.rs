@@ -2,7 +2,8 @@
 //! the member once that epoch is durable: see [`Epochs::acknowledge`].
 //!
 //! A hub closes an epoch when something waits and the epoch interval has passed, or as soon as it hears that
-//! another has. Closing tells every hub, over the same ordered links that carry objects.
+//! another has. Closing tells every hub, over the same ordered links that carry objects. If only reads wait, a roll
+//! call will do instead (`hub/roll_calls.rs`).
 //!
 //! Invariant: an object written in epoch e reaches another hub only after that hub has closed all epochs
 //! before e. So nobody reads from a later epoch than its own, and any prefix of epochs is a consistent state.
@@ -13,7 +14,7 @@
 
 use super::{Log, block, epoch_allowance};
 use crate::context::Context;
-use crate::types::messages::{AcceptedRecords, CallResult, LogMessage, Write};
+use crate::types::messages::{AcceptedRecords, CallResult, Cutoff, LogMessage, Write};
 use crate::types::planted::Bug;
 use crate::types::settings::Timing;
 use crate::types::view::View;
@@ -42,7 +43,9 @@ pub(crate) struct Epochs {
     /// The last epoch that took a large record.
     last_large: Epoch,
     watermark: Epoch,
-    /// Members with a record in the open epoch, and their outcomes as of the last. These are copies, because
+    /// This hub's roll calls in the open epoch.
+    calls: u64,
+    /// Members with a record since the last cutoff, and their outcomes as of the last. These are copies, because
     /// a member index may pass to another incarnation before the epoch closes.
     member_indexes: Vec<(MemberIndex, AcceptedRecords)>,
     /// Something other than a record waits for the open epoch.
@@ -51,8 +54,8 @@ pub(crate) struct Epochs {
     /// The epoch that is being timed, with when it closed; and how long epochs have lately taken to be durable.
     timed: Option<(Epoch, Time)>,
     latency: Duration,
-    /// Oldest first: what to tell a member once that epoch is durable.
-    undurable: VecDeque<(Epoch, MemberIndex, AcceptedRecords)>,
+    /// Oldest first: what to tell a member once that cutoff is acknowledged.
+    undurable: VecDeque<(Cutoff, MemberIndex, AcceptedRecords)>,
 }
 
 impl Epochs {
@@ -70,6 +73,7 @@ impl Epochs {
             cell,
             open: first,
             bytes: 0,
+            calls: 0,
             member_indexes: Vec::new(),
             wanted: false,
             next_close: Time(0),
@@ -159,13 +163,40 @@ impl Epochs {
         }
     }
 
-    /// When to close the open epoch.
-    pub fn due(&self, cx: &Context, log: &Log, has_readers: bool, view_is_ending: bool) -> Time {
-        let waited_for = has_readers || self.wanted || !self.member_indexes.is_empty() || log.wants_epoch();
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// Whether something waits for which no roll call will do.
+    pub fn must_close(&self, log: &Log) -> bool {
+        self.has_writes() || self.wanted || log.wants_epoch()
+    }
+
+    pub fn has_records(&self) -> bool {
+        !self.member_indexes.is_empty()
+    }
+
+    /// Nothing that is accepted now is acknowledged before this.
+    pub fn next_cutoff(&self) -> Cutoff {
+        Cutoff { epoch: self.open, call: self.calls + 1 }
+    }
+
+    /// For a roll call. The records so far have no writes, so the log need not have them: if the view ends before
+    /// they are acknowledged, they are run again.
+    pub fn cut_off(&mut self) -> Cutoff {
+        assert!(!self.has_writes(), "a roll call would acknowledge writes");
+        let cutoff = self.next_cutoff();
+        self.calls += 1;
+        self.undurable.extend(self.member_indexes.drain(..).map(|(index, outcome)| (cutoff, index, outcome)));
+        cutoff
+    }
+
+    /// When the open epoch may close.
+    pub fn due(&self, cx: &Context, log: &Log, view_is_ending: bool) -> Time {
         let in_flight = self.open.0.saturating_sub(log.watermark().0 + 1);
         // An epoch that is in flight when the view ends must be recovered and logged again, which delays
         // everyone.
-        if !waited_for || view_is_ending || in_flight >= cx.settings.limits.epochs_in_flight {
+        if view_is_ending || in_flight >= cx.settings.limits.epochs_in_flight {
             return Time::NEVER;
         }
         if self.is_full() { cx.now } else { self.next_close }
@@ -180,7 +211,7 @@ impl Epochs {
                 0,
                 outcome.to_value(),
             );
-            self.undurable.push_back((self.open, member_index, outcome));
+            self.undurable.push_back((Cutoff::closing(self.open), member_index, outcome));
         }
         block::keep_last_writes(&mut self.writes);
         let mut block = Vec::new();
@@ -195,7 +226,7 @@ impl Epochs {
             cx.send_now(cell.hub, LogMessage::Closed { epoch: self.open, writes });
         }
         self.timed.get_or_insert((self.open, cx.now));
-        (self.open, self.bytes, self.wanted) = (self.open.next(), 0, false);
+        (self.open, self.calls, self.bytes, self.wanted) = (self.open.next(), 0, 0, false);
         cx.outbox.pace.tick = self.interval(&cx.settings.timing);
         self.next_close = cx.now + cx.outbox.pace.tick;
     }
@@ -207,15 +238,16 @@ impl Epochs {
         beyond_the_network.min(timing.longest_epoch_interval).max(timing.epoch_interval)
     }
 
-    /// The acknowledgement point. A transaction, even a read-only one, is acknowledged when the watermark
-    /// reaches its epoch. That covers every write that it read, and means that a hub that is cut off
-    /// acknowledges nothing.
+    /// The acknowledgement point. A transaction is acknowledged when the watermark reaches its epoch. That covers every
+    /// write that it read, and means that a hub that is cut off acknowledges nothing. A roll call that all hubs have
+    /// `answered` shows the same, once the epochs before it are durable. Returns the last cutoff that is acknowledged.
     pub fn acknowledge(
         &mut self,
         cx: &mut Context,
         watermark: Epoch,
+        answered: Cutoff,
         mut tell: impl FnMut(&mut Context, MemberIndex, AcceptedRecords),
-    ) {
+    ) -> Cutoff {
         assert!(
             watermark >= self.watermark,
             "the watermark went back from {:?} to {watermark:?}",
@@ -227,11 +259,15 @@ impl Epochs {
             let longest = cx.settings.timing.widest_rtt + cx.settings.timing.longest_epoch_interval * 2;
             self.latency = (self.latency * 3 + (cx.now - closed_at).min(longest)) / 4;
         }
-        let watermark = if cx.planted(Bug::AcknowledgeBeforeDurable) { self.open } else { watermark };
+        let acknowledged =
+            if answered.epoch == watermark.next() { answered } else { Cutoff::closing(watermark) };
+        let last =
+            if cx.planted(Bug::AcknowledgeBeforeDurable) { Cutoff::closing(self.open) } else { acknowledged };
         while let Some((_, member_index, outcome)) =
-            self.undurable.pop_front_if(|(epoch, ..)| *epoch <= watermark)
+            self.undurable.pop_front_if(|(cutoff, ..)| *cutoff <= last)
         {
             tell(cx, member_index, outcome);
         }
+        acknowledged
     }
 }

@@ -22,12 +22,12 @@ impl Questions {
         question: HomeQuestion,
         applied: Epoch,
     ) {
-        if question.as_of < applied
+        if question.cutoff.as_of() < applied
             || question.objects.iter().any(|&(object, _)| view.home_of(object) != cx.me)
         {
             return cx.protocol_violation("a home was asked about what it does not have");
         }
-        self.0.entry(question.as_of).or_default().push((hub, question));
+        self.0.entry(question.cutoff.as_of()).or_default().push((hub, question));
     }
 
     /// The first epoch that is asked about.
@@ -48,7 +48,7 @@ impl Questions {
     }
 }
 
-fn read(view: &View, replicas: &Replicas, HomeQuestion { as_of, objects }: HomeQuestion) -> HomeAnswer {
+fn read(view: &View, replicas: &Replicas, HomeQuestion { cutoff, objects }: HomeQuestion) -> HomeAnswer {
     let table = |object| {
         let replica = replicas.get(view.shard_of(object), view.shards.len());
         &replica.expect("a home has its shards' tables").objects
@@ -61,7 +61,7 @@ fn read(view: &View, replicas: &Replicas, HomeQuestion { as_of, objects }: HomeQ
             stored => Some((object, stored.map_or(Value::ABSENT, |stored| stored.value.clone()))),
         }
     });
-    HomeAnswer { as_of, changed: changed.collect(), left_out: Vec::new() }
+    HomeAnswer { cutoff, changed: changed.collect(), left_out: Vec::new() }
 }
 
 /// Any room is room for one more, however large.

@@ -206,6 +206,9 @@ impl LocalMember {
         if self.session.hub() != Some(from) {
             return;
         }
+        if let ToMember::HeadCount(number) = message {
+            return cx.send_now(from, ToHub::Present(number));
+        }
         if let ToMember::Attached { attempt, accepted, durable } = message {
             return self.attached(cx, attempt, &accepted, &durable);
         }
@@ -251,6 +254,7 @@ impl LocalMember {
             ToMember::Revoked(_)
             | ToMember::RunDiscarded(_)
             | ToMember::Handoff { .. }
+            | ToMember::HeadCount(_)
             | ToMember::Attached { .. } => {}
         }
     }

@@ -21,6 +21,8 @@ pub struct Counters {
     pub snapshot_commits: u64,
     /// Bytes of values that other homes have sent this hub for its snapshots.
     pub snapshot_bytes: u64,
+    /// Times that this hub sought to acknowledge reads without an epoch.
+    pub roll_calls: u64,
     pub packets_sent: u64,
     /// Messages inside those packets.
     pub messages_sent: u64,

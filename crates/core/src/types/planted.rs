@@ -30,6 +30,8 @@ pub enum Bug {
     MixSnapshotWithTable,
     AnswerReaderEarly,
     AnswerFormerSession,
+    AnswerRollCallAlone,
+    AnswerRollCallDespiteWrites,
     // Links
     NeverSplit,
     // Directory

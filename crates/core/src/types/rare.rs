@@ -38,6 +38,7 @@ rare_events! {
     HostedCallGoesHome: "hub: a hosted call goes home",
     HostRefusesProcedure: "hub: its node refuses to run a procedure",
     HostedRunIsLate: "hub: a hosted run is late",
+    RollCallGivesWayToEpoch: "hub: a roll call gives way to an epoch",
     SilentMemberFenced: "hub: a silent member is fenced",
     SlowMemberThrottled: "hub: a slow member is throttled",
     SlowMemberTurnGivesWay: "hub: a slow member's turn gives way",

@@ -178,6 +178,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.local_commits += more.local_commits;
     total.hosted_calls += more.hosted_calls;
     total.snapshot_commits += more.snapshot_commits;
+    total.roll_calls += more.roll_calls;
     total.snapshot_bytes += more.snapshot_bytes;
     total.packets_sent += more.packets_sent;
     total.messages_sent += more.messages_sent;

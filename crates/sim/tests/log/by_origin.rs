@@ -189,7 +189,7 @@ fn trap_35_a_carried_epoch_keeps_the_checkpoint_that_an_absent_member_has_trimme
     // Its members trim with the next epoch. Its standby, in another cell, would hear of the first with that.
     let standby = view.shards[2].standby.expect("the shard has a standby");
     story.hold_from(hubs[2], standby, MessageKind::StandbyUpdate);
-    hubs[..2].iter().for_each(|&hub| _ = story.submit(hub, txn()));
+    hubs[..2].iter().for_each(|&hub| _ = story.scan(hub, Scan::Live { cursor: 0 }, 1));
     story.run_for(ms(20));
     let log_start = |node| story.node(node).expect("it is up").holdings().log_start;
     assert!(has_trimmed && log_start(hubs[2]) > log_start(hubs[0]));

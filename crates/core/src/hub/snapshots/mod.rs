@@ -10,6 +10,8 @@
 //! - Most members stored s after the reader began, so no newer view was live by then.
 //! - The object table is one state too: nobody can write an object while a copy of it is here.
 //!
+//! If the hub has no writes in s, it takes the snapshot at a roll call instead (`hub/roll_calls.rs`), and s stays open.
+//!
 //! Invariant: one reader's values never come from both sources, which are of different moments. And none of them
 //! enters the object table or a member's cache, from where no writer would recall it.
 //!
@@ -26,9 +28,8 @@ use crate::admission::Waiting;
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::client::{Failure, MAX_READ_BYTES};
-use crate::types::messages::{HomeAnswer, HomeQuestion, ToMember};
+use crate::types::messages::{Cutoff, HomeAnswer, HomeQuestion, ToMember};
 use crate::types::planted::Bug;
-use crate::types::recovery_point::before;
 use crate::types::view::View;
 use crate::types::{Epoch, MemberIndex, NodeId, ObjectId, Rare, Value};
 use large_values::LargeValues;
@@ -56,8 +57,7 @@ struct SnapshotReader {
 }
 
 struct TakenSnapshot {
-    /// The epoch that was open.
-    epoch: Epoch,
+    cutoff: Cutoff,
     /// Each with its values, if those were at hand.
     readers: Vec<(SnapshotReader, Option<Vec<Value>>)>,
     /// What the others need. It is right only once all homes have answered.
@@ -88,8 +88,8 @@ impl Snapshots {
         !self.waiting.is_empty()
     }
 
-    /// Call it while `open` is still open: the questions must reach each home before the news that it has closed.
-    pub fn take(&mut self, cx: &mut Context, open: Epoch, table: &ObjectTable) {
+    /// Call it while that epoch is still open: the questions must reach each home before the news that it has closed.
+    pub fn take(&mut self, cx: &mut Context, cutoff: Cutoff, table: &ObjectTable) {
         if self.waiting.is_empty() {
             return;
         }
@@ -117,19 +117,14 @@ impl Snapshots {
         if !self.waiting.is_empty() {
             cx.reached(Rare::ReaderWaitsForLaterSnapshot);
         }
-        self.taken.push_back(TakenSnapshot {
-            epoch: open,
-            readers,
-            values,
-            homes_to_answer: questions.len(),
-        });
+        self.taken.push_back(TakenSnapshot { cutoff, readers, values, homes_to_answer: questions.len() });
         for (home, objects) in questions {
-            cx.send_now(home, HomeQuestion { as_of: before(open), objects });
+            cx.send_now(home, HomeQuestion { cutoff, objects });
         }
     }
 
     pub fn take_answer(&mut self, cx: &mut Context, home: NodeId, answer: HomeAnswer) {
-        let is_its = |snapshot: &&mut TakenSnapshot| before(snapshot.epoch) == answer.as_of;
+        let is_its = |snapshot: &&mut TakenSnapshot| snapshot.cutoff == answer.cutoff;
         let Some(snapshot) = self.taken.iter_mut().find(is_its).filter(|its| its.homes_to_answer > 0) else {
             return cx.protocol_violation("a home answered a question that was not put");
         };
@@ -137,18 +132,24 @@ impl Snapshots {
         for (object, value) in answer.changed {
             if home != cx.me {
                 cx.counters.snapshot_bytes += value.len() as u64;
-                self.large_values.note(cx, object, answer.as_of, &value);
+                self.large_values.note(cx, object, answer.cutoff.as_of(), &value);
             }
             snapshot.values.insert(object, value);
         }
         answer.left_out.iter().for_each(|object| _ = snapshot.values.remove(object));
     }
 
-    /// Answers the readers of snapshots that are complete and durable. Returns those that need a turn after all.
-    pub fn answer(&mut self, cx: &mut Context, watermark: Epoch, sessions: &SessionTable) -> Vec<Waiting> {
-        let watermark = if cx.planted(Bug::AnswerReaderEarly) { Epoch(u64::MAX) } else { watermark };
+    /// Answers the readers of snapshots that are complete and acknowledged. Returns those that need a turn after all.
+    pub fn answer(
+        &mut self,
+        cx: &mut Context,
+        acknowledged: Cutoff,
+        sessions: &SessionTable,
+    ) -> Vec<Waiting> {
+        let last =
+            if cx.planted(Bug::AnswerReaderEarly) { Cutoff::closing(Epoch(u64::MAX)) } else { acknowledged };
         let is_ready =
-            |snapshot: &mut TakenSnapshot| snapshot.homes_to_answer == 0 && snapshot.epoch <= watermark;
+            |snapshot: &mut TakenSnapshot| snapshot.homes_to_answer == 0 && snapshot.cutoff <= last;
         let mut left_short = Vec::new();
         while let Some(TakenSnapshot { readers, values, .. }) = self.taken.pop_front_if(is_ready) {
             for (reader, at_hand) in readers {

@@ -15,9 +15,9 @@ use crate::types::Rare;
 use crate::types::client::{FREE_CONFIRMATIONS, Failure, MAX_READ_BYTES, Mode};
 use crate::types::inspect::{HotObject, Waiter};
 use crate::types::messages::{
-    Allowance, Claim, Grant, GrantId, Level, Record, Report, ToMember, TurnRequest,
+    Allowance, Claim, Cutoff, Grant, GrantId, Level, Record, Report, ToMember, TurnRequest,
 };
-use crate::types::{Epoch, MemberIndex, ObjectId, Time, Value};
+use crate::types::{MemberIndex, ObjectId, Time, Value};
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -32,8 +32,8 @@ pub(super) struct Turns {
     deadlines: BTreeSet<(Time, u64)>,
     /// Handoffs that the hub will send itself, if their turn is still open by then.
     handoffs: VecDeque<(Time, GrantId, ObjectId)>,
-    /// Turns whose deadline is paused until an epoch is durable.
-    confirming: VecDeque<(Epoch, u64)>,
+    /// Turns whose deadline is paused until a cutoff is acknowledged.
+    confirming: VecDeque<(Cutoff, u64)>,
 }
 
 pub(super) struct Turn {
@@ -398,8 +398,8 @@ impl Turns {
         self.ready.push_back(number);
     }
 
-    /// Takes a record that keeps its turn, for the hub to accept in `epoch`.
-    pub fn confirm(&mut self, cx: &Context, number: u64, epoch: Epoch) -> (MemberIndex, Record) {
+    /// Takes a record that keeps its turn, for the hub to accept before `cutoff`.
+    pub fn confirm(&mut self, cx: &Context, number: u64, cutoff: Cutoff) -> (MemberIndex, Record) {
         let turn = self.get(number);
         let TurnStage::Reported(Report { record: Some(record), .. }) =
             std::mem::replace(&mut turn.stage, TurnStage::Granted)
@@ -412,15 +412,15 @@ impl Turns {
             true => {
                 turn.time_left =
                     turn.time_left.map(|left| left + cx.settings.timing.widest_rtt + turn.slowness());
-                self.confirming.push_back((epoch, number));
+                self.confirming.push_back((cutoff, number));
             }
             false => self.start_deadline(cx, number),
         }
         (member_index, record)
     }
 
-    pub fn resume_confirmed(&mut self, cx: &Context, watermark: Epoch) {
-        while let Some((_, number)) = self.confirming.pop_front_if(|(epoch, _)| *epoch <= watermark) {
+    pub fn resume_confirmed(&mut self, cx: &Context, acknowledged: Cutoff) {
+        while let Some((_, number)) = self.confirming.pop_front_if(|(cutoff, _)| *cutoff <= acknowledged) {
             self.start_deadline(cx, number);
         }
     }

@@ -2,12 +2,33 @@
 
 use crate::types::client::Objects;
 use crate::types::ids::{Epoch, ObjectId};
+use crate::types::recovery_point::before;
 use serde::{Deserialize, Serialize};
 
-/// What did these objects hold at the end of that epoch?
+/// A point at which a hub seeks to acknowledge all that it has taken so far: a roll call, or the closing of an epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Cutoff {
+    /// The epoch that was open.
+    pub epoch: Epoch,
+    /// Counts the hub's roll calls within that epoch, from 1.
+    pub call: u64,
+}
+
+impl Cutoff {
+    pub fn closing(epoch: Epoch) -> Cutoff {
+        Cutoff { epoch, call: u64::MAX }
+    }
+
+    /// The last epoch that was closed by then.
+    pub fn as_of(self) -> Epoch {
+        before(self.epoch)
+    }
+}
+
+/// What did these objects hold as of that cutoff?
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HomeQuestion {
-    pub as_of: Epoch,
+    pub cutoff: Cutoff,
     /// Each with the epoch as of which the hub knows its value, or else with epoch 0.
     pub objects: Vec<(ObjectId, Epoch)>,
 }
@@ -15,7 +36,7 @@ pub(crate) struct HomeQuestion {
 /// Any object that it does not name still had the value that the hub knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HomeAnswer {
-    pub as_of: Epoch,
+    pub cutoff: Cutoff,
     pub changed: Objects,
     /// There was no room for these.
     pub left_out: Vec<ObjectId>,

@@ -10,7 +10,7 @@
 
 use super::accepted_records::AcceptedRecords;
 use super::directory::Destination;
-use super::snapshots::HomeAnswer;
+use super::snapshots::{Cutoff, HomeAnswer};
 use crate::types::client::{Failure, Mode, Objects, ProcedureCall, TxnId, Want};
 use crate::types::ids::{CellId, Incarnation, NodeId, ObjectId, Value};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,12 @@ pub(crate) enum ToHub {
         transfer: ObjectTransfer,
     },
     Answer(Box<HomeAnswer>),
+    /// From any hub: is that epoch still without writes, and does the view still stand?
+    RollCall(Cutoff),
+    /// Yes to both, as far as the sender's cell goes. There is no "no".
+    RollCallAnswer(Cutoff),
+    /// The answer to `HeadCount`.
+    Present(u64),
     /// From another hub: this object will be handed off to the member that has this turn, ahead of its
     /// `Move`.
     PreGrant {
@@ -126,6 +132,8 @@ pub(crate) enum ToMember {
     Durable(Box<AcceptedRecords>),
     MemoryFull(bool),
     Ping,
+    /// Is the member still in this view?
+    HeadCount(u64),
     /// To be sent straight back, so that the hub can time the link.
     RttProbe {
         started_us: u64,

@@ -1,28 +1,8 @@
-//! Transactions that only read, on snapshots. Where a trap has a planted bug, its story is also told with that.
+//! Transactions that only read, on snapshots.
 
-use harbor_core::client::Failure;
+use crate::*;
 use harbor_core::inspect::Sighting;
-use harbor_core::planted::Bug;
-use harbor_core::{MessageKind, NodeId, Rare, Settings};
-use harbor_sim::{Outcome, Setup, Story, ms, named, reader, txn};
-
-/// Five sites of one cell each. Three cells make an epoch durable, and a link that is held for seconds ends no view.
-/// Returns the hubs, with the root last.
-fn five_cells(change: impl FnOnce(&mut Settings)) -> (Story, [NodeId; 5]) {
-    let story = Story::with(Setup::new(25).spread(5, 1).with(|settings| {
-        (settings.max_k, settings.timing.suspect_after) = (Some(2), ms(10_000));
-        change(settings);
-    }));
-    let view = story.view();
-    let mut hubs: Vec<_> = view.cells.iter().map(|cell| cell.hub).collect();
-    hubs.sort_by_key(|&hub| hub == view.root);
-    (story, hubs.try_into().expect("there are five cells"))
-}
-
-fn member_of(story: &Story, hub: NodeId) -> NodeId {
-    let mut members = story.plain_members().into_iter().chain(story.nodes());
-    members.find(|&id| id != hub && story.hub_of(id) == hub).expect("the hub is not alone")
-}
+use harbor_sim::named;
 
 #[test]
 fn a_reader_neither_waits_for_writers_nor_delays_them() {
@@ -88,6 +68,7 @@ fn trap_38_a_snapshot_from_the_homes_takes_nothing_from_the_object_table() {
         // All within one epoch: the hub writes both, and one of them leaves.
         story.submit(hub, both);
         story.submit(other, txn().add("crane", 0));
+        story.run_for(ms(30));
         let reader = story.submit(hub, reader().read("berth").read("crane"));
         let reader = &story.expect_commit(reader).body;
         [reader.saw("berth"), reader.saw("crane")]
@@ -183,17 +164,6 @@ fn trap_44_a_get_is_never_older_than_its_watch_mark() {
         [mark, story.expect_commit(get).body.saw("berth")]
     };
     assert_eq!([None, Some(Bug::AcknowledgeBeforeDurable)].map(tell), [[2, 2], [2, 1]]);
-}
-
-/// Cuts off a hub and one of its members. Returns them, and a node of the other side.
-fn cut_off_with_a_hub(planted: Option<Bug>) -> (Story, [NodeId; 3]) {
-    let mut story = Story::with(Setup::new(5).with(|settings| settings.planted = planted));
-    let (hub, member) = story.hub_and_member();
-    let other = story.nodes().into_iter().find(|id| ![hub, member].contains(id)).expect("there are five");
-    story.commit(hub, txn().set("berth", 1));
-    story.run_for(ms(10));
-    story.isolate(&[hub, member]);
-    (story, [hub, member, other])
 }
 
 #[test]
