@@ -94,6 +94,16 @@ impl Context {
         self.outbox.push(to, message.into(), (!urgent).then_some(&self.settings.timing));
     }
 
+    /// How long `peer` has been silent: see [`Outbox::watch`].
+    pub fn watch(&mut self, peer: NodeId, after: Duration) -> Duration {
+        self.outbox.watch(self.now, &self.settings.timing, peer, after)
+    }
+
+    /// Asks `peer` for an echo. That also opens the link, and shows either end any gap in it.
+    pub fn probe(&mut self, peer: NodeId) {
+        self.outbox.probe(self.now, peer);
+    }
+
     /// A peer has broken the protocol. Roles hold nothing that a new view cannot rebuild, so end this one.
     pub fn protocol_violation(&mut self, what: &'static str) {
         self.counters.protocol_violations += 1;

@@ -347,11 +347,13 @@ impl Node {
         let cx = &mut self.cx;
         cx.counters.messages_handled += 1;
         match (message, &mut self.roles) {
-            (Message::Probe(message), _) => {
-                if let ProbeMessage::Echo { is_busy } = message {
-                    self.member.hear_echo(cx, from, is_busy, self.views.is_led());
-                }
-                self.links.receive_probe(&mut cx.for_links(), from, message);
+            (Message::Probe(ProbeMessage::Probe { sent_us }), _) => {
+                let is_busy = cx.now - cx.outbox.any_busy_at() < cx.settings.timing.suspect_after;
+                cx.send_now(from, ProbeMessage::Echo { sent_us, is_busy });
+            }
+            (Message::Probe(ProbeMessage::Echo { sent_us, is_busy }), roles) => {
+                self.member.hear_echo(cx, from, is_busy, self.views.is_led());
+                roles.iter_mut().for_each(|roles| roles.note_round_trip(cx, from, cx.now - Time(sent_us)));
             }
             (Message::Part(part), _) => match Links::receive_part(&mut cx.for_links(), from, part) {
                 Some(Ok(message)) => self.deliver(from, message),

@@ -95,7 +95,7 @@ impl Hub {
             snapshots: Snapshots::new(view.clone()),
             roll_calls: RollCalls::new(view.clone()),
             head_count: HeadCount::new(view.clone(), cell),
-            sessions: SessionTable::new(&view.cells[usize::from(cell)].members),
+            sessions: SessionTable::new(cx, &view.cells[usize::from(cell)].members),
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
             postponed: Postponed::default(),
             procedures: Procedures::default(),
@@ -137,7 +137,7 @@ impl Hub {
     }
 
     fn hear_member(&mut self, cx: &mut Context, from: NodeId, message: ToHub) {
-        let Some(member_index) = self.sessions.hear(cx.now, from) else { return };
+        let Some(member_index) = self.sessions.member_index_of(from) else { return };
         if let ToHub::Attach { incarnation, attempt } = message {
             self.fence(cx, member_index);
             self.sessions.attach(cx, member_index, incarnation, attempt);
@@ -176,9 +176,6 @@ impl Hub {
             ToHub::Slow { round_trip_us } => {
                 self.sessions.set_lag(cx, member_index, Duration::from_micros(round_trip_us.into()))
             }
-            ToHub::RttProbe { started_us } => {
-                self.sessions.note_lag(cx, member_index, cx.now - Time(started_us))
-            }
             _ => {}
         }
     }
@@ -213,6 +210,14 @@ impl Hub {
         // What has waited goes ahead of whatever comes next.
         if self.postponed.wake(self.epochs.open(), self.epochs.watermark()) {
             self.run_until_idle(cx);
+        }
+    }
+
+    pub fn note_round_trip(&mut self, cx: &mut Context, peer: NodeId, took: Duration) {
+        if let Some(member_index) =
+            self.sessions.member_index_of(peer).filter(|&index| self.sessions.is_attached(index))
+        {
+            self.sessions.note_lag(cx, member_index, took);
         }
     }
 
@@ -383,7 +388,7 @@ impl Hub {
     /// Fences silent members, revokes the turns of those that answer but are late, and times the links of
     /// those that wait.
     fn check_timeouts(&mut self, cx: &mut Context) {
-        for member_index in self.sessions.probe(cx) {
+        for member_index in self.sessions.find_silent(cx) {
             cx.reached(Rare::SilentMemberFenced);
             self.fence(cx, member_index);
         }

@@ -2,9 +2,10 @@
 //! A *session* begins when a member *attaches*, by sending `Attach`. The answer says which of its records were accepted.
 //!
 //! There are no heartbeats. A member is watched only while it owes something that others may be waiting for.
-//! Its link is timed by its turns, and by an RTT probe while it waits for turns and gets none.
+//! Its link is timed by its turns, and by a probe while it waits for turns and gets none.
 
 use crate::context::Context;
+use crate::link::LinkSpeed;
 use crate::table::{Map, Set};
 use crate::types::client::TxnId;
 use crate::types::messages::{AcceptedRecords, Ticket, ToMember};
@@ -15,8 +16,6 @@ use std::time::Duration;
 /// A member that was fenced for silence gets twice as long the next time, or a slow link would never get a
 /// turn. That is forgotten after this many turn deadlines without a fencing.
 const FORGIVE_AFTER: u32 = 100;
-/// A member is slow once all its round trips have been long for this many turn deadlines.
-const STEADY: u32 = 4;
 const MAX_DOUBLINGS: u32 = 5;
 
 pub(super) struct SessionTable {
@@ -34,21 +33,16 @@ struct MemberSession {
     accepted: AcceptedRecords,
     durable: AcceptedRecords,
     debts: Debts,
-    /// When it was last heard from, or began to owe something.
-    quiet_since: Time,
-    probed: Option<Time>,
+    owes_since: Time,
     doublings: u32,
     last_silence: Time,
     /// Its requests that have been let in, and whose turns are not over.
     open_turns: usize,
     /// When its link was last timed, or it began to have open turns.
     timed: Time,
-    /// The last two round trips: of an RTT probe, or from a grant to its report, less the time at the member.
-    lags: [Duration; 2],
-    /// Since when every round trip has been long, and whether that has lasted.
-    lagging_since: Option<Time>,
-    is_slow: bool,
-    /// When the ping went out for which it was fenced, unless a round trip has been timed since.
+    /// As the table of link health last said, since every request needs it.
+    link: LinkSpeed,
+    /// When the probe went out for which it was fenced, unless a round trip has been timed since.
     unanswered: Option<Time>,
 }
 
@@ -63,7 +57,7 @@ impl MemberSession {
     /// A slow link's round trip, to be added to each deadline. Otherwise every turn would be revoked, and
     /// taken again.
     fn slowness(&self, timing: &Timing) -> Duration {
-        let lag = self.lags[0].min(self.lags[1]);
+        let lag = self.link.round_trip();
         if lag > timing.turn_deadline / 2 { lag.min(timing.longest_round_trip()) } else { Duration::ZERO }
     }
 }
@@ -75,9 +69,12 @@ impl Debts {
 }
 
 impl SessionTable {
-    pub fn new(members: &[NodeId]) -> SessionTable {
+    pub fn new(cx: &Context, members: &[NodeId]) -> SessionTable {
         SessionTable {
-            members: members.iter().map(|&id| MemberSession { id, ..MemberSession::default() }).collect(),
+            members: members
+                .iter()
+                .map(|&id| MemberSession { id, link: cx.outbox.health.speed(id), ..MemberSession::default() })
+                .collect(),
             memory_full: false,
         }
     }
@@ -110,13 +107,6 @@ impl SessionTable {
         self.memory_full
     }
 
-    pub fn hear(&mut self, now: Time, from: NodeId) -> Option<MemberIndex> {
-        let member_index = self.member_index_of(from)?;
-        let member = self.at_mut(member_index);
-        (member.quiet_since, member.probed) = (now, None);
-        Some(member_index)
-    }
-
     pub fn attach(
         &mut self,
         cx: &mut Context,
@@ -144,7 +134,6 @@ impl SessionTable {
         cx.counters.fencings += 1;
         cx.send(member.id, ToMember::Fenced);
         member.session += 1;
-        member.probed = None;
         let turns = member.debts.turns;
         Some(std::mem::replace(&mut member.debts, Debts { turns, ..Debts::default() }))
     }
@@ -185,13 +174,13 @@ impl SessionTable {
         self.at_mut(member_index).debts.turns -= 1;
     }
 
-    pub fn note_lag(&mut self, cx: &Context, member_index: MemberIndex, lag: Duration) {
-        let (member, deadline) = (self.at_mut(member_index), cx.settings.timing.turn_deadline);
-        (member.lags, member.timed, member.unanswered) = ([lag, member.lags[0]], cx.now, None);
-        // Distance is not slowness: it never ends, so the member would be refused for ever.
-        let is_long = lag > deadline / 2 + cx.settings.timing.widest_rtt;
-        member.lagging_since = is_long.then(|| member.lagging_since.unwrap_or(cx.now));
-        member.is_slow = member.lagging_since.is_some_and(|since| cx.now - since >= deadline * STEADY);
+    /// A round trip: of a probe, or from a grant to its report, less the time at the member.
+    pub fn note_lag(&mut self, cx: &mut Context, member_index: MemberIndex, lag: Duration) {
+        let member = self.at_mut(member_index);
+        // If it is long, the silence for which the member was fenced was no passing stall.
+        let since = member.unanswered.take().unwrap_or(cx.now);
+        member.link = cx.outbox.health.note_round_trip(cx.now, &cx.settings.timing, member.id, lag, since);
+        member.timed = cx.now;
     }
 
     /// Probes the links of members that wait. Otherwise slow members would be found one by one, each by the
@@ -203,33 +192,28 @@ impl SessionTable {
         in_admission_queue: impl Fn(MemberIndex) -> bool,
     ) {
         for (index, member) in self.members.iter_mut().enumerate().filter(|(_, member)| member.attached) {
-            let waits =
-                member.open_turns > 0 || (member.is_slow && in_admission_queue(MemberIndex(index as u16)));
+            let waits = member.open_turns > 0
+                || (member.link.is_slow && in_admission_queue(MemberIndex(index as u16)));
             if waits && cx.now - member.timed >= cx.settings.timing.turn_deadline {
                 member.timed = cx.now;
-                cx.send_now(member.id, ToMember::RttProbe { started_us: cx.now.0 });
+                cx.probe(member.id);
             }
         }
     }
 
-    /// A stall makes many round trips long at once, and is not enough.
     pub fn is_slow(&self, member_index: MemberIndex) -> bool {
-        self.at(member_index).is_slow
+        self.at(member_index).link.is_slow
     }
 
-    /// One slow round trip is chance.
     pub fn lag_us(&self, member_index: MemberIndex) -> u32 {
-        let [last, before] = self.at(member_index).lags;
-        last.min(before).as_micros().try_into().unwrap_or(u32::MAX)
+        self.at(member_index).link.round_trip().as_micros().try_into().unwrap_or(u32::MAX)
     }
 
-    /// The member found its link slow when it attached, before any turn could show it. So a silence just
-    /// before was not a passing stall, and the member counts as slow before its backlog of requests arrives.
-    pub fn set_lag(&mut self, cx: &Context, member_index: MemberIndex, lag: Duration) {
-        let member = self.at_mut(member_index);
-        member.lagging_since = member.lagging_since.or(member.unanswered);
+    /// The member found its link slow when it attached. That is enough, so that its backlog of requests finds it
+    /// known for slow.
+    pub fn set_lag(&mut self, cx: &mut Context, member_index: MemberIndex, lag: Duration) {
         self.note_lag(cx, member_index, lag);
-        self.at_mut(member_index).lags = [lag; 2];
+        self.note_lag(cx, member_index, lag);
     }
 
     pub fn slowness(&self, cx: &Context, member_index: MemberIndex) -> Duration {
@@ -258,7 +242,7 @@ impl SessionTable {
     fn debts(&mut self, now: Time, member_index: MemberIndex) -> &mut Debts {
         let member = self.at_mut(member_index);
         if !member.debts.any() {
-            (member.quiet_since, member.probed) = (now, None);
+            member.owes_since = now;
         }
         &mut member.debts
     }
@@ -267,37 +251,23 @@ impl SessionTable {
         self.members.iter().any(|member| member.debts.any() || member.attached && member.open_turns > 0)
     }
 
-    pub fn is_probed(&self, member_index: MemberIndex) -> bool {
-        self.at(member_index).probed.is_some()
-    }
-
-    /// Pings quiet members that owe something, and returns those that have not answered. Asking first means
-    /// that a hub that was itself stalled accuses nobody.
-    pub fn probe(&mut self, cx: &mut Context) -> Vec<MemberIndex> {
+    /// The members that owe something, and do not answer.
+    pub fn find_silent(&mut self, cx: &mut Context) -> Vec<MemberIndex> {
         let deadline = cx.settings.timing.turn_deadline;
         let mut silent = Vec::new();
         for (index, member) in self.members.iter_mut().enumerate().filter(|(_, member)| member.debts.any()) {
             if cx.now - member.last_silence > deadline * FORGIVE_AFTER {
                 member.doublings = 0;
             }
-            // Its answer may be behind large values, and a link that carries those is not silent.
-            let busy_at = cx.outbox.busy_at(member.id);
-            if busy_at > member.quiet_since {
-                (member.quiet_since, member.probed) = (busy_at, None);
+            if cx.now - member.owes_since < deadline / 4 {
+                continue;
             }
-            let timeout = (deadline * 3 / 4) * (1 << member.doublings) + member.slowness(&cx.settings.timing);
-            match member.probed {
-                None if cx.now - member.quiet_since >= deadline / 4 => {
-                    member.probed = Some(cx.now);
-                    cx.send_now(member.id, ToMember::Ping);
-                }
-                Some(probed) if cx.now - probed >= timeout => {
-                    (member.doublings, member.last_silence) =
-                        (MAX_DOUBLINGS.min(member.doublings + 1), cx.now);
-                    member.unanswered = Some(probed);
-                    silent.push(MemberIndex(index as u16));
-                }
-                _ => {}
+            let silence = cx.watch(member.id, deadline / 4);
+            if silence >= (deadline * 3 / 4) * (1 << member.doublings) + member.slowness(&cx.settings.timing)
+            {
+                (member.doublings, member.last_silence) = (MAX_DOUBLINGS.min(member.doublings + 1), cx.now);
+                member.unanswered = Some(Time(0) + (cx.now - (Time(0) + silence)));
+                silent.push(MemberIndex(index as u16));
             }
         }
         silent

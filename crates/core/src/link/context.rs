@@ -4,7 +4,6 @@
 use super::outbox::Outbox;
 use crate::types::Rare;
 use crate::types::inspect::Counters;
-use crate::types::messages::ProbeMessage;
 use crate::types::settings::Settings;
 use crate::types::{Effect, NodeId, Time};
 
@@ -19,10 +18,6 @@ pub(crate) struct LinkContext<'a> {
 }
 
 impl LinkContext<'_> {
-    pub(super) fn send(&mut self, to: NodeId, message: ProbeMessage) {
-        self.outbox.push(to, message.into(), Some(&self.settings.timing));
-    }
-
     pub(super) fn reached(&mut self, rare: Rare) {
         self.counters.count(rare);
     }

@@ -6,11 +6,13 @@
 //! | [`pace`] | when a link is due |
 //! | [`send_queue`] | one link's messages, cut into packets |
 //! | [`flow`] | each link's credit of bytes |
-//! | [`probes`] | which links have fallen silent |
+//! | [`health`] | how long each peer has been silent, and how slow its link is |
+//! | [`probes`] | which of the links that the view depends on are being watched |
 //! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
 
 mod context;
 mod flow;
+mod health;
 mod outbox;
 mod pace;
 mod probes;
@@ -18,12 +20,13 @@ mod reroutes;
 mod send_queue;
 
 pub(crate) use context::LinkContext;
+pub(crate) use health::LinkSpeed;
 pub(crate) use outbox::Outbox;
 
 use crate::types::Rare;
 use crate::types::batch::{Batch, Reader};
 use crate::types::membership::Generation;
-use crate::types::messages::{ControlMessage, Message, MessagePart, ProbeMessage};
+use crate::types::messages::{ControlMessage, Message, MessagePart};
 use crate::types::packet::{Body, Packet, Reroute, RerouteKind};
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -116,10 +119,6 @@ impl Links {
         None
     }
 
-    pub fn receive_probe(&mut self, cx: &mut LinkContext, from: NodeId, message: ProbeMessage) {
-        self.probes.receive(cx, from, message);
-    }
-
     /// Returns the long message, if this was its last part.
     pub fn receive_part(
         cx: &mut LinkContext,
@@ -132,10 +131,13 @@ impl Links {
         Some(message.filter(|message| !matches!(message, Message::Part(_))).ok_or(Undecodable))
     }
 
-    /// Returns when it next needs a call, and any role holder whose link has fallen silent.
+    /// Returns when it next needs a call, and any needed node whose link has fallen silent. A view depends on
+    /// every link between those, and its recovery on their links with plain members too.
     pub fn probe(&mut self, cx: &mut LinkContext, is_live: bool) -> (Time, Option<NodeId>) {
-        let Some(view) = &self.view else { return (Time::NEVER, None) };
-        let (wake, silent) = (self.probes.tick(cx, view, is_live, self.is_needed), self.probes.take_silent());
+        let Some(view) = self.view.as_ref().filter(|_| self.is_needed || !is_live) else {
+            return (Time::NEVER, None);
+        };
+        let (wake, silent) = self.probes.tick(cx, view);
         if silent.is_some() {
             cx.reached(Rare::LinkFellSilent);
         }
@@ -193,6 +195,7 @@ fn unpack(
     number: u64,
     batch: Arc<Batch>,
 ) -> Received {
+    cx.outbox.health.hear(cx.now, from);
     let after_gap = !cx.outbox.follows(from, sender, number);
     Received::Data { from, after_gap, messages: Arc::unwrap_or_clone(batch).read() }
 }

@@ -7,6 +7,7 @@
 //! no more than `Limits::queue_bytes` of them are on their way over one link. The rest waits here.
 
 use super::flow::Flow;
+use super::health::Health;
 use super::pace::Pace;
 use super::send_queue::SendQueue;
 use crate::table::Map;
@@ -14,7 +15,7 @@ use crate::types::Rare;
 use crate::types::batch::Batch;
 use crate::types::inspect::Counters;
 use crate::types::membership::Generation;
-use crate::types::messages::{ControlMessage, Message, MessagePart};
+use crate::types::messages::{ControlMessage, Message, MessagePart, ProbeMessage};
 use crate::types::packet::{Body, Packet};
 use crate::types::planted::Bug;
 use crate::types::settings::{HEADER_BYTES, Settings, Timing};
@@ -54,6 +55,7 @@ pub(crate) struct Outbox {
     packet_bytes: usize,
     pub(super) flow: Flow,
     others_busy_at: Time,
+    pub health: Health,
     pub pace: Pace,
 }
 
@@ -75,6 +77,7 @@ impl Outbox {
             packet_bytes: if never_splits { usize::MAX } else { settings.limits.packet_bytes() },
             flow: Flow::new(incarnation, &settings.limits),
             others_busy_at: Time(0),
+            health: Health::default(),
             pace: Pace::default(),
         }
     }
@@ -83,6 +86,7 @@ impl Outbox {
     pub(super) fn enter(&mut self, view: &View, generation: Generation) {
         (self.view, self.generation, self.pace) = (view.id, generation, Pace::new(view));
         self.generations.clear();
+        self.health.enter_view();
         (self.outgoing, self.waiting, self.used, self.to_self, self.expected, self.begun) =
             Default::default();
     }
@@ -95,6 +99,24 @@ impl Outbox {
             (link.messages, link.count, link.sent) = (SendQueue::default(), 0, link.sent + 1);
             self.waiting.retain(|&waiting| waiting != peer);
         }
+    }
+
+    /// For a part that waits for `peer`, to call at least once in each probe period. Probes the peer if it has
+    /// been quiet for as long as `after`, and returns how long it has left a probe unanswered.
+    pub fn watch(&mut self, now: Time, timing: &Timing, peer: NodeId, after: Duration) -> Duration {
+        if peer == self.me {
+            return Duration::ZERO;
+        }
+        let (silence, is_due) = self.health.look(now, timing, peer, self.flow.busy_at(peer), after);
+        if is_due {
+            self.probe(now, peer);
+        }
+        silence
+    }
+
+    /// Asks for an echo, at once.
+    pub fn probe(&mut self, now: Time, peer: NodeId) {
+        self.push(peer, ProbeMessage::Probe { sent_us: now.0 }.into(), None);
     }
 
     /// When the link with that peer was last busy, either way. An awaited message may be queued behind that

@@ -1,66 +1,48 @@
-//! Noticing links that have gone silent without breaking.
+//! Noticing a link that the view depends on, and that has gone silent without breaking.
 //!
-//! The leader's heartbeats test only its own links. So a node follows what it sends on a link that the view
-//! depends on with a probe, now and then, and expects an echo. Both ride in packets that leave anyway while
-//! the link is busy, and an idle link carries neither.
+//! The leader's heartbeats test only its own links. So a node that has sent something on such a link watches it,
+//! until it has heard from the other end. An idle link carries nothing.
 
 use super::context::LinkContext;
-use crate::types::messages::ProbeMessage;
 use crate::types::view::View;
 use crate::types::{NodeId, Time};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-/// Probes queue behind data, so a link gets far longer than a heartbeat does, and one that is busy starts
-/// afresh. Counting probes, not time, means that a pause of this node's own counts for one at most.
-const UNANSWERED: u32 = 6;
+/// Probes queue behind data, so a link gets this many periods: far longer than a heartbeat does.
+const PATIENCE: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Probes {
-    /// Probes since each peer's last echo.
-    unanswered: BTreeMap<NodeId, u32>,
-    last_sent: Option<Time>,
-    silent: Option<NodeId>,
+    /// Each with the time since which it must be heard.
+    awaited: BTreeMap<NodeId, Time>,
+    next_look: Option<Time>,
 }
 
 impl Probes {
-    pub fn receive(&mut self, cx: &mut LinkContext, from: NodeId, message: ProbeMessage) {
-        match message {
-            ProbeMessage::Probe => {
-                let is_busy = cx.now - cx.outbox.any_busy_at() < cx.settings.timing.suspect_after;
-                cx.send(from, ProbeMessage::Echo { is_busy });
+    /// Returns when it next needs a call, and any needed node whose link is silent.
+    pub fn tick(&mut self, cx: &mut LinkContext, view: &View) -> (Time, Option<NodeId>) {
+        if self.awaited.is_empty() && !cx.outbox.has_used() {
+            self.next_look = None;
+            return (Time::NEVER, None);
+        }
+        let (now, timing) = (cx.now, &cx.settings.timing);
+        let next_look = self.next_look.get_or_insert(now + timing.probe_period());
+        if now < *next_look {
+            return (*next_look, None);
+        }
+        *next_look = now + timing.probe_period();
+        self.awaited.retain(|&peer, since| {
+            cx.outbox.health.heard_at(peer) <= *since || cx.outbox.health.is_probed(peer)
+        });
+        let used = cx.outbox.take_used().into_iter().filter(|&peer| view.needs(peer));
+        self.awaited.extend(used.map(|peer| (peer, now)));
+        let mut silent = None;
+        for &peer in self.awaited.keys() {
+            if cx.outbox.watch(now, timing, peer, Duration::ZERO) >= timing.probe_period() * PATIENCE {
+                silent = Some(peer);
             }
-            ProbeMessage::Echo { .. } => _ = self.unanswered.remove(&from),
         }
-    }
-
-    /// A role holder that has left too many probes unanswered.
-    pub fn take_silent(&mut self) -> Option<NodeId> {
-        self.silent.take()
-    }
-
-    /// A view depends on every link between role holders, and its recovery on those of plain members too.
-    pub fn tick(&mut self, cx: &mut LinkContext, view: &View, live: bool, is_needed: bool) -> Time {
-        if self.unanswered.is_empty() && !cx.outbox.has_used() || live && !is_needed {
-            *self = Probes::default();
-            return Time::NEVER;
-        }
-        let period = cx.settings.timing.suspect_after + cx.settings.timing.widest_rtt;
-        let last_sent = self.last_sent.map_or(cx.now, |time| time.min(cx.now));
-        self.last_sent = Some(last_sent);
-        if cx.now < last_sent + period {
-            return last_sent + period;
-        }
-        for peer in cx.outbox.take_used().into_iter().filter(|&peer| view.needs(peer)) {
-            self.unanswered.entry(peer).or_default();
-        }
-        for (&peer, probes) in &mut self.unanswered {
-            *probes = if cx.outbox.busy_at(peer) > last_sent { 1 } else { *probes + 1 };
-            if *probes > UNANSWERED {
-                self.silent = Some(peer);
-            }
-            cx.send(peer, ProbeMessage::Probe);
-        }
-        self.last_sent = Some(cx.now);
-        cx.now + period
+        (*next_look, silent)
     }
 }

@@ -149,10 +149,7 @@ impl LogServer {
                     self.link_broken(cx, from);
                 }
             }
-            ToLogServer::Ping { attached: true } if link.greeted => {
-                cx.send_now(from, ToFanout::Stored(smallvec![]))
-            }
-            ToLogServer::Ping { .. } => (link.greeted, link.repeat_at) = (false, cx.now),
+            ToLogServer::Broken => (link.greeted, link.repeat_at) = (false, cx.now),
             ToLogServer::Recovering => link.heard_from_hub = true,
             ToLogServer::Fetch(fetch) => self.supplier.push(*fetch),
             ToLogServer::HelloReply { .. } | ToLogServer::Store { .. } => {}

@@ -36,8 +36,8 @@ use crate::table::{Map, Set};
 use crate::types::Rare;
 use crate::types::client::{Call, Failure, MAX_WANTS, Mode, Reads, Trace, TxnId, Want, Wants};
 use crate::types::messages::{
-    AcceptedRecords, Allowance, Answer, Ask, Grant, GrantId, OWN_BUSINESS, ProbeMessage, Report, ToHub,
-    ToMember, TurnRequest,
+    AcceptedRecords, Allowance, Answer, Ask, Grant, GrantId, OWN_BUSINESS, Report, ToHub, ToMember,
+    TurnRequest,
 };
 use crate::types::planted::Bug;
 use crate::types::scan::{Scan, ScanId};
@@ -180,7 +180,7 @@ impl LocalMember {
     /// Asks its hub for an echo, if that is due. Returns whether it did.
     pub fn probe_hub(&mut self, cx: &mut Context, is_led: bool) -> bool {
         let (true, Some(hub)) = (self.give_up_timer.take_probe(), self.hub) else { return false };
-        cx.send(hub, ProbeMessage::Probe);
+        cx.probe(hub);
         // The echo may be far behind.
         if is_led && cx.now - cx.outbox.busy_at(hub) < cx.settings.timing.suspect_after {
             self.note_transfer(cx);
@@ -227,7 +227,7 @@ impl LocalMember {
                     // Opening a link takes longer than the handoff saves, so do it while the object is on its
                     // way.
                     if !cx.outbox.has_link(member) {
-                        cx.send_now(member, ToMember::Ping);
+                        cx.probe(member);
                     }
                 }
             }
@@ -248,8 +248,6 @@ impl LocalMember {
                 self.acknowledge(cx, &durable);
             }
             ToMember::MemoryFull(full) => self.memory_full = full,
-            ToMember::Ping => self.session.send(cx, true, ToHub::Pong),
-            ToMember::RttProbe { started_us } => self.session.send(cx, true, ToHub::RttProbe { started_us }),
             ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => self.forget(ask),
             ToMember::Revoked(_)
             | ToMember::RunDiscarded(_)

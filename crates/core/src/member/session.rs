@@ -155,9 +155,6 @@ impl Session {
         if self.stage == SessionStage::Serving {
             let record = self.record(None, Vec::new(), false);
             self.send(cx, true, ToHub::Test(Box::new(record)));
-        } else if self.stage == SessionStage::Settling {
-            // If the link has lost something, the hub sees the gap.
-            self.send(cx, true, ToHub::Pong);
         }
     }
 }

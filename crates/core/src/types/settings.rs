@@ -166,6 +166,11 @@ impl Timing {
         self.suspect_after * 3
     }
 
+    /// How often a silent link is probed.
+    pub(crate) fn probe_period(&self) -> Duration {
+        self.suspect_after + self.widest_rtt
+    }
+
     /// Intervals for a cluster of `nodes`, of which `neighbours` share this node's `cores` and its disk.
     /// Every packet and every sync wakes a process, so the more crowded a machine, the more it must batch.
     pub fn for_cluster(nodes: usize, neighbours: usize, cores: usize) -> Timing {

@@ -20,9 +20,8 @@ pub(super) struct MemberStream {
     pub sent: Epoch,
     /// Epochs, with their sizes.
     unacknowledged: Vec<(Epoch, usize)>,
-    /// Since when it has owed an answer, and its link has not been busy.
+    /// Since when it has owed an answer: to a batch, or to the news that its stream is broken.
     owes_since: Time,
-    pinged_at: Time,
     /// The member is caught up once the log is trimmed to this epoch.
     pub needs: Option<Epoch>,
 }
@@ -47,7 +46,6 @@ impl MemberStream {
             sent: Epoch(0),
             unacknowledged: Vec::new(),
             owes_since: Time(0),
-            pinged_at: Time(0),
             needs: None,
         }
     }
@@ -96,25 +94,20 @@ impl MemberStream {
         }
     }
 
-    /// Pings if the member is overdue. A ping also shows either end any gap in the link.
     pub fn check(&mut self, cx: &mut Context) {
         let timeout = cx.settings.timing.suspect_after;
-        self.owes_since = self.owes_since.max(cx.outbox.busy_at(self.member));
-        let overdue = match self.state {
-            StreamState::Absent => false,
-            StreamState::Answering => self.is_waiting() && cx.now >= self.owes_since + timeout / 2,
-            StreamState::Silent | StreamState::Broken => true,
-        };
-        if !overdue {
+        if cx.now < self.owes_since + timeout / 2 {
             return;
         }
-        if self.pinged_at <= self.owes_since || cx.now >= self.pinged_at + timeout {
-            if self.is_answering() && self.pinged_at > self.owes_since {
+        if self.state == StreamState::Broken {
+            self.owes_since = cx.now;
+            cx.send(self.member, ToLogServer::Broken);
+        } else if !self.unacknowledged.is_empty() {
+            let is_silent = cx.watch(self.member, timeout / 2) >= timeout;
+            if is_silent && self.is_answering() {
                 cx.reached(Rare::MemberFellSilent);
-                self.state = StreamState::Silent;
             }
-            self.pinged_at = cx.now.max(Time(self.owes_since.0 + 1));
-            cx.send(self.member, ToLogServer::Ping { attached: self.state != StreamState::Broken });
+            self.state = if is_silent { StreamState::Silent } else { StreamState::Answering };
         }
     }
 }

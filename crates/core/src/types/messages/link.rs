@@ -12,9 +12,8 @@ pub(crate) struct MessagePart {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ProbeMessage {
-    Probe,
+    /// On the sender's clock. It comes back in the echo.
+    Probe { sent_us: u64 },
     /// `is_busy`: some link of the sender's is carrying large values.
-    Echo {
-        is_busy: bool,
-    },
+    Echo { sent_us: u64, is_busy: bool },
 }

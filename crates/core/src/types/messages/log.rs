@@ -121,10 +121,8 @@ pub(crate) enum ToLogServer {
         batch: Arc<ByteBuf>,
         progress: Option<Box<Progress>>,
     },
-    /// The hub has heard nothing for a while. If not `attached`, it waits for a new `Hello`.
-    Ping {
-        attached: bool,
-    },
+    /// Messages were lost, and the hub waits for a new `Hello`.
+    Broken,
     Fetch(Box<Fetch>),
     /// Answers a repeated `RecoveryReport`: enough members have reported, and recovery is making progress.
     Recovering,

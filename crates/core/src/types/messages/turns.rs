@@ -40,14 +40,9 @@ pub(crate) enum ToHub {
     ExpireCalls {
         until: u64,
     },
-    Pong,
     /// The answer to `Attach` took this long, which is longer than a turn may.
     Slow {
         round_trip_us: u32,
-    },
-    /// The answer to `RttProbe`.
-    RttProbe {
-        started_us: u64,
     },
     /// From another hub, or from a home.
     Move {
@@ -131,13 +126,8 @@ pub(crate) enum ToMember {
     /// These records are durable.
     Durable(Box<AcceptedRecords>),
     MemoryFull(bool),
-    Ping,
     /// Is the member still in this view?
     HeadCount(u64),
-    /// To be sent straight back, so that the hub can time the link.
-    RttProbe {
-        started_us: u64,
-    },
 }
 
 impl ToHub {
