@@ -233,7 +233,8 @@ impl Node {
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.cx.advance(now);
         let wake = loop {
-            let mut wake = self.views.tick(&mut self.cx).min(self.member.tick(&mut self.cx));
+            let mut wake = self.views.tick(&mut self.cx);
+            wake = wake.min(self.member.tick(&mut self.cx, self.views.is_led()));
             wake = wake.min(self.log.tick(&mut self.cx));
             self.take_notices();
             if let Some(roles) = self.roles.as_mut().filter(|_| !self.halted) {
@@ -293,10 +294,6 @@ impl Node {
         if self.log.take_word_from_hub() && self.views.is_led() {
             self.member.hear_of_recovery(&self.cx);
         }
-        if self.views.take_word_from_leader() {
-            self.member.hear_leader();
-        }
-        passed |= self.member.probe_hub(&mut self.cx, self.views.is_led());
         self.views.set_caught_up(self.log.is_caught_up());
         let view = self.cx.outbox.view();
         if let Some(recovery_point) = self.log.take_recovery_point() {
@@ -314,7 +311,7 @@ impl Node {
         let early = self.links.enter(&mut self.cx.for_links(), &view, self.views.generation());
         self.complaints.clear();
         self.before_live.clear();
-        self.member.enter(&self.cx, &view, self.views.is_given_up_in(view.id));
+        self.member.enter(&self.cx, &view);
         if let Some(hub) = self.roles.as_mut().and_then(Roles::hub_mut) {
             hub.abandon_hosted_runs(&mut self.cx);
         }
@@ -352,7 +349,9 @@ impl Node {
                 cx.send_now(from, ProbeMessage::Echo { sent_us, is_busy });
             }
             (Message::Probe(ProbeMessage::Echo { sent_us, is_busy }), roles) => {
-                self.member.hear_echo(cx, from, is_busy, self.views.is_led());
+                if is_busy && self.views.is_led() {
+                    self.member.hear_of_transfer(cx, from);
+                }
                 roles.iter_mut().for_each(|roles| roles.note_round_trip(cx, from, cx.now - Time(sent_us)));
             }
             (Message::Part(part), _) => match Links::receive_part(&mut cx.for_links(), from, part) {

@@ -1,7 +1,7 @@
 //! Links that are dead for good, though the leader reaches everybody.
 
 use harbor_core::Rare;
-use harbor_core::{Lane, NodeId, Time};
+use harbor_core::{Lane, NodeId};
 use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -150,7 +150,7 @@ fn a_view_that_never_opens_does_not_make_a_cut_off_node_hold_its_clients_longer(
 }
 
 #[test]
-fn a_node_that_is_cut_off_while_commits_are_paused_counts_from_its_own_cut() {
+fn a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_last_sign() {
     for loses_leader in [true, false] {
         let mut story = Story::with(Setup::new(60).spread(3, 1).with(|s| s.timing.reroute_after = None));
         let (leader, view) = (story.leader().unwrap(), story.view());
@@ -161,10 +161,7 @@ fn a_node_that_is_cut_off_while_commits_are_paused_counts_from_its_own_cut() {
         story.run_for(ms(2000));
         let lost = if loses_leader { vec![leader] } else { all_but(&story, &[leader, member]) };
         story.partition(&[member], &lost);
-        let cut_at = story.now();
-        let ended = story.wait_for(ticket);
-        assert_ne!(ended.outcome, Outcome::Committed);
-        assert!((ms(7000)..ms(8200)).contains(&(ended.ended_at - cut_at)), "{:?}", ended.ended_at - cut_at);
+        expect_refusal_on_time(&mut story, ticket);
     }
 }
 
@@ -182,32 +179,33 @@ fn bystander(story: &Story) -> NodeId {
     story.plain_members().into_iter().find(|&id| view.cell_of(id) == Some(2)).unwrap()
 }
 
+/// For a node that has had no sign of a working cluster since it took the transaction.
 #[track_caller]
-fn expect_refusal_on_time(story: &mut Story, ticket: Ticket, cut_at: Time) {
+fn expect_refusal_on_time(story: &mut Story, ticket: Ticket) {
     let ended = story.wait_for(ticket);
     assert_ne!(ended.outcome, Outcome::Committed);
-    assert!((ms(7000)..ms(8200)).contains(&(ended.ended_at - cut_at)), "{:?}", ended.ended_at - cut_at);
+    let wait = ended.ended_at - ended.submitted_at;
+    assert!((ms(8000)..ms(8200)).contains(&wait), "{wait:?}");
 }
 
 #[test]
-fn a_node_that_is_cut_off_just_as_a_view_is_assigned_around_others_dead_links_counts_from_its_own_cut() {
+fn a_node_that_is_cut_off_just_as_a_view_is_assigned_around_others_dead_links_refuses_on_time() {
     let mut story = paused_port();
     let (member, first) = (bystander(&story), story.view().id);
     let ticket = story.submit(member, txn().add("berth", 1));
     story
         .run_until("it enters the next view", |story| story.node(member).unwrap().view().unwrap().id > first);
     story.isolate(&[member]);
-    let cut_at = story.now();
-    expect_refusal_on_time(&mut story, ticket, cut_at);
+    expect_refusal_on_time(&mut story, ticket);
 }
 
 #[test]
-fn a_late_word_from_the_leader_takes_back_no_time_that_a_node_has_earned() {
+fn a_late_word_from_the_leader_neither_shortens_a_lease_nor_renews_it() {
     let mut story = paused_port();
     let (leader, old_hub) = (story.leader().unwrap(), story.view().cells[1].hub);
     let ticket = story.submit(old_hub, txn().add("berth", 1));
     story.run_for(ms(2000));
-    let (cut, cut_at) = (story.partition(&[old_hub], &[leader]), story.now());
+    let cut = story.partition(&[old_hub], &[leader]);
     // It has been its own hub all this while, and so has heard that too.
     story.run_for(ms(3500));
     let new_hub = story.hub_of(old_hub);
@@ -215,21 +213,18 @@ fn a_late_word_from_the_leader_takes_back_no_time_that_a_node_has_earned() {
     assert!(others.contains(&new_hub));
     story.partition(&[old_hub], &others);
     story.mend(cut);
-    expect_refusal_on_time(&mut story, ticket, cut_at);
+    expect_refusal_on_time(&mut story, ticket);
 }
 
 #[test]
-fn a_node_that_is_cut_off_with_its_hub_and_the_leader_refuses_on_time_by_the_cut_and_by_the_leaders_end() {
+fn a_node_that_is_cut_off_with_its_hub_and_the_leader_refuses_on_time() {
     let mut story = paused_port();
     let (leader, member) = (story.leader().unwrap(), bystander(&story));
     let (ticket, hub) = (story.submit(member, txn().add("berth", 1)), story.hub_of(member));
     story.run_for(ms(2000));
     story.isolate(&[leader, hub, member]);
-    let cut_at = story.now();
     story.run_until("the leader gives up", |story| !story.node(leader).unwrap().is_leader());
-    let led_until = story.now();
-    expect_refusal_on_time(&mut story, ticket, cut_at);
-    expect_refusal_on_time(&mut story, ticket, led_until);
+    expect_refusal_on_time(&mut story, ticket);
 }
 
 #[test]

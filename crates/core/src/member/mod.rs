@@ -12,7 +12,7 @@
 //! | [`cache`] | the objects that it may use without asking |
 //! | [`read_ahead`] | which discovery has followed which |
 //! | [`scans`] | the pages of scans that it has asked for |
-//! | [`give_up_timer`] | when to conclude that it is cut off, and give up |
+//! | [`lease`] | when to give up on a cluster that shows no sign of working |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
 //! hub, or after a view change the log, has said that its record never will be.
@@ -20,7 +20,7 @@
 mod cache;
 mod calls;
 mod contention;
-mod give_up_timer;
+mod lease;
 mod read_ahead;
 mod rivals;
 mod running;
@@ -45,7 +45,7 @@ use crate::types::view::View;
 use crate::types::{Effect, NodeId, ObjectId, Time, Value};
 use cache::Cache;
 use calls::Calls;
-use give_up_timer::GiveUpTimer;
+use lease::Lease;
 use read_ahead::ReadAhead;
 use scans::Asker;
 use session::{Session, SessionStage};
@@ -66,8 +66,8 @@ pub(crate) struct LocalMember {
     /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or
     /// such requests could pile up there without bound.
     orphans: Map<TxnId, (Ask, Place)>,
-    give_up_timer: GiveUpTimer,
-    /// They share the session and the give-up timer with the transactions.
+    lease: Lease,
+    /// They share the session and the lease with the transactions.
     scans: Asker,
     /// The hub of its cell in the current view, live or not.
     hub: Option<NodeId>,
@@ -142,15 +142,11 @@ impl LocalMember {
         self.scans.receive(cx, answer);
     }
 
-    /// There is no session until the view is live. `is_given_up`: the leader has judged this node to be cut
-    /// off.
-    pub fn enter(&mut self, cx: &Context, view: &View, is_given_up: bool) {
+    /// There is no session until the view is live.
+    pub fn enter(&mut self, cx: &Context, view: &View) {
         self.hub = view.cell_of(cx.me).map(|cell| view.cells[cell].hub);
         self.session.leave_view();
         self.lose_session();
-        if is_given_up {
-            self.give_up_timer.discount_hub(cx.settings.timing.give_up_after);
-        }
     }
 
     pub fn go_live(&mut self, cx: &Context) {
@@ -159,38 +155,14 @@ impl LocalMember {
 
     /// Its hub has said that the view's recovery goes on. A recovery of much data may outlast `give_up_after`.
     pub fn hear_of_recovery(&mut self, cx: &Context) {
-        self.give_up_timer.note_recovery(cx.outbox.view());
+        self.lease.note_recovery(cx.outbox.view());
     }
 
-    /// Notes a message from a leader that has a majority.
-    pub fn hear_leader(&mut self) {
-        self.give_up_timer.hear_leader();
-    }
-
-    /// `is_busy`: the sender's links carry large values. `is_led`: this node has lately heard a leader.
-    pub fn hear_echo(&mut self, cx: &Context, from: NodeId, is_busy: bool, is_led: bool) {
-        if self.hub == Some(from) {
-            self.give_up_timer.hear_hub();
-            if is_busy && is_led {
-                self.note_transfer(cx);
-            }
+    /// `peer` says that its links carry large values. Over slow links that may outlast `give_up_after`.
+    pub fn hear_of_transfer(&mut self, cx: &Context, peer: NodeId) {
+        if self.hub == Some(peer) {
+            self.lease.note_transfer(cx.outbox.view(), cx.settings.timing.give_up_after);
         }
-    }
-
-    /// Asks its hub for an echo, if that is due. Returns whether it did.
-    pub fn probe_hub(&mut self, cx: &mut Context, is_led: bool) -> bool {
-        let (true, Some(hub)) = (self.give_up_timer.take_probe(), self.hub) else { return false };
-        cx.probe(hub);
-        // The echo may be far behind.
-        if is_led && cx.now - cx.outbox.busy_at(hub) < cx.settings.timing.suspect_after {
-            self.note_transfer(cx);
-        }
-        true
-    }
-
-    /// Large values are on their way, here or at the hub. Over slow links that may outlast `give_up_after`.
-    fn note_transfer(&mut self, cx: &Context) {
-        self.give_up_timer.note_transfer(cx.outbox.view(), cx.settings.timing.give_up_after);
     }
 
     pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
@@ -244,7 +216,7 @@ impl LocalMember {
             }
             ToMember::Recall(object) => self.cached.give_back(cx, &self.session, object),
             ToMember::Durable(durable) => {
-                self.give_up_timer.note_progress();
+                self.lease.note_progress();
                 self.acknowledge(cx, &durable);
             }
             ToMember::MemoryFull(full) => self.memory_full = full,
@@ -257,8 +229,8 @@ impl LocalMember {
         }
     }
 
-    /// Returns when it next needs a call.
-    pub fn tick(&mut self, cx: &mut Context) -> Time {
+    /// Returns when it next needs a call. `is_led`: this node has lately heard a leader.
+    pub fn tick(&mut self, cx: &mut Context, is_led: bool) -> Time {
         while let Some(&(_, id)) = self.sleepers.first().filter(|(due, _)| *due <= cx.now) {
             self.sleepers.pop_first();
             self.wake(cx, id);
@@ -266,13 +238,13 @@ impl LocalMember {
         while let Some(id) = self.budget.next(&cx.settings.limits) {
             self.wake(cx, id);
         }
-        let check_timeouts = self.check_timeouts(cx);
+        let check_timeouts = self.check_timeouts(cx, is_led);
         while let Some((id, bounds, place)) = self.places.next(cx) {
             self.open(cx, id, bounds, place);
         }
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
         let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts);
-        if self.give_up_timer.has_run_out() {
+        if self.lease.has_run_out() {
             self.scans.give_up(cx);
         }
         self.scans.follow(cx, self.session.id());
@@ -287,10 +259,10 @@ impl LocalMember {
 
     /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake
     /// anyway.
-    fn check_timeouts(&mut self, cx: &mut Context) -> Time {
-        if self.places.is_idle() && !self.scans.is_waiting() && !self.give_up_timer.has_run_out() {
+    fn check_timeouts(&mut self, cx: &mut Context, is_led: bool) -> Time {
+        if self.places.is_idle() && !self.scans.is_waiting() && !self.lease.has_run_out() {
             self.last_check = None;
-            self.give_up_timer.note_progress();
+            self.lease.note_progress();
             return Time::NEVER;
         }
         let interval = cx.settings.timing.turn_deadline / 2;
@@ -308,16 +280,26 @@ impl LocalMember {
         self.expire_offers(cx);
         self.time_bodies(cx);
         self.stop_slow_borrowers(cx);
-        if self.give_up_timer.wait(elapsed, cx.settings.timing.give_up_after) {
-            self.session.test_cluster(cx);
+        if self.lease.wait(elapsed, cx.settings.timing.give_up_after) {
+            self.test_cluster(cx, is_led);
         }
-        if self.give_up_timer.has_run_out() {
+        if self.lease.has_run_out() {
             // Each gets the whole time: it may have been submitted just as the fault ended.
             let limit = cx.settings.timing.give_up_after;
             self.fail_open(cx, Failure::Unavailable, |txn| now - txn.bounds.submitted >= limit);
             self.fail_waiting(cx, Failure::Unavailable, |_, bounds| now - bounds.submitted >= limit);
         }
         cx.now + interval
+    }
+
+    fn test_cluster(&mut self, cx: &mut Context, is_led: bool) {
+        self.session.test_cluster(cx);
+        let Some(hub) = self.hub else { return };
+        cx.probe(hub);
+        // The echo may be far behind.
+        if is_led && cx.now - cx.outbox.busy_at(hub) < cx.settings.timing.suspect_after {
+            self.hear_of_transfer(cx, hub);
+        }
     }
 
     fn lose_session(&mut self) {
@@ -349,8 +331,8 @@ impl LocalMember {
         if !self.session.take_attached(cx, attempt, accepted.incarnation, self.has_offers()) {
             return;
         }
-        if self.give_up_timer.has_run_out() {
-            self.give_up_timer.note_progress();
+        if self.lease.has_run_out() {
+            self.lease.note_progress();
         }
         if self.session.stage() == SessionStage::Serving {
             self.void_offers(cx, accepted);
@@ -502,7 +484,7 @@ impl LocalMember {
 /// Read-only inspection.
 impl LocalMember {
     pub fn is_serving(&self) -> bool {
-        self.session.stage() == SessionStage::Serving && !self.give_up_timer.has_run_out()
+        self.session.stage() == SessionStage::Serving && !self.lease.has_run_out()
     }
 
     /// Including those that wait for room.

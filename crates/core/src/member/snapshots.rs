@@ -13,7 +13,7 @@ use crate::types::{Rare, Value};
 
 impl LocalMember {
     pub(super) fn take_snapshot(&mut self, cx: &mut Context, ask: Ask, values: Vec<Value>, is_counted: bool) {
-        self.give_up_timer.note_progress();
+        self.lease.note_progress();
         let counted_bytes = if is_counted { values.iter().map(|value| value.len()).sum() } else { 0 };
         let awaits_it = |txn: &&mut Box<Txn>| txn.takes_snapshot() && txn.unanswered() == Some(ask);
         let Some(txn) = self.txns.get_mut(&ask.txn).filter(awaits_it) else {

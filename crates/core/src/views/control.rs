@@ -15,7 +15,7 @@ use crate::types::messages::{
     VoterId,
 };
 use crate::types::packet::Lane;
-use crate::types::{Incarnation, NodeId, Time, ViewId};
+use crate::types::{Incarnation, NodeId, Time};
 use std::sync::Arc;
 
 const LONGEST_VERDICT: usize = 1024;
@@ -40,10 +40,6 @@ pub(super) struct Control {
     strangers: Map<NodeId, Member>,
     /// Set whenever the state may have changed. Whoever acts on it clears it.
     pub changed: bool,
-    /// Set by a message from a leader that has a majority, be it this node. Cleared in the same way.
-    pub heard_leader: bool,
-    /// The last view in which the leader judged this node to be cut off.
-    pub given_up_in: ViewId,
     /// As the log last said. Connectivity probes ask for it.
     pub is_caught_up: bool,
 }
@@ -62,8 +58,6 @@ impl Control {
             verdict: None,
             strangers: Map::default(),
             changed: false,
-            heard_leader: false,
-            given_up_in: ViewId(0),
             is_caught_up: false,
         }
     }
@@ -115,7 +109,6 @@ impl Control {
                 if heartbeat.leader.id == from && heartbeat.from.node() == from =>
             {
                 self.remember(&heartbeat.leader);
-                self.heard_leader |= heartbeat.backed;
                 self.joining.hear_heartbeat(cx, &mut self.follower, heartbeat);
                 self.follower.prepare_to_lead(cx, &self.joining.log().state);
             }
@@ -141,7 +134,6 @@ impl Control {
             ControlMessage::Reply { nonce, is_caught_up } => {
                 self.prober.hear_reply(from, nonce, is_caught_up)
             }
-            ControlMessage::GivenUp(view) => self.given_up_in = view,
             ControlMessage::TakeOver { absentees_in } => {
                 if let Some(group) = self.joining.group().filter(|_| self.follower.leader == Some(from)) {
                     group.campaign(store, true);
@@ -314,7 +306,6 @@ impl Control {
             (None, _) => cx.now + cx.timeouts.slow_heartbeat,
         };
         self.pump(cx, store);
-        self.heard_leader |= self.leader.as_ref().is_some_and(|(_, leader)| leader.is_backed());
         let leader = self.leader(cx.node.me, cx.now);
         wake = wake.min(self.requests.tick(cx, &self.joining.log().state, leader));
         wake = wake.min(self.prober.tick(cx));

@@ -211,19 +211,9 @@ impl Views {
         true
     }
 
-    /// Whether, since the last call, it has heard a leader that has a majority.
-    pub fn take_word_from_leader(&mut self) -> bool {
-        std::mem::take(&mut self.control.heard_leader)
-    }
-
     /// That of this process, once it has been admitted.
     pub fn generation(&self) -> Generation {
         self.control.joining.generation.unwrap_or_default()
-    }
-
-    /// Whether the leader, in assigning that view, judged this node to be cut off from most others.
-    pub fn is_given_up_in(&self, view: ViewId) -> bool {
-        self.control.given_up_in == view
     }
 
     /// Whether the next view has been proposed. It is a hint: that view may never be committed.

@@ -153,8 +153,8 @@ impl Chaos {
 
     /// Whether the node has been a member of a working majority all along, and was not cut off `at` that
     /// time.
-    pub fn stayed_with_majority(&self, id: NodeId, at: Time) -> bool {
-        self.keeps_majority() && self.is_member(id) && self.has_spared(id) && !self.stranded.excuses(id, at)
+    pub fn stayed_with_majority(&self, id: NodeId, wait: std::ops::Range<Time>) -> bool {
+        self.keeps_majority() && self.is_member(id) && self.has_spared(id) && !self.stranded.excuses(id, wait)
     }
 
     pub fn is_member(&self, id: NodeId) -> bool {

@@ -19,7 +19,7 @@ impl Judge<'_> {
     /// Whether the node had no excuse to refuse what it was asked then.
     pub fn is_spared(&self, node: NodeId, asked_at: Time, answered_at: Time) -> bool {
         (asked_at >= self.calm_since && self.chaos.is_member(node))
-            || self.chaos.stayed_with_majority(node, answered_at)
+            || self.chaos.stayed_with_majority(node, asked_at..answered_at)
     }
 
     pub fn examine(&self, ended: &Ended<Job>) {

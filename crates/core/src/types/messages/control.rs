@@ -30,9 +30,6 @@ pub(crate) enum ControlMessage {
     TakeOver {
         absentees_in: Option<ViewId>,
     },
-    /// This view leaves you out, because you or your hub reach too few nodes. It is said only once. A node
-    /// that misses it keeps its clients waiting a little longer.
-    GivenUp(ViewId),
     /// Call these nodes, and tell me which do not reply within `wait`.
     ProbeConnectivity {
         nonce: u64,
@@ -93,8 +90,6 @@ pub(crate) struct Heartbeat {
     pub at: Position,
     pub commit: u64,
     pub rank: SuccessionRank,
-    /// Whether a majority still answers the leader promptly. One that is cut off takes a while to give up.
-    pub backed: bool,
     /// On the leader's clock. It comes back in the answer.
     pub sent_us: u64,
 }

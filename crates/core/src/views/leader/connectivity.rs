@@ -87,17 +87,6 @@ impl ConnectivityMatrix {
         })
     }
 
-    /// Those who were found to be cut off, and with each such hub the members that were not sampled.
-    pub fn given_up<'a>(&'a self, state: &'a ClusterState) -> impl Iterator<Item = NodeId> + 'a {
-        let found = self.trouble.iter().flat_map(|trouble| trouble.given_up.iter().copied());
-        found.flat_map(move |node| {
-            let cells = state.placement().into_iter().flat_map(|placement| &placement.cells);
-            let members =
-                cells.filter(move |cell| cell.hub == node).flat_map(|cell| cell.members.iter().copied());
-            members.filter(|member| !self.reaches.contains_key(member)).chain([node])
-        })
-    }
-
     /// Whether recovery waits for absentees, and the last connectivity probe called them.
     pub fn shows_absentees(&self) -> bool {
         self.absentees_since.is_some_and(|since| self.probed >= Some(since))

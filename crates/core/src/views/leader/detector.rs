@@ -31,8 +31,6 @@ const WAYS: usize = 3;
 pub(super) struct FailureDetector {
     /// Everybody who is a member, is about to be one, or still has a voter id. The leader too.
     pub peers: BTreeMap<NodeId, Peer>,
-    /// Whether a majority answered promptly, at the last look.
-    pub backed: bool,
     usual_delay: Duration,
     next_fast_heartbeat: Time,
     next_slow_heartbeat: Time,
@@ -323,7 +321,7 @@ impl FailureDetector {
 
     pub fn heartbeat_one(&mut self, cx: &mut ControlContext, group: &Group, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            send_heartbeat(cx, group, node, peer, self.backed);
+            send_heartbeat(cx, group, node, peer);
         }
     }
 
@@ -334,7 +332,7 @@ impl FailureDetector {
         chosen: impl Fn(NodeId, &Peer) -> bool,
     ) {
         for (&node, peer) in self.peers.iter_mut().filter(|(node, peer)| chosen(**node, peer)) {
-            send_heartbeat(cx, group, node, peer, self.backed);
+            send_heartbeat(cx, group, node, peer);
         }
     }
 }
@@ -350,7 +348,7 @@ fn holds_role(state: &ClusterState, node: NodeId) -> bool {
     state.placement().is_some_and(|placement| placement.holders.contains_key(&node))
 }
 
-fn send_heartbeat(cx: &mut ControlContext, group: &Group, node: NodeId, peer: &mut Peer, backed: bool) {
+fn send_heartbeat(cx: &mut ControlContext, group: &Group, node: NodeId, peer: &mut Peer) {
     if node == cx.node.me {
         return;
     }
@@ -367,7 +365,6 @@ fn send_heartbeat(cx: &mut ControlContext, group: &Group, node: NodeId, peer: &m
         at: group.at(),
         commit: to.map_or(0, |voter_id| group.commit_for(voter_id)),
         rank: peer.rank,
-        backed,
         sent_us: cx.now.0,
     };
     cx.send(node, ControlMessage::Heartbeat(heartbeat));

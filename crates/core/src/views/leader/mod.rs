@@ -171,12 +171,11 @@ impl Leader {
             let standing = if retiring { Standing::Retiring } else { Standing::Admitted };
             me.hear(cx.now, (cx.node.incarnation, group.voter_id()), standing);
         }
-        self.detector.backed = self.hears_majority(cx, group, cx.timeouts.grace);
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
         // Where links are known to be dead, silence is more likely another partition than a backlog.
         let lingers =
             2 * if self.view_changer.connectivity.is_clear() { timeout } else { cx.timeouts.timeout };
-        let has_majority = self.detector.backed || self.hears_majority(cx, group, lingers);
+        let has_majority = self.hears_majority(cx, group, lingers);
         if !has_majority || store.busy_for(cx.now) > cx.timeouts.calm {
             cx.node.reached(Rare::LeaderGaveUp);
             group.step_down();
@@ -205,10 +204,6 @@ impl Leader {
         // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
         let span = (2 * cx.timeouts.timeout).max(4 * cx.timeouts.slow_heartbeat);
         cx.now >= self.stays_until && self.detector.lag_of(cx.node.me).exceeds(cx.timeouts.lag, span)
-    }
-
-    pub fn is_backed(&self) -> bool {
-        self.detector.backed
     }
 
     fn hears_majority(&self, cx: &ControlContext, group: &Group, within: Duration) -> bool {

@@ -8,7 +8,7 @@ use super::detector::{FailureDetector, Peer, Standing};
 use super::fallback::Fallback;
 use crate::types::Rare;
 use crate::types::membership::Member;
-use crate::types::messages::{ClusterState, Complaint, ControlMessage};
+use crate::types::messages::{ClusterState, Complaint};
 use crate::types::quorum::write_quorum;
 use crate::types::view::{Placement, Reason};
 use crate::types::{Incarnation, NodeId, Time, ViewId};
@@ -307,9 +307,6 @@ impl ViewChanger {
         let placement = self.draft(cx, state, &members, detector, reason)?;
         assert!(placement.fits(&members), "assigned an unsound view: {placement:?}");
         cx.node.reached(placement.reason.rare());
-        self.connectivity
-            .given_up(state)
-            .for_each(|node| cx.send(node, ControlMessage::GivenUp(placement.id)));
         if self.fallback.is_on() {
             cx.node.reached(Rare::AssignedInFallback);
         }

@@ -1,0 +1,58 @@
+//! When a member gives up on its open transactions: `give_up_after` after its last sign of a working cluster.
+//!
+//! It does not ask whose fault that is. `journal/link-health.md` says why.
+
+use crate::types::ViewId;
+use std::time::Duration;
+
+/// A run of faults may end many views before any commits. But if more than this fail in a row, they probably
+/// share a cause that will last.
+const FRUITLESS_VIEWS: u32 = 16;
+/// How often a member that waits looks for a sign, in one lease.
+const TESTS: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct Lease {
+    /// How long transactions have been open with no sign.
+    stalled: Duration,
+    has_run_out: bool,
+    /// How many views have renewed it since there was progress, and the last of them.
+    views: (u32, ViewId),
+}
+
+impl Lease {
+    /// The cluster has made something durable, or nobody is waiting for it.
+    pub fn note_progress(&mut self) {
+        *self = Lease::default();
+    }
+
+    /// This view has begun, or its recovery has got further.
+    pub fn note_recovery(&mut self, view: ViewId) {
+        self.views = (self.views.0.saturating_add((view != self.views.1).into()), view);
+        if self.views.0 <= FRUITLESS_VIEWS {
+            *self = Lease { views: self.views, ..Lease::default() };
+        }
+    }
+
+    /// Commits wait for large values that are still moving. Early in a stall that proves little: a node that
+    /// has just been cut off, together with its hub, still believes in a leader, and its links have yet to
+    /// drain.
+    pub fn note_transfer(&mut self, view: ViewId, limit: Duration) {
+        if self.stalled > limit / 2 {
+            self.note_recovery(view);
+        }
+    }
+
+    pub fn has_run_out(&self) -> bool {
+        self.has_run_out
+    }
+
+    /// Returns whether it is time to test the cluster.
+    pub fn wait(&mut self, elapsed: Duration, limit: Duration) -> bool {
+        let tests = |stalled: Duration| (stalled * TESTS).div_duration_f64(limit) as u64;
+        let before = tests(self.stalled);
+        self.stalled += elapsed;
+        self.has_run_out |= self.stalled >= limit;
+        tests(self.stalled) > before
+    }
+}
