@@ -4,7 +4,7 @@ use crate::link::{LinkContext, Outbox};
 use crate::types::Rare;
 use crate::types::disk::{File, Op, OpId};
 use crate::types::inspect::Counters;
-use crate::types::messages::{Complaint, ControlMessage, Message};
+use crate::types::messages::{Complaint, ControlMessage, Load, Message};
 use crate::types::planted::Bug;
 use crate::types::settings::Settings;
 use crate::types::{Effect, Incarnation, NodeId, Time};
@@ -34,6 +34,32 @@ pub(crate) struct Context {
     next_op: u64,
     /// The bytes of bulk work since the last poll ended.
     copied: usize,
+    /// When a poll last put off bulk work.
+    put_off_at: Time,
+    pub sync_timer: SyncTimer,
+}
+
+/// Times the log's writes, of which one is under way at most.
+#[derive(Default)]
+pub(crate) struct SyncTimer {
+    began: Option<Time>,
+    /// When the last one ended, and how long it had taken.
+    last: (Time, Duration),
+}
+
+impl SyncTimer {
+    pub fn start(&mut self, now: Time) {
+        self.began = Some(now);
+    }
+
+    pub fn stop(&mut self, now: Time) {
+        self.last = (now, now - self.began.take().unwrap_or(now));
+    }
+
+    fn read(&self, now: Time, is_recent: impl Fn(Time) -> bool) -> Duration {
+        let last = if is_recent(self.last.0) { self.last.1 } else { Duration::ZERO };
+        last.max(now - self.began.unwrap_or(now))
+    }
 }
 
 impl Context {
@@ -50,6 +76,8 @@ impl Context {
             notices: Vec::new(),
             next_op: 0,
             copied: 0,
+            put_off_at: Time(0),
+            sync_timer: SyncTimer::default(),
             settings,
         }
     }
@@ -75,9 +103,22 @@ impl Context {
 
     /// Returns when the work that was put off should go on, if there can be any.
     pub fn end_poll(&mut self) -> Time {
-        let wake = if self.may_copy() { Time::NEVER } else { self.now + Duration::from_micros(1) };
+        let is_done = self.may_copy();
         self.copied = 0;
-        wake
+        if is_done {
+            return Time::NEVER;
+        }
+        self.put_off_at = self.now;
+        self.now + Duration::from_micros(1)
+    }
+
+    /// For the answer to a heartbeat.
+    pub fn load(&self) -> Load {
+        let is_recent = |at: Time| at > Time(0) && self.now - at < self.settings.timing.suspect_after;
+        Load {
+            sync_us: self.sync_timer.read(self.now, is_recent).as_micros().try_into().unwrap_or(u32::MAX),
+            is_in_bulk: is_recent(self.put_off_at.max(self.outbox.own_busy_at())),
+        }
     }
 
     /// Sends within the current view, in order, with the link's next packet. `to` may be this node.

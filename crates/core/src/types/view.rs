@@ -53,7 +53,7 @@ pub enum Reason {
     Forced,
     /// After a time without failures: for a larger k, a cell that is back, or homes spread more evenly.
     Improvement,
-    /// A role holder's links were much slower than most.
+    /// A role holder's links, processor or disk were much slower than its peers'.
     HolderSlow,
     /// Whatever ended the last view, this one is assigned around links that were found dead.
     DeadLinks,

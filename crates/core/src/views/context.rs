@@ -74,8 +74,12 @@ pub(super) struct Timeouts {
     pub grace: Duration,
     /// How long a link may be stalled before it counts as dead, though both its ends are up.
     pub longest_stall: Duration,
-    /// A node whose round trips are longer by this much than most is on a slow link.
+    /// A node that lags by this much is not waited for.
     pub lag: Duration,
+    /// Everybody waits for a role holder, so it may lag by only this much.
+    pub holder_lag: Duration,
+    /// Lag is averaged over this span.
+    pub lag_period: Duration,
     /// Between heartbeats to the few whose failure, or whose help, cannot wait.
     pub fast_heartbeat: Duration,
     /// Between heartbeats to everybody else. It grows with the cluster, to bound the cost of idling.
@@ -94,6 +98,8 @@ impl Timeouts {
             grace: unit / 4 + timing.widest_rtt,
             longest_stall: unit * 4 + timing.widest_rtt,
             lag: unit / 4 + 2 * timing.widest_rtt,
+            holder_lag: unit / 20 + timing.widest_rtt,
+            lag_period: unit / 2,
             fast_heartbeat: unit / 8,
             slow_heartbeat: unit / 8 * (members as u32 / 60).clamp(2, 16),
             calm: unit * 10,

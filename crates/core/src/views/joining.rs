@@ -173,9 +173,10 @@ impl Joining {
     pub fn answer(&self, cx: &mut ControlContext, leader: NodeId, heartbeat_sent_us: Option<u64>) {
         if let Joining { place: GroupPlace::Joined(group), admitted, retiring, .. } = self {
             let (voter_id, term, admitted, retiring) = (group.voter_id(), group.term(), *admitted, *retiring);
+            let load = cx.node.load();
             cx.send(
                 leader,
-                ControlMessage::Ack(Ack { voter_id, term, admitted, retiring, heartbeat_sent_us }),
+                ControlMessage::Ack(Ack { voter_id, term, admitted, retiring, heartbeat_sent_us, load }),
             );
         }
     }

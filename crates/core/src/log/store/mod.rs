@@ -219,6 +219,7 @@ impl FragmentStore {
         let entry = RecordEntry { offset: offset + (data.len() - len) as u64, len: len as u32, keys };
         let sync = !cx.planted(Bug::SkipSync);
         let op = cx.disk(File::Segment(segment), Op::Write { offset, data, sync });
+        cx.sync_timer.start(cx.now);
         self.writing = Some(Writing { op, label: self.label, segment, entry });
         self.segments.prepare(cx);
     }
@@ -233,6 +234,7 @@ impl FragmentStore {
         else {
             return Vec::new();
         };
+        cx.sync_timer.stop(cx.now);
         self.insert(segment, &entry);
         let keys = entry.keys.clone();
         self.listing.as_mut().expect("a segment is open").records.push(entry);

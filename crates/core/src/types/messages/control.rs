@@ -128,6 +128,16 @@ pub(crate) struct Ack {
     pub retiring: bool,
     /// Of the heartbeat that this answers, if it answers one.
     pub heartbeat_sent_us: Option<u64>,
+    pub load: Load,
+}
+
+/// What the leader cannot see of a node's speed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Load {
+    /// How long its disk takes to store fragments. 0 if it is idle.
+    pub sync_us: u32,
+    /// It is moving large values or whole tables, which delays its answers.
+    pub is_in_bulk: bool,
 }
 
 /// Between nodes without a leader and the bootstrap coordinator, which leads a cold start.

@@ -128,8 +128,7 @@ impl ConnectivityMatrix {
         let holders = state.placement().into_iter().flat_map(|placement| placement.holders.keys().copied());
         let suspects = self.trouble.iter().flat_map(|trouble| trouble.unfit.iter().copied());
         let answers = |node: &NodeId| {
-            detector.peers.get(node).is_some_and(Peer::is_up)
-                && !detector.lag_of(*node).exceeds(cx.timeouts.lag, cx.timeouts.grace)
+            detector.peers.get(node).is_some_and(Peer::is_up) && !detector.seems_to_lag(*node, cx.timeouts)
         };
         let sample: Nodes =
             spread.chain(holders).chain(suspects).filter(answers).chain([cx.node.me]).collect();

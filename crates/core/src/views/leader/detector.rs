@@ -8,11 +8,11 @@
 //! silent node by way of others, long before its time is up. That delays no verdict on a node that is really
 //! gone.
 
-use super::lag::Lag;
+use super::lag::{Lag, SUSPICION};
 use crate::types::Rare;
 use crate::types::membership::{Generation, Member};
 use crate::types::messages::{
-    Ack, ClusterState, ControlMessage, Heartbeat, IndirectHeartbeat, SuccessionRank, VoterId,
+    Ack, ClusterState, ControlMessage, Heartbeat, IndirectHeartbeat, Load, SuccessionRank, VoterId,
 };
 use crate::types::packet::Lane;
 use crate::types::{Incarnation, NodeId, Time};
@@ -31,7 +31,8 @@ const WAYS: usize = 3;
 pub(super) struct FailureDetector {
     /// Everybody who is a member, is about to be one, or still has a voter id. The leader too.
     pub peers: BTreeMap<NodeId, Peer>,
-    usual_delay: Duration,
+    pub usual_delay: Duration,
+    usual_sync: Duration,
     next_fast_heartbeat: Time,
     next_slow_heartbeat: Time,
 }
@@ -56,7 +57,11 @@ pub(super) struct Peer {
     pub slowest: Duration,
     /// The round trip of the last heartbeat that it answered.
     round_trip: Duration,
+    /// By how much its round trips are over twice the usual. A slow processor shows here as a slow link does.
     lag: Lag,
+    /// The same two for its disk.
+    sync: Duration,
+    disk_lag: Lag,
     pub down_since: Option<Time>,
     pub rank: SuccessionRank,
 }
@@ -121,6 +126,8 @@ impl Peer {
             rank: self.rank,
             round_trip: self.round_trip,
             lag: self.lag,
+            sync: self.sync,
+            disk_lag: self.disk_lag,
             ..Peer::default()
         };
         news
@@ -215,12 +222,16 @@ impl FailureDetector {
         true
     }
 
-    /// Many heartbeats may be in flight, so each carries the time at which it was `sent`.
-    pub fn note_round_trip(&mut self, cx: &ControlContext, node: NodeId, sent: Time) {
-        if let Some(peer) = self.peers.get_mut(&node) {
-            peer.round_trip = cx.now - sent;
-            peer.lag.note(cx.now, peer.round_trip.saturating_sub(self.usual_delay));
-        }
+    pub fn note_speed(&mut self, cx: &ControlContext, node: NodeId, sent: Time, load: Load) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        (peer.round_trip, peer.sync) = (cx.now - sent, Duration::from_micros(load.sync_us.into()));
+        // Whoever took over its bulk work would be as late.
+        let late = |took: Duration, usual| {
+            if load.is_in_bulk { Duration::ZERO } else { took.saturating_sub(2 * usual) }
+        };
+        peer.lag.note(cx.now, late(peer.round_trip, self.usual_delay), cx.timeouts.lag_period);
+        // Good disks stall for a second, and no commit waits for any one.
+        peer.disk_lag.note(cx.now, late(peer.sync, self.usual_sync), 5 * cx.timeouts.lag_period);
     }
 
     /// Marks those who have been silent for too long, and the leader if it lags.
@@ -232,8 +243,10 @@ impl FailureDetector {
         grace: Duration,
     ) {
         let voters = state.voter_config.voters.iter().filter_map(|voter_id| self.peers.get(&voter_id.node()));
-        let delays = voters.filter(|peer| !peer.is_down()).map(|p| p.round_trip.max(p.silent_for(cx.now)));
-        self.usual_delay = lower_median(delays.collect());
+        let voters = voters.filter(|peer| !peer.is_down());
+        self.usual_delay =
+            lower_median(voters.clone().map(|p| p.round_trip.max(p.silent_for(cx.now))).collect());
+        self.usual_sync = lower_median(voters.map(|peer| peer.sync).collect());
         for peer in self.peers.values_mut() {
             let allowed = match peer.hinted {
                 true if peer.has_refused() => grace / 16,
@@ -246,7 +259,8 @@ impl FailureDetector {
             }
         }
         if let Some(me) = self.peers.get_mut(&cx.node.me) {
-            me.lag.note(cx.now, self.usual_delay);
+            // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
+            me.lag.note(cx.now, self.usual_delay, cx.timeouts.lag_period.max(cx.timeouts.slow_heartbeat));
         }
     }
 
@@ -254,8 +268,23 @@ impl FailureDetector {
         members.iter().filter(|member| self.peers.get(&member.id).is_some_and(Peer::is_up)).count()
     }
 
-    pub fn lag_of(&self, node: NodeId) -> Lag {
-        self.peers.get(&node).map(|peer| peer.lag).unwrap_or_default()
+    /// By how much that node has been late throughout so many periods.
+    pub fn lag_of(&self, node: NodeId, periods: usize) -> Duration {
+        self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.lag.throughout(periods))
+    }
+
+    /// How late most of these nodes have lately been, on average.
+    pub fn usual_lag(&self, nodes: impl Iterator<Item = NodeId>) -> Duration {
+        lower_median(nodes.filter_map(|node| Some(self.peers.get(&node)?.lag.mean())).collect())
+    }
+
+    /// Whether an epoch or a probe should do without it.
+    pub fn seems_to_lag(&self, node: NodeId, timeouts: Timeouts) -> bool {
+        self.lag_of(node, SUSPICION) > timeouts.lag
+    }
+
+    pub fn has_slow_disk(&self, node: NodeId, periods: usize, timeouts: Timeouts) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.disk_lag.throughout(periods) > timeouts.lag)
     }
 
     /// Whether it is about as far away as most. One that is nearer may share the leader's slow link.

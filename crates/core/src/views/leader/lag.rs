@@ -1,29 +1,44 @@
-//! Telling a slow link from a busy node. Both answer late, but only the link is late by the same every time.
+//! Telling a node that is slow from one that has stalled once. Both answer late, but only the first keeps doing so.
 
 use crate::types::Time;
 use std::time::Duration;
 
-/// The latest unbroken run of answers that were all late by about as much.
+/// So many periods in a row make a verdict. A stall spoils one, however long it is.
+pub(super) const VERDICT: usize = 4;
+/// So many are enough to pass a node over, where that costs nothing.
+pub(super) const SUSPICION: usize = 2;
+
+/// How late a node has been on average, in each of the last few periods in which it was heard.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Lag {
-    first: Time,
-    last: Time,
-    least: Duration,
-    most: Duration,
+    /// The newest first.
+    means: [Duration; VERDICT],
+    began: Time,
+    sum: Duration,
+    count: u32,
 }
 
 impl Lag {
-    pub fn note(&mut self, now: Time, late_by: Duration) {
-        let (least, most) = (self.least.min(late_by), self.most.max(late_by));
-        *self = match most < least * 3 / 2 {
-            true => Lag { last: now, least, most, ..*self },
-            false => Lag { first: now, last: now, least: late_by, most: late_by },
-        };
+    pub fn note(&mut self, now: Time, late_by: Duration, period: Duration) {
+        // It waited behind the answer that ended the last period.
+        if now - self.began < period / 16 {
+            return;
+        }
+        (self.sum, self.count) = (self.sum + late_by, self.count + 1);
+        if now - self.began >= period {
+            self.means.rotate_right(1);
+            self.means[0] = self.sum / self.count;
+            *self = Lag { means: self.means, began: now, ..Lag::default() };
+        }
     }
 
-    /// Whether it has been late by more than `by` for `span`. With no span, one answer is enough.
-    pub fn exceeds(&self, by: Duration, span: Duration) -> bool {
-        (self.least + self.most) / 2 > by && self.last - self.first >= span
+    pub fn mean(&self) -> Duration {
+        self.means.iter().sum::<Duration>() / VERDICT as u32
+    }
+
+    /// By how much it was late in every one of the last so many periods.
+    pub fn throughout(&self, periods: usize) -> Duration {
+        self.means[..periods].iter().copied().min().unwrap_or_default()
     }
 }
 
@@ -31,19 +46,26 @@ impl Lag {
 mod tests {
     use super::*;
 
-    fn lasts_a_second(late_by_ms: impl Fn(u64) -> u64) -> bool {
+    /// Whether a verdict is ever reached, if the heartbeat that is sent at some time is answered at another. All in ms.
+    fn is_slow(answered: impl Fn(u64) -> u64) -> bool {
         let mut lag = Lag::default();
-        (0..200).any(|heartbeat| {
-            lag.note(Time(heartbeat * 50_000), Duration::from_millis(late_by_ms(heartbeat)));
-            lag.exceeds(Duration::from_millis(100), Duration::from_secs(1))
+        (0..10_000).step_by(50).any(|sent| {
+            let late_by = Duration::from_millis(answered(sent) - sent);
+            lag.note(Time(answered(sent) * 1000), late_by, Duration::from_millis(200));
+            lag.throughout(VERDICT) > Duration::from_millis(25)
         })
     }
 
     #[test]
-    fn a_slow_link_lags_and_a_busy_node_does_not() {
-        assert!(lasts_a_second(|heartbeat| 300 + heartbeat % 7 * 10));
-        assert!(!lasts_a_second(|_| 90));
-        // Every 200 ms it reads four heartbeats, and it answers them 200 ms later.
-        assert!(!lasts_a_second(|heartbeat| 350 - heartbeat % 4 * 50));
+    fn a_slow_link_lags_and_so_does_a_node_that_seldom_runs() {
+        assert!(is_slow(|sent| sent + 60));
+        assert!(!is_slow(|sent| sent + 20));
+        assert!(is_slow(|sent| (sent + 1).next_multiple_of(130)));
+    }
+
+    #[test]
+    fn stalls_do_not() {
+        assert!(!is_slow(|sent| if (2000..3500).contains(&sent) { 3500 } else { sent }));
+        assert!(!is_slow(|sent| if sent % 1000 >= 700 { sent.next_multiple_of(1000) } else { sent }));
     }
 }

@@ -7,6 +7,7 @@ mod connectivity;
 mod detector;
 mod fallback;
 mod lag;
+mod slow_holders;
 mod view_changer;
 
 use super::consensus::{ClusterEntry, Group, RaftStore, VoterChange, voters};
@@ -82,9 +83,9 @@ impl Leader {
         match message {
             ControlMessage::Ack(ack) if ack.term == group.term() && ack.voter_id.node() == from => {
                 self.news |= peer.hear(cx.now, (sender, ack.voter_id), Standing::of(&ack));
-                ack.heartbeat_sent_us
-                    .into_iter()
-                    .for_each(|sent| self.detector.note_round_trip(cx, from, Time(sent)));
+                if let Some(sent) = ack.heartbeat_sent_us {
+                    self.detector.note_speed(cx, from, Time(sent), ack.load);
+                }
                 self.hear_ack(cx, group, ack);
             }
             ControlMessage::JoinRequest(voter_id, after) if voter_id.node() == from && voter_id.0 != 0 => {
@@ -201,9 +202,7 @@ impl Leader {
 
     /// Whether it should give way to a node whose links may be quicker.
     pub fn lags(&self, cx: &ControlContext) -> bool {
-        // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
-        let span = (2 * cx.timeouts.timeout).max(4 * cx.timeouts.slow_heartbeat);
-        cx.now >= self.stays_until && self.detector.lag_of(cx.node.me).exceeds(cx.timeouts.lag, span)
+        cx.now >= self.stays_until && self.detector.lag_of(cx.node.me, lag::VERDICT) > cx.timeouts.lag
     }
 
     fn hears_majority(&self, cx: &ControlContext, group: &Group, within: Duration) -> bool {

@@ -6,6 +6,8 @@
 use super::connectivity::ConnectivityMatrix;
 use super::detector::{FailureDetector, Peer, Standing};
 use super::fallback::Fallback;
+use super::lag::VERDICT;
+use super::slow_holders::{self, SlowHolders};
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Complaint};
@@ -40,6 +42,7 @@ pub(super) struct ViewChanger {
     /// Whether a connectivity probe ended at the last look.
     has_probed: bool,
     fallback: Fallback,
+    slow_holders: SlowHolders,
     /// Since when a better view has been possible, and when to look again.
     improvable_since: Option<Time>,
     next_look: Time,
@@ -197,6 +200,7 @@ impl ViewChanger {
             Complaint::Stalled => had_its_chance,
             Complaint::Absentees => false,
         };
+        let judges_speed = self.judges_speed(cx, detector);
         if needed(state, detector).any(lost) {
             Some(Reason::HolderLost)
         } else if placement.k > 1 && up < write_quorum(members.len(), placement.k) {
@@ -207,10 +211,12 @@ impl ViewChanger {
             Some(Reason::DeadLinks)
         } else if self.complaints.values().flatten().any(ends_view) {
             Some(Reason::Complaints)
-        } else if self.has_a_slow_holder(cx, placement, detector) {
+        } else if judges_speed && self.slow_holders.should_end_view(cx, placement, detector, self.live_since)
+        {
             Some(Reason::HolderSlow)
         } else if placement.k > 1
-            && self.count_quick(cx, members, detector) < write_quorum(members.len(), placement.k)
+            && judges_speed
+            && count_quick(cx, members, detector) < write_quorum(members.len(), placement.k)
         {
             Some(Reason::TooFewForK)
         } else if self.membership_is_due(cx, state, detector) {
@@ -222,28 +228,10 @@ impl ViewChanger {
         }
     }
 
-    fn has_a_slow_holder(
-        &self,
-        cx: &ControlContext,
-        placement: &Placement,
-        detector: &FailureDetector,
-    ) -> bool {
-        placement.needed().any(|holder| self.is_slow(cx, holder, detector))
-    }
-
-    /// If an epoch cannot be durable without a slow member, every commit is as slow.
-    fn count_quick(&self, cx: &ControlContext, members: &[Member], detector: &FailureDetector) -> usize {
-        let is_up = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::is_up);
-        members.iter().filter(|member| is_up(member) && !self.is_slow(cx, member.id, detector)).count()
-    }
-
     /// A leader that lags itself leaves this to its successor. In a fallback or a partition, there may be no
     /// quicker node.
-    fn is_slow(&self, cx: &ControlContext, node: NodeId, detector: &FailureDetector) -> bool {
-        detector.lag_of(node).exceeds(cx.timeouts.lag, 2 * self.timeout(cx.timeouts))
-            && !detector.lag_of(cx.node.me).exceeds(cx.timeouts.lag, Duration::ZERO)
-            && !self.fallback.is_on()
-            && self.connectivity.is_clear()
+    fn judges_speed(&self, cx: &ControlContext, detector: &FailureDetector) -> bool {
+        detector.usual_delay <= cx.timeouts.lag && !self.fallback.is_on() && self.connectivity.is_clear()
     }
 
     /// Nodes that are added together should join in one view, so the first to be ready wait a little.
@@ -314,6 +302,9 @@ impl ViewChanger {
         {
             (self.backoff, self.backoff_since) = ((self.backoff + 1).min(BACKOFF_STEPS), cx.now);
         }
+        if reason == Reason::HolderSlow {
+            self.slow_holders.note_handover(cx);
+        }
         let members = (members != state.members()).then_some(members);
         Some(ClusterEntry::View { placement, members, assigner: cx.node.incarnation })
     }
@@ -339,18 +330,13 @@ impl ViewChanger {
         let fit = |node: NodeId| node == cx.node.me || self.connectivity.allows(node);
         let mut allowed = up.clone();
         allowed.retain(|(member, _)| fit(member.id) && self.fallback.allows(member.id, cx.node.me));
-        // Everybody waits for a role holder. A role is harder to get than to keep, or it would go to and fro.
-        let lags = |node: NodeId| detector.lag_of(node).exceeds(cx.timeouts.lag, cx.timeouts.grace);
+        let is_quick = slow_holders::may_hold_role(cx, state, detector);
         let mut quick = allowed.clone();
-        quick.retain(|(member, _)| {
-            match state.placement().is_some_and(|placement| placement.holders.contains_key(&member.id)) {
-                true => !lags(member.id),
-                false => !detector.lag_of(member.id).exceeds(cx.timeouts.lag / 2, Duration::ZERO),
-            }
-        });
-        // Nor should an epoch have to wait for those who lag.
-        let storing =
-            self.connectivity.within_reach(up.iter().filter(|(member, _)| !lags(member.id)).count());
+        quick.retain(|(member, _)| is_quick(member.id));
+        // No epoch should have to wait for those who lag.
+        let storing = self.connectivity.within_reach(
+            up.iter().filter(|(member, _)| !detector.seems_to_lag(member.id, cx.timeouts)).count(),
+        );
         let eligible =
             [quick, allowed, up, answering(Standing::Retiring)].into_iter().find(|l| !l.is_empty())?;
         let settings = &cx.node.settings;
@@ -391,6 +377,15 @@ fn needed<'a>(
             .needed()
             .filter_map(|node| Some((*placement.holders.get(&node)?, detector.peers.get(&node)?)))
     })
+}
+
+/// If an epoch cannot be durable without a slow member, every commit is as slow.
+fn count_quick(cx: &ControlContext, members: &[Member], detector: &FailureDetector) -> usize {
+    let is_up = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::is_up);
+    members
+        .iter()
+        .filter(|member| is_up(member) && detector.lag_of(member.id, VERDICT) <= cx.timeouts.lag)
+        .count()
 }
 
 fn is_admitted(detector: &FailureDetector, node: NodeId) -> bool {

@@ -20,6 +20,8 @@ pub(super) struct Cores<T> {
     waiting: [VecDeque<T>; 2],
     /// Off, work takes no time.
     pub is_charging: bool,
+    /// A fault: all work takes this many times as long.
+    pub throttle: f64,
     /// Microseconds for which cores have been held, stolen time included.
     pub held: f64,
 }
@@ -34,6 +36,7 @@ impl<T> Cores<T> {
             model: *model,
             waiting: Default::default(),
             is_charging: true,
+            throttle: 1.0,
             held: 0.0,
             rng,
         }
@@ -70,7 +73,7 @@ impl<T> Cores<T> {
 
     /// Microseconds of processor time that work of this price takes here.
     pub fn cpu_time(&self, price: f64) -> f64 {
-        if self.is_charging { price * self.slowness } else { 0.0 }
+        if self.is_charging { price * self.slowness * self.throttle } else { 0.0 }
     }
 
     /// Does that work on a core, and returns the microseconds that pass.

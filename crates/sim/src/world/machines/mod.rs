@@ -117,6 +117,12 @@ impl<B: Body> World<B> {
     }
 
     /// Empty on ideal machines.
+    /// Makes all work on that node's modelled machine take `factor` times as long.
+    pub fn throttle(&mut self, id: NodeId, factor: f64) {
+        let host = self.host_of(id);
+        self.hosts.all[host].cores.throttle = factor;
+    }
+
     pub fn machine_usage(&self) -> MachineUsage {
         let Hosts { model, all, cpu_us, remote_packets, .. } = &self.hosts;
         MachineUsage {

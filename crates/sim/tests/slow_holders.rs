@@ -1,0 +1,107 @@
+//! A role holder that is much slower than its peers hands its roles over. One that is merely busy does not.
+
+use harbor_core::NodeId;
+use harbor_core::views::Reason;
+use harbor_sim::{DiskTrouble, MachineModel, Setup, Story, ms, txn};
+use std::time::Duration;
+
+fn six_racks() -> Setup {
+    let setup = Setup::new(36).spread(3, 2).with(|settings| settings.cell_size = Some(6));
+    Setup { thorough: false, ..setup }
+}
+
+/// Submits 2,000 transactions a second, and calls `meanwhile` every 10 ms. Returns the longest wait, of the nodes
+/// outside the rack of `slow`.
+fn load(
+    story: &mut Story,
+    span: Duration,
+    slow: NodeId,
+    mut meanwhile: impl FnMut(&mut Story, u32),
+) -> Duration {
+    let mut nodes = story.nodes();
+    nodes.retain(|node| node.0 / 6 != slow.0 / 6);
+    let mut tickets = Vec::new();
+    for step in 0..span.as_millis() as u32 * 2 {
+        if step % 20 == 0 {
+            meanwhile(story, step / 20);
+        }
+        let body = txn().add(&format!("berth {}", story.now().0), 1);
+        tickets.push(story.submit(nodes[step as usize * 7 % nodes.len()], body));
+        story.run_for(Duration::from_micros(500));
+    }
+    let waits = tickets.into_iter().map(|ticket| {
+        let ended = story.expect_commit(ticket);
+        ended.ended_at - ended.submitted_at
+    });
+    waits.max().unwrap_or_default()
+}
+
+/// A hub, and then the root, is slowed by a `fault` that is renewed every 10 ms. It must hand over `within` that time.
+fn hands_over(setup: Setup, within: Duration, fault: impl Fn(&mut Story, NodeId, u32)) {
+    for is_root in [false, true] {
+        let mut story = Story::with(setup.clone());
+        let view = story.view();
+        let slow = if is_root { view.root } else { view.cells[3].hub };
+        let usual = load(&mut story, ms(1000), slow, |_, _| {});
+        load(&mut story, within, slow, |story, step| fault(story, slow, step));
+        assert!(story.roles(slow).is_empty(), "{}", story.describe());
+        assert_eq!(story.view().reason, Reason::HolderSlow);
+        let wait = load(&mut story, ms(3000), slow, |story, step| fault(story, slow, step));
+        assert!(wait < 2 * usual, "{wait:?}, and before the fault {usual:?}");
+        assert_eq!(story.view().id.0, view.id.0 + 1);
+    }
+}
+
+#[test]
+fn its_links_are_slow() {
+    hands_over(six_racks(), ms(1500), |story, slow, _| story.slow(slow, ms(30)));
+}
+
+#[test]
+fn it_seldom_gets_a_core() {
+    hands_over(six_racks(), ms(1500), |story, slow, step| match step % 12 {
+        0 => story.pause(slow),
+        11 => story.resume(slow),
+        _ => {}
+    });
+}
+
+#[test]
+fn its_processor_is_slow() {
+    hands_over(six_racks().on(MachineModel::QUIET), ms(2000), |story, slow, _| story.throttle(slow, 10.0));
+}
+
+#[test]
+fn its_disk_is_slow() {
+    hands_over(six_racks(), ms(6000), |story, slow, _| {
+        story.set_disk_trouble(slow, Some(DiskTrouble::Slow(ms(200))))
+    });
+}
+
+#[test]
+fn stalls_of_a_node_or_its_disk_end_no_view() {
+    let mut story = Story::with(six_racks());
+    let (view, hub) = (story.view().id, story.view().cells[3].hub);
+    load(&mut story, ms(8000), hub, |story, step| {
+        match step % 100 {
+            0 => story.pause(hub),
+            30 => story.resume(hub),
+            _ => {}
+        }
+        story.set_disk_trouble(hub, (200..210).contains(&step).then_some(DiskTrouble::Slow(ms(1500))));
+    });
+    assert_eq!(story.view().id, view);
+}
+
+#[test]
+fn a_role_that_makes_each_holder_slow_changes_hands_ever_more_seldom() {
+    let mut story = Story::with(six_racks());
+    let (view, mut root) = (story.view().id, story.view().root);
+    for _ in 0..600 {
+        story.slow(root, Duration::ZERO);
+        root = story.view().root;
+        story.slow(root, ms(30));
+        story.run_for(ms(100));
+    }
+    assert!((2..=5).contains(&(story.view().id.0 - view.0)), "{:?}", story.view().id);
+}
