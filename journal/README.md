@@ -45,6 +45,8 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Slices](slices.md) | Root shards: splitting the root, by ordering what it does not read |
 | [Detours](detours.md) | Rerouting around a stalled link |
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before assigning roles |
+| [Link health](link-health.md) | One table and one probe for data links, and one lease for giving up |
+| [Slow holders](slow-holders.md) | A role holder that is much slower than its peers hands over |
 | [Standbys](standbys.md) | Their loss ends no view; and where a killed hub's time goes |
 | [Hails](hails.md) | Indirect heartbeats: a stalled link must not end a view |
 | [Running bodies](running-bodies.md) | A stack for each run, and few threads |

@@ -206,7 +206,7 @@ None gave a wrong answer. Each was a `TRYAGAIN` or `UNKNOWN` that the harness di
 
 **Bug 19: a node that was cut off while commits were paused gave up early,** in three seeds that we traced 6.2 to 6.9 s after its cut. A dead link between *other* nodes had stopped all commits, and it counted from there. We had
 let that stand, because a node cannot tell such a pause from being cut off together with its hub. It can, well enough. While nothing commits it now probes its hub four times a second, and
-the leader's heartbeats say whether a majority still answers them. It counts from when it last heard both (`member/give_up_timer.rs`).
+the leader's heartbeats say whether a majority still answers them. It counts from when it last heard both ([one lease](link-health.md#one-lease) has since replaced that).
 
 | Count from | A node that is cut off later refuses | One that is cut off with its hub or the leader refuses |
 |---|---|---|

@@ -30,7 +30,8 @@ In a cluster of 9 to 25 nodes [every standby is also a hub](small-clusters.md), 
 | Attaching, settling from the log, and the oldest of the backlog | 130 | 141 | 78 |
 | **The longest wait on another node** | **364** | **279** | **668** |
 
-A killed standby now costs 65 ms, which is the usual longest wait.
+A killed standby now costs 65 ms, which is the usual longest wait. On 150 real processes at 9,000 transactions a second, on a busy 32-core virtual machine, p99 was 30 ms:
+in the second of a standby's kill or pause at most 32, of a hub's kill 154, and of the root's pause 521. Stopping and restarting each of six racks in turn, nobody else waited over 220 ms. Simulated at 30,000 a second, that was 396.
 
 **The first row was a wait for nothing.** After a broken link the leader gave the node a quarter of its timeout to answer. Its second dial had been refused within 10 ms, and it ignored that.
 

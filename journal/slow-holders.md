@@ -1,0 +1,49 @@
+# A slow role holder hands over
+
+**Decision.** A hub, site or root whose heartbeats are answered some 25 ms later than its peers', for 0.8 s, hands its roles over. So does one whose disk is 100 ms slower for 4 s.
+The code is `crates/core/src/views/leader/{lag,slow_holders}.rs`, and the stories are in `crates/sim/tests/slow_holders.rs`.
+
+## The problem
+Every epoch waits for every hub. In `limp.toml` one hub's links turn 30 ms slower, and p99 goes from 31 ms to 1 or 2 s for as long as that lasts. [The leader's rule](slow-nodes.md) wanted 100 ms, and wanted it
+*steady*, so as to ignore a busy node. But a node with a slow processor is late in just the way that a busy one is.
+
+## The rules
+- A node's *lag* is its round trip less twice the usual one, averaged over periods of 200 ms. Four periods in a row make a verdict. A stall spoils one, however long it is.
+- A role holder may lag by 20 ms and `widest_rtt_ms`, plus four times what most role holders do. So noise or load that they share raises the limit, up to the old 100 ms.
+- A node that is moving large values or tables says so, and is not judged. Nor is any during a recovery, or for 0.8 s after.
+- A role may itself be the cause. So after the second handover in a row the next waits 4 s, and then 12, 28 and 60.
+- Each answer to a heartbeat says how long the node's disk takes. No commit waits for any one disk, but a view change waits for a role holder's, so that verdict can take its time.
+
+| Not built | Why |
+|---|---|
+| Judge by how late each hub closes its epochs | It is what hurts, but a hub is also late when it waits for another, and the root closes none |
+| Have each node measure its stolen time | It needs the driver, and misses a processor that is merely slow. The round trip shows both |
+| Compare with the node's own site | For sites that are further apart than `widest_rtt_ms` says. Now the far site's nodes may lose their roles; the setting is the cure |
+
+## Measured
+`limp.toml` on 200,000 objects: the main stream's p99 in ms, by second from the fault. One run each. The real processes ran at 0.4 of the rate, on a 32-core virtual machine at a load average of 70.
+
+| | Usual | The second before, and the first | The next two | The rest of the fault |
+|---|--:|--:|--:|--:|
+| A hub, simulated on quiet machines: before | 31 | 85, 1,376 | 805, 1,907 | 640 to 2,066 |
+| ... after | 31 | 78, 513 | 94, 54 | 58 to 76 |
+| ... after, real processes | 60 | 84, 464 | 272, 72 | 60 to 72 |
+| The root, simulated: before | 31 | 32, 188 | 198, 199 | 174 to 200 |
+| ... after | 31 | 32, 187 | 79, 82 | 60 to 80 |
+| ... after, real processes | 45 | 49, 107 | 181, 42 | 44 to 71 |
+
+Nothing failed, and there were two view changes in each run. The slow node stays a member: its own transactions are 0.7% of all, and keep their objects for a slow round trip. We take that to be why the simulated p99 stays at twice the usual.
+
+On modelled machines, one that turns 4 to 24 times slower hands over within 2 s, and from 32 times it is taken for dead.
+
+**False alarms.** No view changed in `shift-peak` on noisy machines, in that job at twice its rate on slow ones (p99 8 s), or in `limp` at eight times its rate on noisy ones (7 s). Those runs were of 3 to 6 simulated seconds.
+Where each of 60 nodes is stalled a quarter of the time, for up to 180 ms, 1 of 200 runs of 15 s changed its view.
+
+## What we got wrong
+- **A stall spoiled two periods:** the first late answer ended one, and those queued behind it began the next. Most members are asked once a period, so two stalled links in a row lowered k. Answers in the same burst now count for nothing.
+- **We compared with the peers' best period.** Where all nodes stall often that is 0, and an unlucky one lost its role. It is now their mean.
+
+## Still weak
+- A leader on the slow machine sees everybody else as late, and gives way only at 100 ms.
+- A hub that is slow only on its data links, or only to some peers, is not noticed.
+- In a cluster with one or two hubs, a hub that its own load makes 25 ms late hands over, in vain, up to once a minute.
