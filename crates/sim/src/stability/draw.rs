@@ -9,8 +9,10 @@ use std::ops::Range;
 
 /// The streams, by their index: the bystanders, then those of the workload itself, and last any surge.
 pub(super) const BYSTANDERS: u16 = 0;
-/// The disturbance begins after so many seconds. Each period that is compared is this long, and bursts come as often.
+/// Each period that is compared is this long, and holds a whole number of bursts.
 pub(super) const PERIOD_S: f64 = 2.0;
+/// The disturbance leaves the first period a second to be answered.
+const ONSET_S: f64 = PERIOD_S + 1.0;
 /// How long after its end all must be as before.
 pub(super) const RECOVERY_S: f64 = 5.0;
 const MOST_BUSY: f64 = 0.5;
@@ -62,7 +64,7 @@ impl Draw {
             Disturbance::ViewChange,
             Disturbance::Overload,
         ]);
-        let disturbed = PERIOD_S..PERIOD_S + disturb(rng, &mut workload, disturbance, (hottest, busy));
+        let disturbed = ONSET_S..ONSET_S + disturb(rng, &mut workload, disturbance, (hottest, busy));
         // The last transactions of a run have it easy, so the traffic outlasts the period that is judged.
         workload.duration_s = disturbed.end + RECOVERY_S + PERIOD_S + 0.25;
         workload.validate().expect("every draw is valid");
@@ -200,8 +202,8 @@ fn disturb(
         Disturbance::Overload => {
             let mut surge = Stream {
                 name: "surge".into(),
-                start_s: PERIOD_S,
-                stop_s: Some(PERIOD_S + OVERLOAD_S),
+                start_s: ONSET_S,
+                stop_s: Some(ONSET_S + OVERLOAD_S),
                 from_nodes: rng.one_in(3).then(|| rng.usize(..workload.nodes)).map(|node| [node, node + 1]),
                 writes: [1, 3],
                 always: vec![hottest],
@@ -217,6 +219,6 @@ fn disturb(
             return OVERLOAD_S;
         }
     };
-    workload.faults.push(Fault { at_s: PERIOD_S, action, target, for_s, delay_ms: None });
+    workload.faults.push(Fault { at_s: ONSET_S, action, target, for_s, delay_ms: None });
     for_s.unwrap_or(0.0)
 }

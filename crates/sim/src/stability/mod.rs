@@ -42,6 +42,8 @@ pub struct Finding {
     pub after_ms: f64,
     pub bystanders_alone_ms: f64,
     pub bystanders_ms: f64,
+    /// How often all commits paused for a new view, once the disturbance's own stall was over.
+    pub later_stalls: usize,
     /// Each stream's, for each second.
     pub seconds: Vec<(String, Vec<f64>)>,
 }
@@ -64,9 +66,9 @@ pub fn examine(seed: u64, adjust: impl Fn(Setup) -> Setup) -> Finding {
     evidence.forget_the_killed(workload);
     let (began, ended) = (micros(draw.disturbed.start), micros(draw.disturbed.end));
     let recovered = ended + micros(RECOVERY_S);
-    let (before, after) = (began - period..began, recovered..recovered + period);
+    let (before, after) = (0..period, recovered..recovered + period);
     let streams = 0..workload.streams.len() as u16;
-    let own = |due| p99(evidence.due_in(due).filter(|record| record.arrival.stream != BYSTANDERS));
+    let own = |due| evidence.due_in(due).filter(|record| record.arrival.stream != BYSTANDERS);
     let of = |stream, due| p99(evidence.due_in(due).filter(|record| record.arrival.stream == stream));
     let stall = if workload.faults.is_empty() { began..began } else { began..evidence.end_of_stall(ended) };
     let bystanders = |from: Micros| {
@@ -92,10 +94,12 @@ pub fn examine(seed: u64, adjust: impl Fn(Setup) -> Setup) -> Finding {
             .clone()
             .map(|id| of(id, before.clone()).max(of(id, after.clone())))
             .fold(0.0, f64::max),
-        before_ms: own(before.clone()),
-        after_ms: own(after.clone()),
+        // The disturbance must not raise the figure that it is judged against.
+        before_ms: p99(own(before.clone()).filter(|record| record.answered < began)),
+        after_ms: p99(own(after.clone())),
         bystanders_alone_ms: p99(alone.due_in(0..period)),
         bystanders_ms: periods.map(bystanders).fold(0.0, f64::max),
+        later_stalls: evidence.outages.iter().filter(|outage| outage.start > stall.end).count(),
         seconds: streams
             .zip(&workload.streams)
             .map(|(id, stream)| (stream.name.clone(), seconds(id).collect()))
@@ -145,7 +149,8 @@ fn p99<'a>(records: impl Iterator<Item = &'a Record>) -> f64 {
 }
 
 impl Finding {
-    pub const HEADING: &str = "  seed nodes  rtt disturbance busy given up  before   after   alone  beside";
+    pub const HEADING: &str =
+        "  seed nodes  rtt disturbance busy given up  before   after   alone  beside stalls";
 
     /// Which parts of the property it breaks.
     pub fn breaches(&self) -> Vec<&'static str> {
@@ -182,6 +187,7 @@ impl fmt::Display for Finding {
             "{before_ms:7.1} {after_ms:7.1} {:7.1} {:7.1}",
             self.bystanders_alone_ms, self.bystanders_ms
         )?;
-        write!(f, "  {} {}", self.breaches().join(", "), self.violation.as_deref().unwrap_or_default())
+        write!(f, " {:6}  {}", self.later_stalls, self.breaches().join(", "))?;
+        self.violation.iter().try_for_each(|violation| write!(f, ": {violation}"))
     }
 }
