@@ -45,7 +45,7 @@ Failures cost what they did. The longest wait in `small.toml` at half its rate, 
 
 ## What it costs, and what is left
 - Every commit waits for every hub, so there are more nodes whose slowness shows. Nothing used to wait for a deputy.
-- In one rack a lone transaction may make twelve hops, where it made six. Clusters of up to eight nodes keep their one hub, unless their sites are [100 ms apart](slow-nodes.md#a-minority-that-turns-very-slow-at-once).
+- In one rack a lone transaction may make twelve hops, where it made six. Clusters of up to eight nodes keep their one hub, unless their sites are 5 ms apart.
 - All seven hubs' threads are full at the peak, with a flat profile: copying 8%, allocation 8%, the kernel 18%, and no function of ours over 3%. To use the
   other cores, a node would have to do its sockets, or its shard's table, on another thread.
 - One unit of code generation with whole-program optimization gave 146,000 to 163,000 against 107,000 to 151,000. That is within the noise, and it triples the build's time.

@@ -273,7 +273,7 @@ fn a_member_that_is_merely_far_away_is_refused_nothing() {
 
 #[test]
 fn distant_sites_each_have_a_hub_however_few_their_nodes() {
-    for (far, hubs) in [(ms(80), 1), (ms(150), 3)] {
+    for (far, hubs) in [(ms(4), 1), (ms(10), 3), (ms(150), 3)] {
         let mut setup = Setup::new(5).spread(3, 1);
         (setup.network.wide_rtt, setup.settings.timing.widest_rtt) = (far, far);
         assert_eq!(Story::with(setup).view().cells.len(), hubs);

@@ -13,8 +13,8 @@ const USUAL_RACK: usize = 25;
 /// Every epoch costs packets between all pairs of hubs, so beyond this many groups each has just one.
 const FEW_GROUPS: usize = 3;
 /// Each turn keeps its objects for a round trip to its hub. Between sites this far apart that is too long for
-/// any group.
-const FAR: Duration = Duration::from_millis(100);
+/// any group: an object could take only 200 writes a second from there.
+const FAR: Duration = Duration::from_millis(5);
 
 /// In tree order. It depends on the membership and the settings alone.
 pub(super) fn groups(
