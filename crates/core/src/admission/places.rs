@@ -3,26 +3,32 @@
 //! A member has a fixed number of *places*, which bounds the queues at its hub. A transaction waits first for its
 //! objects' [share](super::shares), and then for a place. A reader on a snapshot adds to no object's backlog, so it needs
 //! only the place.
+//!
+//! What a body discovers counts too. One that so meets a backlog *steps back*: it gives up its run and its place, and
+//! waits for that object's share as if it had declared it.
 
 use super::deadline_queue::{DeadlineQueue, TimeBounds};
 use super::shares::{LEAST_SHARE, Shares};
 use crate::context::Context;
-use crate::types::client::{TxnId, Wants};
+use crate::types::client::{TxnId, Want, Wants};
 use crate::types::{ObjectId, Rare};
 
 #[derive(Default)]
 pub(crate) struct Places {
     taken: usize,
     /// It counts the transactions that have a place, or wait only for that.
-    shares: Shares<Wants>,
+    shares: Shares<Place>,
     for_place: DeadlineQueue<Place>,
 }
 
 /// The right to be open, with what it was given for. Return it with [`Places::leave`].
+#[derive(Clone)]
 pub(crate) struct Place {
     pub declared: Wants,
     pub takes_snapshot: bool,
     is_counted: bool,
+    /// These are always counted.
+    discovered: Vec<Want>,
     waited_for: Option<ObjectId>,
 }
 
@@ -37,17 +43,15 @@ impl Places {
         takes_snapshot: bool,
     ) -> Option<Place> {
         let has_room = self.free(cx) > 0 && self.for_place.is_empty();
-        // So few cannot be a backlog, and are not worth counting.
-        let is_among_few = has_room && self.taken < LEAST_SHARE && !self.shares.has_waiters();
-        let place = if is_among_few || takes_snapshot {
-            Place { declared, takes_snapshot, is_counted: false, waited_for: None }
-        } else if let Some(object) = self.shares.obstacle(&declared, self.free(cx)) {
-            cx.reached(Rare::TransactionWaitsForObjectShare);
-            self.shares.wait(object, id, bounds, declared);
-            return None;
-        } else {
-            self.count(declared, None)
-        };
+        let mut place =
+            Place { declared, takes_snapshot, is_counted: false, discovered: Vec::new(), waited_for: None };
+        if !takes_snapshot && (!has_room || self.is_counting()) {
+            if let Some(object) = self.shares.obstacle(&place.declared, self.free(cx)) {
+                self.wait_for_share(cx, object, id, bounds, place);
+                return None;
+            }
+            self.count(&mut place, None);
+        }
         if has_room {
             self.taken += 1;
             return Some(place);
@@ -57,10 +61,40 @@ impl Places {
         None
     }
 
+    /// Counts the objects that an open transaction's body has `found`. Returns one whose share was taken already.
+    pub fn discover(
+        &mut self,
+        cx: &Context,
+        place: &mut Place,
+        found: impl Iterator<Item = Want>,
+    ) -> Option<ObjectId> {
+        if place.takes_snapshot || !self.is_counting() {
+            return None;
+        }
+        let known = place.discovered.len();
+        place.discovered.extend(found);
+        let obstacle = self.shares.obstacle(&place.discovered[known..], self.free(cx));
+        self.shares.count(&place.discovered[known..], place.waited_for);
+        obstacle
+    }
+
+    /// For a transaction that has no place, or has left it.
+    pub fn wait_for_share(
+        &mut self,
+        cx: &mut Context,
+        object: ObjectId,
+        id: TxnId,
+        bounds: TimeBounds,
+        place: Place,
+    ) {
+        cx.reached(Rare::TransactionWaitsForObjectShare);
+        self.shares.wait(object, id, bounds, place);
+    }
+
     /// The next waiting transaction for which there is room.
     pub fn next(&mut self, cx: &Context) -> Option<(TxnId, TimeBounds, Place)> {
-        while let Some((object, (id, bounds, declared))) = self.shares.next(cx.now, self.free(cx)) {
-            let place = self.count(declared, Some(object));
+        while let Some((object, (id, bounds, mut place))) = self.shares.next(cx.now, self.free(cx)) {
+            self.count(&mut place, Some(object));
             self.for_place.push(id, bounds, place);
         }
         if self.free(cx) == 0 {
@@ -72,12 +106,6 @@ impl Places {
     pub fn leave(&mut self, place: &Place) {
         self.taken -= 1;
         self.discount(place);
-    }
-
-    fn discount(&mut self, place: &Place) {
-        if place.is_counted {
-            self.shares.discount(&place.declared, place.waited_for);
-        }
     }
 
     /// Takes out the waiting transactions that are `unwanted`.
@@ -105,9 +133,22 @@ impl Places {
         self.for_place.len() + self.shares.waiters()
     }
 
-    fn count(&mut self, declared: Wants, waited_for: Option<ObjectId>) -> Place {
-        self.shares.count(&declared, waited_for);
-        Place { declared, takes_snapshot: false, is_counted: true, waited_for }
+    /// So few cannot be a backlog, and are not worth counting.
+    fn is_counting(&self) -> bool {
+        self.taken >= LEAST_SHARE || self.shares.has_waiters()
+    }
+
+    fn count(&mut self, place: &mut Place, waited_for: Option<ObjectId>) {
+        (place.is_counted, place.waited_for) = (true, waited_for);
+        self.shares.count(&place.declared, waited_for);
+        self.shares.count(&place.discovered, waited_for);
+    }
+
+    fn discount(&mut self, place: &Place) {
+        if place.is_counted {
+            self.shares.discount(&place.declared, place.waited_for);
+        }
+        self.shares.discount(&place.discovered, place.waited_for);
     }
 
     fn free(&self, cx: &Context) -> usize {

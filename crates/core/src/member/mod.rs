@@ -66,6 +66,8 @@ pub(crate) struct LocalMember {
     /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or
     /// such requests could pile up there without bound.
     orphans: Map<TxnId, (Ask, Place)>,
+    /// Transactions that wait in `places` for a second time. They have no run, and hold nothing.
+    stepped_back: Map<TxnId, Box<Txn>>,
     lease: Lease,
     /// They share the session and the lease with the transactions.
     scans: Asker,
@@ -116,7 +118,14 @@ impl LocalMember {
     }
 
     fn open(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds, place: Place) {
-        self.txns.insert(id, Box::new(Txn::new(cx, id, bounds, place)));
+        let txn = match self.stepped_back.remove(&id) {
+            Some(mut txn) => {
+                txn.place = place;
+                txn
+            }
+            None => Box::new(Txn::new(cx, id, bounds, place)),
+        };
+        self.txns.insert(id, txn);
         if bounds.deadline <= cx.now {
             self.fail(cx, id, Failure::DeadlineMissed)
         } else {
@@ -415,7 +424,8 @@ impl LocalMember {
         for (id, bounds) in self.places.remove_all(unwanted) {
             cx.counters.failed += 1;
             self.calls.take(id);
-            let trace = Trace { directory: cx.now - bounds.submitted, ..Trace::default() };
+            let unopened = Trace { directory: cx.now - bounds.submitted, ..Trace::default() };
+            let trace = self.stepped_back.remove(&id).map_or(unopened, |mut txn| txn.close_trace(cx.now));
             cx.effects.push(Effect::Client(Call::Done(id, Err(failure), trace)));
         }
     }

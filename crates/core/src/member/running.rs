@@ -7,7 +7,7 @@
 //! is durable. `Tx::commit_retaining` asks for that.
 //!
 //! The bound on retries: a turn is revoked twice at most, and a handoff is risked only on a first try. A wait
-//! for the budget may cost one more. Every other retry is of a body that discovered objects, or was held up
+//! for the budget may cost one more, and only a first run steps back from a backlog. Every other retry is of a body that discovered objects, or was held up
 //! on its thread, and retry [`TOKEN_FROM`] runs under the priority token. `journal/discovery.md` has the
 //! whole argument.
 
@@ -56,13 +56,31 @@ impl LocalMember {
         if strays {
             cx.reached(Rare::BodyAsksForMoreObjects);
             self.let_go(cx, id);
-            let txn = self.txn(id);
+            let txn = self.txns.get_mut(&id).expect("it has stepped");
+            let needed = txn.run.iter().flat_map(|run| run.needed.iter().copied());
+            let found =
+                needed.filter(|new| txn.wants.binary_search_by_key(&new.object, |want| want.object).is_err());
+            let backlog = self.places.discover(cx, &mut txn.place, found);
             txn.want_what_its_run_needs();
             if txn.wants.len() > MAX_WANTS {
                 return self.fail(cx, id, Failure::TooLarge);
             }
+            if let Some(object) = backlog.filter(|_| txn.may_step_back()) {
+                return self.step_back(cx, id, object);
+            }
         }
         self.proceed(cx, id);
+    }
+
+    /// Its body has discovered an object with a backlog. The run must go with the place, which bounds its stack.
+    fn step_back(&mut self, cx: &mut Context, id: TxnId, object: ObjectId) {
+        cx.reached(Rare::BodyStepsBackFromBacklog);
+        let mut txn = self.txns.remove(&id).expect("a transaction that steps back is open");
+        txn.abandon_run(cx);
+        txn.count_retry(cx);
+        self.places.leave(&txn.place);
+        self.places.wait_for_share(cx, object, id, txn.bounds, txn.place.clone());
+        self.stepped_back.insert(id, txn);
     }
 
     /// Takes the transaction's next step, if it can take one.

@@ -224,6 +224,11 @@ impl Txn {
         self.place.takes_snapshot && !self.uses_token
     }
 
+    /// Only from a first run that has recorded nothing.
+    pub fn may_step_back(&self) -> bool {
+        self.trace.retries == 0 && self.run.as_ref().is_some_and(|run| run.confirmations == 0)
+    }
+
     pub fn has_run(&self) -> bool {
         self.runs > 0
     }

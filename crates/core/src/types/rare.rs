@@ -79,6 +79,7 @@ rare_events! {
     RecordWaitsForBudget: "member: a record waits for the budget",
     RunDroppedToSaveMemory: "member: a run is dropped to save memory",
     SlowBodyLosesCachedObjects: "member: a slow body loses cached objects",
+    BodyStepsBackFromBacklog: "member: a body steps back from a backlog that it has discovered",
     TransactionWaitsForPlace: "member: a transaction waits for a place",
     TransactionWaitsForObjectShare: "member: a transaction waits for its object's share",
     TurnRevoked: "member: a turn is revoked",
