@@ -18,6 +18,7 @@ use crate::types::client::{TxnId, Want};
 use crate::types::messages::TurnRequest;
 use crate::types::settings::Timing;
 use crate::types::{MemberIndex, ObjectId, Rare, Time};
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ pub(crate) struct Waiting {
     pub member_index: MemberIndex,
     pub request: TurnRequest,
     since: Time,
+    /// Whether the scheduler will take its member for slow.
+    lags: bool,
     waited_for: Option<ObjectId>,
 }
 
@@ -66,8 +69,18 @@ struct Counted {
 }
 
 impl Waiting {
-    pub fn new(now: Time, member_index: MemberIndex, request: TurnRequest) -> Waiting {
-        Waiting { member_index, request, since: now, waited_for: None }
+    pub fn new(now: Time, member_index: MemberIndex, request: TurnRequest, lags: bool) -> Waiting {
+        Waiting { member_index, request, since: now, lags, waited_for: None }
+    }
+
+    /// Whose shares it takes. Slow members' requests rest for seconds, so they have shares apart, under other names.
+    fn shares(&self) -> Cow<'_, [Want]> {
+        let apart = |want: &Want| Want { object: ObjectId(!want.object.0), ..*want };
+        if self.lags {
+            self.request.wants.iter().map(apart).collect()
+        } else {
+            Cow::from(&self.request.wants)
+        }
     }
 
     fn bounds(&self) -> TimeBounds {
@@ -95,10 +108,10 @@ impl AdmissionQueue {
         }
     }
 
-    pub fn has_nobody_ahead(&self, cx: &Context, request: &TurnRequest) -> bool {
+    pub fn has_nobody_ahead(&self, cx: &Context, waiting: &Waiting) -> bool {
         self.queues.is_empty()
             && self.has_room(cx)
-            && !(self.is_counting(cx) && self.shares.obstacle(&request.wants, self.free(cx)).is_some())
+            && !(self.is_counting(cx) && self.shares.obstacle(&waiting.shares(), self.free(cx)).is_some())
     }
 
     pub fn wait(&mut self, waiting: Waiting) {
@@ -143,7 +156,7 @@ impl AdmissionQueue {
             if !queue.is_empty() {
                 self.queues.push_back((member_index, queue));
             }
-            let Some(object) = self.shares.obstacle(&waiting.request.wants, self.free(cx)) else {
+            let Some(object) = self.shares.obstacle(&waiting.shares(), self.free(cx)) else {
                 return Some(waiting);
             };
             cx.reached(Rare::RequestWaitsForObjectShare);
@@ -155,13 +168,13 @@ impl AdmissionQueue {
 
     /// Lets a request in. Returns the number of its turn, and the request with its age up to date.
     pub fn enter(&mut self, cx: &Context, waiting: Waiting) -> (u64, TurnRequest) {
-        let Waiting { mut request, since, waited_for, .. } = waiting;
-        request.age_us = request.age_us.saturating_add(cx.now.0.saturating_sub(since.0));
         let mut counted = Counted::default();
         if self.is_counting(cx) {
-            self.shares.count(&request.wants, waited_for);
-            counted = Counted { wants: request.wants.clone(), waited_for };
+            counted = Counted { wants: waiting.shares().into_owned(), waited_for: waiting.waited_for };
+            self.shares.count(&counted.wants, counted.waited_for);
         }
+        let Waiting { mut request, since, .. } = waiting;
+        request.age_us = request.age_us.saturating_add(cx.now.0.saturating_sub(since.0));
         let number = self.first_number + self.window.len() as u64;
         self.in_directory.insert(number, counted);
         self.window.push_back(Some(cx.now));

@@ -10,7 +10,6 @@
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::Time;
-use crate::types::messages::TurnRequest;
 use std::time::Duration;
 
 // All in turn deadlines.
@@ -53,15 +52,9 @@ impl Throttle {
 
     /// Whether a slow member's turn that could be granted now must give way to any who wait behind it.
     /// Its transaction is of this `age`.
-    pub fn must_give_way(
-        &mut self,
-        cx: &Context,
-        request: &TurnRequest,
-        age: Duration,
-        admitted: Time,
-    ) -> bool {
+    pub fn must_give_way(&mut self, cx: &Context, age: Duration, admitted: Time) -> bool {
         let is_jammed = cx.now < self.until || is_long(cx, cx.now - admitted);
-        if !is_jammed || !request.is_for_client() || request.uses_token {
+        if !is_jammed {
             return false;
         }
         // While the link stays slow they all grow old, and would jam the wait queues together.

@@ -146,6 +146,11 @@ impl Gate {
         self.scheduler.finds_remarkable(now, request)
     }
 
+    /// Whether a member with this round trip has its hot requests rest.
+    pub fn is_slow_link(&self, lag_us: u32) -> bool {
+        self.scheduler.is_slow_link(lag_us)
+    }
+
     pub fn prefetch(&self, claims: &[Claim]) {
         self.scheduler.prefetch(claims);
     }

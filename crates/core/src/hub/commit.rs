@@ -4,7 +4,6 @@
 use super::Hub;
 use super::postponed::PostponedStep;
 use super::turns::{Next, Turn};
-use crate::admission::Waiting;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::Mode;
@@ -106,7 +105,7 @@ impl Hub {
                 }
                 match self.turns.give_way(cx, number, &self.table, &mut self.sessions, &mut self.throttle) {
                     Some((member_index, request)) => {
-                        self.admission_queue.wait(Waiting::new(cx.now, member_index, request))
+                        self.admission_queue.wait(self.waiting(cx, member_index, request))
                     }
                     None => self.turns.offer(cx, number, &self.table, &mut self.sessions),
                 }
@@ -147,12 +146,14 @@ impl Hub {
 
     fn leave_queues(&mut self, cx: &mut Context, number: u64, turn: &Turn, committed: bool) {
         let habit = self.table.is_habit(&turn.request.wants, turn.member_index);
+        // Those who want a hot object next are parked, out of sight. They would wait a slow round trip for its recall.
+        let may_cache = cx.settings.cache && (!turn.hot || turn.slowness().is_zero());
         for want in &turn.request.wants {
             self.table.leave_queue(want.object, number);
             if self.table.value(want.object).is_empty() {
                 self.eviction.note_absent(cx.now, want.object);
             } else if committed
-                && cx.settings.cache
+                && may_cache
                 && let Some(value) =
                     self.table.offer_to_cache(*want, turn.member_index, habit, &self.sessions)
             {

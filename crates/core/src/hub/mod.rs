@@ -41,7 +41,8 @@ use crate::types::Rare;
 use crate::types::client::Failure;
 use crate::types::inspect::{HotObject, Sighting};
 use crate::types::messages::{
-    Admission, Claim, Cutoff, Destination, Down, Level, ObjectTransfer, Request, Ticket, ToHub, ToMember, Up,
+    Admission, Claim, Cutoff, Destination, Down, Level, ObjectTransfer, Request, Ticket, ToHub, ToMember,
+    TurnRequest, Up,
 };
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -158,9 +159,9 @@ impl Hub {
                 cx.send(from, ToMember::Refused(request.ask, Failure::DeadlineMissed))
             }
             ToHub::Request(request) if request.takes_snapshot => {
-                self.snapshots.enqueue(Waiting::new(cx.now, member_index, *request), &self.sessions)
+                self.snapshots.enqueue(self.waiting(cx, member_index, *request), &self.sessions)
             }
-            ToHub::Request(request) => self.take_request(cx, Waiting::new(cx.now, member_index, *request)),
+            ToHub::Request(request) => self.take_request(cx, self.waiting(cx, member_index, *request)),
             ToHub::SnapshotDropped { bytes } => self.snapshots.release(cx, member_index, bytes),
             ToHub::Present(number) => self.head_count.take_answer(cx, member_index, number, &self.sessions),
             ToHub::Report(report) => self.take_report(cx, member_index, *report),
@@ -293,12 +294,17 @@ impl Hub {
         // the news of its last turn reached the root first.
         let is_slow = self.sessions.is_slow(waiting.member_index);
         let is_urgent = request.uses_token || !request.is_for_client() || (request.reserved && !is_slow);
-        if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx, request)) {
+        if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx, &waiting)) {
             self.let_in(cx, waiting);
         } else {
             cx.reached(Rare::RequestWaitsInAdmissionQueue);
             self.admission_queue.wait(waiting);
         }
+    }
+
+    fn waiting(&self, cx: &Context, member_index: MemberIndex, request: TurnRequest) -> Waiting {
+        let lags = self.gate.is_slow_link(self.sessions.lag_us(member_index));
+        Waiting::new(cx.now, member_index, request, lags)
     }
 
     fn let_in(&mut self, cx: &mut Context, waiting: Waiting) {
@@ -321,7 +327,13 @@ impl Hub {
                 .then(|| self.sessions.note_token(cx.now, member_index, request.ask.txn, ticket)),
         });
         self.sessions.open_turn(cx.now, member_index);
-        self.turns.open(cx.now, ticket.number, member_index, request);
+        self.turns.open(
+            cx.now,
+            ticket.number,
+            member_index,
+            request,
+            self.sessions.slowness(cx, member_index),
+        );
         match self.gate.arrive(cx, climbing, |claim| self.table.covers(claim)) {
             Some(decision) => self.carry_out(cx, decision),
             None => self.admission_queue.leave_window(ticket.number),

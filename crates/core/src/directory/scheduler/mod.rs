@@ -180,6 +180,10 @@ impl TourScheduler {
         self.scales.lags(request)
     }
 
+    pub fn is_slow_link(&self, lag_us: u32) -> bool {
+        self.scales.is_slow_link(lag_us)
+    }
+
     /// Whether the root would want to count a request that climbs, as far as this vertex can tell.
     pub fn finds_remarkable(&mut self, now: Time, request: &Request) -> bool {
         let wants_hot_object =

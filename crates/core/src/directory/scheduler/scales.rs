@@ -44,6 +44,10 @@ impl Scales {
 
     /// Whether its member is on a slow link.
     pub fn lags(&self, request: &Request) -> bool {
-        Duration::from_micros(request.lag_us.into()) > self.lag
+        self.is_slow_link(request.lag_us)
+    }
+
+    pub fn is_slow_link(&self, lag_us: u32) -> bool {
+        Duration::from_micros(lag_us.into()) > self.lag
     }
 }

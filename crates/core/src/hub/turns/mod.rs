@@ -63,11 +63,11 @@ pub(super) struct Turn {
     /// What was left until the deadline when its clock was last stopped, under the current grant.
     time_left: Option<Duration>,
     confirmations: u32,
-    hot: bool,
+    pub hot: bool,
     opened: Time,
     pub admitted: Time,
     pub granted: Time,
-    /// What its member's link adds to its deadline.
+    /// What its member's link adds to its deadline: as of when it was let in, and then of its grant.
     slowness_us: u32,
     last_arrival: Time,
 }
@@ -138,7 +138,14 @@ impl Turns {
         }
     }
 
-    pub fn open(&mut self, now: Time, number: u64, member_index: MemberIndex, request: TurnRequest) {
+    pub fn open(
+        &mut self,
+        now: Time,
+        number: u64,
+        member_index: MemberIndex,
+        request: TurnRequest,
+        slowness: Duration,
+    ) {
         let turn = Turn {
             member_index,
             request,
@@ -160,7 +167,7 @@ impl Turns {
             opened: now,
             admitted: Time(0),
             granted: Time(0),
-            slowness_us: 0,
+            slowness_us: slowness.as_micros() as u32,
             last_arrival: Time(0),
         };
         self.turns.insert(number, turn);
@@ -250,8 +257,8 @@ impl Turns {
         }
     }
 
-    /// Lets a slow member's turn run empty, if it is ready and others wait for it. Returns its request, to be
-    /// made anew.
+    /// Lets a slow member's turn run empty, if it is ready and others wait for it: in a jam, or if the link has
+    /// turned slow since it was let in. Returns its request, to be made anew.
     pub fn give_way(
         &mut self,
         cx: &mut Context,
@@ -260,13 +267,17 @@ impl Turns {
         sessions: &mut SessionTable,
         throttle: &mut Throttle,
     ) -> Option<(MemberIndex, TurnRequest)> {
-        let turn = self
-            .turns
-            .get(&number)
-            .filter(|turn| sessions.is_slow(turn.member_index) && turn.attempt == 0)?;
+        let turn = self.turns.get(&number).filter(|turn| turn.attempt == 0)?;
+        let is_slow = sessions.is_slow(turn.member_index);
+        // The scheduler took it for a quick member's, and would have made it rest.
+        let was_mistaken = turn.slowness_us == 0 && !sessions.slowness(cx, turn.member_index).is_zero();
+        let may_wait = turn.request.is_for_client() && !turn.request.uses_token;
+        if !((is_slow || was_mistaken) && may_wait && turn.is_awaited(number, table)) {
+            return None;
+        }
         let age_us = turn.request.age_us.saturating_add(cx.now.0 - turn.opened.0);
         let age = Duration::from_micros(age_us);
-        if !turn.is_awaited(number, table) || !throttle.must_give_way(cx, &turn.request, age, turn.admitted) {
+        if !(was_mistaken || throttle.must_give_way(cx, age, turn.admitted)) {
             return None;
         }
         cx.reached(Rare::SlowMemberTurnGivesWay);

@@ -1,0 +1,114 @@
+//! A transaction that shares no object with a backlog does not wait for it, at its member, its hub or the root.
+//!
+//! Each story raises a backlog with the usual limits, beside two kinds of bystander. One wants cold objects, and comes
+//! from the very member that has the backlog. The other wants a hot object of its own, and so is on the ring too.
+
+use harbor_core::NodeId;
+use harbor_sim::{Setup, Story, Ticket, Txn, ms, txn};
+use std::time::Duration;
+
+const STEPS: usize = 1000;
+
+/// Three sites of two cells, each with four nodes.
+fn port() -> Story {
+    let setup = Setup::new(24).spread(3, 2).with(|settings| {
+        settings.cell_size = Some(4);
+        (settings.timing.epoch_interval, settings.timing.longest_epoch_interval) = (ms(4), ms(4));
+    });
+    Story::with(Setup { thorough: false, ..setup })
+}
+
+/// Who may submit the backlog: the bystanders' own member, or the node whose turn it is.
+#[derive(Clone, Copy)]
+struct Callers {
+    own: NodeId,
+    any: NodeId,
+}
+
+/// The p99 of each kind of bystander, while `raise` is called every millisecond. And what it submitted.
+fn beside(raise: impl Fn(usize, Callers) -> Vec<(NodeId, Txn)>) -> ([Duration; 2], Story, Vec<Ticket>) {
+    let mut story = port();
+    let (nodes, own) = (story.nodes(), story.plain_members()[0]);
+    let (mut cold, mut hot, mut backlog) = (Vec::new(), Vec::new(), Vec::new());
+    for step in 0..STEPS {
+        let any = nodes[step * 7 % nodes.len()];
+        backlog.extend(
+            raise(step, Callers { own, any }).into_iter().map(|(node, body)| story.submit(node, body)),
+        );
+        cold.push(story.submit(own, txn().add(&format!("tug {step}"), 1)));
+        hot.push(story.submit(any, txn().add("berth", 1)));
+        story.run_for(ms(1));
+    }
+    let p99 = [cold, hot].map(|tickets| {
+        let ended = tickets.into_iter().map(|ticket| {
+            let ended = story.expect_commit(ticket);
+            ended.ended_at - ended.submitted_at
+        });
+        let mut waits = Vec::from_iter(ended);
+        waits.sort();
+        waits[STEPS * 99 / 100]
+    });
+    (p99, story, backlog)
+}
+
+/// Returns the story, with the backlog still open.
+#[track_caller]
+fn expect_isolation(raise: impl Fn(usize, Callers) -> Vec<(NodeId, Txn)>) -> (Story, Vec<Ticket>) {
+    let ((alone, ..), (waits, story, backlog)) = (beside(|_, _| Vec::new()), beside(raise));
+    let open = backlog.iter().filter(|&&ticket| story.outcome(ticket).is_none()).count();
+    assert!(open > 500, "only {open} are left of the backlog");
+    assert!(
+        waits[0] < alone[0] * 2 && waits[1] < alone[1] * 2,
+        "cold and hot: {waits:?}, and {alone:?} alone"
+    );
+    (story, backlog)
+}
+
+fn burst(step: usize, node: NodeId, size: usize, body: impl Fn(usize) -> Txn) -> Vec<(NodeId, Txn)> {
+    Vec::from_iter((0..if step == 100 { size } else { 0 }).map(|number| (node, body(number))))
+}
+
+fn lift(crane: usize, work_us: u64) -> Txn {
+    txn().add(&format!("crane {crane}"), 1).work(Duration::from_micros(work_us))
+}
+
+#[test]
+fn a_burst_of_tens_of_thousands_from_one_node() {
+    let body = |number| lift(0, 30).add(&format!("box {number}"), 1);
+    expect_isolation(|step, callers| burst(step, callers.own, 40_000, body));
+    expect_isolation(|step, callers| burst(step, callers.any, 40_000, body));
+}
+
+/// A hub needs two turns to see that a link is slow. After that the member is visited once in 3 s, and its
+/// requests, which rest meanwhile, must leave the others their share at the hub.
+#[test]
+fn a_link_that_turns_slow_costs_others_three_round_trips_at_most_and_then_a_small_share() {
+    let (mut held_up, mut all) = (0, 0);
+    for (onset, from_afar) in [(300, 1), (330, 1), (300, 2), (310, 3), (320, 5), (330, 7)] {
+        let mut story = port();
+        let (members, far) = (story.view().cells[3].members.clone(), story.view().cells[0].hub);
+        let (slow, mut others) =
+            (*members.iter().find(|&&id| story.roles(id).is_empty()).unwrap(), Vec::new());
+        for step in 0..4000 {
+            if step == onset {
+                story.slow(slow, ms(80));
+            }
+            // The root admits a request whose stack comes from afar, and the hub the others.
+            let stack = format!("stack {}", if step % from_afar == 0 { step } else { 0 });
+            story.submit(far, txn().add(&format!("stack {}", step + 20), 1));
+            let member = members[step % members.len()];
+            let ticket = story.submit(member, txn().add("berth", 1).add(&stack, 1));
+            others.extend((member != slow).then_some(ticket));
+            story.run_for(ms(1));
+        }
+        let waits = Vec::from_iter(others.into_iter().map(|ticket| {
+            let ended = story.expect_commit(ticket);
+            ended.ended_at - ended.submitted_at
+        }));
+        let longest = waits.iter().max().unwrap();
+        assert!(*longest < ms(500), "{longest:?}, from {onset} ms on");
+        held_up += waits.iter().filter(|&&wait| wait > ms(100)).count();
+        all += waits.len();
+    }
+    assert!(held_up < all / 6, "{held_up} of {all} were held up, the onsets included");
+}
