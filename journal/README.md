@@ -26,6 +26,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Generations](generations.md) | Two processes under one node's id |
 | [Scans](scans.md) | Why every page waits for an epoch |
 | [Scrubbing](scrubbing.md) | Finding corruption before the data is needed |
+| [Preferred nodes](preferred-nodes.md) | Letting an operator say which nodes hold roles, without making any of them vital |
 | [Views](views.md), [Raft](raft.md), [noticing failures](failure-detection.md), [slow nodes](slow-nodes.md), [stalls](stalls.md) | Agreeing among 1,000 voters when no disk can be trusted |
 
 | Speed | |

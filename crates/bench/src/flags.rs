@@ -44,6 +44,9 @@ pub struct SettingFlags {
     /// Split the root's work among this many nodes
     #[arg(long)]
     pub root_shards: Option<u8>,
+    /// The nodes that should hold the roles, such as hub and root, while they are up
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    pub prefer_roles: Vec<u16>,
     /// Members never hand an object straight to each other
     #[arg(long)]
     pub no_handoff: bool,
@@ -92,6 +95,7 @@ pub fn overrides(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<String
         ("cell_size", text(tuning.cell_size)),
         ("max_k", text(tuning.max_k)),
         ("root_shards", text(tuning.root_shards)),
+        ("prefer_roles", text(Some(&tuning.prefer_roles).filter(|ids| !ids.is_empty()))),
         ("handoff", text(tuning.no_handoff.then_some(false))),
         ("cache", text(tuning.no_cache.then_some(false))),
         ("link_interval_us", text(tuning.link_interval_us)),

@@ -172,6 +172,7 @@ impl SimArgs {
     fn adjust(&self, setup: &mut Setup) {
         let (tuning, settings) = (&self.tuning, &mut setup.settings);
         setup.trace |= self.trace;
+        setup.prefer_roles.extend(tuning.prefer_roles.iter().copied().map(harbor::NodeId));
         settings.scheduler = tuning.scheduler.unwrap_or(settings.scheduler);
         settings.cell_size = tuning.cell_size.map(usize::from).or(settings.cell_size);
         settings.max_k = tuning.max_k.map(usize::from).or(settings.max_k);

@@ -34,6 +34,9 @@ pub struct NodeArgs {
     /// Where the one-node cluster serves metrics and its web page [at first: 127.0.0.1:9379]
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "config")]
     metrics: Option<String>,
+    /// Give this node roles before those that do not say so, as `prefer_roles` in the cluster file does
+    #[arg(long, requires = "config")]
+    prefer_roles: bool,
     /// Listen beyond loopback even without TLS and passwords
     #[arg(long)]
     insecure: bool,
@@ -63,6 +66,9 @@ pub fn run(args: NodeArgs) -> Result<()> {
     let mut config = Config::load(&file)?;
     config.insecure |= args.insecure;
     let me = config.node(NodeId(args.id.unwrap_or(0)))?.clone();
+    if args.prefer_roles {
+        config.prefer_roles_on(&[me.id])?;
+    }
 
     // First the library, which decides whether these addresses may be opened at all.
     let harbor = Harbor::start(config, me.id)?;

@@ -428,6 +428,7 @@ impl Node {
         Status {
             id: self.cx.me,
             serving: self.is_serving(),
+            prefers_roles: self.cx.settings.prefers_roles,
             open_txns: self.member.open_count(),
             objects_held: self.member.objects_cached() + at_hub,
             views: self.views.status(),

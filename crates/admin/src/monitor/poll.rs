@@ -29,6 +29,8 @@ pub struct NodeStatus {
     pub pid: Option<u32>,
     pub state: State,
     pub roles: BTreeSet<Role>,
+    /// As it says itself; or if it does not answer, as our file does.
+    pub prefer_roles: bool,
     pub site: u16,
     pub rack: u16,
     pub resp: Option<String>,
@@ -140,6 +142,8 @@ impl ClusterPoll {
                 pid: report.map(|report| report.pid),
                 state,
                 roles: BTreeSet::new(),
+                prefer_roles: report
+                    .map_or(file.is_some_and(|file| file.prefer_roles), |report| report.status.prefers_roles),
                 site: node.site,
                 rack: node.rack,
                 resp: file.and_then(|file| file.resp.clone()),

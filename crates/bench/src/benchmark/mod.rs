@@ -85,6 +85,7 @@ pub struct Plan {
     pub workload: Workload,
     pub seed: u64,
     pub settings: Tuning,
+    pub prefer_roles: Vec<harbor::NodeId>,
     pub tls: bool,
     pub inject_delay: bool,
     pub slack: Option<Duration>,
@@ -102,6 +103,7 @@ impl Plan {
             workload,
             // Short enough to type, and to survive a JSON reader that has only floats.
             seed: seed.unwrap_or_else(|| fastrand::u64(1..1_000_000_000)),
+            prefer_roles: Vec::new(),
             tls: false,
             inject_delay: true,
             slack: None,
@@ -163,6 +165,7 @@ impl BenchArgs {
         overrides.extend(more.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
         Ok(Plan {
             settings: self.settings(&plan.workload)?,
+            prefer_roles: self.tuning.prefer_roles.iter().copied().map(harbor::NodeId).collect(),
             tls: self.tls,
             inject_delay: !no_delay,
             slack: self.slack_us.map(Duration::from_micros),

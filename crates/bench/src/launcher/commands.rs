@@ -48,6 +48,9 @@ pub struct Up {
     /// Round trips to inject: within a rack, between racks, and between sites
     #[arg(long, value_name = "RACK,SITE,WIDE", value_parser = parse_round_trips)]
     rtt_ms: Option<RoundTrips>,
+    /// The nodes that should hold the roles, such as hub and root, while they are up
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    prefer_roles: Vec<u16>,
     /// How long to wait for the nodes to serve
     #[arg(long, default_value_t = 60)]
     wait_s: u64,
@@ -122,7 +125,12 @@ fn create(args: &Up) -> Result<LocalCluster> {
         sites: args.sites.into(),
         racks_per_site: args.racks_per_site.into(),
     };
+    ensure!(
+        args.prefer_roles.iter().all(|&id| usize::from(id) < topology.nodes),
+        "--prefer-roles names a node that there is not"
+    );
     LocalCluster::create(&args.dir.path, topology, None, |config| {
+        config.nodes.iter_mut().for_each(|node| node.prefer_roles = args.prefer_roles.contains(&node.id.0));
         config.network = args.rtt_ms.map(|rtt_ms| Network { rtt_ms, jitter: 0.0 });
     })
 }
@@ -130,6 +138,10 @@ fn create(args: &Up) -> Result<LocalCluster> {
 fn reopen(args: &Up) -> Result<LocalCluster> {
     let cluster = LocalCluster::open(&args.dir.path)?;
     let size = cluster.config().nodes.len();
+    ensure!(
+        args.prefer_roles.is_empty(),
+        "--prefer-roles is for a new cluster; set `prefer_roles` in this one's {CONFIG_FILE}"
+    );
     ensure!(
         cluster.local_nodes().len() == size,
         "this cluster's nodes are on other machines; start them there"

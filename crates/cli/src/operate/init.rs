@@ -28,6 +28,9 @@ pub struct InitArgs {
     sites: u16,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     racks_per_site: u16,
+    /// The nodes that should hold the roles, such as hub and root, while they are up
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    prefer_roles: Vec<u16>,
     /// On each host, the directory under which its node keeps its data
     #[arg(long, default_value = "/var/lib/harbor")]
     data_dir: PathBuf,
@@ -35,6 +38,7 @@ pub struct InitArgs {
 
 pub fn run(args: InitArgs) -> Result<()> {
     let mut config = Config::new(place_nodes(&args)?);
+    config.prefer_roles_on(&Vec::from_iter(args.prefer_roles.iter().copied().map(NodeId)))?;
     config.validate()?;
     let file = args.dir.join(CONFIG_FILE);
     ensure!(

@@ -2,7 +2,7 @@
 
 use super::{Dir, show, show_json, table};
 use anyhow::Result;
-use harbor_admin::monitor::{ClusterStatus, Health, NodeStatus};
+use harbor_admin::monitor::{ClusterStatus, Health, NodeStatus, Role};
 use harbor_admin::words::{count, thousands};
 use indicatif::HumanBytes;
 
@@ -31,8 +31,11 @@ pub fn run(args: StatusArgs) -> Result<()> {
         let ClusterStatus { view, objects, object_bytes, .. } = status;
         show(format_args!("\nView {view}: {} in {}.", count(objects, "object"), HumanBytes(object_bytes)))?;
     }
+    show_preference(&status.nodes)?;
     let everyone = args.nodes || status.nodes.len() <= FITS_A_SCREEN;
-    let listed = Vec::from_iter(status.nodes.iter().filter(|node| everyone || !node.roles.is_empty()));
+    let listed = Vec::from_iter(
+        status.nodes.iter().filter(|node| everyone || node.prefer_roles || !node.roles.is_empty()),
+    );
     let headings = [">NODE", "STATE", ">SITE", ">RACK", "ROLES", ">HOLDS", ">PID", "REDIS", "HTTP"];
     show(format_args!("\n{}", table(headings, listed.iter().map(|node| row(node)))))?;
     if !everyone {
@@ -41,10 +44,27 @@ pub fn run(args: StatusArgs) -> Result<()> {
     Ok(())
 }
 
+fn show_preference(nodes: &[NodeStatus]) -> Result<()> {
+    let preferred = nodes.iter().filter(|node| node.prefer_roles).count();
+    let stands_in =
+        |node: &&NodeStatus| !node.prefer_roles && node.roles.iter().any(|&role| role != Role::Leader);
+    match (preferred, nodes.iter().filter(stands_in).count()) {
+        (0, _) => Ok(()),
+        (_, 0) => {
+            show(format_args!("Preferred for roles (*): {}. No other holds any.", count(preferred, "node")))
+        }
+        (_, others) => show(format_args!(
+            "Preferred for roles (*): {}. Roles are also on {}.",
+            count(preferred, "node"),
+            count(others, "other")
+        )),
+    }
+}
+
 fn row(node: &NodeStatus) -> [String; 9] {
     let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".to_owned());
     [
-        node.id.to_string(),
+        format!("{}{}", if node.prefer_roles { "*" } else { "" }, node.id),
         node.state.name().to_owned(),
         node.site.to_string(),
         node.rack.to_string(),

@@ -8,6 +8,7 @@ mod membership;
 mod memory;
 mod observe;
 mod page;
+mod roles;
 mod security;
 mod strangers;
 mod support;

@@ -60,6 +60,7 @@ pub struct Status {
     /// Whether it is attached to a hub in a live view, and so can run transactions now.
     pub serving: bool,
     pub open_txns: usize,
+    pub prefers_roles: bool,
     /// Objects that it caches as a member, and those that it holds as a hub.
     pub objects_held: usize,
     pub views: ViewStatus,

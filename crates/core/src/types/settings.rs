@@ -14,6 +14,8 @@ pub struct Settings {
     pub members: Vec<Member>,
     /// False for a node that joins later, and so must never take part in founding an empty cluster.
     pub founder: bool,
+    /// Whether this node should be given roles before those that do not say so.
+    pub prefers_roles: bool,
     /// For the log's checksums. It must stay the same for as long as the disk does, and be unknown to
     /// clients.
     pub disk_salt: u32,
@@ -62,6 +64,7 @@ impl Settings {
             id,
             members,
             founder: true,
+            prefers_roles: false,
             disk_salt: 0,
             scheduler: Scheduler::Ring,
             cell_size: None,

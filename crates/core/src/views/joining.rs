@@ -173,10 +173,19 @@ impl Joining {
     pub fn answer(&self, cx: &mut ControlContext, leader: NodeId, heartbeat_sent_us: Option<u64>) {
         if let Joining { place: GroupPlace::Joined(group), admitted, retiring, .. } = self {
             let (voter_id, term, admitted, retiring) = (group.voter_id(), group.term(), *admitted, *retiring);
+            let prefers_roles = cx.node.settings.prefers_roles;
             let load = cx.node.load();
             cx.send(
                 leader,
-                ControlMessage::Ack(Ack { voter_id, term, admitted, retiring, heartbeat_sent_us, load }),
+                ControlMessage::Ack(Ack {
+                    voter_id,
+                    term,
+                    admitted,
+                    retiring,
+                    prefers_roles,
+                    heartbeat_sent_us,
+                    load,
+                }),
             );
         }
     }

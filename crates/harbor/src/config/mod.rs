@@ -82,6 +82,9 @@ pub struct NodeConfig {
     /// A node that is added to a running cluster, and so must never help to found an empty one.
     #[serde(default, skip_serializing_if = "is_default")]
     pub joiner: bool,
+    /// Give this node roles, such as hub or root, before those that do not say so. Only the node's own copy counts.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub prefer_roles: bool,
 }
 
 impl Config {
@@ -128,6 +131,13 @@ impl Config {
     pub fn node(&self, id: NodeId) -> Result<&NodeConfig, Error> {
         let node = self.nodes.iter().find(|node| node.id == id);
         node.ok_or_else(|| Error::Config(format!("the configuration has no node with id {id}")))
+    }
+
+    /// Sets [`NodeConfig::prefer_roles`] for these nodes. Fails if one of them does not exist.
+    pub fn prefer_roles_on(&mut self, ids: &[NodeId]) -> Result<(), Error> {
+        ids.iter().try_for_each(|&id| self.node(id).map(drop))?;
+        self.nodes.iter_mut().for_each(|node| node.prefer_roles |= ids.contains(&node.id));
+        Ok(())
     }
 
     /// The role of the user with this name and password.
@@ -189,6 +199,7 @@ impl Config {
         members.sort_by_key(|member| member.id);
         let mut settings = Settings::new(id, members);
         settings.founder = !me.joiner;
+        settings.prefers_roles = me.prefer_roles;
         settings.disk_salt =
             u32::from_le_bytes(*self.secret.derive("disk salt").first_chunk().expect("4 of 32"));
         let neighbours = self.nodes.iter().filter(|node| node.host() == me.host()).count();
@@ -216,7 +227,17 @@ impl NodeConfig {
     /// A founder in the first rack of the first site, with no addresses yet.
     pub fn new(id: NodeId, data_dir: impl Into<PathBuf>) -> NodeConfig {
         let data_dir = data_dir.into();
-        NodeConfig { id, site: 0, rack: 0, peer: None, resp: None, metrics: None, data_dir, joiner: false }
+        NodeConfig {
+            id,
+            site: 0,
+            rack: 0,
+            peer: None,
+            resp: None,
+            metrics: None,
+            data_dir,
+            joiner: false,
+            prefer_roles: false,
+        }
     }
 
     /// This node as the cluster's membership lists it.

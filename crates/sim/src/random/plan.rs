@@ -84,6 +84,12 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     // Reservations leave little work for the priority token.
     settings.reservations = !seed.is_multiple_of(5);
     setup.threads = [1, 2, 3, 4].get((seed % 7) as usize).copied().unwrap_or(setup.threads);
+    if seed % 13 < 2 {
+        let mut rng = Rng::with_seed(seed);
+        let ids = setup.settings.members.iter().map(|member| member.id);
+        let count = rng.scale(1..=nodes as u64) as usize;
+        setup.prefer_roles.extend(rng.choose_multiple(ids, count));
+    }
     (setup, severity)
 }
 

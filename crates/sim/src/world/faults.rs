@@ -24,6 +24,11 @@ impl<B: Body> World<B> {
         }
     }
 
+    /// From its next start on, the node says that it should hold roles.
+    pub fn prefer_roles_on(&mut self, id: NodeId) {
+        self.setup.prefer_roles.insert(id);
+    }
+
     /// Starts a node on whatever its disk holds, unless it is up.
     pub fn start(&mut self, id: NodeId) {
         if self.is_up(id) {
@@ -34,6 +39,7 @@ impl<B: Body> World<B> {
         let (incarnation, seed) = (Incarnation(self.rng.u64(..)), self.rng.u64(..));
         let threads = Threads::new(self.setup.threads, self.setup.settings.has_planted(Bug::WaitOnThreads));
         let event_loop = EventLoop::new(Pacer::new(&settings.timing, self.setup.fixed_intervals));
+        settings.prefers_roles = self.setup.prefer_roles.contains(&id);
         let machine = self.machine_mut(id);
         settings.id = id;
         if let Some(members) = &machine.joins {

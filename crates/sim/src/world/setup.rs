@@ -6,6 +6,7 @@ use harbor_core::client::MAX_BUSY_BODIES;
 use harbor_core::settings::Timing;
 use harbor_core::views::Member;
 use harbor_core::{NodeId, Settings};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -13,6 +14,8 @@ pub struct Setup {
     pub seed: u64,
     /// For every node, but for its id. `members` are the founders, numbered from 0.
     pub settings: Settings,
+    /// The nodes that should hold the roles.
+    pub prefer_roles: BTreeSet<NodeId>,
     pub network: NetworkModel,
     pub disk: DiskModel,
     /// What each rack runs on. With `None`, every node has an ideal machine, which charges nothing.
@@ -39,6 +42,7 @@ impl Setup {
         Setup {
             seed: 0,
             settings,
+            prefer_roles: BTreeSet::new(),
             network: NetworkModel::default(),
             disk: DiskModel::default(),
             machines: None,

@@ -211,6 +211,7 @@ impl Drop for Host {
 
 fn configure(config: &mut Config, plan: &Plan, dir: &Path, certificates: &Certificates) -> Result<()> {
     config.settings = plan.settings.clone();
+    config.prefer_roles_on(&plan.prefer_roles)?;
     let (Rtt { rack, site, wide }, jitter) = (plan.workload.network.rtt_ms, plan.workload.network.jitter);
     let delayed = plan.inject_delay && rack + site + wide > 0.0;
     config.network = delayed.then_some(Network { rtt_ms: RoundTrips { rack, site, wide }, jitter });

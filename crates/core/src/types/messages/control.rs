@@ -126,6 +126,8 @@ pub(crate) struct Ack {
     pub admitted: bool,
     /// It is about to stop.
     pub retiring: bool,
+    /// Its operator would like it to hold roles.
+    pub prefers_roles: bool,
     /// Of the heartbeat that this answers, if it answers one.
     pub heartbeat_sent_us: Option<u64>,
     pub load: Load,

@@ -64,6 +64,8 @@ pub(super) struct Peer {
     disk_lag: Lag,
     pub down_since: Option<Time>,
     pub rank: SuccessionRank,
+    /// As it last said.
+    pub prefers_roles: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -124,6 +126,7 @@ impl Peer {
             standing,
             answered: Some(now),
             rank: self.rank,
+            prefers_roles: self.prefers_roles,
             round_trip: self.round_trip,
             lag: self.lag,
             sync: self.sync,

@@ -83,6 +83,7 @@ impl Leader {
         match message {
             ControlMessage::Ack(ack) if ack.term == group.term() && ack.voter_id.node() == from => {
                 self.news |= peer.hear(cx.now, (sender, ack.voter_id), Standing::of(&ack));
+                peer.prefers_roles = ack.prefers_roles;
                 if let Some(sent) = ack.heartbeat_sent_us {
                     self.detector.note_speed(cx, from, Time(sent), ack.load);
                 }
@@ -171,6 +172,7 @@ impl Leader {
         if let Some(me) = self.detector.peers.get_mut(&cx.node.me) {
             let standing = if retiring { Standing::Retiring } else { Standing::Admitted };
             me.hear(cx.now, (cx.node.incarnation, group.voter_id()), standing);
+            me.prefers_roles = cx.node.settings.prefers_roles;
         }
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
         // Where links are known to be dead, silence is more likely another partition than a backlog.

@@ -10,9 +10,12 @@ use crate::types::messages::ClusterState;
 use crate::types::view::Placement;
 use crate::types::{NodeId, Time};
 use crate::views::context::ControlContext;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const MOST_DOUBLINGS: u32 = 4;
+/// Without its role a node may look quick at once. So a preferred one gets it back only after so many calm periods.
+const OUT_OF_FAVOUR: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct SlowHolders {
@@ -20,6 +23,8 @@ pub(super) struct SlowHolders {
     handovers: u32,
     not_before: Time,
     last_seen: Time,
+    /// Preferred nodes that have had to hand over: how often, and until when they count as any other.
+    out_of_favour: BTreeMap<NodeId, (u32, Time)>,
 }
 
 impl SlowHolders {
@@ -44,7 +49,29 @@ impl SlowHolders {
         cx.now >= self.not_before
     }
 
-    pub fn note_handover(&mut self, cx: &ControlContext) {
+    /// The nodes that say that they should hold roles, but for those that were lately too slow.
+    pub fn preferred(&self, now: Time, detector: &FailureDetector) -> BTreeSet<NodeId> {
+        let asking = detector.peers.iter().filter(|(_, peer)| peer.prefers_roles).map(|(&node, _)| node);
+        asking.filter(|node| self.out_of_favour.get(node).is_none_or(|&(_, until)| until <= now)).collect()
+    }
+
+    pub fn note_handover(
+        &mut self,
+        cx: &ControlContext,
+        detector: &FailureDetector,
+        old: &Placement,
+        new: &Placement,
+    ) {
+        let preferred = self.preferred(cx.now, detector);
+        for node in old
+            .needed()
+            .filter(|node| preferred.contains(node) && !new.holders.contains_key(node))
+            .collect::<BTreeSet<_>>()
+        {
+            let (times, until) = self.out_of_favour.entry(node).or_default();
+            (*times, *until) =
+                ((*times + 1).min(MOST_DOUBLINGS), cx.now + cx.timeouts.calm * (OUT_OF_FAVOUR << *times));
+        }
         self.not_before = cx.now + cx.timeouts.calm * ((1 << self.handovers) - 1);
         self.handovers = (self.handovers + 1).min(MOST_DOUBLINGS);
     }

@@ -171,7 +171,7 @@ impl ViewChanger {
         self.fallback.note_calm(cx.now - since, cx.timeouts.calm);
         let better = self.draft(cx, state, state.view_members(), detector, Reason::Improvement);
         let improvable = better.is_some_and(|better| {
-            better.improves_on(current, state.view_members())
+            better.improves_on(current, state.view_members(), &self.slow_holders.preferred(cx.now, detector))
                 || current.lopsided && self.is_warm(cx.now, cx.timeouts)
         });
         self.improvable_since = improvable.then(|| self.improvable_since.unwrap_or(cx.now));
@@ -302,8 +302,8 @@ impl ViewChanger {
         {
             (self.backoff, self.backoff_since) = ((self.backoff + 1).min(BACKOFF_STEPS), cx.now);
         }
-        if reason == Reason::HolderSlow {
-            self.slow_holders.note_handover(cx);
+        if let (Reason::HolderSlow, Some(old)) = (reason, state.placement()) {
+            self.slow_holders.note_handover(cx, detector, old, &placement);
         }
         let members = (members != state.members()).then_some(members);
         Some(ClusterEntry::View { placement, members, assigner: cx.node.incarnation })
@@ -339,11 +339,14 @@ impl ViewChanger {
         );
         let eligible =
             [quick, allowed, up, answering(Standing::Retiring)].into_iter().find(|l| !l.is_empty())?;
+        let mut preferred = self.slow_holders.preferred(cx.now, detector);
+        preferred.retain(|&node| eligible.iter().any(|(member, _)| member.id == node));
         let settings = &cx.node.settings;
         Some(assign(&PlacementInput {
             id: state.next_view(),
             members,
             eligible: &eligible.into_iter().map(|(member, incarnation)| (member.id, incarnation)).collect(),
+            preferred: &preferred,
             up: storing,
             leader: cx.node.me,
             last: state.last_placement(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 /// A cluster this small is one group, unless its sites are [`FAR`] apart: more hubs would only add hops.
 const TINY: usize = 8;
 /// One hub serves this many members with ease, so no rack is split into much smaller groups.
-const USUAL_RACK: usize = 25;
+pub(super) const USUAL_RACK: usize = 25;
 /// Every epoch costs packets between all pairs of hubs, so beyond this many groups each has just one.
 const FEW_GROUPS: usize = 3;
 /// Each turn keeps its objects for a round trip to its hub. Between sites this far apart that is too long for

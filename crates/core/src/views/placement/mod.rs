@@ -3,10 +3,11 @@
 //! Homes and standbys hold shards in memory, which take long to rebuild, so they are assigned first and move
 //! only when they must. Every home is a hub: when a standby takes over, its group is split between it and the
 //! hub that was there. The other roles hold nothing, and go to whoever has the least to do. In a small
-//! cluster every holder of a role is a hub as well.
+//! cluster every holder of a role is a hub as well. An operator may state a [`preference`].
 
 mod layout;
 mod loads;
+mod preference;
 
 use crate::types::membership::Member;
 use crate::types::recovery_point::RecoveryPoint;
@@ -14,6 +15,7 @@ use crate::types::view::{Cell, Placement, Reason, Shard, View};
 use crate::types::{Incarnation, NodeId, ViewId};
 use layout::{groups, lacks_hubs, split_evenly};
 use loads::Loads;
+use preference::homes_after;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -23,6 +25,8 @@ pub(super) struct PlacementInput<'a> {
     pub members: &'a [Member],
     /// The members who may be given roles: at least one.
     pub eligible: &'a BTreeMap<NodeId, Incarnation>,
+    /// Those of them that the operator would like to hold the roles.
+    pub preferred: &'a BTreeSet<NodeId>,
     /// How many members can be counted on to store fragments.
     pub up: usize,
     pub leader: NodeId,
@@ -39,18 +43,21 @@ pub(super) struct PlacementInput<'a> {
 }
 
 pub(super) fn assign(table: &PlacementInput) -> Placement {
-    let groups = groups(table.members, table.cell_size, table.widest_rtt);
+    let mut groups = groups(table.members, table.cell_size, table.widest_rtt);
+    preference::share_out(&mut groups, table.preferred);
     let mut assigner = Assigner::new(table, &groups);
     let (homes, standbys) = assigner.inherit_shards();
     let spares = assigner.inherit_vertices();
     let hubs = assigner.choose_hubs(&homes);
     let homes = house_the_homeless(homes, &hubs);
+    let heirs = assigner.heirs_among(&homes, &standbys, &hubs.concat(), true);
+    heirs.iter().flatten().for_each(|&heir| _ = assigner.give(heir, Duty::Busy));
     let mut cells = form_cells(&groups, &hubs);
     let (sites, root) = assigner.choose_vertices(&mut cells, &spares);
     let root_shards = assigner.choose_root_shards(root);
-    let loads = Loads::new(&assigner.players, &hubs.concat(), &homes);
-    let lopsided = loads.are_lopsided();
-    let shards = assigner.choose_standbys(&homes, standbys, loads);
+    let loads = Loads::new(&assigner.players, &hubs.concat(), &homes_after(&homes, &heirs, &hubs.concat()));
+    let lopsided = loads.are_lopsided() || heirs.iter().any(Option::is_some);
+    let shards = assigner.choose_standbys(&homes, standbys, &heirs, loads);
     let mut placement = Placement {
         id: table.id,
         cells: cells.into_iter().map(|(_, cell)| cell).collect(),
@@ -100,7 +107,20 @@ struct Player {
     group: usize,
     /// A home and its standby must differ in this: their rack or, if all players share one, their id.
     domain: (u16, u16),
+    is_preferred: bool,
+    /// The leadership counts too.
     roles: usize,
+    /// By [`Duty`].
+    duties: [usize; 2],
+}
+
+/// What a role costs its node.
+#[derive(Clone, Copy)]
+enum Duty {
+    /// Most of a thread.
+    Busy,
+    /// Little but memory.
+    Standby,
 }
 
 impl<'a> Assigner<'a> {
@@ -111,8 +131,11 @@ impl<'a> Assigner<'a> {
             move |member: &Member| (member.site, if has_one_rack { member.id.0 } else { member.rack });
         let players = groups.iter().enumerate().flat_map(|(group, members)| {
             let eligible = members.iter().filter(|member| table.eligible.contains_key(&member.id));
-            eligible
-                .map(move |m| (m.id, Player { id: m.id, site: m.site, group, domain: domain(m), roles: 0 }))
+            eligible.map(move |member| {
+                let (id, site, is_preferred) = (member.id, member.site, table.preferred.contains(&member.id));
+                let (domain, roles, duties) = (domain(member), 0, [0; 2]);
+                (id, Player { id, site, group, domain, is_preferred, roles, duties })
+            })
         });
         let mut assigner = Assigner {
             table,
@@ -121,22 +144,29 @@ impl<'a> Assigner<'a> {
             holders_are_hubs: table.cell_size.is_none() && table.root_shards == 0 && lacks_hubs(groups),
         };
         assert!(!assigner.players.is_empty(), "some member must be eligible");
-        assigner.give(table.leader);
+        assigner.count_role(table.leader);
         assigner
     }
 
-    fn give(&mut self, node: NodeId) -> NodeId {
+    fn give(&mut self, node: NodeId, duty: Duty) -> NodeId {
+        self.count_role(node);
+        self.players.entry(node).and_modify(|player| player.duties[duty as usize] += 1);
+        node
+    }
+
+    fn count_role(&mut self, node: NodeId) {
         if let Some(player) = self.players.get_mut(&node) {
             player.roles += 1;
             self.group_roles[player.group] += 1;
         }
-        node
     }
 
-    fn pick(&mut self, suits: impl Fn(&Player) -> bool) -> Option<NodeId> {
+    fn pick(&mut self, duty: Duty, suits: impl Fn(&Player) -> bool) -> Option<NodeId> {
         let suitable = self.players.values().filter(|player| suits(player));
-        let best = suitable.min_by_key(|player| (player.roles, self.group_roles[player.group], player.id))?;
-        Some(self.give(best.id))
+        let best = suitable.min_by_key(|player| {
+            (!self.favours(player, duty), player.roles, self.group_roles[player.group], player.id)
+        })?;
+        Some(self.give(best.id, duty))
     }
 
     /// A site's vertex goes with its last cell, which is its largest: so plain members have no extra hop to
@@ -163,8 +193,10 @@ impl<'a> Assigner<'a> {
         };
         let hubs: Vec<NodeId> = last.cells.iter().map(|cell| cell.hub).collect();
         let homes: Vec<NodeId> = last.shards.iter().map(|shard| shard.home).collect();
-        let mut loads = Loads::new(&self.players, &hubs, &homes);
-        let mut inherit = |shard: &Shard| {
+        let standing_by = Vec::from_iter(last.shards.iter().map(|shard| shard.standby));
+        let heirs = self.heirs_among(&homes, &standing_by, &hubs, false);
+        let mut loads = Loads::new(&self.players, &hubs, &homes_after(&homes, &heirs, &hubs));
+        let mut inherit = |(shard, heir): (&Shard, Option<NodeId>)| {
             // A standby that restarts while its home serves soon has the table again.
             let is_warm = |&standby: &NodeId| {
                 self.survives(standby)
@@ -173,6 +205,13 @@ impl<'a> Assigner<'a> {
             let home = Some(shard.home).filter(|&home| self.survives(home));
             let mut survivors = home.into_iter().chain(shard.standby.filter(is_warm));
             match (survivors.next(), survivors.next()) {
+                (Some(home), Some(standby)) if heir.is_some() => {
+                    if self.table.rebalance && self.survives(standby) {
+                        (heir, None)
+                    } else {
+                        (Some(home), heir)
+                    }
+                }
                 (Some(home), Some(standby)) if self.table.rebalance && loads.shift(home, standby) => {
                     (Some(standby), Some(home))
                 }
@@ -184,23 +223,28 @@ impl<'a> Assigner<'a> {
                 pair => pair,
             }
         };
-        let (homes, standbys): (Vec<_>, Vec<_>) = last.shards.iter().map(&mut inherit).unzip();
-        homes.iter().chain(&standbys).flatten().for_each(|&node| _ = self.give(node));
+        let (homes, standbys): (Vec<_>, Vec<_>) = last.shards.iter().zip(heirs).map(&mut inherit).unzip();
+        homes.iter().flatten().for_each(|&node| _ = self.give(node, Duty::Busy));
+        standbys.iter().flatten().for_each(|&node| _ = self.give(node, Duty::Standby));
         (homes, standbys)
     }
 
-    /// The last view's root and site holders, if they are still free for it. The root comes first.
+    /// The last view's root and site holders, if they are still free for it. The root comes first. With a preference
+    /// they are chosen afresh, after the hubs.
     fn inherit_vertices(&mut self) -> Vec<Option<NodeId>> {
-        let Some(last) = self.table.last else { return vec![None] };
+        let Some(last) = self.table.last.filter(|_| self.table.preferred.is_empty()) else {
+            return vec![None];
+        };
         let keep = |&node: &NodeId| {
             let free = self.survives(node) && self.players[&node].roles == 0;
             (free && (self.holders_are_hubs || last.cells.iter().all(|cell| cell.hub != node)))
-                .then(|| self.give(node))
+                .then(|| self.give(node, Duty::Busy))
         };
         std::iter::once(&last.root).chain(&last.sites).map(keep).collect()
     }
 
-    /// For each group: the homes in it, or else one node. None if it has no eligible member.
+    /// For each group: the homes in it, or else one node: its first preferred one, or its last hub. None if it has
+    /// no eligible member.
     fn choose_hubs(&mut self, homes: &[Option<NodeId>]) -> Vec<Vec<NodeId>> {
         let mut hubs = vec![Vec::new(); self.group_roles.len()];
         for home in homes.iter().flatten() {
@@ -209,14 +253,16 @@ impl<'a> Assigner<'a> {
                 of_group.push(*home);
             }
         }
-        for cell in self.table.last.iter().flat_map(|last| &last.cells) {
-            if self.survives(cell.hub) && hubs[self.players[&cell.hub].group].is_empty() {
-                hubs[self.players[&cell.hub].group].push(self.give(cell.hub));
+        let last_hubs = self.table.last.iter().flat_map(|last| &last.cells).map(|cell| cell.hub);
+        let last_hubs = Vec::from_iter(last_hubs.filter(|&hub| self.survives(hub)));
+        for &hub in self.table.preferred.iter().chain(&last_hubs) {
+            if hubs[self.players[&hub].group].is_empty() {
+                hubs[self.players[&hub].group].push(self.give(hub, Duty::Busy));
             }
         }
         for (group, of_group) in hubs.iter_mut().enumerate() {
             if of_group.is_empty() {
-                of_group.extend(self.pick(|player| player.group == group));
+                of_group.extend(self.pick(Duty::Busy, |player| player.group == group));
             }
             of_group.sort_unstable();
         }
@@ -230,6 +276,7 @@ impl<'a> Assigner<'a> {
         spares: &[Option<NodeId>],
     ) -> (Vec<NodeId>, NodeId) {
         let (mut sites, all) = (Vec::new(), cells.len());
+        let root = spares[0].or_else(|| self.pick_preferred_root());
         for of_site in cells.chunk_by_mut(|a, b| a.0 == b.0) {
             let (site, hub, count) = (of_site[0].0, of_site[0].1.hub, of_site.len());
             // A site does almost as much as a whole root, so root shards would gain little without more of
@@ -241,12 +288,12 @@ impl<'a> Assigner<'a> {
             for _ in 0..vertices {
                 let suits = |player: &Player| player.site == site && !sites.contains(&player.id);
                 let spare = spares[1..].iter().flatten().find(|node| suits(&self.players[node])).copied();
-                let holder = if count == 1 { None } else { spare.or_else(|| self.pick(suits)) };
+                let holder = if count == 1 { None } else { spare.or_else(|| self.pick(Duty::Busy, suits)) };
                 sites.push(holder.unwrap_or(hub));
             }
         }
         let one_cell = cells.len() == 1 && !self.holders_are_hubs;
-        let root = if one_cell { None } else { spares[0].or_else(|| self.pick(|_| true)) };
+        let root = if one_cell { None } else { root.or_else(|| self.pick(Duty::Busy, |_| true)) };
         (sites, root.unwrap_or(cells[0].1.hub))
     }
 
@@ -255,7 +302,7 @@ impl<'a> Assigner<'a> {
         let (site, mut root_shards) = (self.players[&root].site, Vec::new());
         while root_shards.len() < self.table.root_shards
             && let Some(root_shard) =
-                self.pick(|player| player.site == site && !root_shards.contains(&player.id))
+                self.pick(Duty::Busy, |player| player.site == site && !root_shards.contains(&player.id))
         {
             root_shards.push(root_shard);
         }
@@ -268,21 +315,40 @@ impl<'a> Assigner<'a> {
         &mut self,
         homes: &[NodeId],
         standbys: Vec<Option<NodeId>>,
+        heirs: &[Option<NodeId>],
         mut loads: Loads,
     ) -> Vec<Shard> {
         let mut shards: Vec<Shard> =
             homes.iter().zip(standbys).map(|(&home, standby)| Shard { home, standby }).collect();
-        let mut unpromised: Vec<&mut Shard> = shards.iter_mut().collect();
+        let mut unpromised: Vec<&mut Shard> = Vec::new();
+        for (shard, &heir) in shards.iter_mut().zip(heirs) {
+            match heir {
+                Some(_) => shard.standby = heir,
+                None => unpromised.push(shard),
+            }
+        }
         unpromised.retain(|shard| !shard.standby.is_some_and(|standby| loads.shift(shard.home, standby)));
-        for shard in unpromised.into_iter().filter(|shard| shard.standby.is_none() || self.table.rebalance) {
+        for shard in unpromised {
             let home = self.players[&shard.home];
             let is_apart = |player: &Player| player.domain != home.domain;
-            if let Some(lightest) = loads.lightest_hub_for(home.id).filter(|&hub| loads.shift(home.id, hub)) {
-                shard.standby = Some(self.give(lightest));
-            } else if shard.standby.is_none_or(|standby| self.players[&standby].site == home.site) {
-                shard.standby = (self.pick(|player| player.site != home.site).or(shard.standby))
-                    .or_else(|| self.pick(|player| is_apart(player) && player.group != home.group))
-                    .or_else(|| self.pick(is_apart));
+            let standby = shard.standby.map(|standby| self.players[&standby]);
+            let may_move = standby.is_none() || self.table.rebalance;
+            if let Some(lightest) =
+                loads.lightest_hub_for(home.id).filter(|&hub| may_move && loads.shift(home.id, hub))
+            {
+                shard.standby = Some(self.give(lightest, Duty::Standby));
+            } else if standby.is_some_and(|standby| standby.is_preferred) {
+                continue;
+            } else if let Some(favourite) =
+                self.favourite_standby(&home).filter(|_| may_move || self.table.reason == Reason::Improvement)
+            {
+                shard.standby = Some(self.give(favourite, Duty::Standby));
+            } else if may_move && standby.is_none_or(|standby| standby.site == home.site) {
+                shard.standby = (self
+                    .pick(Duty::Standby, |player| player.site != home.site)
+                    .or(shard.standby))
+                .or_else(|| self.pick(Duty::Standby, |player| is_apart(player) && player.group != home.group))
+                .or_else(|| self.pick(Duty::Standby, is_apart));
             }
         }
         shards
@@ -329,12 +395,18 @@ impl Placement {
     }
 
     /// Whether it gains enough over `old` to be worth the stall of a view change.
-    pub fn improves_on(&self, old: &Placement, members: &[Member]) -> bool {
+    pub fn improves_on(&self, old: &Placement, members: &[Member], preferred: &BTreeSet<NodeId>) -> bool {
         let rack = |node| Member::find(members, node).map(|member| (member.site, member.rack));
-        // One in another rack counts twice.
-        let worth = |shard: &Shard| Some(1 + usize::from(rack(shard.standby?) != rack(shard.home)));
+        // One in another rack counts twice, and so does an heir.
+        let worth = |&Shard { home, standby }: &Shard| {
+            let is_heir = preferred.contains(&standby?) && !preferred.contains(&home);
+            Some(1 + usize::from(rack(standby?) != rack(home) || is_heir))
+        };
         let standbys = |placement: &Placement| placement.shards.iter().filter_map(worth).sum::<usize>();
-        self.k >= 2 * old.k || self.cells.len() > old.cells.len() || standbys(self) > standbys(old)
+        self.k >= 2 * old.k
+            || self.cells.len() > old.cells.len()
+            || standbys(self) > standbys(old)
+            || self.suits_better(old, preferred)
     }
 
     /// Whether it keeps all that [`View`] promises, for these members.

@@ -6,3 +6,4 @@ mod failover;
 mod harness;
 mod membership;
 mod placement;
+mod preference;

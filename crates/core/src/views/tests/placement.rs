@@ -29,6 +29,7 @@ fn assign_sharded(
         id: ViewId(1),
         members,
         eligible: &eligible,
+        preferred: &BTreeSet::new(),
         up: eligible.len(),
         leader: *eligible.keys().next().unwrap(),
         last,
@@ -140,7 +141,7 @@ fn after_any_failures_a_warm_node_is_home_and_calm_spreads_the_homes() {
         }
         assert!(!last.lopsided, "seed {seed}");
         assert!(
-            !assign_to(&members, &[], Some(&last), cell_size).improves_on(&last, &members),
+            !assign_to(&members, &[], Some(&last), cell_size).improves_on(&last, &members, &BTreeSet::new()),
             "seed {seed}"
         );
     }
