@@ -63,6 +63,8 @@ enum MachineKind {
     Slow,
     /// The host often takes a core away
     Noisy,
+    /// A few hosts are far noisier than the rest, and round trips are 1.7 ms or more
+    Uneven,
 }
 
 impl MachineKind {
@@ -72,6 +74,7 @@ impl MachineKind {
             MachineKind::Quiet => Some(MachineModel::QUIET),
             MachineKind::Slow => Some(MachineModel::SLOW),
             MachineKind::Noisy => Some(MachineModel::NOISY),
+            MachineKind::Uneven => Some(MachineModel::UNEVEN),
         }
     }
 }

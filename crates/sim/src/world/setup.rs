@@ -78,8 +78,8 @@ impl Setup {
             Timing { widest_rtt, ..Timing::for_cluster(members.len(), neighbours, model.cores) };
         // The machines now take the time that these figures stood for.
         (network.rack_rtt, network.per_packet, self.loop_time) = Default::default();
-        network.site_rtt = network.site_rtt.saturating_sub(TUNNELS_RTT);
-        network.wide_rtt = network.wide_rtt.saturating_sub(TUNNELS_RTT);
+        network.site_rtt = network.site_rtt.max(model.least_rtt).saturating_sub(TUNNELS_RTT);
+        network.wide_rtt = network.wide_rtt.max(model.least_rtt).saturating_sub(TUNNELS_RTT);
         self.disk = DiskModel { sync: Duration::from_micros(600), jitter: 1.0, ..self.disk };
         Setup { machines: Some(model), ..self }
     }

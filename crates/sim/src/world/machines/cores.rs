@@ -30,10 +30,15 @@ impl<T> Cores<T> {
     /// A machine's speed follows from its `index` alone, so that every seed gets the same set.
     pub fn new(model: &MachineModel, index: usize, rng: Rng) -> Cores<T> {
         let rank = (index as f64 * std::f64::consts::FRAC_1_SQRT_2 + 0.5).fract();
+        let badness = rank.powi(4);
         Cores {
             slowness: model.slowness * (1.0 + SPREAD * (2.0 * rank - 1.0)),
             free: model.cores,
-            model: *model,
+            model: MachineModel {
+                stolen: model.stolen + model.worst_stolen * badness,
+                late_wakeups: model.late_wakeups + model.worst_late_wakeups * badness,
+                ..*model
+            },
             waiting: Default::default(),
             is_charging: true,
             throttle: 1.0,

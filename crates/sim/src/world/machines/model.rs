@@ -18,6 +18,11 @@ pub struct MachineModel {
     /// The share of wake-ups that the host delays, and the mean of that delay.
     pub late_wakeups: f64,
     pub lateness: Duration,
+    /// What the worst host adds to `stolen` and to `late_wakeups`. Most hosts add next to nothing.
+    pub worst_stolen: f64,
+    pub worst_late_wakeups: f64,
+    /// The least round trip between two machines, whatever the workload says.
+    pub least_rtt: Duration,
 }
 
 impl MachineModel {
@@ -28,6 +33,9 @@ impl MachineModel {
         stall: Duration::from_micros(1500),
         late_wakeups: 0.04,
         lateness: Duration::from_micros(400),
+        worst_stolen: 0.0,
+        worst_late_wakeups: 0.0,
+        least_rtt: Duration::ZERO,
     };
 
     pub const SLOW: MachineModel = MachineModel {
@@ -42,6 +50,16 @@ impl MachineModel {
         stolen: 0.025,
         stall: Duration::from_millis(6),
         lateness: Duration::from_micros(700),
+        ..MachineModel::QUIET
+    };
+
+    pub const UNEVEN: MachineModel = MachineModel {
+        slowness: 1.1,
+        stall: Duration::from_micros(4500),
+        lateness: Duration::from_micros(1200),
+        worst_stolen: 0.1,
+        worst_late_wakeups: 0.2,
+        least_rtt: Duration::from_micros(1700),
         ..MachineModel::QUIET
     };
 }
