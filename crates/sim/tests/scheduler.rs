@@ -92,6 +92,19 @@ fn unrelated_hot_spots_do_not_wait_for_each_other() {
 }
 
 #[test]
+fn a_busy_ring_waits_out_a_short_stall_and_starts_no_second_lap() {
+    let mut story = Story::with(port());
+    let (hub, []) = cell(&story, 3);
+    let tickets = Vec::from_iter((0..100).flat_map(|berth| storm(&mut story, &format!("berth {berth}"), 2)));
+    story.run_for(ms(40));
+    story.pause(hub);
+    story.run_for(ms(90));
+    story.resume(hub);
+    tickets.iter().for_each(|&(_, ticket)| _ = story.expect_commit(ticket));
+    assert_eq!(story.reached(Rare::LateTurnLeftBehind), 0);
+}
+
+#[test]
 fn a_member_that_is_paused_in_a_wait_queue_costs_one_deadline_and_is_then_skipped() {
     let mut story = Story::with(port());
     let (_, [sleeper]) = cell(&story, 3);

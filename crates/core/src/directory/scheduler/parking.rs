@@ -1,7 +1,8 @@
 //! One cell's parked requests, and the choice of its next batch.
 //!
 //! Each request is parked under one object, the most contended that it wants. The objects take turns to fill a batch,
-//! so that one's backlog never keeps another's requests out.
+//! so that one's backlog never keeps another's requests out. Each time an object adds one *visit*: its oldest request,
+//! and all that the same member has parked under it. So the longer its backlog, the more it does for each move.
 
 use super::scales::Scales;
 use super::wait_queues::QueueEstimates;
@@ -115,8 +116,10 @@ impl Parking {
                 }
                 None => {
                     room -= usize::from(parked.request.wants_hot_object());
+                    let (member, before) = (parked.request.member, batch.len());
                     batch.push(parked);
-                    sources.push_back(Source { queue, allowance: allowance - 1 });
+                    take_those_of(member, &mut queue, allowance - 1, &mut batch);
+                    sources.push_back(Source { queue, allowance: allowance - (batch.len() - before) });
                 }
             }
         }
@@ -161,5 +164,51 @@ impl Parking {
     fn enqueue(&mut self, parked: Parked) {
         let queue = self.queues.entry(parked.under).or_default();
         queue.insert(queue.partition_point(|other| other.since <= parked.since), parked);
+    }
+}
+
+/// Once an object is at a member, more turns there cost it no move. So they take no room in the batch.
+fn take_those_of(member: NodeId, queue: &mut VecDeque<Parked>, most: usize, batch: &mut Vec<Parked>) {
+    let full = batch.len() + most;
+    for _ in 0..queue.len() {
+        let parked = queue.pop_front().expect("each is looked at once");
+        if parked.request.member == member && batch.len() < full {
+            batch.push(parked);
+        } else {
+            queue.push_back(parked);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::client::Mode;
+    use crate::types::messages::{Claim, Ticket};
+    use crate::types::settings::Timing;
+
+    #[test]
+    fn a_visit_takes_all_of_a_members_requests_for_the_room_of_one() {
+        let (mut parking, mut wait_queues) = (Parking::default(), QueueEstimates::default());
+        let (berth, crane) = (ObjectId(1), ObjectId(2));
+        let asks = [(berth, 7), (berth, 8), (berth, 7), (crane, 9), (berth, 7), (crane, 8)];
+        for (number, (object, member)) in (0..).zip(asks) {
+            let request = Request {
+                ticket: Ticket { cell: 0, number },
+                member: NodeId(member),
+                claims: vec![Claim { object, mode: Mode::Write, hot: true }],
+                priority: 0,
+                age_us: 0,
+                lag_us: 0,
+                token_id: None,
+                reserved: None,
+            };
+            wait_queues.park(object);
+            parking.park(Parked::new(Time(number), Box::new(request), object, false), false);
+        }
+        let mut scales = Scales::new(&Timing::default(), 1);
+        scales.batch = 2;
+        let batch = parking.take_batch(Time(9), 0, &mut wait_queues, &scales);
+        assert_eq!(Vec::from_iter(batch.iter().map(|parked| parked.request.ticket.number)), [0, 2, 4, 3]);
     }
 }

@@ -1,7 +1,8 @@
 //! Going round the cells, and admitting one sorted batch at each.
 //!
 //! The ring waits at a cell until its batch of the lap before has ended. That is all its pacing: a longer backlog
-//! makes larger batches, in which the objects' moves are shorter.
+//! makes larger batches, in which the objects' moves are shorter. It waits only so long, since those parked meanwhile
+//! may have nothing to do with what holds the batch up.
 
 use super::parking::{Parked, Parking};
 use super::scales::Scales;
@@ -20,8 +21,8 @@ pub(super) struct Ring {
     cells: Vec<RingCell>,
     /// The cell whose batch is next.
     cursor: usize,
-    /// When a turn last ended in the batch at the cursor.
-    progressed: Time,
+    /// Since when the ring has waited there.
+    waiting_since: Option<Time>,
     /// What is left to hand out of the latest batch.
     leaving: VecDeque<Box<Request>>,
     /// Nothing can go before this, unless a turn ends or a request parks.
@@ -34,7 +35,6 @@ struct RingCell {
     parking: Parking,
     /// The turns of its latest batch that the ring still waits for.
     awaited: Set<Ticket>,
-    admitted: Time,
 }
 
 impl Ring {
@@ -42,7 +42,7 @@ impl Ring {
         Ring {
             cells: (0..cells).map(|_| RingCell::default()).collect(),
             cursor: 0,
-            progressed: Time(0),
+            waiting_since: None,
             leaving: VecDeque::new(),
             next_look: Time::NEVER,
             paused_until: Time(0),
@@ -85,10 +85,8 @@ impl Ring {
 
     /// Any counted turn may have made room in a wait queue, if it was in a batch or not.
     pub fn turn_ended(&mut self, now: Time, ticket: Ticket) {
-        let place = usize::from(ticket.cell);
-        if self.cells.get_mut(place).is_some_and(|cell| cell.awaited.remove(&ticket)) && place == self.cursor
-        {
-            self.progressed = now;
+        if let Some(cell) = self.cells.get_mut(usize::from(ticket.cell)) {
+            cell.awaited.remove(&ticket);
         }
         self.next_look = now.max(self.paused_until);
     }
@@ -105,13 +103,16 @@ impl Ring {
         for _ in 0..self.cells.len() {
             let cell = &mut self.cells[self.cursor];
             if !cell.awaited.is_empty() {
-                let deadline = cell.admitted.max(self.progressed) + scales.timeout;
+                // Much work under way explains a long wait. To go on then would pile lap upon lap.
+                let patience = scales.work + wait_queues.least_work() * 2;
+                let deadline = *self.waiting_since.get_or_insert(cx.now) + patience;
                 if cx.now < deadline {
                     return deadline;
                 }
                 cx.reached(Rare::LateTurnLeftBehind);
                 cell.awaited.drain().for_each(|ticket| wait_queues.make_late(ticket));
             }
+            self.waiting_since = None;
             self.admit_batch(cx.now, wait_queues, scales);
             self.cursor = (self.cursor + 1) % self.cells.len();
             if !self.leaving.is_empty() {
@@ -127,7 +128,6 @@ impl Ring {
         let mut batch = cell.parking.take_batch(now, self.cursor as CellId, wait_queues, scales);
         // Slow members come last, so that nobody in the batch is behind them.
         batch.sort_by_key(|parked| (scales.lags(&parked.request), parked.request.member));
-        cell.admitted = now;
         for Parked { mut request, under, since, wants_hottest, .. } in batch {
             // An object with a backlog goes as fast as its wait queue has room, and does not set the others' pace.
             let has_backlog = wait_queues.of_parked(under).backlog() >= scales.work;

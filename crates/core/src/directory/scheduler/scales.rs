@@ -6,8 +6,9 @@ use std::time::Duration;
 
 /// The trip for which the other constants were chosen: three sites, 4 ms apart.
 const USUAL_TRIP: Duration = Duration::from_millis(10);
-/// The most hot requests in a lap. A longer lap serves more for each move, but holds its other objects for longer.
-const LAP: f32 = 3600.0;
+/// The most visits of hot objects in a lap. A longer lap serves more for each move between cells, but holds its other
+/// objects for longer.
+const LAP: f32 = 4800.0;
 /// So many writers make a long wait queue. Delay lengthens queues, so a low limit feeds itself. But where moves are
 /// slow, an object has a queue before its rate can be told from chance: so the limit falls steeply with distance.
 const LONG_QUEUE: f32 = 24.0;
@@ -18,11 +19,9 @@ pub(super) struct Scales {
     pub hot_gap: Duration,
     /// Or if this many counted writers are in its wait queue.
     pub long_queue: u32,
-    /// The most hot requests in a batch.
+    /// The most visits of hot objects in a batch.
     pub batch: usize,
-    /// A batch is late once the ring has waited this long for it, and has seen none of its turns end.
-    pub timeout: Duration,
-    /// A wait queue is full once its bodies will take this long.
+    /// A wait queue is full once its bodies will take this long. The ring waits at least as long for a batch.
     pub work: Duration,
     lag: Duration,
 }
@@ -36,7 +35,6 @@ impl Scales {
             hot_gap: trip.max(USUAL_TRIP) * 2,
             long_queue: ((LONG_QUEUE / distance.powi(2)) as u32).max(SHORTEST_LONG_QUEUE),
             batch: (LAP * distance / cells as f32).ceil() as usize,
-            timeout: trip * 4 + USUAL_TRIP * 2,
             work: trip * 2,
             lag: trip * 2 + USUAL_TRIP,
         }

@@ -59,6 +59,11 @@ impl QueueEstimates {
         self.turns.len()
     }
 
+    /// How long the counted turns would take at the least, one after another.
+    pub fn least_work(&self) -> Duration {
+        LEAST_TURN * self.turns.len() as u32
+    }
+
     pub fn wants_hottest(&self, ticket: Ticket) -> bool {
         self.turns.get(&ticket).is_some_and(|turn| turn.wants_hottest)
     }
