@@ -17,6 +17,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Procedures](procedures.md) | Moving the call in place of its objects, exactly once, without endangering the hub |
 | [Snapshots](snapshots.md) | Readers that lock nothing, and wait for no writer |
 | [Roll calls](roll-calls.md) | Reads with no sync, and no hole in the log |
+| [Popular reads](popular-reads.md) | Transactions that write their own objects, and only read a busy one |
 | [Large values](large-values.md) | Bounding the bytes of every frame, link and epoch, by waiting |
 | [Stamps](stamps.md) | Epochs in place of clocks |
 | [The ledger](ledger.md) | The log: erasure coding over every node, and checkpoints in the same log |

@@ -4,7 +4,7 @@
 
 1. An object is hot if it is written 50 times a second, or has a long wait queue. Both limits fall as sites lie further apart.
 2. A request is parked if it wants a hot object, or any object of a hot request under way.
-3. The ring goes round the cells, and admits each one's parked requests as one batch, sorted by member. At most one lap is under way, of at most 3,600 hot requests.
+3. The ring goes round the cells, and admits each one's parked requests as one batch, sorted by member, with [readers last](popular-reads.md). At most one lap is under way, of at most 3,600 hot requests.
 4. The ring neither waits for a full wait queue nor adds to it. A queue is full if it holds a turn that is late or at a slow member, or 20 ms of bodies.
 
 On simulated slow and noisy machines it holds `shift-peak` with a p99 of about 130 ms, where the sweep fell behind. It is 820 lines, for 1,300. It is **worse** under Zipf 0.8, and

@@ -103,6 +103,17 @@ fn always_counts_among_the_writes_or_else_among_the_reads() {
 }
 
 #[test]
+fn always_reads_are_further_objects_that_are_never_written() {
+    let stream =
+        "rate = 100\nwrites = [2, 2]\nalways_reads = [1]\n[[stream.pick]]\nshare = 1\nrange = [0, 3]";
+    for transaction in transactions(&workload(stream), 0) {
+        let mut accesses = Vec::from_iter(transaction.declared().map(|access| (access.object, access.write)));
+        accesses.sort();
+        assert_eq!(accesses, [(0, true), (1, false), (2, true)]);
+    }
+}
+
+#[test]
 fn a_discovering_body_goes_where_the_values_lead_and_writes_what_depends_on_them() {
     let workload = workload(
         "rate = 100\nwrites = [4, 4]\nalways = [7]\naccess = 'discovered'\n[[stream.pick]]\nshare = 1\nrange = [0, 1000]",

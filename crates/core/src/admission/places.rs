@@ -10,8 +10,8 @@
 use super::deadline_queue::{DeadlineQueue, TimeBounds};
 use super::shares::{LEAST_SHARE, Shares};
 use crate::context::Context;
+use crate::types::Rare;
 use crate::types::client::{TxnId, Want, Wants};
-use crate::types::{ObjectId, Rare};
 
 #[derive(Default)]
 pub(crate) struct Places {
@@ -29,7 +29,7 @@ pub(crate) struct Place {
     is_counted: bool,
     /// These are always counted.
     discovered: Vec<Want>,
-    waited_for: Option<ObjectId>,
+    waited_for: Option<Want>,
 }
 
 impl Places {
@@ -46,8 +46,8 @@ impl Places {
         let mut place =
             Place { declared, takes_snapshot, is_counted: false, discovered: Vec::new(), waited_for: None };
         if !takes_snapshot && (!has_room || self.is_counting()) {
-            if let Some(object) = self.shares.obstacle(&place.declared, self.free(cx)) {
-                self.wait_for_share(cx, object, id, bounds, place);
+            if let Some(want) = self.shares.obstacle(&place.declared, self.free(cx)) {
+                self.wait_for_share(cx, want, id, bounds, place);
                 return None;
             }
             self.count(&mut place, None);
@@ -67,7 +67,7 @@ impl Places {
         cx: &Context,
         place: &mut Place,
         found: impl Iterator<Item = Want>,
-    ) -> Option<ObjectId> {
+    ) -> Option<Want> {
         if place.takes_snapshot || !self.is_counting() {
             return None;
         }
@@ -82,19 +82,19 @@ impl Places {
     pub fn wait_for_share(
         &mut self,
         cx: &mut Context,
-        object: ObjectId,
+        want: Want,
         id: TxnId,
         bounds: TimeBounds,
         place: Place,
     ) {
         cx.reached(Rare::TransactionWaitsForObjectShare);
-        self.shares.wait(object, id, bounds, place);
+        self.shares.wait(want, id, bounds, place);
     }
 
     /// The next waiting transaction for which there is room.
     pub fn next(&mut self, cx: &Context) -> Option<(TxnId, TimeBounds, Place)> {
-        while let Some((object, (id, bounds, mut place))) = self.shares.next(cx.now, self.free(cx)) {
-            self.count(&mut place, Some(object));
+        while let Some((want, (id, bounds, mut place))) = self.shares.next(cx.now, self.free(cx)) {
+            self.count(&mut place, Some(want));
             self.for_place.push(id, bounds, place);
         }
         if self.free(cx) == 0 {
@@ -138,7 +138,7 @@ impl Places {
         self.taken >= LEAST_SHARE || self.shares.has_waiters()
     }
 
-    fn count(&mut self, place: &mut Place, waited_for: Option<ObjectId>) {
+    fn count(&mut self, place: &mut Place, waited_for: Option<Want>) {
         (place.is_counted, place.waited_for) = (true, waited_for);
         self.shares.count(&place.declared, waited_for);
         self.shares.count(&place.discovered, waited_for);

@@ -59,13 +59,13 @@ pub(crate) struct Waiting {
     since: Time,
     /// Whether the scheduler will take its member for slow.
     lags: bool,
-    waited_for: Option<ObjectId>,
+    waited_for: Option<Want>,
 }
 
 #[derive(Default)]
 struct Counted {
     wants: Vec<Want>,
-    waited_for: Option<ObjectId>,
+    waited_for: Option<Want>,
 }
 
 impl Waiting {
@@ -147,8 +147,8 @@ impl AdmissionQueue {
     /// The next request for which there is room, of a member that is not barred.
     pub fn next(&mut self, cx: &mut Context, is_barred: impl Fn(MemberIndex) -> bool) -> Option<Waiting> {
         while self.holds_any() && self.has_room(cx) {
-            if let Some((object, (.., waiting))) = self.shares.next(cx.now, self.free(cx)) {
-                return Some(Waiting { waited_for: Some(object), ..waiting });
+            if let Some((want, (.., waiting))) = self.shares.next(cx.now, self.free(cx)) {
+                return Some(Waiting { waited_for: Some(want), ..waiting });
             }
             let first = self.queues.iter().position(|&(member_index, _)| !is_barred(member_index))?;
             let (member_index, mut queue) = self.queues.remove(first)?;
@@ -156,12 +156,12 @@ impl AdmissionQueue {
             if !queue.is_empty() {
                 self.queues.push_back((member_index, queue));
             }
-            let Some(object) = self.shares.obstacle(&waiting.shares(), self.free(cx)) else {
+            let Some(want) = self.shares.obstacle(&waiting.shares(), self.free(cx)) else {
                 return Some(waiting);
             };
             cx.reached(Rare::RequestWaitsForObjectShare);
             self.set_aside += 1;
-            self.shares.wait(object, TxnId(self.set_aside), bounds, waiting);
+            self.shares.wait(want, TxnId(self.set_aside), bounds, waiting);
         }
         None
     }

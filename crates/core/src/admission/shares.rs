@@ -4,22 +4,24 @@
 //! backlogged, some places so stay free for others. (Switches share their buffers so: the dynamic threshold of
 //! Choudhury and Hahne.)
 //!
+//! An object's readers have one share and its writers another, so that neither waits for the other's backlog.
+//!
 //! A transaction waits for one object's share at most, or two backlogs could starve it in turn. So it may take a place
 //! beyond its other objects' shares. That is not held against those who wait for them, or they would starve instead.
 
 use super::deadline_queue::{DeadlineQueue, TimeBounds};
 use crate::table::Map;
+use crate::types::Time;
 use crate::types::client::{TxnId, Want};
-use crate::types::{ObjectId, Time};
 
 /// Any object may have so many places, however few are free.
 pub(super) const LEAST_SHARE: usize = 32;
 
 pub(super) struct Shares<T> {
-    users: Map<ObjectId, Users>,
-    waiting: Map<ObjectId, DeadlineQueue<T>>,
-    /// Objects in `waiting` that may have room.
-    relieved: Vec<ObjectId>,
+    users: Map<Want, Users>,
+    waiting: Map<Want, DeadlineQueue<T>>,
+    /// Shares in `waiting` that may have room.
+    relieved: Vec<Want>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -30,57 +32,55 @@ struct Users {
 }
 
 impl<T> Shares<T> {
-    /// The object for whose share a newcomer must wait, if any.
-    pub fn obstacle(&self, wants: &[Want], free: usize) -> Option<ObjectId> {
-        let is_full = |want: &&Want| {
-            self.users(want.object).all >= share(free) || self.waiting.contains_key(&want.object)
-        };
+    /// The share for which a newcomer must wait, if any.
+    pub fn obstacle(&self, wants: &[Want], free: usize) -> Option<Want> {
+        let is_full = |want: &Want| self.users(*want).all >= share(free) || self.waiting.contains_key(want);
         // Readers share an object, so the cause of a backlog is more likely one that is written.
-        wants.iter().filter(is_full).max_by_key(|want| want.mode).map(|want| want.object)
+        wants.iter().copied().filter(is_full).max_by_key(|want| want.mode)
     }
 
-    pub fn wait(&mut self, object: ObjectId, id: TxnId, bounds: TimeBounds, item: T) {
-        self.waiting.entry(object).or_default().push(id, bounds, item);
-        if self.relieved.last() != Some(&object) {
-            self.relieved.push(object);
+    pub fn wait(&mut self, want: Want, id: TxnId, bounds: TimeBounds, item: T) {
+        self.waiting.entry(want).or_default().push(id, bounds, item);
+        if self.relieved.last() != Some(&want) {
+            self.relieved.push(want);
         }
     }
 
-    /// The next whose object has room, with that object. [`Shares::count`] it before asking again.
-    pub fn next(&mut self, now: Time, free: usize) -> Option<(ObjectId, (TxnId, TimeBounds, T))> {
-        while let Some(&object) = self.relieved.last() {
-            let Users { all, guests } = self.users(object);
-            if let Some(queue) = self.waiting.get_mut(&object).filter(|_| all - guests < share(free)) {
+    /// The next whose share has room, with that share. [`Shares::count`] it before asking again.
+    pub fn next(&mut self, now: Time, free: usize) -> Option<(Want, (TxnId, TimeBounds, T))> {
+        while let Some(&want) = self.relieved.last() {
+            let Users { all, guests } = self.users(want);
+            if let Some(queue) = self.waiting.get_mut(&want).filter(|_| all - guests < share(free)) {
                 let first = queue.pop(now).expect("an empty queue is dropped");
                 if queue.is_empty() {
-                    self.waiting.remove(&object);
+                    self.waiting.remove(&want);
                 }
-                return Some((object, first));
+                return Some((want, first));
             }
             self.relieved.pop();
         }
         None
     }
 
-    pub fn count(&mut self, wants: &[Want], waited_for: Option<ObjectId>) {
-        for want in wants {
-            let users = self.users.entry(want.object).or_default();
+    pub fn count(&mut self, wants: &[Want], waited_for: Option<Want>) {
+        for &want in wants {
+            let users = self.users.entry(want).or_default();
             users.all += 1;
-            users.guests += usize::from(waited_for.is_some_and(|other| other != want.object));
+            users.guests += usize::from(waited_for.is_some_and(|other| other != want));
         }
     }
 
     /// Undoes [`Shares::count`].
-    pub fn discount(&mut self, wants: &[Want], waited_for: Option<ObjectId>) {
-        for &Want { object, .. } in wants {
-            let users = self.users.get_mut(&object).expect("a counted transaction's objects have users");
+    pub fn discount(&mut self, wants: &[Want], waited_for: Option<Want>) {
+        for &want in wants {
+            let users = self.users.get_mut(&want).expect("a counted transaction's objects have users");
             users.all -= 1;
-            users.guests -= usize::from(waited_for.is_some_and(|other| other != object));
+            users.guests -= usize::from(waited_for.is_some_and(|other| other != want));
             if users.all == 0 {
-                self.users.remove(&object);
+                self.users.remove(&want);
             }
-            if self.waiting.contains_key(&object) {
-                self.relieved.push(object);
+            if self.waiting.contains_key(&want) {
+                self.relieved.push(want);
             }
         }
     }
@@ -101,8 +101,8 @@ impl<T> Shares<T> {
         self.waiting.values().map(DeadlineQueue::len).sum()
     }
 
-    fn users(&self, object: ObjectId) -> Users {
-        self.users.get(&object).copied().unwrap_or_default()
+    fn users(&self, want: Want) -> Users {
+        self.users.get(&want).copied().unwrap_or_default()
     }
 }
 

@@ -65,21 +65,21 @@ impl LocalMember {
             if txn.wants.len() > MAX_WANTS {
                 return self.fail(cx, id, Failure::TooLarge);
             }
-            if let Some(object) = backlog.filter(|_| txn.may_step_back()) {
-                return self.step_back(cx, id, object);
+            if let Some(want) = backlog.filter(|_| txn.may_step_back()) {
+                return self.step_back(cx, id, want);
             }
         }
         self.proceed(cx, id);
     }
 
     /// Its body has discovered an object with a backlog. The run must go with the place, which bounds its stack.
-    fn step_back(&mut self, cx: &mut Context, id: TxnId, object: ObjectId) {
+    fn step_back(&mut self, cx: &mut Context, id: TxnId, want: Want) {
         cx.reached(Rare::BodyStepsBackFromBacklog);
         let mut txn = self.txns.remove(&id).expect("a transaction that steps back is open");
         txn.abandon_run(cx);
         txn.count_retry(cx);
         self.places.leave(&txn.place);
-        self.places.wait_for_share(cx, object, id, txn.bounds, txn.place.clone());
+        self.places.wait_for_share(cx, want, id, txn.bounds, txn.place.clone());
         self.stepped_back.insert(id, txn);
     }
 

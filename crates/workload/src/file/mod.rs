@@ -69,6 +69,8 @@ pub struct Stream {
     #[serde(default)]
     pub always: Vec<u32>,
     #[serde(default)]
+    pub always_reads: Vec<u32>,
+    #[serde(default)]
     pub access: AccessKind,
     /// A transaction that still waits for its objects this long after it was due is given up.
     pub deadline_s: Option<f64>,
@@ -211,10 +213,11 @@ impl Stream {
 
     /// The most objects that one of its transactions uses.
     pub fn most_objects(&self) -> usize {
-        match self.writes[1] {
-            0 => self.reads[1].max(self.always.len()),
-            writes => writes.max(self.always.len()) + self.reads[1],
-        }
+        self.always_reads.len()
+            + match self.writes[1] {
+                0 => self.reads[1].max(self.always.len()),
+                writes => writes.max(self.always.len()) + self.reads[1],
+            }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Finds impossible values, and names their keys.
 
-use super::{Network, Pick, Stream, Workload};
+use super::{AccessKind, Network, Pick, Stream, Workload};
 use crate::{Action, Fault, Target};
 use harbor_core::client::{MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_READ_BYTES, MAX_WRITE_BYTES};
 
@@ -124,17 +124,29 @@ impl Workload {
             let fresh = *object < self.objects && !stream.always[..index].contains(object);
             table.require(fresh, "always", "must list distinct objects, each below `objects`")?;
         }
+        for (index, object) in stream.always_reads.iter().enumerate() {
+            let fresh = *object < self.objects
+                && !stream.always.contains(object)
+                && !stream.always_reads[..index].contains(object);
+            table.require(
+                fresh,
+                "always_reads",
+                "must list distinct objects, each below `objects` and not in `always`",
+            )?;
+            table.require(stream.access != AccessKind::Discovered, "always_reads", "cannot be discovered")?;
+        }
+        let fixed = stream.always.len() + stream.always_reads.len();
         table.between("deadline_s", stream.deadline_s.unwrap_or(1.0), 1e-6, 1e6)?;
         table.between("work_us", stream.work_us, 0.0, 60e6)?;
         for (index, pick) in stream.picks.iter().enumerate() {
             self.validate_pick(&Table(format!("{}pick[{index}].", table.0)), stream, pick)?;
         }
-        if most > stream.always.len() {
+        if most > fixed {
             let drawn = stream.picks.iter().filter(|pick| pick.share > 0.0);
             table.require(drawn.clone().count() > 0, "pick", "must be given, with a `share` above 0")?;
             let offered =
                 |node| drawn.clone().map(|pick| pick.slice(&self.topology(), node).len()).sum::<usize>();
-            let enough = stream.submitters(self).all(|node| offered(node) + stream.always.len() >= most);
+            let enough = stream.submitters(self).all(|node| offered(node) + fixed >= most);
             table.require(
                 enough,
                 "pick.range",

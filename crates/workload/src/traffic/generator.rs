@@ -85,12 +85,14 @@ impl Generator {
             (0, reads) => (0, reads.max(stream.always.len())),
             (writes, reads) => (writes.max(stream.always.len()), reads),
         };
-        let objects = writes + reads;
+        let objects = writes + reads + stream.always_reads.len();
         let declared = if stream.access == AccessKind::Discovered { objects.min(1) } else { objects };
         let mut known = SmallVec::from_slice(&stream.always);
-        while known.len() < declared {
-            known.push(self.draw(&arrival, &mut random, |object| known.contains(&object)));
+        while known.len() + stream.always_reads.len() < declared {
+            let taken = |object| known.contains(&object) || stream.always_reads.contains(&object);
+            known.push(self.draw(&arrival, &mut random, taken));
         }
+        known.extend_from_slice(&stream.always_reads);
         let work = Duration::from_secs_f64(stream.work_us / 1e6);
         let deadline = Some(arrival.due + stream.deadline());
         let is_call = stream.access == AccessKind::Procedure;

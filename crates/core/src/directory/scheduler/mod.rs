@@ -5,8 +5,8 @@
 //! 1. An object is *hot* if it is written often, or has a long wait queue.
 //! 2. A request is parked, claiming nothing, if it wants a hot object, or any object of a hot request under way. So
 //!    whoever would have spread the wait is sorted into the lap too. All others are admitted at once.
-//! 3. A ring goes round the cells, and admits each one's parked requests as a batch, sorted by member. At most one lap
-//!    of batches is under way.
+//! 3. A ring goes round the cells, and admits each one's parked requests as a batch: the writers of hot objects and
+//!    then their readers, each sorted by member. At most one lap of batches is under way.
 //! 4. The ring neither waits for a *full* wait queue nor adds to it. A queue is full if it holds a turn that is late or at
 //!    a slow member, or enough bodies to keep its object busy.
 //!
@@ -226,6 +226,11 @@ impl TourScheduler {
 impl Request {
     fn wants_hot_object(&self) -> bool {
         self.claims.iter().any(|claim| claim.hot)
+    }
+
+    /// It may write others.
+    fn only_reads_hot_objects(&self) -> bool {
+        self.claims.iter().filter(|claim| claim.hot).map(|claim| claim.mode).max() == Some(Mode::Read)
     }
 
     fn mode_of(&self, object: ObjectId) -> Option<Mode> {

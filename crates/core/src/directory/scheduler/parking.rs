@@ -3,9 +3,11 @@
 //! Each request is parked under one object, the most contended that it wants. The objects take turns to fill a batch,
 //! so that one's backlog never keeps another's requests out. Each time an object adds one *visit*: its oldest request,
 //! and all that the same member has parked under it. So the longer its backlog, the more it does for each move.
+//! An object's writers and its readers take turns too, as if they were parked under two objects.
 
 use super::scales::Scales;
 use super::wait_queues::QueueEstimates;
+use crate::types::client::{Mode, Want};
 use crate::types::messages::Request;
 use crate::types::{CellId, NodeId, ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -19,7 +21,7 @@ const LONGEST_REST: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Parking {
     /// Oldest first in each. None is empty.
-    queues: BTreeMap<ObjectId, VecDeque<Parked>>,
+    queues: BTreeMap<Want, VecDeque<Parked>>,
     /// Slow members' requests for hot objects. They join the queues together, after each rest.
     resting: BTreeMap<NodeId, Vec<Parked>>,
     rested: Time,
@@ -36,7 +38,7 @@ pub(super) struct Parked {
     was_moved: bool,
 }
 
-/// One object's queue, while a batch is filled.
+/// One queue, while a batch is filled.
 struct Source {
     queue: VecDeque<Parked>,
     /// How many more it may give, before their bodies would take too long.
@@ -46,6 +48,11 @@ struct Source {
 impl Parked {
     pub fn new(now: Time, request: Box<Request>, under: ObjectId, wants_hottest: bool) -> Parked {
         Parked { request, under, since: now, wants_hottest, was_moved: false }
+    }
+
+    fn queue(&self) -> Want {
+        let mode = self.request.mode_of(self.under).expect("a request is parked under one of its objects");
+        Want { object: self.under, mode }
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -100,7 +107,7 @@ impl Parking {
             // The others only keep out of the hot requests' way, and take no room from them.
             let fits = |next: &mut Parked| allowance > 0 && (room > 0 || !next.request.wants_hot_object());
             let Some(mut parked) = queue.pop_front_if(fits) else {
-                self.queues.extend(queue.front().map(|next| next.under).map(|under| (under, queue)));
+                self.queues.extend(queue.front().map(Parked::queue).map(|want| (want, queue)));
                 continue;
             };
             let mut claims = parked.request.claims.iter().filter(|_| !parked.was_moved);
@@ -135,16 +142,23 @@ impl Parking {
         scales: &Scales,
     ) -> VecDeque<Source> {
         let mut sources = Vec::new();
-        self.queues.retain(|&object, queue| {
-            let wait_queue = wait_queues.of_parked(object);
-            let mode =
-                queue[0].request.mode_of(object).expect("a request is parked under one of its objects");
+        let written = Vec::from_iter(
+            self.queues.keys().filter(|want| want.mode == Mode::Write).map(|want| want.object),
+        );
+        self.queues.retain(|want, queue| {
+            let wait_queue = wait_queues.of_parked(want.object);
+            // Readers do not pass a writer that must wait, or late ones could keep the queue full for it for ever.
+            let mode = if written.binary_search(&want.object).is_ok() { Mode::Write } else { Mode::Read };
             if wait_queue.is_full(mode, scales) || wait_queue.resume_at.is_some_and(|first| first != cell) {
                 wait_queue.resume_at.get_or_insert(cell);
                 return true;
             }
             wait_queue.resume_at = None;
-            let allowance = scales.work.div_duration_f32(wait_queue.body()).ceil() as usize;
+            let allowance = match want.mode {
+                Mode::Write => scales.work.div_duration_f32(wait_queue.body()).ceil() as usize,
+                // Their bodies run side by side.
+                Mode::Read => scales.batch,
+            };
             sources.push(Source { queue: std::mem::take(queue), allowance });
             false
         });
@@ -162,7 +176,7 @@ impl Parking {
     }
 
     fn enqueue(&mut self, parked: Parked) {
-        let queue = self.queues.entry(parked.under).or_default();
+        let queue = self.queues.entry(parked.queue()).or_default();
         queue.insert(queue.partition_point(|other| other.since <= parked.since), parked);
     }
 }
@@ -183,7 +197,6 @@ fn take_those_of(member: NodeId, queue: &mut VecDeque<Parked>, most: usize, batc
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::client::Mode;
     use crate::types::messages::{Claim, Ticket};
     use crate::types::settings::Timing;
 

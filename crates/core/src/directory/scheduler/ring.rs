@@ -127,7 +127,10 @@ impl Ring {
         let cell = &mut self.cells[self.cursor];
         let mut batch = cell.parking.take_batch(now, self.cursor as CellId, wait_queues, scales);
         // Slow members come last, so that nobody in the batch is behind them.
-        batch.sort_by_key(|parked| (scales.lags(&parked.request), parked.request.member));
+        // Readers follow the writers, for they then run side by side, and break no chain of handoffs.
+        batch.sort_by_key(|Parked { request, .. }| {
+            (scales.lags(request), request.only_reads_hot_objects(), request.member)
+        });
         for Parked { mut request, under, since, wants_hottest, .. } in batch {
             // An object with a backlog goes as fast as its wait queue has room, and does not set the others' pace.
             let has_backlog = wait_queues.of_parked(under).backlog() >= scales.work;
