@@ -24,6 +24,7 @@ pub(super) struct FetchQueue {
     /// Returns of which every copy has arrived, and the epoch that the shard must apply before they count.
     applying: VecDeque<(Epoch, ObjectId)>,
     ready: Vec<ObjectId>,
+    /// Between calls, only those of a shard that is still being rebuilt.
     fetches: Vec<(ObjectId, Ticket)>,
 }
 
@@ -76,7 +77,8 @@ impl FetchQueue {
         while let Some(object) = self.ready.pop() {
             self.advance(object, log.applied(), epochs);
         }
-        for (object, to) in self.fetches.drain(..) {
+        let is_ready = |(object, _): &mut (ObjectId, Ticket)| !log.is_rebuilding_here(*object);
+        for (object, to) in self.fetches.extract_if(.., is_ready) {
             if self.view.home_of(object) != cx.me {
                 return cx.protocol_violation("an object was fetched from a node that is not its home");
             }

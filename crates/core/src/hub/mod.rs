@@ -9,6 +9,7 @@
 //! | [`remote_handoffs`] | which handoffs from other cells may be trusted |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
 //! | [`postponed`] | turns and records that wait for room in an epoch |
+//! | [`rebuilding`] | requests that wait for a shard to be rebuilt |
 //! | [`fetch_queue`] | as a home: objects that leave the shard, or come back to it |
 //! | [`eviction`] | which idle objects to send home |
 //! | [`flow_control`] | how many bytes of objects are on their way over each link |
@@ -27,6 +28,7 @@ mod object_table;
 mod postponed;
 mod prefetch;
 mod procedures;
+mod rebuilding;
 mod remote_handoffs;
 mod roll_calls;
 mod sessions;
@@ -53,6 +55,7 @@ use flow_control::FlowControl;
 use object_table::{ObjectTable, QueueStep};
 use postponed::Postponed;
 use procedures::Procedures;
+use rebuilding::AwaitingRebuild;
 use remote_handoffs::RemoteHandoffs;
 use roll_calls::{HeadCount, RollCalls};
 use sessions::SessionTable;
@@ -76,6 +79,7 @@ pub(crate) struct Hub {
     epochs: Epochs,
     postponed: Postponed,
     procedures: Procedures,
+    awaiting_rebuild: AwaitingRebuild,
     fetch_queue: FetchQueue,
     eviction: Eviction,
     next_check: Time,
@@ -100,6 +104,7 @@ impl Hub {
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
             postponed: Postponed::default(),
             procedures: Procedures::default(),
+            awaiting_rebuild: AwaitingRebuild::new(view.clone()),
             fetch_queue: FetchQueue::new(view.clone()),
             eviction: Eviction::default(),
             next_check: Time::NEVER,
@@ -242,6 +247,9 @@ impl Hub {
         }
         self.sessions.tell_memory(cx, log.memory_full());
         self.turns.resume_confirmed(cx, acknowledged);
+        for waiting in self.awaiting_rebuild.follow(log.rebuilding()) {
+            self.admission_queue.wait(waiting);
+        }
         self.admission_queue.expire(cx);
         self.run_until_idle(cx);
         if cx.now >= self.next_check {
@@ -294,7 +302,10 @@ impl Hub {
         // the news of its last turn reached the root first.
         let is_slow = self.sessions.is_slow(waiting.member_index);
         let is_urgent = request.uses_token || !request.is_for_client() || (request.reserved && !is_slow);
-        if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx, &waiting)) {
+        if !is_urgent && self.awaiting_rebuild.must_wait(request) {
+            cx.reached(Rare::RequestWaitsForRebuild);
+            self.awaiting_rebuild.add(waiting);
+        } else if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx, &waiting)) {
             self.let_in(cx, waiting);
         } else {
             cx.reached(Rare::RequestWaitsInAdmissionQueue);
@@ -418,6 +429,7 @@ impl Hub {
     fn fence(&mut self, cx: &mut Context, member_index: MemberIndex) {
         let Some(debts) = self.sessions.detach(cx, member_index) else { return };
         self.admission_queue.drop_all_of(member_index);
+        self.awaiting_rebuild.drop_all_of(member_index);
         self.postponed.drop_all_of(member_index);
         self.procedures.forget_session(member_index);
         self.snapshots.drop_all_of(member_index);

@@ -3,11 +3,14 @@
 //! The code is systematic: the first k fragments are the block itself. The library's tables take 8 MiB, and
 //! are built on first use, so only hubs pay for them.
 
+use reed_solomon_simd::engine::{DefaultEngine, Engine, tables, utils};
 use reed_solomon_simd::{Error, ReedSolomonDecoder, ReedSolomonEncoder};
 
 /// The code treats each 64 bytes of a fragment on their own. Whole columns let us cut a long block into
 /// strips that fit the cache, and lay many short ones end to end to decode them in one call.
 const COLUMN: usize = 64;
+/// A column has so many numbers of 16 bits: first all their low bytes, then the high.
+const SYMBOLS: usize = COLUMN / 2;
 pub(super) const ENCODE_STRIP: usize = 1024;
 /// How much the decoder is given at a call, over all fragments. Each call costs about half a millisecond.
 const DECODE_BYTES: usize = 4800 << 10;
@@ -73,7 +76,7 @@ impl Coder {
 /// Rebuilds the blocks of these lengths, none replicated, from k rows with distinct indexes below `n`.
 pub(super) fn decode(rows: Vec<Row>, block_lens: &[usize], n: usize) -> Result<Vec<Vec<u8>>, Error> {
     let k = rows.len();
-    let originals = restore(rows, n)?;
+    let originals = if k <= SYMBOLS { combine(rows, n)? } else { restore(rows, n)? };
     let mut start = 0;
     let blocks = block_lens.iter().map(|&block_len| {
         let len = fragment_len(block_len, k);
@@ -86,12 +89,44 @@ pub(super) fn decode(rows: Vec<Row>, block_lens: &[usize], n: usize) -> Result<V
     Ok(blocks.collect())
 }
 
+/// Like [`restore`], and for a small k several times quicker. The library's decoder works on all n rows, however few
+/// are wanted. But the code is linear, so each missing row is a sum of multiples of the given ones. Decoding one
+/// column, in which row j has a one at place j, gives those factors.
+fn combine(rows: Vec<Row>, n: usize) -> Result<Vec<Vec<u8>>, Error> {
+    const STRIP_COLUMNS: usize = 64;
+    let (k, field, engine) = (rows.len(), tables::get_exp_log(), DefaultEngine::new());
+    let units = rows.iter().enumerate().map(|(place, row)| {
+        let mut bytes = vec![0; COLUMN];
+        [bytes[place], bytes[SYMBOLS + place]] = field.exp[0].to_le_bytes();
+        Row { index: row.index, bytes }
+    });
+    let factors = restore(units.collect(), n)?;
+    let (mut originals, mut term) = (vec![Vec::new(); k], Vec::new());
+    for index in (0..k).filter(|&index| rows.iter().all(|row| row.index != index)) {
+        originals[index] = vec![0; rows[0].bytes.len()];
+        for (strip, sum) in originals[index].as_chunks_mut::<COLUMN>().0.chunks_mut(STRIP_COLUMNS).enumerate()
+        {
+            for (place, row) in rows.iter().enumerate() {
+                let factor = u16::from_le_bytes([factors[index][place], factors[index][SYMBOLS + place]]);
+                if factor != 0 {
+                    term.clear();
+                    term.extend_from_slice(&row.bytes.as_chunks().0[strip * STRIP_COLUMNS..][..sum.len()]);
+                    engine.mul(&mut term, field.log[usize::from(factor)]);
+                    utils::xor(sum, &term);
+                }
+            }
+        }
+    }
+    rows.into_iter().filter(|row| row.index < k).for_each(|row| originals[row.index] = row.bytes);
+    Ok(originals)
+}
+
 /// The first k rows, from any k.
 fn restore(rows: Vec<Row>, n: usize) -> Result<Vec<Vec<u8>>, Error> {
     let (k, len) = (rows.len(), rows[0].bytes.len());
     let mut originals = vec![Vec::new(); k];
     if rows.iter().any(|row| row.index >= k) {
-        let strip = (DECODE_BYTES / n).clamp(8 << 10, 256 << 10).next_multiple_of(COLUMN);
+        let strip = (DECODE_BYTES / n).max(8 << 10).next_multiple_of(COLUMN);
         let mut decoder = ReedSolomonDecoder::new(k, n - k, strip.min(len))?;
         for start in (0..len).step_by(strip) {
             let width = strip.min(len - start);
@@ -118,7 +153,7 @@ mod tests {
     #[test]
     fn any_k_fragments_rebuild_many_blocks_in_one_call() {
         let mut rng = fastrand::Rng::with_seed(1);
-        for (k, n) in [(2, 9), (3, 4), (4, 4), (15, 60), (150, 600)] {
+        for (k, n) in [(2, 9), (3, 4), (4, 4), (15, 60), (32, 128), (33, 128), (150, 600)] {
             let lens = [65, 128 * k, 1000, 9000 * k + 1];
             let blocks = lens.map(|len| (0..len).map(|_| rng.u8(..)).collect::<Vec<_>>());
             let mut indexes: Vec<usize> = (0..n).collect();
@@ -137,6 +172,24 @@ mod tests {
                 rows.iter_mut().for_each(|row| row.bytes.extend(&fragments[row.index]));
             }
             assert!(decode(rows, &lens, n).unwrap() == blocks, "{k} of {n}");
+        }
+    }
+
+    #[test]
+    #[ignore = "a measurement: run it with --nocapture"]
+    fn measure_decoding() {
+        for (k, n) in [(2, 9), (4, 15), (8, 32), (15, 60), (24, 96), (32, 128)] {
+            let len = ((8 << 20) / k as usize).next_multiple_of(COLUMN);
+            for (name, decode) in [("restore", restore as fn(_, _) -> _), ("combine", combine)] {
+                let time = |_| {
+                    let rows =
+                        Vec::from_iter((0..k).map(|row| Row { index: n - 1 - row, bytes: vec![7; len] }));
+                    let start = std::time::Instant::now();
+                    decode(rows, n).unwrap();
+                    start.elapsed()
+                };
+                println!("{k} of {n}, {name}: {:?} for 8 MiB", (0..9).map(time).min().unwrap());
+            }
         }
     }
 }

@@ -58,7 +58,7 @@ pub(crate) struct Log {
 struct LogRoles {
     view: Arc<View>,
     live: bool,
-    /// On the root, until it has a recovery point.
+    /// On the root, until the view is live and every shard is rebuilt.
     coordinator: Option<Box<RecoveryCoordinator>>,
     /// Only on a hub.
     writer: Option<Box<LogWriter>>,
@@ -106,9 +106,7 @@ impl Log {
 
     pub fn take_recovery_point(&mut self) -> Option<RecoveryPoint> {
         let roles = self.roles.as_mut()?;
-        let recovery_point = roles.coordinator.as_ref()?.recovery_point(&roles.view)?;
-        roles.coordinator = None;
-        Some(recovery_point)
+        roles.coordinator.as_mut()?.take_recovery_point(&roles.view)
     }
 
     /// From here on, a home can [`Log::read`] its shards. Its messages may arrive before this call.
@@ -181,8 +179,9 @@ impl Log {
         let Some(LogRoles { view, live, coordinator, writer, standby, scans }) = &mut self.roles else {
             return wake;
         };
+        coordinator.take_if(|coordinator| *live && coordinator.is_done());
         if let Some(coordinator) = coordinator {
-            wake = wake.min(coordinator.tick(cx, view));
+            wake = wake.min(coordinator.tick(cx, view, *live));
         }
         if let Some(writer) = writer {
             wake = wake.min(writer.tick(cx, view, &mut self.replicas, self.server.store()));
@@ -217,11 +216,25 @@ impl Log {
         self.writer().is_some_and(|writer| writer.fanout.cluster().full)
     }
 
+    /// On a hub: the shards that were still being rebuilt, when it last heard.
+    pub fn rebuilding(&self) -> &[usize] {
+        self.writer().map_or(&[], |writer| &writer.rebuilding)
+    }
+
+    /// On a home: whether the object cannot be read yet.
+    pub fn is_rebuilding_here(&self, object: ObjectId) -> bool {
+        let Some((roles, writer)) = self.roles.as_ref().zip(self.writer()) else { return false };
+        writer.is_rebuilding(roles.view.shard_of(object))
+    }
+
     /// On a home: the object as of [`Log::applied`].
     pub fn read(&self, object: ObjectId) -> Value {
         let view = &self.roles.as_ref().filter(|roles| roles.live).expect("reads wait for a live view").view;
         let replica = self.replicas.get(view.shard_of(object), view.shards.len());
-        replica.expect("only an object's home reads it").read(object)
+        replica
+            .filter(|replica| replica.is_complete())
+            .expect("only a home with a whole table reads")
+            .read(object)
     }
 
     pub fn status(&self) -> LogStatus {

@@ -48,11 +48,14 @@ impl Questions {
     }
 }
 
-fn read(view: &View, replicas: &Replicas, HomeQuestion { cutoff, objects }: HomeQuestion) -> HomeAnswer {
-    let table = |object| {
-        let replica = replicas.get(view.shard_of(object), view.shards.len());
-        &replica.expect("a home has its shards' tables").objects
+fn read(view: &View, replicas: &Replicas, HomeQuestion { cutoff, mut objects }: HomeQuestion) -> HomeAnswer {
+    let replica = |object| {
+        replicas.get(view.shard_of(object), view.shards.len()).expect("a home has its shards' tables")
     };
+    let table = |object| &replica(object).objects;
+    // Those who want something of a shard that is being rebuilt take a turn, and wait there.
+    let left_out = objects.extract_if(.., |&mut (object, _)| !replica(object).is_complete());
+    let left_out = left_out.map(|(object, _)| object).collect();
     let changed = objects.iter().enumerate().filter_map(|(place, &(object, known_as_of))| {
         table(object).prefetch_ahead(|steps| Some(objects.get(place + steps)?.0));
         match table(object).get(object) {
@@ -61,7 +64,7 @@ fn read(view: &View, replicas: &Replicas, HomeQuestion { cutoff, objects }: Home
             stored => Some((object, stored.map_or(Value::ABSENT, |stored| stored.value.clone()))),
         }
     });
-    HomeAnswer { cutoff, changed: changed.collect(), left_out: Vec::new() }
+    HomeAnswer { cutoff, changed: changed.collect(), left_out }
 }
 
 /// Any room is room for one more, however large.
@@ -75,5 +78,5 @@ fn leave_out_largest(answer: &mut HomeAnswer, most_bytes: usize) {
         bytes += value.len();
         bytes - value.len() >= most_bytes
     });
-    answer.left_out = overflow.map(|(object, _)| object).collect();
+    answer.left_out.extend(overflow.map(|(object, _)| object));
 }

@@ -123,8 +123,9 @@ fn adrift(cx: &Context) -> (Warmth, Time) {
 }
 
 /// On a home: tells the shard's standby where its updates begin, and sends those that wait to be applied.
+/// During a rebuild it says nothing, and the standby keeps asking.
 pub(super) fn lead(cx: &mut Context, view: &View, shard: usize, replica: &Replica) {
-    let Some(standby) = listener(cx, view, shard) else { return };
+    let Some(standby) = listener(cx, view, shard).filter(|_| replica.is_complete()) else { return };
     let (log_id, next_log_id) = (replica.log_id.into(), replica.next_log_id().into());
     cx.send(standby, ToStandby::Follow { shard: shard as u16, after: replica.through, log_id, next_log_id });
     for (epoch, update) in replica.pending() {

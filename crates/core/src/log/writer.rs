@@ -23,6 +23,10 @@ pub(super) struct LogWriter {
     home: Home,
     questions: Questions,
     phase: Phase,
+    /// From the plan, until the view is live and every shard is rebuilt.
+    loader: Option<Box<Loader>>,
+    /// The shards that are being rebuilt anywhere, as the root last said.
+    pub rebuilding: Vec<usize>,
     headway: Headway,
     /// Its tables are as of this epoch, and have so many bytes.
     applied: Epoch,
@@ -44,7 +48,7 @@ pub(super) struct EpochProgress {
 
 enum Phase {
     Reporting,
-    Loading(Box<Loader>),
+    Loading,
     /// Logging the recovered tail again, through this epoch.
     Carrying(Epoch),
     Ready,
@@ -59,6 +63,8 @@ impl LogWriter {
             home: Home::new(view),
             questions: Questions::default(),
             phase: Phase::Reporting,
+            loader: None,
+            rebuilding: Vec::new(),
             headway: Headway::default(),
             applied: Epoch(0),
             bytes: 0,
@@ -87,6 +93,10 @@ impl LogWriter {
     pub fn epochs(&self) -> Option<EpochProgress> {
         let Phase::Live(closed) = self.phase else { return None };
         Some(EpochProgress { durable: self.fanout.durable(), applied: self.applied, closed })
+    }
+
+    pub fn is_rebuilding(&self, shard: usize) -> bool {
+        self.loader.as_ref().is_some_and(|loader| loader.is_rebuilding(shard))
     }
 
     /// Trimming takes epochs. One at a time is enough, and leaves room for transactions.
@@ -118,7 +128,7 @@ impl LogWriter {
             (LogMessage::OwnBlock(block), Phase::Live(_)) if from == cx.me => {
                 self.home.take_own_block(block.into_vec())
             }
-            (LogMessage::Hub(ToFanout::Report(_)), Phase::Loading(_) | Phase::Carrying(_) | Phase::Ready) => {
+            (LogMessage::Hub(ToFanout::Report(_)), Phase::Loading | Phase::Carrying(_) | Phase::Ready) => {
                 self.headway.reassure(cx, from);
             }
             (LogMessage::StandbyAdrift { shard }, Phase::Live(_)) => {
@@ -127,40 +137,53 @@ impl LogWriter {
                 }
             }
             (LogMessage::Loader(ToLoader::Headway), _) => self.headway.hear(cx.now),
-            (LogMessage::Hub(message), _) => {
+            (LogMessage::Hub(message), phase) => {
                 let durable = self.fanout.durable();
                 self.fanout.receive(cx, view, from, message);
-                if self.fanout.durable() > durable {
+                if self.fanout.durable() > durable && !matches!(phase, Phase::Live(_)) {
                     self.headway.make(cx.now);
                 }
             }
             (LogMessage::Loader(ToLoader::Plan(plan)), Phase::Reporting) if from == view.root => {
                 self.fanout.open(plan.durable);
                 self.headway = Headway::begin(cx.now);
-                self.phase = Loader::new(cx, view, replicas, *plan)
-                    .map_or(Phase::Reporting, |l| Phase::Loading(l.into()));
+                self.loader = Loader::new(cx, view, replicas, *plan).map(Box::new);
+                self.phase = if self.loader.is_some() { Phase::Loading } else { Phase::Reporting };
             }
-            (LogMessage::Copied(copied), Phase::Loading(loader)) => {
-                self.headway.make(cx.now);
-                loader.copied(cx, view, replicas, from, *copied)
+            (LogMessage::Loader(ToLoader::Rebuilding(shards)), _) if from == view.root => {
+                self.rebuilding = shards
             }
-            (LogMessage::Loader(ToLoader::Fragments(member, fetched)), Phase::Loading(loader)) => {
-                self.headway.make(cx.now);
-                loader.decoder.add(view, member, *fetched);
+            (message, _) => self.pass_to_loader(cx, view, replicas, from, message),
+        }
+    }
+
+    fn pass_to_loader(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        replicas: &mut Replicas,
+        from: NodeId,
+        message: LogMessage,
+    ) {
+        let Some(loader) = &mut self.loader else { return };
+        match message {
+            LogMessage::Copied(copied) => loader.copied(cx, view, replicas, from, *copied),
+            LogMessage::Loader(ToLoader::Fragments(member, fetched)) => {
+                loader.decoder.add(view, member, *fetched)
             }
-            (LogMessage::Loader(ToLoader::Updates { shard, first, updates }), Phase::Loading(loader)) => {
-                self.headway.make(cx.now);
-                loader.add_updates(shard.into(), first, updates);
+            LogMessage::Loader(ToLoader::Updates { shard, first, updates }) => {
+                loader.add_updates(shard.into(), first, updates)
             }
-            (LogMessage::Loader(ToLoader::Carry(last)), Phase::Loading(loader))
-                if from == view.root && loader.is_done() =>
+            LogMessage::Loader(ToLoader::Carry(last))
+                if from == view.root && loader.is_done() && matches!(self.phase, Phase::Loading) =>
             {
                 let tails = std::mem::take(&mut loader.tails);
                 self.home.open(cx, view, replicas, &loader.plan, tails, last);
                 self.phase = Phase::Carrying(last);
             }
-            _ => {}
+            _ => return,
         }
+        self.headway.make(cx.now);
     }
 
     pub fn tick(
@@ -171,7 +194,7 @@ impl LogWriter {
         store: &FragmentStore,
     ) -> Time {
         let mut wake = Time::NEVER;
-        if !matches!(self.phase, Phase::Reporting | Phase::Live(_)) {
+        if self.loader.is_some() {
             self.headway.tell(cx, view);
         }
         // What the last poll put off, the part that is nearest to the disks first.
@@ -179,7 +202,9 @@ impl LogWriter {
         self.home.scatter.resume(cx, view);
         match &mut self.phase {
             Phase::Reporting | Phase::Ready => {}
-            Phase::Loading(loader) => wake = loader.tick(cx, view, replicas),
+            Phase::Loading => {
+                wake = self.loader.as_mut().map_or(wake, |loader| loader.load(cx, view, replicas))
+            }
             Phase::Carrying(last) => {
                 while self.home.carry(cx, view, replicas, self.fanout.durable()) {}
                 if self.fanout.durable() >= *last && self.home.has_carried() {
@@ -188,6 +213,7 @@ impl LogWriter {
                 }
             }
             Phase::Live(_) => {
+                self.rebuild(cx, view, replicas);
                 self.home.log_epochs(cx, view, replicas, store, &self.fanout);
                 self.answer_questions(cx, view, replicas);
                 if self.applied < self.applicable() {
@@ -199,7 +225,18 @@ impl LogWriter {
                     .is_some_and(|bytes| checkpoint::is_bloated(cx, view, store, bytes));
             }
         }
+        self.loader.iter_mut().for_each(|loader| loader.decoder.tick(cx, view));
         wake.min(self.fanout.tick(cx, view))
+    }
+
+    fn rebuild(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) {
+        self.loader.take_if(|loader| self.rebuilding.is_empty() && !loader.has_rebuilds());
+        let Some(loader) = &mut self.loader else { return };
+        for shard in loader.rebuild(cx, view, replicas) {
+            replicas.own(shard, view.shards.len()).apply(self.applied);
+        }
+        // A member whose records' fate lies in such a shard can commit nothing, and must not give up.
+        self.headway.reassure_cell(cx, view);
     }
 
     /// The objects that it is home to, and their bytes.
@@ -212,6 +249,12 @@ impl LogWriter {
         if let Some((answering, need)) = self.fanout.shortfall() {
             return Some(format!(
                 "only {answering} members answer, and {need} must store each write; start the others"
+            ));
+        }
+        if let Some(shard) = self.home.shards().find(|&shard| self.is_rebuilding(shard)) {
+            return Some(format!(
+                "shard {shard} of {} is being rebuilt from the log; transactions that need its objects wait",
+                view.shards.len()
             ));
         }
         (view.k == 1 && view.members.len() >= THROTTLED_FROM).then(|| {

@@ -60,6 +60,8 @@ rare_events! {
     MajorityCannotReachHubs: "log: a majority cannot reach its hubs",
     MemberFellSilent: "log: a member fell silent",
     MemberQueueOverflowed: "log: a member's queue overflowed",
+    ShardRebuiltInLiveView: "log: a shard was rebuilt while others served",
+    RequestWaitsForRebuild: "hub: a request waits for a shard to be rebuilt",
     RebuildWentOnInLaterView: "log: a rebuild went on in a later view",
     RecoveryWaitsForAbsentees: "log: a recovery waits for absentees",
     ShardRebuiltFromFragments: "log: a shard was rebuilt from fragments",

@@ -2,6 +2,7 @@
 
 mod by_origin;
 mod log;
+mod rebuilding;
 mod recovery;
 mod scans;
 mod scrub;

@@ -179,8 +179,8 @@ fn fragments_that_rot_under_running_nodes_are_fetched_from_others() {
     story.kill(home);
     story.kill(standby);
     await_view_after(&mut story, view.id);
-    assert!(story.reached(Rare::FragmentRottedOnDisk) > 0);
     expect_filled(&mut story, 400);
+    assert!(story.reached(Rare::FragmentRottedOnDisk) > 0);
 }
 
 #[test]

@@ -78,6 +78,10 @@ impl Checkpointer {
         replica: &Replica,
         written: usize,
     ) -> Vec<CheckpointEntry> {
+        // A rebuild holds the log's start where it is.
+        if !replica.is_complete() {
+            return Vec::new();
+        }
         // An entry that belongs to an epoch before the target would be trimmed with it.
         let targets =
             [trim.target, trim.needed].into_iter().filter(|&target| target <= replica.through.next());

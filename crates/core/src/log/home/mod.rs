@@ -178,11 +178,14 @@ impl Home {
     }
 
     fn log_block(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, block: Vec<u8>) {
-        let tables = self.shards().map(|shard| replicas.own(shard, view.shards.len()).objects.bytes());
+        let tables = self.shards().map(|shard| {
+            let replica = replicas.own(shard, view.shards.len());
+            if replica.is_complete() { replica.objects.bytes() } else { u64::MAX }
+        });
         let heading = CellFragments {
             epoch: self.next_block,
             log_start: self.logs.iter().map(|log| log.checkpointer.log_start).min(),
-            table_bytes: tables.sum(),
+            table_bytes: tables.fold(0, u64::saturating_add),
             block_len: 0,
             fragments: Default::default(),
         };
@@ -219,7 +222,9 @@ impl ShardLog {
     fn push(&self, cx: &mut Context, view: &View, replica: &mut Replica, mut update: ShardUpdate) {
         // Only a table that is rebuilt from the log needs a checkpoint's values.
         update.checkpoint.iter_mut().for_each(|entry| entry.value = Value::ABSENT);
-        standby::feed(cx, view, self.shard, replica.next_epoch(), &update, replica.through);
+        if replica.is_complete() {
+            standby::feed(cx, view, self.shard, replica.next_epoch(), &update, replica.through);
+        }
         replica.push(update);
     }
 }

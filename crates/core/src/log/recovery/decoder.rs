@@ -5,9 +5,9 @@ use super::fetcher::window;
 use crate::context::Context;
 use crate::log::code::Row;
 use crate::log::{block, code};
-use crate::types::NodeId;
 use crate::types::messages::{Complaint, Fetch, Fetched, ShardUpdate, ToLoader};
 use crate::types::view::View;
+use crate::types::{Epoch, NodeId, wire};
 use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Default)]
@@ -64,14 +64,34 @@ impl Decoder {
             cx.note_copied(answers.bytes());
             let first = answers.fetch.epochs.first;
             match answers.decode(view) {
-                Some(by_shard) => by_shard.into_iter().for_each(|(shard, updates)| {
-                    let updates = ToLoader::Updates { shard: shard as u16, first, updates };
-                    cx.send_now(view.shards[shard].home, updates);
-                }),
+                Some(by_shard) => by_shard
+                    .into_iter()
+                    .for_each(|(shard, updates)| send_updates(cx, view, shard, first, updates)),
                 // The fragments passed their checksums, and yet do not add up.
                 None => cx.complain(Complaint::Stalled),
             }
         }
+    }
+}
+
+/// A message that is longer than a packet would be copied three times more.
+fn send_updates(
+    cx: &mut Context,
+    view: &View,
+    shard: usize,
+    mut first: Epoch,
+    mut updates: Vec<ShardUpdate>,
+) {
+    while !updates.is_empty() {
+        let mut bytes = 0;
+        let fitting = updates.iter().take_while(|update| {
+            bytes += wire::size(update);
+            bytes < cx.settings.limits.packet_bytes() / 2
+        });
+        let rest = updates.split_off(fitting.count().max(1));
+        let next = Epoch(first.0.saturating_add(updates.len() as u64));
+        cx.send_now(view.shards[shard].home, ToLoader::Updates { shard: shard as u16, first, updates });
+        (first, updates) = (next, rest);
     }
 }
 

@@ -9,7 +9,7 @@ use crate::log::{batch_bytes, hub_of};
 use crate::types::Rare;
 use crate::types::messages::{Complaint, Fetch, Plan, ToFanout};
 use crate::types::recovery_point::{RecoveryPoint, Span};
-use crate::types::view::View;
+use crate::types::view::{Cell, View};
 use crate::types::{Epoch, NodeId, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, VecDeque};
 const BATCH_SEGMENTS: u64 = 4;
 /// Repeats without progress before it asks for a new view, and so for fresh reports.
 const ATTEMPTS: u32 = 3;
+/// In a live view, transactions may keep links busy for ever. So that puts off a repeat for only so many timeouts.
+const LONGEST_WAIT: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct Fetcher {
@@ -30,13 +32,24 @@ pub(super) struct Fetcher {
     /// Deadlines missed in all, and since the last progress.
     misses: u32,
     attempts: u32,
+    /// Whether it works for rebuilds in the live view, and when it last asked for anything.
+    is_rebuilding: bool,
+    asked_at: Time,
 }
 
 impl Fetcher {
     /// Puts off the next repeat: what was asked for may be on its way, and asking again would only queue
     /// more.
     pub fn note_headway(&mut self, cx: &Context) {
-        self.deadline = cx.now + cx.settings.timing.suspect_after * 2;
+        let timeout = cx.settings.timing.suspect_after;
+        if !self.is_rebuilding || cx.now - self.asked_at < timeout * LONGEST_WAIT {
+            self.deadline = cx.now + timeout * 2;
+        }
+    }
+
+    /// Goes back from the tail to the epochs before it.
+    pub fn turn_to_rebuilds(&mut self) {
+        *self = Fetcher { issued: self.issued, is_rebuilding: true, ..Fetcher::default() };
     }
 
     /// `wants` lists the next epoch that some home lacks of some shard.
@@ -66,11 +79,14 @@ impl Fetcher {
         }
         while self.batches.len() < window(view) {
             let first = plan.first_kept(self.batches.back().map_or(slowest, |last| last.next()));
-            let Some((epochs, members)) = self.choose(cx, previous, plan, reports, first) else { break };
+            let wanted = Span { first, last: if self.is_rebuilding { plan.durable } else { plan.last } };
+            let cell = &view.cells[(self.issued as usize + 1) % view.cells.len()];
+            let Some((epochs, members)) = self.choose(cx, view, previous, reports, wanted, cell) else {
+                break;
+            };
             let shards = wants.iter().filter(|want| want.1 <= epochs.last).map(|want| want.0).collect();
             self.issued += 1;
-            let decoder = view.cells[self.issued as usize % view.cells.len()].hub;
-            let fetch = Box::new(Fetch { number: self.issued, epochs, decoder, shards, slowest });
+            let fetch = Box::new(Fetch { number: self.issued, epochs, decoder: cell.hub, shards, slowest });
             let mut by_hub: BTreeMap<NodeId, Vec<NodeId>> = BTreeMap::new();
             members
                 .into_iter()
@@ -80,21 +96,22 @@ impl Fetcher {
             }
             self.batches.push_back(epochs.last);
         }
-        self.deadline = cx.now + cx.settings.timing.suspect_after * 2;
+        (self.asked_at, self.deadline) = (cx.now, cx.now + cx.settings.timing.suspect_after * 2);
         self.deadline
     }
 
-    /// A batch that begins at `first`, and who is to read it: k members and some spares, more after each
-    /// miss.
+    /// The first batch of the `wanted` epochs, and who is to read it for that cell's hub: k members and some
+    /// spares, more after each miss.
     fn choose(
         &self,
         cx: &Context,
+        view: &View,
         previous: &RecoveryPoint,
-        plan: &Plan,
         reports: &Reports,
-        first: Epoch,
+        Span { first, last }: Span,
+        cell: &Cell,
     ) -> Option<(Span, Vec<NodeId>)> {
-        let k = previous.history.view_span_of(first).filter(|_| first <= plan.last)?.k;
+        let k = previous.history.view_span_of(first).filter(|_| first <= last)?.k;
         let mut holders: Vec<(NodeId, &[Span])> = Vec::new();
         for member in &previous.members {
             let runs = reports.runs_of(member.id);
@@ -106,23 +123,32 @@ impl Fetcher {
         let run = holders.iter().map(|(_, runs)| runs[0]).max_by_key(|run| run.last)?;
         let parts = (run_bytes(cx, k) * k as u64).div_ceil(BATCH_SEGMENTS * cx.settings.limits.segment_bytes);
         let length = (run.last.0 - run.first.0) / parts.max(1);
-        let limit = Epoch(first.0.saturating_add(length)).min(run.last).min(plan.last);
+        let limit = Epoch(first.0.saturating_add(length)).min(run.last).min(last);
         let mut reach: Vec<(NodeId, Epoch)> =
             holders.iter().map(|&(id, runs)| (id, reach(runs, limit))).collect();
-        // The sort is stable, so early members are preferred. Their fragments need no decoding.
+        // The first k members' fragments need no decoding. But if those are few, their disks would be the limit,
+        // and decoding is cheap. So each decoder then takes the nearest fragments, and from all members in turn.
+        let spreads = k <= view.cells.len();
+        if spreads {
+            let turn = self.issued as usize / view.cells.len() % reach.len();
+            reach.rotate_left(turn);
+            reach.sort_by_key(|&(member, _)| (member != cell.hub, !cell.members.contains(&member)));
+        }
+        // The sort is stable.
         reach.sort_by_key(|&(_, last)| Reverse(last));
-        // Spares hide a slow member, but whatever they replace must be decoded, which a long rebuild feels.
+        // Spares hide a slow member. But a long rebuild feels their bytes if k is small, and the decoding of
+        // whatever they replace if it is large.
         let originals =
             reach.iter().zip(&previous.members).take(k).all(|(holder, member)| holder.0 == member.id);
-        let thrifty = originals && k > 1 && self.misses == 0 && run.last < plan.last;
+        let thrifty = (spreads || originals) && self.misses == 0 && run.last < last;
         reach.truncate(k + if thrifty { 0 } else { (k / 8 + 1) << (2 * self.misses.min(8)) });
         Some((Span { first, last: reach.last()?.1 }, reach.into_iter().map(|(member, _)| member).collect()))
     }
 }
 
-/// How many batches are on their way at once: enough to keep every hub decoding.
+/// How many batches are on their way at once: enough for every hub to read one, decode one and send one.
 pub(super) fn window(view: &View) -> usize {
-    view.cells.len() + 3
+    3 * view.cells.len() + 3
 }
 
 /// The most bytes of one member's log that its report lists as one run. Shorter runs would make long reports.

@@ -10,7 +10,7 @@ use crate::types::messages::{ToLoader, ToLogServer, ToRoot};
 use crate::types::view::View;
 use crate::types::{NodeId, Time};
 
-/// What one hub knows of the recovery's progress, from the plan until the view is live.
+/// What one hub knows of the recovery's progress, from the plan until the view is live and every shard is rebuilt.
 #[derive(Default)]
 pub(in crate::log) struct Headway {
     /// When this hub last saw work done, and when it last said so.
@@ -18,12 +18,14 @@ pub(in crate::log) struct Headway {
     told_at: Time,
     /// When any hub last said so.
     heard_at: Time,
+    /// When this hub last told its whole cell.
+    reassured_at: Time,
 }
 
 impl Headway {
     /// Most recoveries are over before there is anything to tell.
     pub fn begin(now: Time) -> Headway {
-        Headway { made_at: now, told_at: now, heard_at: now }
+        Headway { made_at: now, told_at: now, heard_at: now, reassured_at: now }
     }
 
     pub fn make(&mut self, now: Time) {
@@ -38,6 +40,16 @@ impl Headway {
     pub fn reassure(&self, cx: &mut Context, member: NodeId) {
         if cx.now - self.heard_at < cx.settings.timing.suspect_after * 2 {
             cx.send_now(member, ToLogServer::Recovering);
+        }
+    }
+
+    /// In a live view members no longer report, so they are told unasked.
+    pub fn reassure_cell(&mut self, cx: &mut Context, view: &View) {
+        if cx.now - self.reassured_at >= cx.settings.timing.suspect_after {
+            self.reassured_at = cx.now;
+            let me = cx.me;
+            let own = view.cells.iter().filter(|cell| cell.hub == me);
+            own.flat_map(|cell| &cell.members).for_each(|&member| self.reassure(cx, member));
         }
     }
 

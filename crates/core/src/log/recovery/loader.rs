@@ -2,6 +2,9 @@
 //!
 //! It starts from the best table to be had (its own, a copy of another node's, or an empty one) and replays
 //! the log from there. If the number of shards changes, each new shard copies from the old ones that overlap it.
+//!
+//! An empty table needs the whole log, which takes long. If other shards could serve meanwhile, only its tail is
+//! loaded at first, and it is *rebuilt* in the live view. New updates wait beside it until then.
 
 use super::decoder::Decoder;
 use crate::context::Context;
@@ -12,7 +15,7 @@ use crate::types::Rare;
 use crate::types::messages::{Copied, CopyRequest, Plan, ShardUpdate, ToRoot};
 use crate::types::recovery_point::{ViewTag, before};
 use crate::types::view::View;
-use crate::types::{Epoch, NodeId, ObjectId, Time};
+use crate::types::{Epoch, NodeId, ObjectId, Time, wire};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -28,6 +31,8 @@ pub(in crate::log) struct Loader {
     copying: BTreeMap<usize, Copying>,
     /// The shards that still lack epochs. `None` until all copying is over.
     replays: Option<BTreeMap<usize, Replay>>,
+    /// The shards whose epochs before the tail are left to the live view.
+    rebuilds: BTreeMap<usize, Replay>,
 }
 
 struct Replay {
@@ -59,6 +64,7 @@ impl Loader {
             copying: BTreeMap::new(),
             decoder: Decoder::default(),
             replays: None,
+            rebuilds: BTreeMap::new(),
         };
         let me = cx.me;
         for shard in (0..view.shards.len()).filter(|&shard| view.shards[shard].home == me) {
@@ -70,6 +76,14 @@ impl Loader {
 
     pub fn is_done(&self) -> bool {
         self.replays.as_ref().is_some_and(BTreeMap::is_empty)
+    }
+
+    pub fn has_rebuilds(&self) -> bool {
+        !self.rebuilds.is_empty()
+    }
+
+    pub fn is_rebuilding(&self, shard: usize) -> bool {
+        self.rebuilds.contains_key(&shard)
     }
 
     pub fn copied(
@@ -100,12 +114,14 @@ impl Loader {
     }
 
     pub fn add_updates(&mut self, shard: usize, first: Epoch, updates: Vec<ShardUpdate>) {
-        let Some(replay) = self.replays.as_mut().and_then(|replays| replays.get_mut(&shard)) else { return };
+        let loading = self.replays.as_mut().and_then(|replays| replays.get_mut(&shard));
+        let Some(replay) = loading.or(self.rebuilds.get_mut(&shard)) else { return };
         let epochs = (first.0..=self.plan.last.0).map(Epoch).zip(updates);
         replay.arrived.extend(epochs.filter(|(epoch, _)| *epoch >= replay.next));
     }
 
-    pub fn tick(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) -> Time {
+    /// Until the carry.
+    pub fn load(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) -> Time {
         if self.replays.is_none() {
             let wake = self.copy(cx, view, replicas);
             if !self.copying.is_empty() {
@@ -116,8 +132,31 @@ impl Loader {
         } else if self.replay(view, replicas) {
             self.tell_root(cx, view, replicas);
         }
-        self.decoder.tick(cx, view);
         Time::NEVER
+    }
+
+    /// In the live view. Returns the shards that it has completed.
+    pub fn rebuild(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) -> Vec<usize> {
+        let mut completed = Vec::new();
+        for (&shard, Replay { next, arrived }) in &mut self.rebuilds {
+            let (replica, before) = (replicas.own(shard, view.shards.len()), *next);
+            while let Some(update) = arrived.remove(next).filter(|_| *next <= self.plan.durable) {
+                cx.note_copied(wire::size(&update));
+                replica.replay(*next, update);
+                *next = next.next();
+            }
+            let lacks = Some(*next).filter(|&next| next <= self.plan.durable);
+            if *next > before {
+                cx.send_now(view.root, ToRoot::Rebuilding(shard as u16, lacks));
+            }
+            if lacks.is_none() {
+                cx.reached(Rare::ShardRebuiltInLiveView);
+                replica.state = ReplicaState::Complete;
+                completed.push(shard);
+            }
+        }
+        self.rebuilds.retain(|shard, _| !completed.contains(shard));
+        completed
     }
 
     fn find_table(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, shard: usize) {
@@ -193,9 +232,15 @@ impl Loader {
         self.copying.values().map(|copying| copying.until).min().unwrap_or(Time::NEVER)
     }
 
-    fn begin_replays(&self, view: &View, replicas: &mut Replicas) -> BTreeMap<usize, Replay> {
+    fn begin_replays(&mut self, view: &View, replicas: &mut Replicas) -> BTreeMap<usize, Replay> {
+        let others_can_serve = !self.plan.rewrite && self.plan.sources.iter().any(Option::is_some);
         let replays = self.tails.keys().map(|&shard| {
-            let next = self.plan.first_kept(replicas.own(shard, view.shards.len()).through.next());
+            let replica = replicas.own(shard, view.shards.len());
+            let mut next = self.plan.first_kept(replica.through.next());
+            if others_can_serve && replica.is_rebuilding() && next <= self.plan.durable {
+                self.rebuilds.insert(shard, Replay { next, arrived: BTreeMap::new() });
+                next = self.plan.durable.next();
+            }
             (shard, Replay { next, arrived: BTreeMap::new() })
         });
         replays.filter(|(_, replay)| replay.next <= self.plan.last).collect()
@@ -226,6 +271,10 @@ impl Loader {
         }
         let mut rewrite_epochs = 0;
         for &shard in self.tails.keys() {
+            if let Some(rebuild) = self.rebuilds.get(&shard) {
+                cx.send_now(view.root, ToRoot::Rebuilding(shard as u16, Some(rebuild.next)));
+                continue;
+            }
             let replica = replicas.own(shard, view.shards.len());
             (replica.state, replica.through) = (ReplicaState::Complete, self.plan.durable);
             rewrite_epochs = rewrite_epochs.max(Home::rewrite_epochs(cx, view, replica.objects.bytes()));

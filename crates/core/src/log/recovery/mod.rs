@@ -7,6 +7,7 @@
 //! 4. The homes *carry* the tail into the new view, by logging it again under the new k. If the membership
 //!    changes, they log their whole tables as well.
 //! 5. Once that is durable, the root proposes the *recovery point*, which says which old epochs count.
+//! 6. A shard that had no table left is rebuilt from fragments in the live view, while the others serve.
 //!
 //! Nothing old is changed or dropped until a recovery point commits, so a recovery that fails leaves no
 //! trace. `journal/recovery.md` has the argument for safety.
@@ -42,6 +43,9 @@ pub(super) struct RecoveryCoordinator {
     hubs: BTreeMap<NodeId, LoadStage>,
     /// The last carried epoch, once all homes have loaded.
     carried: Option<Epoch>,
+    has_proposed: bool,
+    /// The shards that are left to the live view, with the next epoch that each lacks.
+    rebuilding: BTreeMap<usize, Epoch>,
 }
 
 enum LoadStage {
@@ -51,7 +55,7 @@ enum LoadStage {
 }
 
 impl RecoveryCoordinator {
-    pub fn receive(&mut self, cx: &Context, view: &View, from: NodeId, message: ToRoot) {
+    pub fn receive(&mut self, cx: &mut Context, view: &View, from: NodeId, message: ToRoot) {
         if !view.cells.iter().any(|cell| cell.hub == from) {
             return;
         }
@@ -61,6 +65,14 @@ impl RecoveryCoordinator {
             }
             ToRoot::Report(..) => return,
             ToRoot::Headway => return self.fetcher.note_headway(cx),
+            ToRoot::Rebuilding(shard, Some(next)) => {
+                self.rebuilding.insert(shard.into(), next);
+                return;
+            }
+            ToRoot::Rebuilding(shard, None) => {
+                self.rebuilding.remove(&shard.into());
+                return self.announce_rebuilds(cx, view);
+            }
             ToRoot::Loading(wants) => LoadStage::Loading(wants),
             ToRoot::Loaded { rewrite_epochs } => LoadStage::Loaded { rewrite_epochs },
             ToRoot::Ready => LoadStage::Ready,
@@ -68,7 +80,11 @@ impl RecoveryCoordinator {
         self.hubs.insert(from, stage);
     }
 
-    pub fn tick(&mut self, cx: &mut Context, view: &View) -> Time {
+    pub fn is_done(&self) -> bool {
+        self.has_proposed && self.rebuilding.is_empty()
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, view: &View, is_live: bool) -> Time {
         let Some(plan) = &self.plan else {
             self.plan = self.reports.plan(cx, view);
             if let Some(plan) = &self.plan {
@@ -76,6 +92,10 @@ impl RecoveryCoordinator {
             }
             return self.reports.wake();
         };
+        if is_live {
+            let wants = Vec::from_iter(self.rebuilding.iter().map(|(&shard, &next)| (shard, next)));
+            return self.fetcher.tick(cx, view, plan, &self.reports, &wants);
+        }
         if self.hubs.len() < view.cells.len() || self.carried.is_some() {
             return Time::NEVER;
         }
@@ -96,16 +116,25 @@ impl RecoveryCoordinator {
         let carried =
             Epoch(plan.last.0.saturating_add(if plan.rewrite { longest_rewrite.max(1) } else { 0 }));
         self.carried = Some(carried);
+        if !self.rebuilding.is_empty() {
+            self.fetcher.turn_to_rebuilds();
+            self.announce_rebuilds(cx, view);
+        }
         tell_hubs(cx, view, ToLoader::Carry(carried));
         Time::NEVER
     }
 
+    fn announce_rebuilds(&self, cx: &mut Context, view: &View) {
+        tell_hubs(cx, view, ToLoader::Rebuilding(self.rebuilding.keys().copied().collect()));
+    }
+
     /// Once every hub has seen the carried epochs become durable.
-    pub fn recovery_point(&self, view: &View) -> Option<RecoveryPoint> {
+    pub fn take_recovery_point(&mut self, view: &View) -> Option<RecoveryPoint> {
         let (plan, carried) = (self.plan.as_ref()?, self.carried?);
-        if !self.hubs.values().all(|stage| matches!(stage, LoadStage::Ready)) {
+        if self.has_proposed || !self.hubs.values().all(|stage| matches!(stage, LoadStage::Ready)) {
             return None;
         }
+        self.has_proposed = true;
         let view_span = ViewSpan { tag: ViewTag::of(view), first: plan.durable.next(), k: view.k };
         let mut history = match &view.previous {
             Some(previous) if !plan.rewrite => previous.history.continued(plan.log_start, view_span),

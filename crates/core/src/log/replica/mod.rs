@@ -99,7 +99,8 @@ impl Replicas {
         self.retain(cx, |_, _, replica| !matches!(replica.state, ReplicaState::Copying));
         for replica in self.0.values_mut() {
             std::mem::take(&mut replica.snapshots).into_values().for_each(|old| discard(cx, Some(old)));
-            if replica.source.0 != live {
+            // A rebuild that goes on takes those epochs from the log.
+            if replica.source.0 != live || replica.is_rebuilding() {
                 replica.pending.clear();
             }
             replica.apply(durable);
@@ -172,9 +173,15 @@ impl Replica {
         self.pending.push_back(update);
     }
 
-    /// Applies the waiting updates through an epoch that is known to be durable.
+    pub fn is_rebuilding(&self) -> bool {
+        matches!(self.state, ReplicaState::Rebuilding(_))
+    }
+
+    /// Applies the waiting updates through an epoch that is known to be durable. They follow on a rebuild's
+    /// last epoch, and so wait for its end.
     pub fn apply(&mut self, durable: Epoch) {
         while self.through < durable
+            && !self.is_rebuilding()
             && let Some(update) = self.pending.pop_front()
         {
             self.log_id = self.source.1;

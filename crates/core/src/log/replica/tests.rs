@@ -85,3 +85,16 @@ fn trap_29_a_checkpoint_never_beats_an_outcome() {
     replica.replay(Epoch(5), entry(outcome, 4, b"old"));
     assert_eq!(&*replica.read(outcome), b"new");
 }
+
+#[test]
+fn trap_55_updates_that_wait_for_a_rebuild_end_with_their_view() {
+    let (mut cx, mut replicas) = rebuilding_from(4);
+    // It is of epoch 101, which the next view takes from the log, as it does the later write.
+    replicas.own(0, 1).push(write(BERTH, b"old"));
+    replicas.settle(&mut cx, ViewTag::default(), Epoch(100));
+    let replica = replicas.own(0, 1);
+    replica.replay(Epoch(102), write(BERTH, b"new"));
+    replica.state = ReplicaState::Complete;
+    replica.apply(Epoch(103));
+    assert_eq!(&*replica.read(BERTH), b"new");
+}

@@ -92,7 +92,7 @@ pub(crate) struct CellFragments {
     pub block_len: u32,
     /// Once this epoch is durable, the sender's shards need no epoch before this one. `None` if it has none.
     pub log_start: Option<Epoch>,
-    /// The size of those shards' tables.
+    /// The size of those shards' tables. While one is being rebuilt, the most that they could be.
     pub table_bytes: u64,
     /// In the order of the cell's members; one for all if the block is replicated.
     pub fragments: ByteBuf,
@@ -124,7 +124,7 @@ pub(crate) enum ToLogServer {
     /// Messages were lost, and the hub waits for a new `Hello`.
     Broken,
     Fetch(Box<Fetch>),
-    /// Answers a repeated `RecoveryReport`: enough members have reported, and recovery is making progress.
+    /// Recovery is making progress. It answers a repeated `RecoveryReport`, and comes unasked during a rebuild.
     Recovering,
 }
 
@@ -165,6 +165,8 @@ pub(crate) enum ToRoot {
     Loaded {
         rewrite_epochs: u64,
     },
+    /// The next epoch that the sender lacks of a shard that it rebuilds in the live view. `None` once it is done.
+    Rebuilding(u16, Option<Epoch>),
     /// The sender has seen the last carried epoch become durable.
     Ready,
     /// The sender has lately seen the recovery get further.
@@ -199,6 +201,8 @@ pub(crate) enum ToLoader {
     },
     /// Every home is loaded. Write the tail again, and any tables, in the epochs through this one.
     Carry(Epoch),
+    /// These shards have yet to be rebuilt, while the rest serve.
+    Rebuilding(Vec<usize>),
     /// From any hub: it has lately seen the recovery get further.
     Headway,
 }

@@ -1,0 +1,122 @@
+//! A shard that has lost its home and its standby is rebuilt while the others serve.
+
+use crate::*;
+use harbor_core::Rare;
+use harbor_core::scan::Scan;
+use harbor_sim::{DiskTrouble, ms, named};
+
+const CRATES: i64 = 200;
+
+/// Much data on slow disks, so that a rebuild takes seconds.
+fn large_and_slow() -> Story {
+    let mut story = Story::with(small_log(three_cells()));
+    let root = story.view().root;
+    (0..CRATES)
+        .for_each(|n| _ = story.commit(root, txn().set(&format!("crate{n}"), n + 1).padded_to(30_000)));
+    story.nodes().into_iter().for_each(|node| story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(60)))));
+    story
+}
+
+/// Returns once the next view serves, with the nodes that it has wiped.
+fn lose_shard(story: &mut Story, shard: usize) -> [NodeId; 2] {
+    let view = story.view();
+    let lost = [view.shards[shard].home, view.shards[shard].standby.expect("the shard has a standby")];
+    lost.into_iter().for_each(|node| story.wipe(node));
+    story.run_until("the next view serves", |story| {
+        story.view().id > view.id && story.serves_newest(story.view().root)
+    });
+    lost
+}
+
+fn is_rebuilt(story: &Story) -> bool {
+    story.reached(Rare::ShardRebuiltInLiveView) > 0
+}
+
+fn crate_in(story: &Story, shard: usize) -> (String, i64) {
+    let mut crates = (0..CRATES).map(|n| (format!("crate{n}"), n + 1));
+    crates.find(|(name, _)| story.view().shard_of(named(name)) == shard).expect("every shard has some")
+}
+
+fn expect_crates(story: &mut Story) {
+    story.nodes().into_iter().for_each(|node| story.set_disk_trouble(node, None));
+    story.settle();
+    let root = story.view().root;
+    (0..CRATES).for_each(|n| assert_eq!(story.read_on(root, &format!("crate{n}")), n + 1, "crate{n}"));
+}
+
+#[test]
+fn other_shards_serve_and_those_who_wait_hold_nothing() {
+    let mut story = large_and_slow();
+    let ((lost, lost_value), (kept, kept_value)) = (crate_in(&story, 0), crate_in(&story, 1));
+    lose_shard(&mut story, 0);
+    let client = story.view().root;
+    let both = story.submit(client, txn().read(&lost).add(&kept, 1000));
+    let reading = story.submit(client, harbor_sim::reader().read(&lost));
+    let scan = story.scan(client, Scan::Live { cursor: 0 }, 1);
+    story.commit(client, txn().add(&kept, 100));
+    assert!(!is_rebuilt(&story) && story.outcome(both).is_none() && story.take_page(client, scan).is_none());
+    let trouble = status(&story, story.view().shards[0].home).trouble;
+    assert!(trouble.is_some_and(|trouble| trouble.contains("shard 0 of 3 is being rebuilt")));
+
+    assert_eq!(story.expect_commit(both).body.saw(&lost), lost_value);
+    assert_eq!(story.expect_commit(reading).body.saw(&lost), lost_value);
+    story.expect(&kept, kept_value + 1100);
+    assert!(story.take_page(client, scan).is_some_and(|page| page.is_ok()));
+}
+
+#[test]
+fn the_rebuilt_shard_gets_a_standby_that_can_take_over() {
+    let mut story = large_and_slow();
+    lose_shard(&mut story, 0);
+    story.run_until("it is rebuilt", is_rebuilt);
+    story.run_for(ms(2000));
+    let view = story.view();
+    story.kill(view.shards[0].home);
+    await_view_after(&mut story, view.id);
+    expect_crates(&mut story);
+    assert_eq!(story.reached(Rare::ShardRebuiltFromFragments), 1);
+}
+
+#[test]
+fn a_rebuild_goes_on_when_its_view_ends() {
+    let mut story = large_and_slow();
+    lose_shard(&mut story, 0);
+    let (view, (kept, _)) = (story.view(), crate_in(&story, 1));
+    (0..3).for_each(|_| _ = story.commit(view.root, txn().add(&kept, 0)));
+    assert!(!is_rebuilt(&story));
+    story.kill(view.root);
+    await_view_after(&mut story, view.id);
+    expect_crates(&mut story);
+    assert_eq!(story.reached(Rare::RebuildWentOnInLaterView), 1);
+}
+
+/// Members that come back empty make the homes hurry their checkpoints.
+#[test]
+fn members_that_return_during_a_rebuild_catch_up() {
+    let mut story = large_and_slow();
+    lose_shard(&mut story, 0).into_iter().for_each(|node| story.start(node));
+    story.run_until("it is rebuilt", is_rebuilt);
+    expect_crates(&mut story);
+    power_cycle(&mut story);
+    expect_crates(&mut story);
+}
+
+#[test]
+fn trap_54_a_member_whose_outcomes_are_in_the_lost_shard_waits_and_runs_nothing_twice() {
+    let waits = (0..3).filter(|&shard| {
+        let mut story = large_and_slow();
+        story.set_give_up_after(ms(1500));
+        let (client, (kept, value)) = (story.plain_members()[0], crate_in(&story, (shard + 1) % 3));
+        story.commit(client, txn().add(&kept, 1));
+        let booking = story.submit(client, txn().add(&kept, 1));
+        story.run_for(ms(30));
+        lose_shard(&mut story, shard);
+        story.run_for(ms(2000));
+        let waits = story.outcome(booking).is_none();
+        assert!(!is_rebuilt(&story));
+        story.expect_commit(booking);
+        story.expect(&kept, value + 2);
+        waits
+    });
+    assert_eq!(waits.count(), 1, "its outcomes are in one shard");
+}
