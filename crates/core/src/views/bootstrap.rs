@@ -110,6 +110,11 @@ impl BootstrapCoordinator {
         Some(self.best.as_ref()?.log.state.members()[0].id)
     }
 
+    /// Which node should if that one is missing.
+    pub fn second(&self) -> Option<NodeId> {
+        Some(self.best.as_ref()?.log.state.members().get(1)?.id)
+    }
+
     pub fn receive(&mut self, cx: &mut ControlContext, from: NodeId, message: ColdMessage) {
         match message {
             ColdMessage::Present(presence) => {
@@ -230,7 +235,9 @@ impl BootstrapCoordinator {
             let (coordinator, generation) = (coordinator.clone(), generations.newest(node));
             send(cx, node, ColdMessage::RollCall { nonce, coordinator, generation });
         }
-        let deadline = cx.now + 3 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat;
+        // Two coordinators spoil each other's roll calls, and must not try again in step.
+        let jitter = cx.timeouts.timeout * u32::from(nonce as u8) / 256;
+        let deadline = cx.now + 3 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat + jitter;
         let (pledges, confirmed) = Default::default();
         self.attempt = Some(Attempt { nonce, deadline, called, pledges, confirmed, forced, written_off });
     }

@@ -334,8 +334,12 @@ impl Control {
             // Quickly at first, since nodes that start together should not wait for each other.
             self.next_presence =
                 cx.now + (leaderless / 4).clamp(cx.timeouts.fast_heartbeat, cx.timeouts.timeout);
-            let presence = joining.presence(cx, store);
-            cx.send(rightful, ControlMessage::ColdStart(ColdMessage::Present(presence)));
+            // The second may have an old disk, and not know that it is.
+            let second = coordinator.second().filter(|&node| unprompted && node != cx.node.me);
+            for node in [rightful].into_iter().chain(second) {
+                let presence = joining.presence(cx, store);
+                cx.send(node, ControlMessage::ColdStart(ColdMessage::Present(presence)));
+            }
         }
         self.verdict.take_if(|(_, heard)| cx.now - *heard > 4 * cx.timeouts.timeout);
         if self.next_presence > cx.now { wake.min(self.next_presence) } else { wake }

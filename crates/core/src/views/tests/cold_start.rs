@@ -202,3 +202,17 @@ fn trap_53_a_group_that_only_a_missing_member_joined_is_outranked() {
     cluster.settle(ms(3000));
     assert_eq!(cluster.view().previous.as_ref().unwrap().first_epoch.0, last.0);
 }
+
+#[test]
+fn the_second_member_coordinates_though_its_disk_is_from_when_it_was_third() {
+    let mut cluster = Cluster::serving(5, 1, 1);
+    let old = cluster.machines[2].disk.clone();
+    cluster.command(0, Command::Remove(vec![NodeId(1)]));
+    cluster.run_until(ms(5000), |cluster| cluster.view().members.len() == 4 && cluster.is_settled(&[]));
+    cluster.run(ms(1000));
+    (0..5).for_each(|node| cluster.kill(node));
+    cluster.machines.iter_mut().for_each(|machine| _ = machine.settings.members.remove(1));
+    cluster.restart(2, Some(old));
+    (3..5).for_each(|node| cluster.start(node));
+    cluster.settle(ms(12_000));
+}
