@@ -23,6 +23,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [The ledger](ledger.md) | The log: erasure coding over every node, and checkpoints in the same log |
 | [The log by origin](log-by-origin.md) | Each hub logs its own writes, and homes apply them afterwards |
 | [Recovery](recovery.md) | The recovery point, and why it loses nothing |
+| [Rebuilding a shard](rebuilding.md) | From every disk at once, while the other shards serve |
 | [A cold start without every member](cold-start.md) | Why only an even cluster can spare one, and what the operator may write off |
 | [Generations](generations.md) | Two processes under one node's id |
 | [Scans](scans.md) | Why every page waits for an epoch |

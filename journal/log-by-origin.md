@@ -29,6 +29,8 @@ A rewrite of the whole state is just such entries, so nothing has to leave out o
 to the *next* recovery, which then rebuilds without those objects. Trap 35 shows it.
 
 ## Rebuilding
+[A later entry](rebuilding.md) makes this quicker, and lets other shards serve meanwhile.
+
 Any block may hold writes to any shard, so even one shard needs the whole log decoded. The root therefore deals batches of epochs to all hubs in turn. Each decodes its batch, merges it as the homes did,
 and sends each home its shard's part. A block says nothing of who made it, so the numbers of hubs and shards may change freely, and the loader no longer knows of old shards' blocks.
 

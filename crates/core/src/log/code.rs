@@ -179,7 +179,7 @@ mod tests {
     #[ignore = "a measurement: run it with --nocapture"]
     fn measure_decoding() {
         for (k, n) in [(2, 9), (4, 15), (8, 32), (15, 60), (24, 96), (32, 128)] {
-            let len = ((8 << 20) / k as usize).next_multiple_of(COLUMN);
+            let len = ((8usize << 20) / k).next_multiple_of(COLUMN);
             for (name, decode) in [("restore", restore as fn(_, _) -> _), ("combine", combine)] {
                 let time = |_| {
                     let rows =

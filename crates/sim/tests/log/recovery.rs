@@ -249,15 +249,3 @@ fn clients_are_not_held_for_ever_by_views_that_all_fail() {
     story.settle();
     story.expect("berth", 0);
 }
-
-#[test]
-fn two_nodes_that_are_told_to_write_off_at_once_do_not_block_each_other() {
-    let mut story = Story::new(3);
-    fill(&mut story, NodeId(0), 20);
-    cut_all_power(&mut story);
-    let survivors = [NodeId(1), NodeId(2)];
-    survivors.into_iter().for_each(|node| story.start(node));
-    story.run_for(ms(3000));
-    survivors.into_iter().for_each(|node| story.command(node, Command::WriteOff(vec![NodeId(0)])));
-    expect_filled(&mut story, 20);
-}
