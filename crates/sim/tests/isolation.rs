@@ -79,6 +79,45 @@ fn a_burst_of_tens_of_thousands_from_one_node() {
     expect_isolation(|step, callers| burst(step, callers.any, 40_000, body));
 }
 
+#[test]
+fn a_burst_of_undeclared_bodies_on_one_object() {
+    let (mut story, backlog) = expect_isolation(|step, callers| {
+        burst(step, callers.own, 20_000, |_| {
+            txn().discover().add("crane 0", 1).work(Duration::from_micros(60))
+        })
+    });
+    backlog.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    story.expect("crane 0", 20_000);
+}
+
+#[test]
+fn an_object_that_is_offered_more_than_it_can_do() {
+    expect_isolation(|_, callers| vec![(callers.any, lift(0, 500)); 12]);
+}
+
+#[test]
+fn an_object_that_undeclared_bodies_find_second_and_ask_too_much_of() {
+    let body =
+        |step, number| txn().discover().read(&format!("order {step}.{number}")).add("crane", 1).work(ms(1));
+    expect_isolation(|step, callers| Vec::from_iter((0..15).map(|number| (callers.own, body(step, number)))));
+}
+
+#[test]
+fn long_bodies_on_one_object() {
+    for work_us in [20_000, 150_000, 700_000] {
+        expect_isolation(|_, callers| vec![(callers.any, lift(0, work_us))]);
+    }
+}
+
+#[test]
+fn several_unrelated_hot_spots() {
+    expect_isolation(|step, callers| {
+        let mut all = burst(step, callers.own, 20_000, |number| lift(number % 8, 1000));
+        all.extend((8..16).map(|crane| (callers.any, lift(crane, 2000))));
+        all
+    });
+}
+
 /// A hub needs two turns to see that a link is slow. After that the member is visited once in 3 s, and its
 /// requests, which rest meanwhile, must leave the others their share at the hub.
 #[test]
