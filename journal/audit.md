@@ -42,10 +42,10 @@ clients up *before* it has anything stale to tell them, so a new client arrives 
 
 Faults come in episodes (`faults/episodes.rs`): kill, wipe, rewind, corrupt, pause, isolate or slow up to the largest minority, half the
 time role holders first; one minority's disks straight after another's; blows during recovery; killing everything; changes of
-membership; two kinds beyond the budget; and last, three kinds of partial partition. Two more, `crawl` and `stand-in`, run only if asked for.
+membership; two kinds beyond the budget; and last, three kinds of partial partition. Three more, `crawl`, `stand-in` and `lull`, run only if asked for.
 
-So do three kinds of client. `--lockers` watch only a key that comes and goes, and `--large` write 15 MB at a time. `--library` clients use typed values, deadlines and undeclared bodies
-on the Redis clients' keys. They need nodes that embed the library: `--harbor target/release/examples/library_node`.
+So do three kinds of client. `--lockers` watch only a key that comes and goes, and `--large` write 15 MB at a time. `--library` clients use typed values, deadlines, undeclared bodies
+and procedures on the Redis clients' keys. They need nodes that embed the library: `--harbor target/release/examples/library_node`.
 
 ## Can it fail?
 The checker has a test for each anomaly. For the whole audit, we built `harbor` with each of the simulator's planted bugs, and gave it one

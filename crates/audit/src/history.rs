@@ -36,6 +36,8 @@ pub struct Request {
     pub answer: Answer,
     /// Only the library tells.
     pub retries: u32,
+    /// Another process ran its body. Only the library tells, and not for a token.
+    pub moved: bool,
 }
 
 /// Reads some lists, then appends its id to some, then perhaps moves money.
@@ -87,10 +89,20 @@ pub enum Way {
     Balances,
     /// A body in Rust, with typed values, which the program `library_node` runs.
     Library {
-        declares: bool,
+        declares: Declares,
+        /// It is the call of a procedure, which a hub may run.
+        is_call: bool,
     },
     /// A `WATCH` alone. It is recorded only if it fails.
     WatchOnly,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Declares {
+    Nothing,
+    /// So it begins on a snapshot, or at a hub, and has to leave that if it writes.
+    Reads,
+    All,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -93,7 +93,8 @@ impl Local {
             let partial = [Episode::Halves, Episode::Bridge, Episode::DeadLink];
             episodes = [Episode::value_variants(), &short, &short].concat();
             episodes.retain(|episode| {
-                !partial.contains(episode) && ![Episode::Crawl, Episode::StandIn].contains(episode)
+                !partial.contains(episode)
+                    && ![Episode::Crawl, Episode::StandIn, Episode::Lull].contains(episode)
             });
             fastrand::Rng::with_seed(seed).shuffle(&mut episodes);
             episodes.extend(partial);

@@ -124,6 +124,10 @@ impl fmt::Display for Verdict {
             self.count(|answer| *answer == Answer::DeadlineMissed),
             longest_wait(&self.history).map_or(Duration::ZERO, |(wait, _)| wait),
         )?;
+        let moved = self.history.requests.iter().filter(|request| request.moved).count();
+        if moved > 0 {
+            write!(f, "; hubs ran {moved} calls")?;
+        }
         if let Some(conflicts) = most_conflicts(&self.history) {
             write!(f, "; a calm WATCH loop failed at most {conflicts} times")?;
         }

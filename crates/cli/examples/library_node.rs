@@ -1,11 +1,11 @@
 //! An application that embeds the library, for the audit's `--library` clients (`journal/audit.md`).
 //!
 //! It takes the place of the `harbor` program. Its nodes serve Redis as usual, and at a second address take
-//! transactions as JSON, which they run as Rust bodies with typed values.
+//! transactions as JSON, which they run as Rust bodies with typed values, or as calls of a procedure.
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use harbor::{Config, Error, Failure, Harbor, NodeId, Object, Tx};
+use harbor::{Config, Error, Failure, Harbor, NodeId, Object, Procedure, Tx};
 use harbor_admin::server::Endpoint;
 use harbor_bench::launcher;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, process, thread};
+
+const RUN: Procedure<Request, Outcome> = Procedure::new("run");
 
 #[derive(Parser)]
 enum Command {
@@ -51,6 +53,7 @@ fn node(file: &Path, id: NodeId) -> Result<()> {
     tracing_subscriber::fmt().with_writer(std::io::stderr).json().flatten_event(true).init();
     harbor_admin::cluster::raise_file_limit();
     let harbor = Harbor::start(Config::load(file)?, id)?;
+    harbor.register(RUN, |tx, request| body(tx, &request))?;
     let me = harbor.config().node(id)?;
     let (resp, metrics) = me.resp.as_ref().zip(me.metrics.as_ref()).context("the node lacks an address")?;
     let _redis = harbor_redis::serve_on(&harbor, harbor::listen(resp)?)?;
@@ -76,10 +79,14 @@ fn node(file: &Path, id: NodeId) -> Result<()> {
 fn serve(harbor: &Harbor, mut client: &TcpStream) -> Result<()> {
     client.set_nodelay(true)?;
     for line in BufReader::new(client).lines().map_while(Result::ok).filter(|line| line.starts_with('{')) {
-        let reply = match run(harbor, serde_json::from_str(&line)?) {
-            (Ok(lists), retries) => {
+        let request: Request = serde_json::from_str(&line)?;
+        // A token may bring back what another node's run returned.
+        let is_fresh = request.token.is_none();
+        let reply = match run(harbor, request) {
+            (Ok(Outcome { lists, ran_in }), retries) => {
+                let moved = u8::from(is_fresh && ran_in != process::id());
                 let items = String::from_iter(lists.iter().map(|list| format!("+{list}\r\n")));
-                format!("*{}\r\n{items}:{retries}\r\n", lists.len() + 1)
+                format!("*{}\r\n{items}:{retries}\r\n:{moved}\r\n", lists.len() + 2)
             }
             (Err(Error::Failed(Failure::DeadlineMissed)), _) => "-DEADLINE\r\n".into(),
             (Err(error), _) if error.is_unknown() => format!("-UNKNOWN {error}\r\n"),
@@ -92,16 +99,31 @@ fn serve(harbor: &Harbor, mut client: &TcpStream) -> Result<()> {
     Ok(())
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Request {
     reads: Vec<String>,
     appends: Vec<String>,
     /// An account, and what to add to it.
     changes: Vec<(String, String)>,
     element: String,
-    declares: bool,
+    declares: Declares,
+    is_call: bool,
     deadline_ms: Option<u64>,
     token: Option<String>,
+}
+
+#[derive(Serialize, Deserialize, PartialEq)]
+enum Declares {
+    Nothing,
+    Reads,
+    All,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Outcome {
+    lists: Vec<String>,
+    /// The id of a process.
+    ran_in: u32,
 }
 
 /// A list, as the library last left it. Redis clients may have added to it since.
@@ -110,25 +132,30 @@ struct LastSeen {
     list: String,
 }
 
-fn run(harbor: &Harbor, request: Request) -> (harbor::Result<Vec<String>>, u8) {
+fn run(harbor: &Harbor, request: Request) -> (harbor::Result<Outcome>, u8) {
     let mut transaction = harbor.transaction();
-    if request.declares {
+    if request.declares != Declares::Nothing {
+        transaction = transaction.reads(&request.reads);
+    }
+    if request.declares == Declares::All {
         let copies = request.appends.iter().map(|key| copy_of(key));
         let accounts = request.changes.iter().map(|(key, _)| key);
-        transaction =
-            transaction.reads(&request.reads).writes(&request.appends).writes(copies).writes(accounts);
+        transaction = transaction.writes(&request.appends).writes(copies).writes(accounts);
     }
     if let Some(ms) = request.deadline_ms {
         transaction = transaction.deadline(Instant::now() + Duration::from_millis(ms));
     }
-    let (result, trace) = match request.token.clone() {
-        Some(token) => transaction.token(token).run_async(move |tx| body(tx, &request)).wait_traced(),
-        None => transaction.run_async(move |tx| body(tx, &request)).wait_traced(),
+    let pending = match (request.token.clone(), request.is_call) {
+        (Some(token), true) => transaction.token(token).call_async(RUN, &request),
+        (Some(token), false) => transaction.token(token).run_async(move |tx| body(tx, &request)),
+        (None, true) => transaction.call_async(RUN, &request),
+        (None, false) => transaction.run_async(move |tx| body(tx, &request)),
     };
+    let (result, trace) = pending.wait_traced();
     (result, trace.retries)
 }
 
-fn body(tx: &mut Tx, request: &Request) -> harbor::Result<Vec<String>> {
+fn body(tx: &mut Tx, request: &Request) -> harbor::Result<Outcome> {
     let read = |tx: &mut Tx, key| tx.get(&Object::<String>::new(key)).map(Option::unwrap_or_default);
     let lists = request.reads.iter().map(|key| read(tx, key)).collect::<harbor::Result<_>>()?;
     for key in &request.appends {
@@ -144,7 +171,7 @@ fn body(tx: &mut Tx, request: &Request) -> harbor::Result<Vec<String>> {
         let balance = tx.get(&account)?.unwrap_or(0) + change.parse::<i64>().map_err(Error::abort)?;
         tx.set(&account, &balance)?;
     }
-    Ok(lists)
+    Ok(Outcome { lists, ran_in: process::id() })
 }
 
 fn copy_of(key: &str) -> Object<LastSeen> {

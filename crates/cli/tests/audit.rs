@@ -31,6 +31,11 @@ fn five_nodes_keep_every_promise_to_scripts_that_chase() {
     run_with(5, 4, &[Minority, Flurry]);
 }
 
+#[test]
+fn five_nodes_keep_every_promise_while_nobody_writes() {
+    run(5, &[Lull, Lull]);
+}
+
 fn run(nodes: usize, episodes: &[Episode]) {
     run_with(nodes, 0, episodes);
 }

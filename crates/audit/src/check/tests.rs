@@ -26,6 +26,7 @@ impl Story {
             answered,
             answer: Answer::Lists(lists),
             retries: 0,
+            moved: false,
         });
         self.0.requests.last_mut().unwrap()
     }

@@ -12,6 +12,8 @@ use crate::history::{NodeId, State};
 const LONG_OUTAGE: Duration = Duration::from_secs(10);
 /// Long enough, too, for the leader to try to improve the view meanwhile.
 const PARTIAL_OUTAGE: Duration = Duration::from_secs(15);
+/// Long enough for the last writes to end.
+const LULL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Episode {
@@ -42,6 +44,9 @@ pub enum Episode {
     Crawl,
     /// A node freezes, another process runs under its name, and the first goes on. Only if asked for.
     StandIn,
+    /// Nobody writes, so reads need no disk. Then a minority is cut off or frozen, and its clients go on reading
+    /// while the others write again. Only if asked for.
+    Lull,
 }
 
 impl FaultInjector<'_> {
@@ -65,6 +70,7 @@ impl FaultInjector<'_> {
             Episode::DeadLink => self.dead_link(),
             Episode::Crawl => self.crawl(),
             Episode::StandIn => self.stand_in(),
+            Episode::Lull => self.lull(),
         }
         .and_then(|()| self.recover())
         .with_context(|| format!("in a {episode:?} episode"))?;
@@ -119,6 +125,27 @@ impl FaultInjector<'_> {
         self.open.push((self.load.now(), State::CutOff(victims.to_vec())));
         self.expect_commits(spared)?;
         sleep(LONG_OUTAGE);
+        Ok(())
+    }
+
+    fn lull(&mut self) -> Result<()> {
+        let mut nodes = self.line_up();
+        nodes.sort_by_key(|&node| !self.member(node).roles.iter().any(|role| role == "hub"));
+        self.load.hush(&nodes);
+        sleep(LULL);
+        let (victims, spared) = nodes.split_at(self.rng.usize(1..=self.largest_minority()));
+        let harm = self.pick(&[Harm::Isolate, Harm::Pause]);
+        self.harm(harm, victims)?;
+        if harm == Harm::Isolate {
+            self.open.push((self.load.now(), State::CutOff(victims.to_vec())));
+        }
+        self.wait_up_to(1000);
+        self.load.hush(victims);
+        self.expect_commits(spared)?;
+        sleep(LULL);
+        self.heal()?;
+        sleep(LULL / 4);
+        self.load.hush(&[]);
         Ok(())
     }
 

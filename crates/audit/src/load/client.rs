@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::codec::{interpret, retries};
+use super::codec::{interpret, trace};
 use super::resp::Connection;
 use super::{Load, Server};
 use crate::history::{Answer, Request, Txn, WatchLoop, Way};
@@ -52,6 +52,8 @@ impl<'a> Client<'a> {
                 Habit::Large => mix.large(&mut self.rng),
                 Habit::Library => mix.library(self.server.id, &mut self.rng),
             };
+            let txn =
+                if self.load.may_write_on(&self.server) { txn } else { mix.read_only(txn, &mut self.rng) };
             let acknowledged = match txn.way {
                 Way::Watch => self.watch_loop(&txn),
                 _ if txn.token => self.exactly_once(&txn),
@@ -158,7 +160,7 @@ impl<'a> Client<'a> {
         let sent = load.now();
         let reply = connection.call(&commands);
         let answered = load.now();
-        let retries = reply.as_ref().ok().and_then(|reply| retries(txn, reply)).unwrap_or(0);
+        let (retries, moved) = reply.as_ref().ok().and_then(|reply| trace(txn, reply)).unwrap_or_default();
         let answer = reply.map_or(Answer::Broken, |reply| interpret(txn, &reply));
         if answer == Answer::Broken {
             self.connection = None;
@@ -171,6 +173,7 @@ impl<'a> Client<'a> {
             answered,
             answer,
             retries,
+            moved,
         })
     }
 

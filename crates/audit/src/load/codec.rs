@@ -5,7 +5,7 @@ use std::iter::once;
 use serde_json::json;
 
 use super::resp::{Command, Reply};
-use crate::history::{ACCOUNTS, Answer, HOPS, Key, Txn, TxnId, Way};
+use crate::history::{ACCOUNTS, Answer, Declares, HOPS, Key, Txn, TxnId, Way};
 
 const SCRIPT: &str = include_str!("txn.lua");
 /// One block in this many also writes a large value, so that logs fill and are trimmed during a short run.
@@ -26,7 +26,7 @@ impl Codec {
         let single = match txn.way {
             Way::Multi | Way::Watch => return self.block(txn, token),
             Way::Script | Way::Discovering | Way::Chasing | Way::Slow | Way::Failing => self.script(txn),
-            Way::Library { declares } => return vec![self.body(txn, declares)],
+            Way::Library { declares, is_call } => return vec![self.body(txn, declares, is_call)],
             Way::WatchOnly if txn.locks => command("WATCH", [self.lock()]),
             Way::WatchOnly => command("WATCH", self.lists(&txn.reads)),
             Way::Balances => command("MGET", (0..ACCOUNTS).map(|account| self.account(account))),
@@ -42,10 +42,10 @@ impl Codec {
         command("DEL", [self.lock()])
     }
 
-    fn body(&self, txn: &Txn, declares: bool) -> Command {
+    fn body(&self, txn: &Txn, declares: Declares, is_call: bool) -> Command {
         let body = json!({
             "reads": self.lists(&txn.reads), "appends": self.lists(&txn.appends), "changes": self.changes(txn),
-            "element": element(txn), "declares": declares, "deadline_ms": txn.deadline_ms,
+            "element": element(txn), "declares": declares, "is_call": is_call, "deadline_ms": txn.deadline_ms,
             "token": txn.token.then(|| format!("{}:{}", self.prefix, txn.id)),
         });
         vec![body.to_string()]
@@ -140,10 +140,11 @@ pub fn interpret(txn: &Txn, reply: &Reply) -> Answer {
     understood.unwrap_or_else(|| Answer::Strange(format!("{reply:?}")))
 }
 
-/// The library's reply ends with them.
-pub fn retries(txn: &Txn, reply: &Reply) -> Option<u32> {
+/// The library's reply ends with its retries, and whether it moved.
+pub fn trace(txn: &Txn, reply: &Reply) -> Option<(u32, bool)> {
     let (Way::Library { .. }, Reply::Array(items)) = (txn.way, reply) else { return None };
-    text(items.last()?)?.parse().ok()
+    let [retries, moved] = items.last_chunk()?;
+    Some((text(retries)?.parse().ok()?, text(moved)? == "1"))
 }
 
 fn array(txn: &Txn, items: &[Reply]) -> Option<Answer> {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use fastrand::Rng;
 
-use crate::history::{ACCOUNTS, Key, NodeId, Transfer, Txn, Way};
+use crate::history::{ACCOUNTS, Declares, Key, NodeId, Transfer, Txn, Way};
 
 const HOT: Range<u64> = 0..3;
 const WARM: Range<u64> = 3..40;
@@ -101,7 +101,20 @@ impl Mix {
     pub fn library(&self, node: NodeId, rng: &mut Rng) -> Txn {
         let txn = self.any(node, rng);
         let deadline_ms = (!txn.token && rng.u32(0..3) == 0).then(|| 1 << rng.u32(0..10));
-        Txn { way: Way::Library { declares: rng.bool() }, deadline_ms, ..txn }
+        let declares = match rng.u32(0..8) {
+            0..3 => Declares::Nothing,
+            3 => Declares::Reads,
+            _ => Declares::All,
+        };
+        Txn { way: Way::Library { declares, is_call: rng.bool() }, deadline_ms, ..txn }
+    }
+
+    /// What is left of a transaction that may not write.
+    pub fn read_only(&self, txn: Txn, rng: &mut Rng) -> Txn {
+        match txn.way {
+            Way::Library { .. } => Txn { appends: Vec::new(), transfer: None, token: false, ..txn },
+            _ => self.probe(rng),
+        }
     }
 
     pub fn write(&self, rng: &mut Rng) -> Txn {

@@ -28,6 +28,8 @@ const CENSUS_BATCH: usize = 500;
 pub struct Load {
     began: Instant,
     servers: Mutex<Vec<Server>>,
+    /// The clients of these nodes only read.
+    hushed: Mutex<Vec<NodeId>>,
     login: Login,
     /// How long to wait for an answer, or for the cluster to recover.
     pub timeout: Duration,
@@ -83,6 +85,7 @@ impl Load {
         Load {
             began: Instant::now(),
             servers: Mutex::new(servers),
+            hushed: Mutex::default(),
             login,
             timeout,
             mix: Mix::new(),
@@ -118,7 +121,7 @@ impl Load {
         thread::scope(|scope| {
             while !self.is_stopping() {
                 let server = self.any_server(&mut rng);
-                let slow = rng.u32(..PROBES_TO_A_SLOW_ONE) == 0;
+                let slow = rng.u32(..PROBES_TO_A_SLOW_ONE) == 0 && self.may_write_on(&server);
                 let txn = if slow { self.mix.slow(server.id, &mut rng) } else { self.mix.probe(&mut rng) };
                 let mut client = Client::new(self, server, rng.fork());
                 scope.spawn(move || client.send(&txn));
@@ -176,6 +179,15 @@ impl Load {
 
     pub fn set_servers(&self, servers: Vec<Server>) {
         *self.servers.lock().expect("no client panics") = servers;
+    }
+
+    /// From now on the clients of these nodes, and of no others, only read.
+    pub fn hush(&self, nodes: &[NodeId]) {
+        *self.hushed.lock().expect("no client panics") = nodes.to_vec();
+    }
+
+    fn may_write_on(&self, server: &Server) -> bool {
+        !self.hushed.lock().expect("no client panics").contains(&server.id)
     }
 
     pub fn history(&self) -> MutexGuard<'_, History> {
