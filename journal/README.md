@@ -53,7 +53,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Standbys](standbys.md) | Their loss ends no view; and where a killed hub's time goes |
 | [Hails](hails.md) | Indirect heartbeats: a stalled link must not end a view |
 | [Running bodies](running-bodies.md) | A stack for each run, and few threads |
-| [Syncing](syncing.md), [the process profile](process-profile.md) | What a sync and an allocation cost |
+| [Syncing](syncing.md), [shared flushes](shared-flushes.md), [the process profile](process-profile.md) | What a sync and an allocation cost |
 | [Processor time](processor-time.md) | A member's cost is its cold wake-ups, and not its copies |
 | [Crates](crates.md) | What a production build leaves out, and the test against cycles of modules |
 | [The library's front](library.md) | Three handles, faults behind a feature, and which libraries replaced our own code |

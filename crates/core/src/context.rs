@@ -1,6 +1,7 @@
 //! What every part is handed with each input: the time, the settings, and a place to put its effects.
 
 use crate::link::{LinkContext, Outbox};
+use crate::table::Map;
 use crate::types::Rare;
 use crate::types::disk::{File, Op, OpId};
 use crate::types::inspect::Counters;
@@ -30,6 +31,8 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub effects: Vec<Effect>,
     pub outbox: Outbox,
+    /// The processes that are known to write to this node's device, itself included.
+    pub on_same_device: Map<NodeId, Incarnation>,
     notices: Vec<Notice>,
     next_op: u64,
     /// The bytes of bulk work since the last poll ended.
@@ -73,6 +76,7 @@ impl Context {
             counters: Counters::default(),
             effects: Vec::new(),
             outbox: Outbox::new(&settings, incarnation),
+            on_same_device: Map::default(),
             notices: Vec::new(),
             next_op: 0,
             copied: 0,

@@ -123,11 +123,17 @@ impl Node {
         }
     }
 
+    /// That process, which may be this one, writes to this node's device: a flush by either covers what the other
+    /// has staged. Acknowledged writes are lost if this is untrue.
+    pub fn shares_device(&mut self, node: NodeId, incarnation: Incarnation) {
+        self.cx.on_same_device.insert(node, incarnation);
+    }
+
     pub fn disk_done(&mut self, now: Time, op: OpId, file: File, result: OpResult) {
         self.cx.advance(now);
         match (result, file) {
             (Ok(data), File::Views(_)) => self.views.disk_done(&mut self.cx, op, data),
-            (Ok(data), File::Segment(_)) => self.log.disk_done(&mut self.cx, op, data),
+            (Ok(data), File::Segment(_) | File::Device) => self.log.disk_done(&mut self.cx, op, data),
             (Err(error), _) => self.cx.effects.push(Effect::Stop(format!("the disk failed: {error}"))),
         }
     }

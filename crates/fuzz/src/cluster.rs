@@ -170,7 +170,8 @@ fn operate(disk: &mut Disk, file: File, op: Op) -> Vec<u8> {
     };
     match op {
         Op::Allocate { len } => grown(len as usize),
-        Op::Write { offset, data, .. } => {
+        Op::Flush => {}
+        Op::Write { offset, data, .. } | Op::Stage { offset, data } => {
             grown(offset as usize + data.len());
             disk.entry(file).or_default()[offset as usize..][..data.len()].copy_from_slice(&data);
         }

@@ -1,6 +1,6 @@
 //! Disks that lose power, rot, or were written by another release.
 
-use crate::support::{Bank, Cluster, Flushes, VolatileDisks, eventually, expect};
+use crate::support::{Bank, Cluster, Flushes, VolatileDisks, eventually, expect, say_skipped};
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
 
@@ -35,7 +35,37 @@ fn every_acknowledged_write_was_flushed() {
     }
 }
 
-/// Shows that the test above can fail.
+#[test]
+fn every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members() {
+    let Some(mut disks) = VolatileDisks::new(1) else { return };
+    let cluster = Cluster::not_yet();
+    fs::create_dir(cluster.dir()).unwrap();
+    for node in ["node-0", "node-1", "node-2"] {
+        fs::create_dir(disks.mount_point(0).join(node)).unwrap();
+        symlink(disks.mount_point(0).join(node), cluster.dir().join(node)).unwrap();
+    }
+    cluster.run("cluster up --nodes 3");
+    cluster.adjust(|settings| settings.shared_flushes = Some(true));
+    let mut bank = Bank::open(&cluster, 0..3);
+    for _ in 0..3 {
+        bank.wait_for_progress();
+        let hub_flushes = |node| cluster.http(node, "GET /metrics", None).1.contains("a hub flushes for");
+        if !(0..3).any(hub_flushes) {
+            assert!(!says_how_it_writes(), "no flush is shared");
+            return say_skipped("Linux 6.1");
+        }
+        power_cycle(&mut disks, &cluster);
+    }
+    bank.close_and_audit(&cluster, 0);
+}
+
+/// Older kernels do not say whether a write bypasses their cache, so nodes share no flushes there.
+fn says_how_it_writes() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    Vec::from_iter(release.split(['.', '-']).take(2).map(|part| part.parse::<u32>().unwrap())) >= vec![6, 1]
+}
+
+/// Shows that the tests above can fail.
 #[test]
 fn a_disk_that_feigns_its_flushes_loses_acknowledged_writes() {
     let Some(mut disks) = VolatileDisks::new(1) else { return };

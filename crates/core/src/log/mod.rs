@@ -171,6 +171,9 @@ impl Log {
 
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: Vec<u8>) {
         self.server.disk_done(cx, op, &data);
+        if let Some(LogRoles { view, writer: Some(writer), .. }) = &mut self.roles {
+            writer.fanout.disk_done(cx, view, op);
+        }
     }
 
     /// Called after every batch of inputs, so it must be cheap. Returns when it next needs a call.

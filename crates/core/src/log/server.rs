@@ -13,7 +13,8 @@ use crate::context::Context;
 use crate::types::Rare;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::Holdings;
-use crate::types::messages::{RecoveryReport, ToFanout, ToLogServer};
+use crate::types::messages::{RecoveryReport, StagedWrite, ToFanout, ToLogServer};
+use crate::types::planted::Bug;
 use crate::types::recovery_point::{
     Coverage, ENDLESS, History, LogPosition, Progress, RecoveryPoint, ViewTag,
 };
@@ -47,6 +48,8 @@ struct HubLink {
     hub: NodeId,
     live: bool,
     greeted: bool,
+    /// Whether the hub flushes this member's writes.
+    flushes: bool,
     /// When to say hello or report again.
     repeat_at: Time,
     /// What the hub was last told that this member needs.
@@ -101,6 +104,7 @@ impl LogServer {
             hub,
             live: false,
             greeted: false,
+            flushes: false,
             repeat_at: cx.now,
             needs: None,
             heard_from_hub: false,
@@ -117,9 +121,14 @@ impl LogServer {
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ToLogServer) {
         let Some(link) = self.link.as_mut().filter(|link| link.hub == from) else { return };
         match message {
-            ToLogServer::HelloReply { to, sent } if to == cx.incarnation && self.store.is_loaded() => {
+            ToLogServer::HelloReply { to, sent, flushes }
+                if to == cx.incarnation && self.store.is_loaded() =>
+            {
                 (link.greeted, link.repeat_at, link.needs) = (true, cx.now, None);
                 link.heard_from_hub = true;
+                link.flushes = flushes && cx.on_same_device.contains_key(&cx.me);
+                // A hello makes the hub forget what it was to flush.
+                self.store.flush_alone(cx);
                 let ack_bound =
                     self.ack_bound.as_mut().expect("entering a view sets the acknowledgement bound");
                 if ack_bound.view == link.tag.view {
@@ -149,10 +158,14 @@ impl LogServer {
                     self.link_broken(cx, from);
                 }
             }
+            ToLogServer::Flushed(serial) if link.greeted => {
+                self.store.hub_has_flushed(cx, serial);
+                self.check_caught_up(cx);
+            }
             ToLogServer::Broken => (link.greeted, link.repeat_at) = (false, cx.now),
             ToLogServer::Recovering => link.heard_from_hub = true,
             ToLogServer::Fetch(fetch) => self.supplier.push(*fetch),
-            ToLogServer::HelloReply { .. } | ToLogServer::Store { .. } => {}
+            ToLogServer::HelloReply { .. } | ToLogServer::Store { .. } | ToLogServer::Flushed(_) => {}
         }
     }
 
@@ -165,6 +178,14 @@ impl LogServer {
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: &[u8]) {
         let stored = self.store.disk_done(cx, op, data);
         let Some(link) = &self.link else { return };
+        match self.store.staging_done(cx, op) {
+            Some((serial, keys)) if link.greeted && keys.iter().all(|key| key.0 == link.tag) => {
+                let epochs = keys.iter().map(|key| key.1).collect();
+                cx.send_now(link.hub, ToFanout::Staged(StagedWrite { serial, epochs }));
+            }
+            Some(_) => self.store.flush_alone(cx),
+            None => {}
+        }
         let epochs: SmallVec<_> = stored.iter().filter(|key| key.0 == link.tag).map(|key| key.1).collect();
         if !epochs.is_empty() {
             assert!(
@@ -205,7 +226,11 @@ impl LogServer {
         if cx.now < self.write_at {
             return self.write_at;
         }
-        self.store.flush(cx);
+        let greeted = self.link.as_ref().filter(|link| link.greeted);
+        if greeted.is_none() {
+            self.store.flush_alone(cx);
+        }
+        self.store.write(cx, greeted.is_some_and(|link| link.flushes));
         if let Some((link, recovery_point)) = self.link.as_ref().zip(self.recovery_point.as_ref()) {
             self.supplier.tick(cx, link.hub, &recovery_point.history, &self.store);
         }
@@ -235,6 +260,11 @@ impl LogServer {
         let Some(link) = &self.link else { return Time::NEVER };
         // Only a marked disk reports, so that a quorum of disks can always be told from wiped ones.
         if link.greeted && (link.live || self.store.born().is_none()) {
+            return Time::NEVER;
+        }
+        // An earlier view's hub may have counted what is staged, so the report must wait until it can list that.
+        let is_early = self.store.staged().iter().any(|key| key.0 != link.tag);
+        if link.greeted && is_early && !cx.planted(Bug::ReportBeforeFlushing) {
             return Time::NEVER;
         }
         if cx.now < link.repeat_at {
@@ -305,7 +335,9 @@ impl LogServer {
     pub fn holdings(&self) -> Holdings {
         let Some(RecoveryPoint { history, .. }) = &self.recovery_point else { return Holdings::default() };
         let epochs = self.store.runs(history, |_| 0).into_iter().flat_map(|run| run.first.0..=run.last.0);
-        let epochs = epochs.map(Epoch).filter_map(|epoch| Some((epoch, history.view_span_of(epoch)?.k)));
+        let counts = |&&(tag, epoch): &&_| history.view_span_of(epoch).is_some_and(|span| span.tag == tag);
+        let epochs = epochs.map(Epoch).chain(self.store.staged().iter().filter(counts).map(|key| key.1));
+        let epochs = epochs.filter_map(|epoch| Some((epoch, history.view_span_of(epoch)?.k)));
         Holdings { log_start: self.log_start(history), epochs: epochs.collect() }
     }
 

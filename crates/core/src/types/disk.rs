@@ -14,6 +14,8 @@ pub enum File {
     Views(u32),
     /// Belongs to `log`.
     Segment(u32),
+    /// No file, but the device that holds them. Its only operation is [`Op::Flush`].
+    Device,
 }
 
 #[derive(Debug)]
@@ -25,6 +27,14 @@ pub enum Op {
         data: Vec<u8>,
         sync: bool,
     },
+    /// A write that goes only as far as the device's cache. It is durable once an [`Op::Flush`] that began after
+    /// its completion has completed, on any node that shares the device. A driver may also just sync it.
+    Stage {
+        offset: u64,
+        data: Vec<u8>,
+    },
+    /// This and staging are asked only of a driver that has called `Node::shares_device`.
+    Flush,
     /// Durably extends the file with zeros, so that later writes overwrite, which is faster than appending.
     Allocate {
         len: u64,

@@ -7,6 +7,8 @@ pub enum Bug {
     AcknowledgeOneShort,
     SkipSeal,
     SkipSync,
+    JoinFlushUnderWay,
+    ReportBeforeFlushing,
     ScanWithoutEpoch,
     // Views
     TrustRestartedNode,

@@ -57,6 +57,8 @@ rare_events! {
     FragmentRottedOnDisk: "log: a fragment rotted on disk",
     HomeCopiedTable: "log: a home copied a table",
     HomeOwnTableNoUse: "log: a home's own table was of no use",
+    HubFlushesForMembers: "log: a hub flushes for its members",
+    MemberFlushesForItself: "log: a member flushes in its hub's stead",
     MajorityCannotReachHubs: "log: a majority cannot reach its hubs",
     MemberFellSilent: "log: a member fell silent",
     MemberQueueOverflowed: "log: a member's queue overflowed",

@@ -202,9 +202,17 @@ impl Config {
         settings.prefers_roles = me.prefer_roles;
         settings.disk_salt =
             u32::from_le_bytes(*self.secret.derive("disk salt").first_chunk().expect("4 of 32"));
-        let neighbours = self.nodes.iter().filter(|node| node.host() == me.host()).count();
-        self.settings.apply(&mut settings, self.nodes.len(), neighbours, self.network.as_ref());
+        self.settings.apply(&mut settings, self.nodes.len(), self.neighbours(me), self.network.as_ref());
         Ok(settings)
+    }
+
+    pub(crate) fn shares_flushes(&self, id: NodeId) -> Result<bool, Error> {
+        Ok(self.settings.shares_flushes(self.neighbours(self.node(id)?)))
+    }
+
+    /// How many nodes its machine has, itself included.
+    fn neighbours(&self, me: &NodeConfig) -> usize {
+        self.nodes.iter().filter(|node| node.host() == me.host()).count()
     }
 }
 

@@ -23,6 +23,8 @@ pub struct Tuning {
     pub handoff: Option<bool>,
     /// Whether nodes on one machine talk over Unix sockets, which no firewall sees. They do by default.
     pub local_sockets: Option<bool>,
+    /// Whether a hub flushes for those of its members that share its disk. It does on a machine with 100 nodes.
+    pub shared_flushes: Option<bool>,
     /// Whether packets go round a link that stands still. They do by default, between machines.
     pub reroutes: Option<bool>,
     /// A member that has been down this long is removed. By default none ever is.
@@ -115,6 +117,11 @@ impl Tuning {
 
     pub(crate) fn fixes_intervals(&self) -> bool {
         self.link_interval_ms.or(self.transfer_interval_ms).or(self.epoch_interval_ms).is_some()
+    }
+
+    pub(super) fn shares_flushes(&self, neighbours: usize) -> bool {
+        const CROWDED: usize = 100;
+        self.shared_flushes.unwrap_or(neighbours >= CROWDED)
     }
 
     pub(crate) fn local_sockets(&self) -> bool {

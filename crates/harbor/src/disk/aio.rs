@@ -47,13 +47,14 @@ impl Aio {
     }
 
     /// Gives the batch back if the kernel will not take it. Blocks while the disk's queue is full.
-    pub fn write(&self, batch: Batch, offset: u64, data: &[u8]) -> Option<Batch> {
+    pub fn write(&self, batch: Batch, offset: u64, data: &[u8], sync: bool) -> Option<Batch> {
         let Some(handle) = &batch.handle else { return Some(batch) };
         let buffer = Aligned::copy_of(data);
         let address = buffer.as_ptr().expose_provenance() as u64;
         // SAFETY: it holds only integers.
         let mut request: libc::iocb = unsafe { std::mem::zeroed() };
-        (request.aio_lio_opcode, request.aio_rw_flags) = (IOCB_CMD_PWRITE, libc::RWF_DSYNC);
+        (request.aio_lio_opcode, request.aio_rw_flags) =
+            (IOCB_CMD_PWRITE, if sync { libc::RWF_DSYNC } else { 0 });
         (request.aio_fildes, request.aio_offset) = (handle.file.as_raw_fd() as u32, offset as i64);
         (request.aio_data, request.aio_buf, request.aio_nbytes) = (address, address, data.len() as u64);
         (request.aio_flags, request.aio_resfd) = (IOCB_FLAG_RESFD, self.completed.as_fd().as_raw_fd() as u32);

@@ -169,6 +169,7 @@ fn name_of(file: File) -> String {
     match file {
         File::Views(number) => format!("views-{number}"),
         File::Segment(number) => format!("segment-{number}"),
+        File::Device => IDENTITY.to_owned(),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Operations on one file, done the plain and blocking way.
 
-use super::Directory;
+use super::{Device, Directory};
 use harbor_core::disk::{ALIGN, File, Op};
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -18,11 +18,14 @@ pub(super) struct Handle {
     pub direct: bool,
     pub len: u64,
     pub unsynced: bool,
+    /// How many of its first bytes may be staged. The others must be synced, as must all until it is surveyed.
+    pub stageable: u64,
 }
 
 /// Opens the file if `handle` is `None`, and leaves it open unless it is removed.
 pub(super) fn perform(
     directory: &Directory,
+    device: Option<&Device>,
     file: File,
     handle: &mut Option<Handle>,
     op: Op,
@@ -40,7 +43,21 @@ pub(super) fn perform(
         Op::Write { offset, data, sync } => {
             open(directory, file, handle, exists)?.write(offset, &data, sync)?
         }
-        Op::Allocate { len } => open(directory, file, handle, exists)?.allocate(len)?,
+        Op::Stage { offset, data } => {
+            let handle = open(directory, file, handle, exists)?;
+            let is_covered = handle.may_stage(offset, &data);
+            handle.write(offset, &data, !is_covered)?;
+            handle.unsynced = false;
+            if !is_covered {
+                handle.survey(device);
+            }
+        }
+        Op::Allocate { len } => {
+            let handle = open(directory, file, handle, exists)?;
+            handle.allocate(len)?;
+            handle.survey(device);
+        }
+        Op::Flush => device.ok_or(ErrorKind::Unsupported)?.flush()?,
     }
     Ok(Vec::new())
 }
@@ -76,10 +93,20 @@ fn open<'a>(
     if !exists {
         directory.sync()?;
     }
-    Ok(handle.insert(Handle { len: file.metadata()?.len(), file, direct, unsynced: false }))
+    Ok(handle.insert(Handle { len: file.metadata()?.len(), file, direct, unsynced: false, stageable: 0 }))
 }
 
 impl Handle {
+    pub fn may_stage(&self, offset: u64, data: &[u8]) -> bool {
+        !self.unsynced && offset + data.len() as u64 <= self.stageable
+    }
+
+    /// Call it only when the file has just been synced.
+    fn survey(&mut self, device: Option<&Device>) {
+        self.stageable =
+            device.filter(|_| self.direct).map_or(0, |device| device.covers(&self.file).min(self.len));
+    }
+
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let len = self.len.saturating_sub(offset).min(len as u64) as usize;
         let mut buffer = Aligned::zeroed(len.next_multiple_of(ALIGN));

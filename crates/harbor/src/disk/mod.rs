@@ -1,6 +1,7 @@
 //! The core's disk operations, carried out off the loop: in order within each file, side by side across files.
 
 mod aio;
+mod device;
 mod directory;
 mod file;
 #[cfg(test)]
@@ -11,6 +12,7 @@ pub(crate) use directory::{Directory, OWN_CONFIG};
 
 use crate::os::{BlockingPool, EACH_SIGNAL, Epoll};
 use aio::Aio;
+use device::Device;
 use file::Handle;
 use harbor_core::disk::{File, Op, OpId, OpResult};
 use rustc_hash::FxHashMap;
@@ -30,6 +32,8 @@ pub(crate) struct Disk {
     directory: Arc<Directory>,
     /// `None` where the kernel refuses it. Threads then do everything.
     aio: Option<Arc<Aio>>,
+    /// `None` unless this node shares flushes with its neighbours.
+    device: Option<Arc<Device>>,
     pool: BlockingPool,
     on_finished: Arc<dyn Fn(Finished) + Send + Sync>,
     /// Files that are open, or have work.
@@ -62,6 +66,7 @@ pub(crate) struct Finished(Batch, io::Result<Vec<u8>>);
 impl Disk {
     pub fn new(
         directory: Arc<Directory>,
+        shares_flushes: bool,
         epoll: &Epoll,
         on_finished: impl Fn(Finished) + Send + Sync + 'static,
     ) -> Disk {
@@ -70,6 +75,7 @@ impl Disk {
         let aio =
             aio.inspect_err(|error| tracing::info!("no asynchronous I/O ({error}); syncing on threads"));
         Disk {
+            device: shares_flushes.then(|| Device::of(&directory)).flatten().map(Arc::new),
             directory,
             aio: aio.ok().map(Arc::new),
             pool: BlockingPool::new("harbor-disk", THREADS),
@@ -81,6 +87,11 @@ impl Disk {
             bytes_written: 0,
             bytes_read: 0,
         }
+    }
+
+    /// Nodes of one machine for which this is the same can flush for each other.
+    pub fn device_id(&self) -> Option<u64> {
+        self.device.as_ref().map(|device| device.id)
     }
 
     /// Queues an operation for the next [`Disk::start`].
@@ -103,19 +114,27 @@ impl Disk {
                 .clone()
                 .filter(|_| queue.handle.as_ref().is_some_and(|handle| is_overwrite(handle, &op)));
             let batch = Batch { file, ids, handle: queue.handle.take() };
-            if let Op::Write { data, sync, .. } = &op {
+            if let Op::Write { data, .. } | Op::Stage { data, .. } = &op {
                 self.bytes_written += data.len() as u64;
-                self.syncs += u64::from(*sync);
             }
+            self.syncs += u64::from(match &op {
+                Op::Write { sync, .. } => *sync,
+                Op::Stage { offset, data } => {
+                    !batch.handle.as_ref().is_some_and(|handle| handle.may_stage(*offset, data))
+                }
+                op => matches!(op, Op::Flush),
+            });
             let is_brief = aio.is_some();
             let (directory, on_finished) = (self.directory.clone(), self.on_finished.clone());
+            let device = self.device.clone();
             let task: DiskTask = Box::new(move || {
                 let batch = match (&aio, &op) {
-                    (Some(aio), Op::Write { offset, data, .. }) => aio.write(batch, *offset, data),
+                    (Some(aio), Op::Write { offset, data, .. }) => aio.write(batch, *offset, data, true),
+                    (Some(aio), Op::Stage { offset, data }) => aio.write(batch, *offset, data, false),
                     _ => Some(batch),
                 };
                 if let Some(mut batch) = batch {
-                    let result = file::perform(&directory, file, &mut batch.handle, op);
+                    let result = file::perform(&directory, device.as_deref(), file, &mut batch.handle, op);
                     on_finished(Finished(batch, result));
                 }
             });
@@ -170,8 +189,11 @@ impl Queue {
     }
 }
 
-/// Whether syncing just this write's own bytes is all that the operation asks.
+/// Whether the operation asks no more than to write over some bytes, and perhaps to sync just those.
 fn is_overwrite(handle: &Handle, op: &Op) -> bool {
+    if let Op::Stage { offset, data } = op {
+        return handle.may_stage(*offset, data);
+    }
     let Op::Write { offset, data, sync: true } = op else { return false };
     handle.direct && !handle.unsynced && !data.is_empty() && offset + data.len() as u64 <= handle.len
 }

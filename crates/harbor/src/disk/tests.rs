@@ -13,8 +13,9 @@ use std::time::Duration;
 /// Runs operations, a few at a time, and returns their results in the order given.
 fn run(path: &Path, with_aio: bool, ops: Vec<(File, Op)>) -> Vec<OpResult> {
     let (epoll, (sender, finished)) = (Epoll::new().unwrap(), mpsc::channel());
-    let mut disk =
-        Disk::new(Arc::new(Directory::lock(path).unwrap()), &epoll, move |batch| drop(sender.send(batch)));
+    let mut disk = Disk::new(Arc::new(Directory::lock(path).unwrap()), true, &epoll, move |batch| {
+        drop(sender.send(batch))
+    });
     disk.aio = disk.aio.filter(|_| with_aio);
     let count = ops.len();
     let mut ops = (0..).map(OpId).zip(ops);
@@ -79,9 +80,31 @@ fn a_segment_that_cannot_bypass_the_cache_is_written_through_it() {
     std::os::unix::fs::symlink("/dev/null", dir.path().join("segment-0")).unwrap();
     let (directory, mut handle) = (Directory::lock(dir.path()).unwrap(), None);
     let write = |sync| Op::Write { offset: 0, data: vec![1; ALIGN], sync };
-    file::perform(&directory, File::Segment(0), &mut handle, write(false)).unwrap();
+    file::perform(&directory, None, File::Segment(0), &mut handle, write(false)).unwrap();
     let synced = Handle { unsynced: false, ..handle.unwrap() };
     assert!(!synced.direct && !is_overwrite(&synced, &write(true)));
+}
+
+#[test]
+fn trap_73_a_write_that_changes_metadata_is_synced_and_not_staged() {
+    let dir = tempfile::tempdir().unwrap();
+    let directory = Directory::lock(dir.path()).unwrap();
+    directory.claim(&Config::new(vec![NodeConfig::new(NodeId(0), "")]), NodeId(0)).unwrap();
+    let Some(device) = Device::of(&directory) else { return eprintln!("skipped: it needs ext4") };
+    // As a copy might be: two pages of data, and then a hole, or blocks that are only reserved.
+    for (segment, is_reserved) in [(File::Segment(0), false), (File::Segment(1), true)] {
+        std::fs::write(directory.path_of(segment), [1; 2 * ALIGN]).unwrap();
+        let copy = std::fs::File::options().write(true).open(directory.path_of(segment)).unwrap();
+        match is_reserved {
+            true => rustix::fs::fallocate(&copy, rustix::fs::FallocateFlags::empty(), 0, 1 << 20).unwrap(),
+            false => copy.set_len(1 << 20).unwrap(),
+        }
+        let (mut handle, page) = (None, vec![2; ALIGN]);
+        let stage = Op::Stage { offset: 0, data: page.clone() };
+        file::perform(&directory, Some(&device), segment, &mut handle, stage).unwrap();
+        let may_stage = |number| handle.as_ref().unwrap().may_stage(number * ALIGN as u64, &page);
+        assert_eq!([0, 1, 2, 3, 256].map(may_stage), [true, true, false, false, false]);
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use harbor_core::{Incarnation, Lane, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Raise this with any change to what nodes send each other.
-pub const WIRE_VERSION: u32 = 23;
+pub const WIRE_VERSION: u32 = 24;
 pub(super) const MAX_GREETING: usize = 1024;
 const MAGIC: [u8; 6] = *b"harbor";
 const PURPOSE: &str = "hello between nodes";
@@ -35,6 +35,8 @@ pub(crate) struct Identity {
     pub id: NodeId,
     pub incarnation: Incarnation,
     pub place: Place,
+    /// Its device within its own machine, if it shares flushes.
+    pub device: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -124,6 +126,7 @@ mod tests {
             id: NodeId(id),
             incarnation: Incarnation(3),
             place: Place::default(),
+            device: None,
         };
         let (secret, challenge) = (Secret::random(), Some([2; 16]));
         let hello = Hello { speaker: identity(0), to: NodeId(1), lane: Lane::Data, stream: Some(300) };

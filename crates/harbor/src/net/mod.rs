@@ -83,6 +83,7 @@ pub(crate) struct Net {
 pub(crate) enum Event {
     Packet(NodeId, Packet),
     Broken(NodeId, Lane),
+    SharesDevice(NodeId, Incarnation),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -107,6 +108,7 @@ impl Net {
         config: Arc<Config>,
         node: &NodeConfig,
         incarnation: Incarnation,
+        device: Option<u64>,
         epoll: Arc<Epoll>,
         #[cfg_attr(not(feature = "faults"), expect(unused_variables))] clock: Clock,
         on_resolved: impl Fn(Resolved) + Send + Sync + 'static,
@@ -120,7 +122,7 @@ impl Net {
                 .map_err(Error::io(format!("cannot listen on {address}")))
         };
         Ok(Net {
-            me: Identity { cluster: config.cluster, id: node.id, incarnation, place },
+            me: Identity { cluster: config.cluster, id: node.id, incarnation, place, device },
             tls: config.tls.as_ref().map(|tls| tls::Mutual::load(tls, node.id)).transpose()?,
             listeners: node.peer.as_deref().map(listen).transpose()?.unwrap_or_default(),
             #[cfg(feature = "faults")]

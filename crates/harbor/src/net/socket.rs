@@ -35,7 +35,12 @@ impl Socket {
 
     /// Whether a certificate, or the kernel, says who is at the other end.
     pub fn is_authenticated(&self) -> bool {
-        self.tls.is_some() || transport::is_own_user(&self.stream)
+        self.tls.is_some() || self.is_local()
+    }
+
+    /// Whether this is a Unix socket, to a process of the same user.
+    pub fn is_local(&self) -> bool {
+        transport::is_own_user(&self.stream)
     }
 
     pub fn handshake_is_too_long(&self) -> bool {

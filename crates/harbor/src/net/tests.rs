@@ -15,6 +15,7 @@ struct End {
     clock: Clock,
     resolved: mpsc::Receiver<Resolved>,
     heard: Vec<Option<u64>>,
+    shares_device: bool,
 }
 
 /// Each test has loopback addresses of its own, so a port stays free while its node is down.
@@ -54,11 +55,16 @@ impl End {
         let (epoll, (answers, resolved)) = (Arc::new(Epoll::new().unwrap()), mpsc::channel());
         let (node, incarnation) = (config.node(NodeId(id)).unwrap(), Incarnation(fastrand::u64(..)));
         let clock = Clock::start();
-        let net =
-            Net::new(Arc::new(config.clone()), node, incarnation, epoll.clone(), clock, move |answer| {
-                drop(answers.send(answer))
-            });
-        End { net: net.unwrap(), epoll, clock, resolved, heard: Vec::new() }
+        let net = Net::new(
+            Arc::new(config.clone()),
+            node,
+            incarnation,
+            None,
+            epoll.clone(),
+            clock,
+            move |answer| drop(answers.send(answer)),
+        );
+        End { net: net.unwrap(), epoll, clock, resolved, heard: Vec::new(), shares_device: false }
     }
 
     fn peer(&self) -> NodeId {
@@ -81,9 +87,11 @@ impl End {
         events.iter().for_each(|(token, readiness)| self.net.ready(now, token, readiness));
         self.resolved.try_iter().for_each(|answer| self.net.resolved(now, answer));
         self.net.flush(now);
+        let sharing = self.net.events.extract_if(.., |event| matches!(event, Event::SharesDevice(..)));
+        self.shares_device |= sharing.count() > 0;
         self.heard.extend(self.net.events.drain(..).map(|event| match event {
             Event::Packet(_, packet) => Some(number(&packet)),
-            Event::Broken(..) => None,
+            Event::Broken(..) | Event::SharesDevice(..) => None,
         }));
     }
 
@@ -155,6 +163,24 @@ fn neighbours_need_no_tcp_unless_either_end_insists() {
         a.send(1);
         run_until(&mut a, &mut b, |_, b| b.heard == [Some(1)]);
         assert!(a.net.connections.values().all(|connection| connection.socket.remote().is_some() == by_tcp));
+    }
+}
+
+#[test]
+fn trap_72_a_device_is_shared_only_under_one_number_and_one_kernel() {
+    for (by_unix, ours, theirs, shared) in [
+        (true, Some(7), Some(7), true),
+        (true, Some(7), Some(8), false),
+        (true, None, None, false),
+        (false, Some(7), Some(7), false),
+    ] {
+        let config = &both_kinds()[usize::from(by_unix)];
+        let (mut a, mut b) = (End::new(config, 0), End::new(config, 1));
+        (a.net.me.device, b.net.me.device) = (ours, theirs);
+        a.send(1);
+        b.send(2);
+        run_until(&mut a, &mut b, |a, b| a.heard == [Some(2)] && b.heard == [Some(1)]);
+        assert_eq!([a.shares_device, b.shares_device], [shared; 2]);
     }
 }
 

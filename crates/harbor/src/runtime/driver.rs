@@ -71,22 +71,29 @@ impl Driver {
         let [incarnation, seed] = [random_bytes(), random_bytes()].map(u64::from_le_bytes);
         let incarnation = Incarnation(incarnation);
         let (for_net, for_disk) = (inbox.clone(), inbox.clone());
+        let on_finished = move |batch| for_disk.post(Input::Disk(batch));
+        let disk = Disk::new(directory, config.shares_flushes(id)?, epoll, on_finished);
+        let mut node = Node::new(clock.now(), settings, Boot { incarnation, seed, files });
+        if disk.device_id().is_some() {
+            node.shares_device(id, incarnation);
+        }
         let resources = Resources {
             net: Net::new(
                 config.clone(),
                 config.node(id)?,
                 incarnation,
+                disk.device_id(),
                 epoll.clone(),
                 clock,
                 move |answer| {
                     for_net.post(Input::Resolved(answer));
                 },
             )?,
-            disk: Disk::new(directory, epoll, move |batch| for_disk.post(Input::Disk(batch))),
+            disk,
             drop_thread: BlockingPool::new("harbor-free", 1),
         };
         Ok(Driver {
-            node: Node::new(clock.now(), settings, Boot { incarnation, seed, files }),
+            node,
             resources: Ok(resources),
             runs: Runs::default(),
             workers: WorkerPool::default(),
@@ -182,6 +189,7 @@ impl Driver {
             match event {
                 net::Event::Packet(from, packet) => self.node.receive(now, from, packet),
                 net::Event::Broken(peer, lane) => self.node.link_broken(now, peer, lane),
+                net::Event::SharesDevice(peer, incarnation) => self.node.shares_device(peer, incarnation),
             }
         }
         for (op, file, result) in disk.done.drain(..) {

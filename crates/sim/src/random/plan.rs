@@ -83,6 +83,7 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     }
     // Reservations leave little work for the priority token.
     settings.reservations = !seed.is_multiple_of(5);
+    setup.shared_devices = crate::object_id(seed.rotate_left(16)).0.is_multiple_of(4);
     setup.threads = [1, 2, 3, 4].get((seed % 7) as usize).copied().unwrap_or(setup.threads);
     if seed % 13 < 2 {
         let mut rng = Rng::with_seed(seed);

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
+use harbor_core::Time;
 use harbor_core::disk::{ALIGN, File, Op, OpId, OpResult};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -50,6 +51,8 @@ struct Contents {
     /// `None` until the file's existence is durable.
     synced: Option<Extents>,
     unsynced: Vec<(u64, Bytes)>,
+    /// When the last of those was done, if it was staged. They are then in the device's cache.
+    staged_at: Option<Time>,
 }
 
 /// Runs of bytes by offset. They never overlap, and the gaps are zeros.
@@ -62,8 +65,8 @@ struct Extents {
 impl DiskModel {
     pub(crate) fn time_for(&self, op: &Op, trouble: Option<DiskTrouble>, rng: &mut Rng) -> Duration {
         let usual = match op {
-            Op::Write { sync: true, .. } | Op::Allocate { .. } | Op::Remove => self.sync,
-            Op::Write { .. } | Op::Read { .. } => self.access,
+            Op::Write { sync: true, .. } | Op::Allocate { .. } | Op::Remove | Op::Flush => self.sync,
+            Op::Write { .. } | Op::Stage { .. } | Op::Read { .. } => self.access,
         };
         let extra = if let Some(DiskTrouble::Slow(extra)) = trouble { extra } else { Duration::ZERO };
         usual.mul_f64(1.0 + self.jitter * rng.f64()) + extra
@@ -74,10 +77,10 @@ impl Disk {
     /// Returns whether the operation starts at once.
     pub fn enqueue(&mut self, id: OpId, file: File, op: Op) -> bool {
         let (offset, len) = match &op {
-            Op::Write { offset, data, .. } => (*offset, data.len() as u64),
+            Op::Write { offset, data, .. } | Op::Stage { offset, data } => (*offset, data.len() as u64),
             Op::Read { offset, len } => (*offset, *len as u64),
             Op::Allocate { len } => (0, *len),
-            Op::Remove => (0, 0),
+            Op::Remove | Op::Flush => (0, 0),
         };
         let aligned = (offset | len).is_multiple_of(ALIGN as u64);
         assert!(
@@ -93,13 +96,18 @@ impl Disk {
         self.queues.get(&file)?.front().map(|(_, op)| op)
     }
 
-    pub fn complete(&mut self, file: File, rng: &mut Rng) -> (OpId, OpResult) {
+    pub fn complete(&mut self, now: Time, file: File, rng: &mut Rng) -> (OpId, OpResult) {
         let queue = self.queues.get_mut(&file).expect("an operation is under way");
         let (id, op) = queue.pop_front().expect("queues are never empty");
         if queue.is_empty() {
             self.queues.remove(&file);
         }
-        (id, self.apply(file, op, rng))
+        let is_staged = matches!(op, Op::Stage { .. });
+        let result = self.apply(file, op, rng);
+        if let Some(contents) = self.files.0.get_mut(&file).filter(|_| is_staged) {
+            contents.staged_at = Some(now);
+        }
+        (id, result)
     }
 
     fn apply(&mut self, file: File, op: Op, rng: &mut Rng) -> OpResult {
@@ -112,6 +120,11 @@ impl Disk {
                 return Ok(Vec::new());
             }
             Op::Write { offset, ref data, sync } => (offset + data.len() as u64, sync),
+            Op::Flush if self.trouble == Some(DiskTrouble::FailedSyncs) => {
+                return Err("input/output error".into());
+            }
+            Op::Flush => return Ok(Vec::new()),
+            Op::Stage { offset, ref data } => (offset + data.len() as u64, false),
             Op::Allocate { len } => (len, true),
         };
         let contents = self.files.0.entry(file).or_default();
@@ -119,7 +132,7 @@ impl Disk {
             return Err("no space left on device".into());
         }
         contents.unsynced.push(match op {
-            Op::Write { offset, data, .. } => (offset, data.into()),
+            Op::Write { offset, data, .. } | Op::Stage { offset, data } => (offset, data.into()),
             _ => (end, Bytes::new()),
         });
         if sync && self.trouble == Some(DiskTrouble::FailedSyncs) {
@@ -137,7 +150,7 @@ impl Disk {
         for (file, mut queue) in std::mem::take(&mut self.queues) {
             let op = match queue.pop_front().expect("queues are never empty").1 {
                 _ if rng.u8(..4) == 0 => continue,
-                Op::Write { offset, mut data, .. } => {
+                Op::Write { offset, mut data, .. } | Op::Stage { offset, mut data } => {
                     let written = rng.u64(..=2 * data.len() as u64).next_multiple_of(SECTOR);
                     data.truncate(written as usize);
                     Op::Write { offset, data, sync: false }
@@ -149,10 +162,24 @@ impl Disk {
         }
     }
 
-    /// Each sector that was not synced is left old or new.
+    /// Each sector that was not synced is left old or new. What is staged is the device's to lose.
     pub fn lose_power(&mut self, rng: &mut Rng) {
-        self.files.0.retain(|_, contents| contents.synced.is_some() || rng.bool());
-        self.files.0.values_mut().for_each(|contents| contents.tear(rng));
+        self.files
+            .0
+            .retain(|_, contents| contents.synced.is_some() || contents.staged_at.is_some() || rng.bool());
+        let unstaged = self.files.0.values_mut().filter(|contents| contents.staged_at.is_none());
+        unstaged.for_each(|contents| contents.tear(rng));
+    }
+
+    pub fn lose_staged(&mut self, rng: &mut Rng) {
+        let staged = self.files.0.values_mut().filter(|contents| contents.staged_at.is_some());
+        staged.for_each(|contents| contents.tear(rng));
+    }
+
+    /// A flush of the device, which began at that time, has ended.
+    pub fn flush_staged(&mut self, began: Time) {
+        let is_covered = |contents: &&mut Contents| contents.staged_at.is_some_and(|at| at <= began);
+        self.files.0.values_mut().filter(is_covered).for_each(Contents::sync);
     }
 
     /// Does what a driver must at a start: syncs whatever the last process left in the cache, and lists it.
@@ -223,11 +250,13 @@ impl Contents {
     }
 
     fn sync(&mut self) {
+        self.staged_at = None;
         let extents = self.synced.get_or_insert_default();
         self.unsynced.drain(..).for_each(|(offset, data)| extents.write(offset, data));
     }
 
     fn tear(&mut self, rng: &mut Rng) {
+        self.staged_at = None;
         let extents = self.synced.get_or_insert_default();
         let share_saved = [0.0, 0.5, 0.9, 1.0][rng.usize(..4)];
         for (mut offset, mut data) in self.unsynced.drain(..) {

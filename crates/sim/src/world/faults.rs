@@ -49,6 +49,7 @@ impl<B: Body> World<B> {
         machine.stopped = None;
         machine.process = Some(Process {
             node: Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount() }),
+            incarnation,
             started_at: now,
             hosted: Default::default(),
             threads,
@@ -64,6 +65,7 @@ impl<B: Body> World<B> {
         });
         let life = machine.life;
         self.network.process_started(self.now, id, life);
+        self.introduce_sharers(id);
         self.poll_soon(id);
     }
 
@@ -94,6 +96,7 @@ impl<B: Body> World<B> {
     pub fn cut_power(&mut self, id: NodeId) {
         self.end_process(id, false);
         self.machines[usize::from(id.0)].disk.lose_power(&mut self.rng);
+        self.cut_power_of_device(id);
     }
 
     pub fn restart(&mut self, id: NodeId) {

@@ -6,6 +6,7 @@
 mod agenda;
 mod bodies;
 mod bytes;
+mod devices;
 mod disk;
 mod faults;
 mod hosting;
@@ -39,7 +40,7 @@ use harbor_core::disk::{File, OpId, OpResult};
 use harbor_core::inspect::Counters;
 use harbor_core::scan::{Page, Scan, ScanFailure, ScanId};
 use harbor_core::views::{Command, Member};
-use harbor_core::{Effect, Lane, Node, NodeId, Packet, Time, ViewId};
+use harbor_core::{Effect, Incarnation, Lane, Node, NodeId, Packet, Time, ViewId};
 use machines::{EventLoop, Hosts};
 use network::{Arrival, Ends, Life, Network};
 use rustc_hash::{FxHashMap, FxHasher};
@@ -95,6 +96,7 @@ struct Machine<B> {
 
 struct Process<B> {
     node: Node,
+    incarnation: Incarnation,
     started_at: Time,
     txns: FxHashMap<TxnId, Open<B>>,
     /// Other nodes' calls.
@@ -115,7 +117,8 @@ struct Process<B> {
 
 enum Event {
     Wake,
-    DiskDone(File),
+    /// With the time at which the operation began.
+    DiskDone(File, Time),
     BodyDone(Box<Played>),
 }
 
@@ -261,7 +264,7 @@ impl<B: Body> World<B> {
         {
             match event {
                 Event::Wake => self.wake(node),
-                Event::DiskDone(file) => self.finish_disk_op(node, file),
+                Event::DiskDone(file, began) => self.finish_disk_op(node, file, began),
                 Event::BodyDone(played) => self.give(node, Input::Played(*played)),
             }
         }
@@ -505,12 +508,15 @@ impl<B: Body> World<B> {
         if let Some(op) = disk.under_way(file) {
             let time = self.setup.disk.time_for(op, disk.trouble, &mut self.rng);
             let begins = self.disk_turn(id);
-            self.schedule(id, begins + time, Event::DiskDone(file));
+            self.schedule(id, begins + time, Event::DiskDone(file, self.now));
         }
     }
 
-    fn finish_disk_op(&mut self, id: NodeId, file: File) {
-        let (op, result) = self.machines[usize::from(id.0)].disk.complete(file, &mut self.rng);
+    fn finish_disk_op(&mut self, id: NodeId, file: File, began: Time) {
+        let (op, result) = self.machines[usize::from(id.0)].disk.complete(self.now, file, &mut self.rng);
+        if file == File::Device && result.is_ok() {
+            self.flush_device(id, began);
+        }
         self.start_disk_op(id, file);
         self.give(id, Input::Disk(op, file, result));
     }

@@ -18,6 +18,8 @@ pub struct Setup {
     pub prefer_roles: BTreeSet<NodeId>,
     pub network: NetworkModel,
     pub disk: DiskModel,
+    /// The nodes of a rack keep their files on one device, so a hub flushes for its members.
+    pub shared_devices: bool,
     /// What each rack runs on. With `None`, every node has an ideal machine, which charges nothing.
     pub machines: Option<MachineModel>,
     /// Keeps the batch intervals from stretching on a busy machine, as setting one by hand does.
@@ -45,6 +47,7 @@ impl Setup {
             prefer_roles: BTreeSet::new(),
             network: NetworkModel::default(),
             disk: DiskModel::default(),
+            shared_devices: false,
             machines: None,
             fixed_intervals: false,
             loop_time: Duration::from_micros(10),

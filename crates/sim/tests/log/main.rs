@@ -6,6 +6,7 @@ mod rebuilding;
 mod recovery;
 mod scans;
 mod scrub;
+mod shared_flushes;
 mod standbys;
 mod traps;
 

@@ -36,12 +36,17 @@ impl Cluster {
     /// The command line has no flags for settings, so this edits the file of a stopped cluster.
     pub fn up_with(flags: &str, adjust: impl FnOnce(&mut Tuning)) -> Cluster {
         let cluster = Cluster::up(flags);
-        let mut config = cluster.config();
-        adjust(&mut config.settings);
-        cluster.run("cluster down");
-        config.save(cluster.dir().join("cluster.toml")).unwrap();
-        cluster.run("cluster up");
+        cluster.adjust(adjust);
         cluster
+    }
+
+    /// Restarts the cluster with other settings.
+    pub fn adjust(&self, adjust: impl FnOnce(&mut Tuning)) {
+        let mut config = self.config();
+        adjust(&mut config.settings);
+        self.run("cluster down");
+        config.save(self.dir().join("cluster.toml")).unwrap();
+        self.run("cluster up");
     }
 
     pub fn not_yet() -> Cluster {
@@ -212,7 +217,7 @@ pub fn is_installed(program: &str, debian_package: &str) -> bool {
 }
 
 /// Straight to the terminal: the test harness hides what a passing test prints.
-fn say_skipped(needs: &str) {
+pub fn say_skipped(needs: &str) {
     let test = std::thread::current().name().unwrap_or("a test").to_owned();
     let _ = writeln!(std::io::stderr(), "SKIPPED {test}: it needs {needs}");
 }

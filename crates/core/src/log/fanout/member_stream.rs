@@ -22,6 +22,9 @@ pub(super) struct MemberStream {
     unacknowledged: Vec<(Epoch, usize)>,
     /// Since when it has owed an answer: to a batch, or to the news that its stream is broken.
     owes_since: Time,
+    /// A staged write of the member's that has been flushed. It needs to know before it writes again, so the news
+    /// waits for the next batch, and saves it a wake-up.
+    pub flushed: Option<u64>,
     /// The member is caught up once the log is trimmed to this epoch.
     pub needs: Option<Epoch>,
 }
@@ -46,6 +49,7 @@ impl MemberStream {
             sent: Epoch(0),
             unacknowledged: Vec::new(),
             owes_since: Time(0),
+            flushed: None,
             needs: None,
         }
     }
@@ -55,7 +59,17 @@ impl MemberStream {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.is_answering() && !self.unacknowledged.is_empty()
+        self.is_answering() && self.has_unacknowledged()
+    }
+
+    pub fn has_unacknowledged(&self) -> bool {
+        !self.unacknowledged.is_empty()
+    }
+
+    pub fn tell_flushed(&mut self, cx: &mut Context) {
+        if let Some(serial) = self.flushed.take() {
+            cx.send_now(self.member, ToLogServer::Flushed(serial));
+        }
     }
 
     pub fn attach(&mut self) {
@@ -95,6 +109,7 @@ impl MemberStream {
     }
 
     pub fn check(&mut self, cx: &mut Context) {
+        self.tell_flushed(cx);
         let timeout = cx.settings.timing.suspect_after;
         if cx.now < self.owes_since + timeout / 2 {
             return;
@@ -102,7 +117,7 @@ impl MemberStream {
         if self.state == StreamState::Broken {
             self.owes_since = cx.now;
             cx.send(self.member, ToLogServer::Broken);
-        } else if !self.unacknowledged.is_empty() {
+        } else if self.has_unacknowledged() {
             let is_silent = cx.watch(self.member, timeout / 2) >= timeout;
             if is_silent && self.is_answering() {
                 cx.reached(Rare::MemberFellSilent);

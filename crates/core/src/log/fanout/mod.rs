@@ -2,17 +2,20 @@
 //! count their acknowledgements, and work out the watermark.
 
 mod aggregators;
+mod flusher;
 mod member_stream;
 mod quorum;
 
 use super::{block, code};
 use crate::context::Context;
 use crate::types::Rare;
+use crate::types::disk::OpId;
 use crate::types::messages::{CellFragments, CellState, Complaint, ToFanout, ToLoader, ToLogServer, ToRoot};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::Progress;
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
+use flusher::Flusher;
 use member_stream::MemberStream;
 use quorum::Quorum;
 use serde_bytes::ByteBuf;
@@ -23,6 +26,7 @@ use std::time::Duration;
 pub(super) struct Fanout {
     /// In the order of the cell's members.
     streams: Vec<MemberStream>,
+    flusher: Flusher,
     /// The epochs from `first` on. Each stays until it is both complete and durable.
     slots: VecDeque<EpochSlot>,
     /// `None` until recovery says where this view's log begins.
@@ -58,6 +62,7 @@ impl Fanout {
         let need = view.write_quorum() - usize::from(cx.planted(Bug::AcknowledgeOneShort));
         Fanout {
             streams: view.cells[cell].members.iter().map(|&member| MemberStream::new(member)).collect(),
+            flusher: Flusher::default(),
             slots: VecDeque::new(),
             first: None,
             quorum: Quorum::new(cx, view, &view.cells[cell], need),
@@ -127,19 +132,24 @@ impl Fanout {
             (ToFanout::Hello(to), stream) => {
                 // A member that this view removes has no stream, but reports and supplies fragments.
                 let sent = stream.map_or(Epoch(0), |stream| self.streams[stream].sent);
-                cx.send_now(from, ToLogServer::HelloReply { to, sent });
+                let flushes = stream.is_some() && cx.on_same_device.get(&from) == Some(&to);
+                cx.send_now(from, ToLogServer::HelloReply { to, sent, flushes });
                 if let Some(stream) = stream {
+                    self.flusher.forget(stream);
                     self.streams[stream].attach();
                     self.send_batches(cx, view, stream);
                     self.review_cell(cx);
                 }
             }
             (ToFanout::Stored(epochs), Some(stream)) => self.count(cx, view, stream, &epochs),
+            (ToFanout::Staged(write), Some(stream)) if cx.on_same_device.contains_key(&from) => {
+                self.flusher.push(cx, stream, write)
+            }
             (ToFanout::Needs(needs), Some(stream)) => {
                 self.streams[stream].needs = needs;
                 self.review_cell(cx);
             }
-            (ToFanout::Stored(_) | ToFanout::Needs(_), None) => {}
+            (ToFanout::Stored(_) | ToFanout::Needs(_), None) | (ToFanout::Staged(_), _) => {}
             (ToFanout::Report(report), _) => cx.send(view.root, ToRoot::Report(from, report)),
             (ToFanout::Fetch(members, fetch), _) if from == view.root => {
                 members.into_iter().for_each(|member| cx.send_now(member, ToLogServer::Fetch(fetch.clone())));
@@ -154,6 +164,16 @@ impl Fanout {
         if self.quorum.durable > durable {
             self.stuck_since = None;
             self.retire();
+        }
+    }
+
+    pub fn disk_done(&mut self, cx: &mut Context, view: &View, op: OpId) {
+        for (member, write) in self.flusher.disk_done(op) {
+            self.streams[member].flushed = Some(write.serial);
+            self.count(cx, view, member, &write.epochs);
+            if self.streams[member].has_unacknowledged() {
+                self.streams[member].tell_flushed(cx);
+            }
         }
     }
 
@@ -172,6 +192,7 @@ impl Fanout {
     }
 
     pub fn tick(&mut self, cx: &mut Context, view: &View) -> Time {
+        self.flusher.tick(cx);
         if cx.now >= self.check_at {
             self.check(cx, view);
         }
@@ -240,6 +261,7 @@ impl Fanout {
                 return;
             }
             let batch = slot.common.clone().unwrap_or_else(|| slot.batch(cx, member, view.k));
+            stream.tell_flushed(cx);
             stream.note_sent(cx.now, epoch, batch.len());
             cx.send_now(stream.member, ToLogServer::Store { epoch, batch, progress: progress.map(Box::new) });
         }

@@ -61,18 +61,30 @@ struct DiskPlace {
     weight: u32,
 }
 
+/// The one record that is not yet known to be durable.
 struct Writing {
-    op: OpId,
+    phase: Phase,
     label: Label,
     segment: u32,
     entry: RecordEntry,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// It is durable when this operation is done.
+    Syncing(OpId),
+    Staging(OpId),
+    /// It waits for the hub to flush the device.
+    Staged,
+    /// It has given up waiting, and flushes by itself.
+    Flushing(OpId),
 }
 
 impl FragmentStore {
     pub fn new(cx: &mut Context, files: &[(File, u64)]) -> FragmentStore {
         let lens = files.iter().filter_map(|&(file, len)| match file {
             File::Segment(segment) => Some((segment, len)),
-            File::Views(_) => None,
+            File::Views(_) | File::Device => None,
         });
         let lens: Vec<_> = lens.collect();
         FragmentStore {
@@ -198,8 +210,8 @@ impl FragmentStore {
         self.queue.clear();
     }
 
-    /// Writes all that is waiting, unless a write is under way.
-    pub fn flush(&mut self, cx: &mut Context) {
+    /// Writes all that is waiting, unless a write is under way. If the hub flushes, fragments are only staged.
+    pub fn write(&mut self, cx: &mut Context, hub_flushes: bool) {
         let newborn = self.label.born.is_some() && self.born().is_none();
         if self.writing.is_some() || !self.is_loaded() || (self.queue.is_empty() && !newborn) {
             return;
@@ -217,10 +229,13 @@ impl FragmentStore {
         let (segment, offset) = self.segments.append(data.len() as u64);
         let keys = self.queue.drain(..).map(|(key, _)| key).collect();
         let entry = RecordEntry { offset: offset + (data.len() - len) as u64, len: len as u32, keys };
-        let sync = !cx.planted(Bug::SkipSync);
-        let op = cx.disk(File::Segment(segment), Op::Write { offset, data, sync });
+        let (file, sync) = (File::Segment(segment), !cx.planted(Bug::SkipSync));
+        let phase = match hub_flushes && !newborn {
+            true => Phase::Staging(cx.disk(file, Op::Stage { offset, data })),
+            false => Phase::Syncing(cx.disk(file, Op::Write { offset, data, sync })),
+        };
         cx.sync_timer.start(cx.now);
-        self.writing = Some(Writing { op, label: self.label, segment, entry });
+        self.writing = Some(Writing { phase, label: self.label, segment, entry });
         self.segments.prepare(cx);
     }
 
@@ -230,11 +245,45 @@ impl FragmentStore {
         if let Some((_, segment)) = self.auditing.take_if(|&mut (auditing, _)| auditing == op) {
             self.finish_audit(cx, segment, data);
         }
-        let Some(Writing { label, segment, entry, .. }) = self.writing.take_if(|writing| writing.op == op)
-        else {
-            return Vec::new();
-        };
+        let is_done =
+            |writing: &mut Writing| [Phase::Syncing(op), Phase::Flushing(op)].contains(&writing.phase);
+        let Some(writing) = self.writing.take_if(is_done) else { return Vec::new() };
         cx.sync_timer.stop(cx.now);
+        self.finish_write(cx, writing)
+    }
+
+    /// Returns the record's serial number and fragment batches, if the operation has staged one.
+    pub fn staging_done(&mut self, cx: &mut Context, op: OpId) -> Option<(u64, &[Key])> {
+        let writing = self.writing.as_mut().filter(|writing| writing.phase == Phase::Staging(op))?;
+        writing.phase = Phase::Staged;
+        cx.sync_timer.stop(cx.now);
+        Some((writing.label.serial, &writing.entry.keys))
+    }
+
+    /// The fragment batches that the hub may have flushed and counted, though the index does not list them yet.
+    pub fn staged(&self) -> &[Key] {
+        let is_staged = |writing: &&Writing| matches!(writing.phase, Phase::Staged | Phase::Flushing(_));
+        self.writing.as_ref().filter(is_staged).map_or(&[], |writing| &writing.entry.keys)
+    }
+
+    pub fn hub_has_flushed(&mut self, cx: &mut Context, serial: u64) {
+        let is_done =
+            |writing: &mut Writing| writing.phase == Phase::Staged && writing.label.serial == serial;
+        if let Some(writing) = self.writing.take_if(is_done) {
+            self.finish_write(cx, writing);
+        }
+    }
+
+    /// Stops waiting for the hub's flush.
+    pub fn flush_alone(&mut self, cx: &mut Context) {
+        if let Some(writing) = self.writing.as_mut().filter(|writing| writing.phase == Phase::Staged) {
+            cx.reached(Rare::MemberFlushesForItself);
+            cx.sync_timer.start(cx.now);
+            writing.phase = Phase::Flushing(cx.disk(File::Device, Op::Flush));
+        }
+    }
+
+    fn finish_write(&mut self, cx: &mut Context, Writing { label, segment, entry, .. }: Writing) -> Vec<Key> {
         self.insert(segment, &entry);
         let keys = entry.keys.clone();
         self.listing.as_mut().expect("a segment is open").records.push(entry);

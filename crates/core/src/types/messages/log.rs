@@ -75,6 +75,8 @@ pub(crate) enum ToFanout {
     Hello(Incarnation),
     /// From a member: these epochs are synced. With none, it answers a ping.
     Stored(SmallVec<[Epoch; 2]>),
+    /// From a member for which the hub flushes.
+    Staged(StagedWrite),
     /// From a member: it is caught up once the log is trimmed to this epoch.
     Needs(Option<Epoch>),
     /// From a member, for the root.
@@ -83,6 +85,13 @@ pub(crate) enum ToFanout {
     Fetch(Vec<NodeId>, Box<Fetch>),
     /// From a member, for the fetch's decoder.
     Fetched(Box<Fetched>),
+}
+
+/// A write that has reached the device's cache, and is synced by the next flush that begins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StagedWrite {
+    pub serial: u64,
+    pub epochs: SmallVec<[Epoch; 2]>,
 }
 
 /// One cell's fragments of the sender's block.
@@ -114,7 +123,11 @@ pub(crate) enum ToLogServer {
     HelloReply {
         to: Incarnation,
         sent: Epoch,
+        /// Whether the hub shares that incarnation's device, and will flush for it.
+        flushes: bool,
     },
+    /// Answers `Staged`, by its serial number. The hub has counted that write.
+    Flushed(u64),
     Store {
         epoch: Epoch,
         /// Shared, because with k = 1 it is the whole epoch, and the same for every member.
