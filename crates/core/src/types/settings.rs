@@ -180,10 +180,10 @@ impl Timing {
         let crowding = neighbours as f64 / cores as f64 - 1.0;
         // Up to this crowding, holding packets back inside a cell costs more time than it saves.
         const ROOMY: f64 = 7.0;
-        let interval_for = |crowding: f64| {
-            Duration::from_micros(450).mul_f64(crowding.max(0.0)).min(Duration::from_micros(2500))
+        let interval_for = |crowding: f64, each_us, most_us| {
+            Duration::from_micros(each_us).mul_f64(crowding.max(0.0)).min(Duration::from_micros(most_us))
         };
-        let link_interval = interval_for(crowding);
+        let link_interval = interval_for(crowding, 450, 2500);
         let for_the_disk = Duration::from_micros(53) * neighbours as u32;
         let for_the_hubs = Duration::from_micros(7) * nodes as u32;
         let epoch_interval = for_the_disk.max(for_the_hubs).max(link_interval * 3);
@@ -192,7 +192,8 @@ impl Timing {
         let is_spread = neighbours < nodes;
         Timing {
             link_interval,
-            cell_interval: interval_for(crowding - ROOMY),
+            // Beyond that, members' wake-ups fill the machine, and each epoch waits for some hub to get a core.
+            cell_interval: interval_for(crowding - ROOMY, 700, 7500),
             transfer_interval: (!is_spread || link_interval.is_zero()).then(|| link_interval * 4 / 3),
             epoch_interval,
             longest_epoch_interval,
