@@ -3,7 +3,7 @@
 
     measure.py LABEL PROGRAM FILE [OPTIONS OF harbor bench]
 """
-import json, os, subprocess, sys, tempfile, time
+import json, math, os, subprocess, sys, tempfile, time
 
 label, program, *options = sys.argv[1:]
 
@@ -26,8 +26,8 @@ with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
 running = [sample for line, sample in lines if line.startswith("Running")]
 [seconds], cpu, disk = ([b - a for a, b in zip(*pair)] for pair in zip(running[0], running[-1]))
 stream = max(report["streams"].values(), key=lambda stream: stream["offered"])
-ms, cores = stream["latency_ms"], {role: use["cores"] for role, use in report["cpu_by_role"].items()}
-usual = sorted(second["p99_ms"] for second in stream["seconds"] if second["p99_ms"])
+ms, cores = {name: ms or math.inf for name, ms in stream["latency_ms"].items()}, {role: use["cores"] for role, use in report["cpu_by_role"].items()}
+usual = sorted(second["p99_ms"] or math.inf for second in stream["seconds"])
 print(
     f"{label}: {'verified' if report['verified'] else 'WRONG'}",
     f"p50 {ms['p50']:.0f} p99 {ms['p99']:.0f} (usual second {usual[len(usual) // 2]:.0f})",
@@ -38,4 +38,5 @@ print(
     f"wakeups {report['counters']['wakeups'] / report['duration_s'] / 1e3:.0f}k syncs {report['counters']['syncs'] / report['duration_s'] / 1e3:.1f}k;",
     f"disk {disk[4] / seconds / 1e3:.0f}k {disk[6] / seconds / 2e3:.0f}MB, {disk[15] / seconds:.0f} flushes of {disk[16] / max(disk[15], 1):.1f}ms;",
     f"rss {report['rss_mb']['median']}",
+    *(f"burst {json.dumps(burst)}" for stream in report["streams"].values() for burst in stream["bursts"]),
 )
