@@ -14,6 +14,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [The ring](ring.md) | The scheduler: four rules, and what pays beside them |
 | [The sweep](scheduler.md) | Superseded: the scheduler before it, and the four rivals |
 | [Discovery](discovery.md) | Bodies that name nothing ahead, and the bound on retries |
+| [Local conflicts](local-conflicts.md) | Reserving at the hub first, so that work among neighbours stays among them |
 | [Procedures](procedures.md) | Moving the call in place of its objects, exactly once, without endangering the hub |
 | [Snapshots](snapshots.md) | Readers that lock nothing, and wait for no writer |
 | [Roll calls](roll-calls.md) | Reads with no sync, and no hole in the log |

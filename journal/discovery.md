@@ -1,9 +1,9 @@
 # Discovery: bodies that find their objects as they run
 
 **Decision.** A body that wants one more object hands its turn back and asks for the larger set. If what it has read changed
-meanwhile, it starts over inside the new turn. After two such losses it is a **ward**: the root **guards** what it has read against
-writers. At its sixth retry it takes the one **pin token**, under which it cannot lose. A Redis script first gets a *dry run*, so that
-most fetch all their keys in one trip. For bodies that walk the same list, a member *reads ahead*.
+meanwhile, it starts over inside the new turn. After such a loss it is a **ward** (in the code, a reservation holder): the directory **guards** what it has read against
+writers, [first at its hub and then higher up](local-conflicts.md). The sections on guards below are of when only the root had them. At its sixth retry it takes the one **pin token**, under which it cannot lose. A Redis script first gets a *dry run*, so that
+most fetch all their keys in one trip. For bodies that walk the same list, a member *reads ahead*. A `get` fetches for writing if that call is usually followed by a write.
 
 ## The problem
 
@@ -136,6 +136,20 @@ Seconds, for 1,000 buyers, on a 32-core Xeon loaded by other work:
 A walk that nobody has made before still costs n² / 2 claims: one body that discovered 9,990 objects one by one took 21 s, about 7% of it in its own `Tx`, which counts against its time limit.
 A thousand that only read, setting out together down a fresh list of 100, took 1.0 s on one node. `tx.prefetch` is the cure for both.
 
+## Reading and then writing
+
+`get` and then `set` of an undeclared key took two trips: one for a copy, and one for the right to write. The run could be lost between them.
+
+| Option | Verdict |
+|---|---|
+| Always fetch for writing | Readers of a popular object would queue, and take each other's copies away |
+| Grant writing if nobody else has a copy, as a processor's cache does | It helps only the first use. Afterwards the object is with its last writer, who keeps it and lends a copy |
+| Remember for each object whether its readers wrote it | Most objects are used too seldom to have a history at any one node |
+| **Remember it for each call of `get`, in each type of closure** | Chosen. It is 45 lines in the library, and the protocol does not change |
+
+A call that has never run guesses that it will write, and one run that does not puts that right. A call that writes only now and then fetches a copy, and those writes take two trips as before.
+Redis scripts do not use this: their dry run shows the modes, unless a missing key ends it early.
+
 ## At most 8 retries
 
 A retry is a run beyond the first, or a turn taken away. Once failures stop there are five causes, all on one counter:
@@ -158,7 +172,7 @@ failures, a request waits at most for these, each of them finite:
 
 | For | At most | Because |
 |---|---|---|
-| Guards | The remaining turns of transactions born up to a second after it, and after each a lap | It never waits for a younger ward than that |
+| Guards, at each of three levels | The remaining turns of transactions born up to a second after it (4 s, if it would be a ward itself), and after each a lap | It never waits for a younger ward than that |
 | Precedence, if it would be a ward | Older requests' admission | It never waits for a younger one |
 | Its member's rest, if that lags | 3 s | |
 | A tour | A lap, of at most *n* turns; again after each move to an exile's tour, and after each of up to 3 times that it is set aside | The cursor skips no stop, and takes only what was there when it came |

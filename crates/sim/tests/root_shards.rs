@@ -76,7 +76,7 @@ fn a_reservation_holds_against_writers_whom_their_hub_could_admit_by_itself() {
     while !story.happens_within(ms(2), |story| story.outcome(chase).is_some()) {
         [bob, carol].into_iter().for_each(|writer| _ = story.submit(writer, txn().add("tide", 1)));
     }
-    assert_eq!(story.expect_commit(chase).trace.retries, 3);
+    assert_eq!(story.expect_commit(chase).trace.retries, 2);
 }
 
 #[test]

@@ -302,12 +302,12 @@ fn a_body_commits_within_the_bound_against_one_writer_that_never_pauses() {
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }
 
-/// A chaser runs against writers of the tide. It may lose two runs before it asks for reservations, and one
-/// as it does.
-fn expect_reservations_to_hold(mut story: Story, chaser_at: NodeId, writers: &[NodeId]) {
+/// A chaser runs against writers of the tide. It may lose one run before its hub reserves for it, another before the
+/// vertices above do, and one as the vertex that admits the writers begins to.
+fn expect_reservations_to_hold(mut story: Story, chaser_at: NodeId, writers: &[NodeId], retries: u8) {
     let chase = story.submit(chaser_at, chaser());
     let writes = churn_from(&mut story, writers, |story| story.outcome(chase).is_some());
-    assert_eq!(story.expect_commit(chase).trace.retries, 3);
+    assert_eq!(story.expect_commit(chase).trace.retries, retries);
     writes.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
     story.expect("tide", 1_000_000 + writes.len() as i64);
 }
@@ -316,14 +316,14 @@ fn expect_reservations_to_hold(mut story: Story, chaser_at: NodeId, writers: &[N
 fn a_reservation_holds_against_a_crowd() {
     let story = Story::with(port());
     let ((_, [alice]), crowd) = (cell(&story, 0), [1, 3, 4, 5].map(|index| cell::<3>(&story, index).1));
-    expect_reservations_to_hold(story, alice, &crowd.concat());
+    expect_reservations_to_hold(story, alice, &crowd.concat(), 3);
 }
 
 #[test]
 fn a_reservation_holds_against_writers_whom_their_hub_could_admit_by_itself() {
     let story = Story::with(port());
     let (_, [alice, bob, carol]) = cell(&story, 0);
-    expect_reservations_to_hold(story, alice, &[bob, carol]);
+    expect_reservations_to_hold(story, alice, &[bob, carol], 2);
 }
 
 #[test]
@@ -350,14 +350,23 @@ fn those_who_waited_for_the_token_are_served_on_a_tour() {
 
 #[test]
 fn reservations_that_overlap_without_end_do_not_starve_a_writer() {
-    let mut story = Story::with(port());
+    // Among many hubs, a reader's step to an object that is at hand leaves a gap at the root.
+    wait_among_readers(Story::with(port()), ms(2));
+    let mut one_hub = Story::with(Setup::new(60).with(|settings| settings.cell_size = Some(60)));
+    one_hub.commit(NodeId(0), txn().add("chart", 1));
+    let waited = wait_among_readers(one_hub, ms(8));
+    assert!(waited > ms(900), "the reservations left a gap after {waited:?}");
+}
+
+/// How long a writer waits for an object that one reader after another reserves.
+fn wait_among_readers(mut story: Story, step: Duration) -> Duration {
     let (nodes, start, mut write) = (story.nodes(), story.now(), None);
     // Each loses runs over a tide of its own, and is a reservation holder by the time that it comes to the
     // chart.
     let reader = |number: usize| {
         let link = |link| if link == 8 { "chart".into() } else { format!("link {number}.{link}") };
         let start = txn().discover().read(&format!("tide {number}"));
-        (0..30).map(link).fold(start, |body, link| body.work(ms(2)).read(&link))
+        (0..30).map(link).fold(start, |body, link| body.work(step).read(&link))
     };
     for number in 0.. {
         let latest = number / 50;
@@ -373,8 +382,7 @@ fn reservations_that_overlap_without_end_do_not_starve_a_writer() {
         }
         assert!(story.now() - start < ms(5000), "the writer starves");
     }
-    let waited = story.expect_commit(write.unwrap()).trace.directory;
-    assert!(waited > ms(900), "the reservations left a gap after {waited:?}");
+    story.expect_commit(write.unwrap()).trace.directory
 }
 
 #[test]

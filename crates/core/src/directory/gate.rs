@@ -2,14 +2,17 @@
 //!
 //! A turn is *counted* if the scheduler that admitted it keeps track of it, and so must be told when it is over.
 //!
-//! Only the root has reservations, precedence and the priority token. The vertices on the way to a
-//! reservation holder merely stop admitting writers of its objects, which then climb to the root. No other
-//! vertex covers those objects for writing.
+//! Every vertex has reservations and precedence of its own. A request that is held at one vertex may wait for one
+//! that is held higher up, but never the other way round: reservations end with the last request that came by.
+//!
+//! Only the root has the priority token. The vertices on the way to its holder merely stop admitting writers of its
+//! objects, which then climb to the root. No other vertex covers those objects for writing.
 
 use super::precedence::Precedence;
 use super::reservations::{Owner, ReservationRank, Reservations, ReservedSet};
-use super::scheduler::{Offer, TourScheduler, URGENT_PRIORITY};
+use super::scheduler::{Offer, TourScheduler};
 use super::token::Token;
+use super::tree::VertexAddress;
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::Rare;
@@ -21,13 +24,21 @@ use crate::types::{ObjectId, Time};
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
+/// Before this retry only a body's hub reserves for it: above, reservations get in more people's way. From then on each
+/// vertex that it passes does, and it climbs to a parent in the same site even if it has its objects below.
+const ABOVE_HUB_FROM: u8 = 2;
+/// From this retry on it climbs to a parent that may be far away. Each step then takes long, and holds up its neighbours.
+const FAR_PARENT_FROM: u8 = 5;
+
 pub(crate) struct Gate {
     level: Level,
+    /// From this retry on, a request that wants reservations climbs for them.
+    climbs_from: Option<u8>,
     scheduler: TourScheduler,
     reservations: Reservations,
     precedence: Precedence,
     token: Token,
-    /// Below the root: the objects that it reserves for turns in this subtree, and for how many.
+    /// Below the root: the objects that it reserves for the token's turns in this subtree, and for how many.
     reserved: Map<ObjectId, u32>,
 }
 
@@ -37,10 +48,14 @@ pub(crate) enum Decision {
 }
 
 impl Gate {
-    pub fn new(cx: &Context, view: &View, level: Level) -> Gate {
+    pub fn new(cx: &Context, view: &View, level: Level, parent: Option<VertexAddress>) -> Gate {
+        let is_near = |parent: VertexAddress| parent.level == Level::Site || view.sites.len() == 1;
         Gate {
             level,
-            scheduler: TourScheduler::new(&cx.settings, view.cells.len()),
+            // A lone hub sees every rival.
+            climbs_from: (parent.filter(|_| view.cells.len() > 1))
+                .map(|parent| if is_near(parent) { ABOVE_HUB_FROM } else { FAR_PARENT_FROM }),
+            scheduler: TourScheduler::new(&cx.settings, view.cells.len(), level),
             reservations: Reservations::new(&cx.settings.timing),
             precedence: Precedence::default(),
             token: Token::default(),
@@ -55,26 +70,35 @@ impl Gate {
         mut request: Box<Request>,
         covers: impl Fn(&Claim) -> bool,
     ) -> Option<Decision> {
-        if self.level != Level::Root {
-            // Only the root knows what is hot everywhere, so only it can keep a slow member from hot objects.
-            if request.wants_reservations()
-                || self.scheduler.lags(&request)
-                || !self.may_admit(&request, covers)
-            {
-                return Some(Decision::Climb(request));
-            }
-        } else if request.token_id.is_some() {
-            return self.token.ask(cx.now, request).map(|request| self.admit(cx.now, request, None));
-        } else if self.reservations.is_reserver(&request) {
-            // Others wait for it, so it must not wait for a tour.
-            request.priority = URGENT_PRIORITY;
-        } else if request.reserved.is_some()
+        if request.token_id.is_some() {
+            return match self.level {
+                Level::Root => {
+                    self.token.ask(cx.now, request).map(|request| self.admit(cx.now, request, None))
+                }
+                _ => Some(Decision::Climb(request)),
+            };
+        }
+        if request.reserved.is_some()
             && !(cx.settings.reservations && self.scheduler.allows_reservations(&request))
         {
             request.reserved = None;
         }
-        let request = self.unless_reserved(cx, request)?;
-        match self.scheduler.offer(cx, request) {
+        if request.reserved.is_some() && self.climbs_from.is_some_and(|from| request.priority >= from) {
+            return Some(self.climb(cx.now, request));
+        }
+        // Only the root knows what is hot everywhere, so only it can keep a slow member from hot objects.
+        let climbs =
+            self.level != Level::Root && (self.scheduler.lags(&request) || !self.may_admit(&request, covers));
+        // A plain request waits only where it is admitted. If it waited on its way up too, its waits would add up.
+        if !climbs || request.reserved.is_some() {
+            request = self.unless_reserved(cx, request)?;
+        }
+        if climbs {
+            return Some(self.climb(cx.now, request));
+        }
+        // Others wait for a reservation holder, so it must not wait for a tour.
+        let is_urgent = self.reservations.is_reserver(&request);
+        match self.scheduler.offer(cx, request, is_urgent) {
             Offer::Admit(request) => Some(self.admit(cx.now, request, Some(self.level))),
             Offer::Uncounted(request) => Some(self.admit(cx.now, request, None)),
             Offer::Parked => None,
@@ -101,9 +125,11 @@ impl Gate {
         }
     }
 
-    /// A turn that this vertex counted is over. `body` is how long the member took.
-    pub fn done(&mut self, now: Time, ticket: Ticket, body: Duration) {
-        self.scheduler.done(now, ticket, Some(body));
+    /// A turn in this subtree is over. `body` is how long the member took.
+    pub fn done(&mut self, now: Time, ticket: Ticket, counted_by: Option<Level>, body: Duration) {
+        if counted_by == Some(self.level) {
+            self.scheduler.done(now, ticket, Some(body));
+        }
         self.reservations.turn_ended(ticket);
     }
 
@@ -115,14 +141,20 @@ impl Gate {
         self.token.withdraw(token_id).map(|request| request.ticket)
     }
 
-    /// Reservations that have ended. Pass them to the vertices on the way to their turn, after any admission
+    /// The token's reservations that have ended. Pass them to the vertices on the way to their turn, after any admission
     /// already decided.
     pub fn next_lifted(&mut self) -> Option<ReservedSet> {
         self.reservations.next_lifted()
     }
 
-    pub fn reserve(&mut self, claims: &[Claim]) {
-        claims.iter().for_each(|claim| *self.reserved.entry(claim.object).or_default() += 1);
+    /// A request that climbed from here has been admitted.
+    pub fn note_admitted_above(&mut self, admission: &mut Admission) {
+        if admission.reserved {
+            admission.claims.iter().for_each(|claim| *self.reserved.entry(claim.object).or_default() += 1);
+        } else if self.reservations.end_with(admission.ticket) {
+            // This vertex must hear when the turn is over.
+            admission.counted_by.get_or_insert(self.level);
+        }
     }
 
     pub fn unreserve(&mut self, claims: &[Claim]) {
@@ -192,13 +224,22 @@ impl Gate {
         if !self.may_admit(&request, covers) {
             cx.reached(Rare::HeldRequestClimbs);
             self.scheduler.done(cx.now, ticket, None);
-            return Some(Decision::Climb(request));
+            return Some(self.climb(cx.now, request));
         }
         let Some(request) = self.unless_reserved(cx, request) else {
             self.scheduler.done(cx.now, ticket, None);
             return None;
         };
         Some(self.admit(cx.now, request, Some(self.level)))
+    }
+
+    fn climb(&mut self, now: Time, mut request: Box<Request>) -> Decision {
+        self.note_decided(request.ticket);
+        if request.reserved.is_some() {
+            self.reservations.reserve(now, &request);
+            request.reserved = request.reserved.filter(|_| request.priority >= ABOVE_HUB_FROM);
+        }
+        Decision::Climb(request)
     }
 
     fn pass_token(&mut self, cx: &mut Context) -> Option<Decision> {
@@ -221,7 +262,8 @@ impl Gate {
             let would_be_reserver = request.reserved.is_some() && !self.reservations.is_reserver(&request);
             return if would_be_reserver { self.precedence.pass(cx.now, request) } else { Some(request) };
         };
-        if !self.reservations.is_reserver(&request) {
+        // A slow member's request may rest for seconds once it is let through, and others must not wait for that.
+        if !self.reservations.is_reserver(&request) && !self.scheduler.lags(&request) {
             self.precedence.note_delayed(cx.now, &request);
         }
         if rank == ReservationRank::Token {
@@ -246,17 +288,16 @@ impl Gate {
         );
         self.note_decided(request.ticket);
         let taker = self.scheduler.wants_remote_handoffs(&request).then_some(request.member);
-        let reserved = request.wants_reservations();
-        if reserved {
+        if request.wants_reservations() {
             self.reservations.reserve(now, &request);
             // Others will wait for it, so all its objects travel at once.
             request.claims.iter_mut().for_each(|claim| claim.hot = true);
         }
         Decision::Admit(Admission {
             ticket: request.ticket,
+            reserved: request.token_id.is_some(),
             claims: request.claims,
             counted_by,
-            reserved,
             taker,
         })
     }

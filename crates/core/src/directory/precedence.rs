@@ -50,7 +50,7 @@ impl Precedence {
         None
     }
 
-    /// The request is admitted.
+    /// The request is admitted, or climbs.
     pub fn note_decided(&mut self, ticket: Ticket) {
         if self.delayed.is_empty() {
             return;

@@ -1,12 +1,15 @@
-//! The root's protection for bodies that discover their objects.
+//! Protection for bodies that discover their objects.
 //!
 //! Such a body gives its turn back to ask for one more object, and whoever writes in between costs it the
-//! run. So the root makes it a *reservation holder*, and holds back writers of its objects until its latest
+//! run. So it becomes a *reservation holder*: a vertex holds back writers of its objects until its latest
 //! turn is over. Its next request travels ahead of that news, so the reservations pass from turn to turn
 //! without a gap, and need no timer.
 //!
+//! A request reserves at the vertices that it passes, and a writer waits at the one that would admit it. So a
+//! conflict within a cell is settled at its hub, however far away the holder's next object is.
+//!
 //! Invariant: a request waits only for a reservation holder of higher rank, and claims nothing meanwhile. So
-//! reservations cannot deadlock. Rank is by age, with a fixed head start for reservation holders, so only so
+//! reservations cannot deadlock. Rank is by age, with a bounded head start for reservation holders, so only so
 //! many can ever outrank a request.
 
 use super::Seniority;
@@ -21,6 +24,9 @@ use std::collections::{BTreeMap, VecDeque};
 /// A holder ranks as if it were older by this many turn deadlines. Otherwise it would lose to all who had
 /// queued longer.
 const HEAD_START: u32 = 5;
+/// Against others who want reservations, each retry after the second earns another head start, up to this many. By age alone the youngest of a crowd would
+/// lose to each of the others in turn, and end at the token.
+const MOST_HEAD_STARTS: u8 = 4;
 
 pub(super) struct Reservations {
     head_start_us: i64,
@@ -30,7 +36,7 @@ pub(super) struct Reservations {
     objects: Map<ObjectId, ReservedObject>,
     /// Requests that waited for a reservation that has ended.
     released: BTreeMap<Seniority, Box<Request>>,
-    /// Reservations that have ended, of which the vertices below have yet to hear.
+    /// The token's reservations that have ended, of which the vertices below have yet to hear.
     lifted: VecDeque<ReservedSet>,
 }
 
@@ -42,9 +48,10 @@ pub(super) enum Owner {
 }
 
 struct ReservationHolder {
-    rank: ReservationRank,
+    seniority: Seniority,
+    ranks: Ranks,
     latest: Ticket,
-    /// What its last admitted request reserved.
+    /// What its last request to be admitted, or to climb, reserved.
     reserved_set: ReservedSet,
 }
 
@@ -61,9 +68,16 @@ pub(super) enum ReservationRank {
     Aged(Seniority),
 }
 
+/// A holder's rank against a plain request, and against one that wants reservations.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Ranks {
+    plain: ReservationRank,
+    rival: ReservationRank,
+}
+
 #[derive(Default)]
 struct ReservedObject {
-    by: SmallVec<[(ReservationRank, Mode); 1]>,
+    by: SmallVec<[(Ranks, Mode); 1]>,
     waiting: Vec<(Seniority, Box<Request>)>,
 }
 
@@ -84,17 +98,19 @@ impl Reservations {
         if self.is_empty() {
             return None;
         }
-        let rank = self
-            .reserver_of(request)
-            .map_or(ReservationRank::Aged(request.seniority(now)), |reserver| reserver.rank);
+        let rank = match self.is_reserver(request) {
+            true => self.holder_ranks(now, request).1.rival,
+            false => ReservationRank::Aged(request.seniority(now)),
+        };
         request.claims.iter().find_map(|claim| {
             // A reader harms no holder. But a reader that wants reservations itself would lose to a holder
             // that writes.
             let clashes =
                 |mode| claim.mode == Mode::Write || (mode == Mode::Write && request.reserved.is_some());
-            let reservations = self.objects.get(&claim.object)?.by.iter();
-            let barring = reservations.filter(|&&(other, mode)| other < rank && clashes(mode));
-            Some((claim.object, barring.map(|&(other, _)| other).min()?))
+            let clashing = self.objects.get(&claim.object)?.by.iter().filter(|&&(_, mode)| clashes(mode));
+            let ranks = clashing
+                .map(|(ranks, _)| if request.wants_reservations() { ranks.rival } else { ranks.plain });
+            Some((claim.object, ranks.min().filter(|&other| other < rank)?))
         })
     }
 
@@ -111,27 +127,26 @@ impl Reservations {
         reserved.waiting.push((request.seniority(now), request));
     }
 
-    /// Reserves the objects of a request that is being admitted, in place of those of its transaction's last
+    /// Reserves the objects of a request that is admitted or climbs, in place of those of its transaction's last
     /// request.
     pub fn reserve(&mut self, now: Time, request: &Request) {
         let owner = owner_of(request).expect("only a request that asks for reservations gets them");
-        let rank = match (self.reservers.get(&owner), owner) {
-            (Some(reserver), _) => reserver.rank,
-            (None, Owner::Token) => ReservationRank::Token,
-            (None, Owner::Txn(..)) => {
-                let own = request.seniority(now);
-                ReservationRank::Aged(Seniority { born: own.born.saturating_sub(self.head_start_us), ..own })
-            }
-        };
+        let (seniority, ranks) = self.holder_ranks(now, request);
         for claim in &request.claims {
-            self.objects.entry(claim.object).or_default().by.push((rank, claim.mode));
+            self.objects.entry(claim.object).or_default().by.push((ranks, claim.mode));
         }
         self.lift(owner);
         let reserved_set = ReservedSet { ticket: request.ticket, claims: request.claims[..].into() };
-        self.reservers.insert(owner, ReservationHolder { rank, latest: request.ticket, reserved_set });
+        self.reservers
+            .insert(owner, ReservationHolder { seniority, ranks, latest: request.ticket, reserved_set });
         if owner != Owner::Token {
             self.latest.insert(request.ticket, owner);
         }
+    }
+
+    /// Whether any reservations will end with that turn.
+    pub fn end_with(&self, ticket: Ticket) -> bool {
+        self.latest.contains_key(&ticket)
     }
 
     pub fn turn_ended(&mut self, ticket: Ticket) {
@@ -141,26 +156,29 @@ impl Reservations {
     }
 
     pub fn lift(&mut self, owner: Owner) {
-        let Some(ReservationHolder { rank, latest, reserved_set }) = self.reservers.remove(&owner) else {
+        let Some(ReservationHolder { ranks, latest, reserved_set, .. }) = self.reservers.remove(&owner)
+        else {
             return;
         };
         self.latest.remove(&latest);
         for claim in &reserved_set.claims {
             let reserved =
                 self.objects.get_mut(&claim.object).expect("a reservation holder's objects are reserved");
-            let place = reserved.by.iter().position(|&reservation| reservation == (rank, claim.mode));
+            let place = reserved.by.iter().position(|&reservation| reservation == (ranks, claim.mode));
             reserved
                 .by
                 .swap_remove(place.expect("a reservation holder has a reservation on each of its objects"));
             // Unless it has just made the same reservation again.
-            if !reserved.by.contains(&(rank, claim.mode)) {
+            if !reserved.by.contains(&(ranks, claim.mode)) {
                 self.released.extend(reserved.waiting.drain(..));
             }
             if reserved.by.is_empty() {
                 self.objects.remove(&claim.object);
             }
         }
-        self.lifted.push_back(reserved_set);
+        if owner == Owner::Token {
+            self.lifted.push_back(reserved_set);
+        }
     }
 
     pub fn next_lifted(&mut self) -> Option<ReservedSet> {
@@ -187,6 +205,22 @@ impl Reservations {
     pub fn is_held_by_token(&self, object: ObjectId) -> bool {
         let holder = self.reservers.get(&Owner::Token);
         holder.is_some_and(|reserver| reserver.reserved_set.claims.iter().any(|claim| claim.object == object))
+    }
+
+    /// The age and the ranks that the request has as a holder. They never fall, even for a request of an earlier
+    /// session. Otherwise that could wait for its own reservations.
+    fn holder_ranks(&self, now: Time, request: &Request) -> (Seniority, Ranks) {
+        let holder = self.reserver_of(request);
+        let seniority = holder.map_or(request.seniority(now), |holder| holder.seniority);
+        let ahead_by = |head_starts: u8| {
+            let born = seniority.born.saturating_sub(self.head_start_us * i64::from(head_starts));
+            request
+                .token_id
+                .map_or(ReservationRank::Aged(Seniority { born, ..seniority }), |_| ReservationRank::Token)
+        };
+        let earned = ahead_by(request.priority.saturating_sub(1).clamp(1, MOST_HEAD_STARTS));
+        let rival = holder.map_or(earned, |holder| holder.ranks.rival.min(earned));
+        (seniority, Ranks { plain: ahead_by(1), rival })
     }
 
     fn reserver_of(&self, request: &Request) -> Option<&ReservationHolder> {
@@ -233,5 +267,22 @@ mod tests {
             reservations.obstacle(NOW, &reserver(&[1, 2])) == Some((ObjectId(2), ReservationRank::Token))
         );
         assert!(reservations.obstacle(NOW, &holder(&[1, 2])).is_none());
+    }
+
+    #[test]
+    fn a_holder_with_more_retries_outranks_an_older_one_and_never_waits_for_itself() {
+        let holder = |txn, priority, age_us, objects| Request {
+            reserved: Some(TxnId(txn)),
+            priority,
+            ..request(txn, age_us, objects)
+        };
+        let mut reservations = Reservations::new(&Timing::default());
+        reservations.reserve(NOW, &holder(1, 2, 500_000, &[1]));
+        reservations.reserve(NOW, &holder(2, 2, 0, &[2]));
+        assert!(reservations.obstacle(NOW, &holder(2, 2, 0, &[1, 2])).is_some());
+        assert!(reservations.obstacle(NOW, &holder(2, 3, 0, &[1, 2])).is_none());
+        reservations.reserve(NOW, &holder(2, 3, 0, &[1, 2]));
+        // A request that it made before it was fenced may come by again.
+        assert!(reservations.obstacle(NOW, &holder(2, 2, 0, &[1, 2])).is_none());
     }
 }

@@ -137,10 +137,9 @@ impl Hub {
         self.turns.hand_on(cx, number, &turn, handed_off, &self.table, &self.sessions);
         self.leave_queues(cx, number, &turn, committed);
         let ticket = Ticket { cell: self.cell, number };
-        match turn.counted_by {
-            Some(Level::Hub) => self.gate.done(cx.now, ticket, Duration::from_micros(body_us.into())),
-            Some(counted_by) => self.parent.send_up(cx, Up::Done { ticket, counted_by, body_us }),
-            None => {}
+        self.gate.done(cx.now, ticket, turn.counted_by, Duration::from_micros(body_us.into()));
+        if let Some(counted_by) = turn.counted_by.filter(|&level| level > Level::Hub) {
+            self.parent.send_up(cx, Up::Done { ticket, counted_by, body_us });
         }
     }
 

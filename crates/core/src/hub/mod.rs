@@ -89,10 +89,11 @@ impl Hub {
     /// This node's hub, if the view makes it one.
     pub fn new(cx: &Context, view: &Arc<View>, first_epoch: Epoch) -> Option<Hub> {
         let cell = view.cells.iter().position(|cell| cell.hub == cx.me)? as CellId;
+        let parent = Tree(view).parent_of_hub(cell);
         Some(Hub {
             cell,
-            parent: Tree(view).parent_of_hub(cell),
-            gate: Gate::new(cx, view, Level::Hub),
+            parent,
+            gate: Gate::new(cx, view, Level::Hub, Some(parent)),
             table: ObjectTable::new(FlowControl::new(view.clone()), cell),
             admission_queue: AdmissionQueue::new(cx.now, view.cells.len()),
             throttle: Throttle::default(),
@@ -188,10 +189,8 @@ impl Hub {
 
     pub fn going_down(&mut self, cx: &mut Context, message: Down) {
         match message {
-            Down::Admit(admission) => {
-                if admission.reserved {
-                    self.gate.reserve(&admission.claims);
-                }
+            Down::Admit(mut admission) => {
+                self.gate.note_admitted_above(&mut admission);
                 self.admit(cx, admission);
             }
             Down::Withdrawn(ticket) => {
@@ -299,7 +298,7 @@ impl Hub {
     fn take_request(&mut self, cx: &mut Context, waiting: Waiting) {
         let request = &waiting.request;
         // A request with reservations skips the queue: others wait for it, and its reservations would end if
-        // the news of its last turn reached the root first.
+        // the news of its last turn came first.
         let is_slow = self.sessions.is_slow(waiting.member_index);
         let is_urgent = request.uses_token || !request.is_for_client() || (request.reserved && !is_slow);
         if !is_urgent && self.awaiting_rebuild.must_wait(request) {

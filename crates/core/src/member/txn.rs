@@ -18,9 +18,6 @@ use crate::types::{Effect, NodeId, ObjectId, Time, Value};
 use std::cmp::Reverse;
 use std::time::Duration;
 
-/// After this many conflicts, the root reserves what a discovering body has read. Any sooner, and
-/// reservations get in the way.
-const RESERVED_FROM: u32 = 2;
 /// From this retry on, no turn is revoked.
 pub(super) const UNHURRIED_FROM: u8 = 5;
 /// This retry runs under the priority token, where it cannot fail. Two more are slack, for a view that ends
@@ -209,7 +206,7 @@ impl Txn {
     /// rest to read ahead. With reservations they go one after the other.
     fn needs_reservations(&self) -> bool {
         let writes = || self.wants.iter().any(|want| want.mode == Mode::Write);
-        self.strayed && self.contention.conflicts() >= RESERVED_FROM || self.walk.trails && writes()
+        self.strayed && self.contention.conflicts() > 0 || self.walk.trails && writes()
     }
 
     /// No earlier request stands from here on. A late message about one must not void a record made on cached

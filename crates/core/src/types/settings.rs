@@ -32,7 +32,7 @@ pub struct Settings {
     pub cache: bool,
     /// Whether members hand a contended object straight to each other.
     pub handoff: bool,
-    /// Whether the root reserves objects for a body that keeps losing. Without that, it has only the priority
+    /// Whether the directory reserves objects for a body that keeps losing. Without that, it has only the priority
     /// token.
     pub reservations: bool,
     /// Remove a member once it has been down this long.

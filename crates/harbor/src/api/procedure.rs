@@ -129,6 +129,7 @@ impl Harbor {
     ) -> Result<()> {
         let retention = self.config().settings.token_retention();
         let code = move |tx: &mut Tx, args: &[u8]| {
+            tx.body_type = std::any::Any::type_id(&body);
             let args: Arguments =
                 postcard::from_bytes(args).map_err(|error| procedure.error(error.to_string()))?;
             let run = |tx: &mut Tx| procedure.run(tx, &args, &body);

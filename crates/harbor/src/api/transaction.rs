@@ -182,6 +182,7 @@ impl<'a> Transaction<'a> {
                 if reads_marker && read_marker(tx)?.is_some() {
                     return Err(Error::Restoring);
                 }
+                tx.body_type = std::any::Any::type_id(&body);
                 let result = body(tx);
                 if tx.has_read_more_than(most_objects) {
                     return Err(Failure::TooLarge.into());

@@ -1,5 +1,6 @@
 //! What a body sees: one consistent state, with its own writes on top.
 
+use super::habits::Habit;
 use super::handle::{Pause, RunHandle, Yielder};
 use super::object::Bytes;
 use crate::encoding::envelope::{self, Envelope};
@@ -7,6 +8,7 @@ use crate::encoding::keys::{self, Hasher, Key, Names};
 use crate::error::{Error, Result};
 use harbor_core::client::{Failure, MAX_OBJECT_BYTES, Mode, Objects, Step, Want, Wants};
 use harbor_core::{ObjectId, Value};
+use std::any::TypeId;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Instant;
@@ -26,6 +28,8 @@ pub struct Tx {
     /// When the body went on after its last step.
     resumed: Option<Instant>,
     pub(super) expiry: Expiry,
+    /// The type of the user's closure, if it is known.
+    pub(crate) body_type: TypeId,
     /// A simulator's wall clock and random numbers, in place of the machine's.
     simulated: Option<Box<(WallClock, fastrand::Rng)>>,
 }
@@ -41,12 +45,21 @@ pub(super) struct Expiry {
 
 type WallClock = Box<dyn Fn() -> i64>;
 
+/// Whether a key that is read will also be written.
+#[derive(Clone, Copy)]
+pub(super) enum Intent {
+    Known(Mode),
+    Guessed(Habit),
+}
+
 struct Slot {
     id: ObjectId,
     given: Value,
     read: bool,
     /// Only ever set on a slot that was read: writing a key keeps the rest of its bucket.
     written: Option<Value>,
+    /// The first call of `get` that read it.
+    habit: Option<Habit>,
 }
 
 impl Tx {
@@ -163,6 +176,7 @@ impl Tx {
             slots: objects.into_iter().map(Slot::new).collect(),
             resumed: None,
             expiry: Expiry::default(),
+            body_type: TypeId::of::<()>(),
             simulated: None,
         }
     }
@@ -179,6 +193,11 @@ impl Tx {
     }
 
     pub(crate) fn finish(self) -> Step {
+        if !self.is_abandoned() {
+            for slot in &self.slots {
+                slot.habit.inspect(|habit| habit.learn(slot.written.is_some()));
+            }
+        }
         let read = self.read_so_far();
         let mut writes = Vec::with_capacity(read.len());
         writes.extend(self.slots.into_iter().filter_map(|slot| Some((slot.id, slot.written?))));
@@ -187,7 +206,20 @@ impl Tx {
 
     #[inline(always)]
     pub(crate) fn read(&mut self, key: Key, mode: Mode) -> Result<Option<(Envelope, Bytes)>> {
-        let bucket = self.slot(key, mode)?.current();
+        self.read_for(key, Intent::Known(mode))
+    }
+
+    #[inline(always)]
+    pub(super) fn read_for(&mut self, key: Key, intent: Intent) -> Result<Option<(Envelope, Bytes)>> {
+        let slot = match intent {
+            Intent::Known(mode) => self.slot(key, mode)?,
+            Intent::Guessed(habit) => {
+                let slot = self.slot(key, habit.guess())?;
+                slot.habit.get_or_insert(habit);
+                slot
+            }
+        };
+        let bucket = slot.current();
         Ok(keys::find(bucket, key)?
             .map(|(envelope, place)| (envelope, Bytes { bucket: bucket.clone(), place })))
     }
@@ -265,7 +297,7 @@ impl Tx {
 
 impl Slot {
     fn new((id, given): (ObjectId, Value)) -> Slot {
-        Slot { id, given, read: false, written: None }
+        Slot { id, given, read: false, written: None, habit: None }
     }
 
     fn current(&self) -> &Value {

@@ -3,8 +3,9 @@
 //! A placeholder, and a key past its time, read as missing. The run that meets an expired key deletes it, so that
 //! once that is committed, no node with a slower clock shows the key again.
 
+use super::habits::Habit;
 use super::object::{Bytes, Object};
-use super::tx::Tx;
+use super::tx::{Intent, Tx};
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::Key;
 use crate::encoding::typed;
@@ -14,17 +15,21 @@ use serde::{Serialize, de::DeserializeOwned};
 
 impl Tx {
     /// `None` if the object does not exist.
+    ///
+    /// If it was not declared, it is fetched in one trip: for writing if this very call is usually followed by a
+    /// write, and otherwise as a copy.
+    #[track_caller]
     pub fn get<T: Serialize + DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
-        self.typed(Key::plain(object), Mode::Read)
+        self.typed(Key::plain(object), Intent::Guessed(Habit::of_caller(self.body_type)))
     }
 
     /// Like [`Tx::get`], for an object that the body will go on to write. Where it was not declared, this
-    /// fetches the writable version, and not a copy first.
+    /// always fetches the writable version.
     pub fn get_for_update<T: Serialize + DeserializeOwned>(
         &mut self,
         object: &Object<T>,
     ) -> Result<Option<T>> {
-        self.typed(Key::plain(object), Mode::Write)
+        self.typed(Key::plain(object), Intent::Known(Mode::Write))
     }
 
     /// Fails if the value could not be read back. Like every write, it ends any expiry that Redis gave the key.
@@ -40,13 +45,14 @@ impl Tx {
     }
 
     /// The bytes of a string, or the digits of an integer. A value of any other [`Kind`] is an error.
+    #[track_caller]
     pub fn get_raw(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.string(Key::plain(&key), Mode::Read)
+        self.string(Key::plain(&key), Intent::Guessed(Habit::of_caller(self.body_type)))
     }
 
     /// Like [`Tx::get_raw`], for a key that the body will go on to write.
     pub fn get_raw_for_update(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.string(Key::plain(&key), Mode::Write)
+        self.string(Key::plain(&key), Intent::Known(Mode::Write))
     }
 
     /// An empty value is a value. Key and value, with up to 6 bytes of ours, must fit in
@@ -58,7 +64,7 @@ impl Tx {
     /// Returns whether it existed.
     pub fn delete_raw(&mut self, key: impl AsRef<[u8]>) -> Result<bool> {
         let key = Key::plain(&key);
-        let existed = self.value(key, Mode::Write)?.is_some();
+        let existed = self.value(key, Intent::Known(Mode::Write))?.is_some();
         if existed {
             self.write(key, None)?;
         }
@@ -81,13 +87,13 @@ impl Tx {
         }
     }
 
-    fn typed<T: Serialize + DeserializeOwned>(&mut self, key: Key, mode: Mode) -> Result<Option<T>> {
-        let Some((kind, bytes)) = self.value(key, mode)? else { return Ok(None) };
+    fn typed<T: Serialize + DeserializeOwned>(&mut self, key: Key, intent: Intent) -> Result<Option<T>> {
+        let Some((kind, bytes)) = self.value(key, intent)? else { return Ok(None) };
         typed::decode(kind, &bytes).map(Some).map_err(|problem| key.encoding_error(problem))
     }
 
-    fn string(&mut self, key: Key, mode: Mode) -> Result<Option<Bytes>> {
-        match self.value(key, mode)? {
+    fn string(&mut self, key: Key, intent: Intent) -> Result<Option<Bytes>> {
+        match self.value(key, intent)? {
             Some((kind, _)) if !kind.is_string() => {
                 Err(key.encoding_error(format!("it is of the kind {kind:?}, and not a string of bytes")))
             }
@@ -96,8 +102,8 @@ impl Tx {
     }
 
     #[inline(always)]
-    fn value(&mut self, key: Key, mode: Mode) -> Result<Option<(Kind, Bytes)>> {
-        match self.read(key, mode)? {
+    fn value(&mut self, key: Key, intent: Intent) -> Result<Option<(Kind, Bytes)>> {
+        match self.read_for(key, intent)? {
             Some((Envelope { kind: Kind::Placeholder, .. }, _)) | None => Ok(None),
             Some((envelope, _)) if envelope.expires.is_some() && self.has_expired(envelope) => {
                 self.expiry.met.push(key.name.into());
@@ -116,7 +122,7 @@ impl Tx {
     pub(super) fn delete_expired_again(&mut self) {
         for key in std::mem::take(&mut self.expiry.met) {
             // It fails only if the run is abandoned.
-            let _ = self.value(Key::plain(&key), Mode::Write);
+            let _ = self.value(Key::plain(&key), Intent::Known(Mode::Write));
         }
     }
 }

@@ -267,3 +267,35 @@ fn a_body_is_not_charged_for_the_work_of_its_discoveries() {
     let transaction = cluster.nodes[0].transaction().reads((0..9000).map(|key| format!("declared {key}")));
     transaction.run(|tx| (0..900).try_for_each(|key| tx.get_raw(key.to_string()).map(drop))).unwrap();
 }
+
+#[test]
+fn an_undeclared_object_that_is_read_and_then_written_takes_one_trip() {
+    let cluster = Cluster::start(3, |_, _| {});
+    let trips = |node: &Harbor| node.internal().counters().times(harbor_core::Rare::BodyAsksForMoreObjects);
+    // One line of code, which serves a writer and a reader.
+    fn balance(tx: &mut Tx, key: &str) -> harbor::Result<i64> {
+        Ok(tx.get(&Object::new(key))?.unwrap_or(0))
+    }
+    let (node, tariff) = (&cluster.nodes[1], Object::<i64>::new("tariff"));
+    node.transaction().writes([&tariff]).run(move |tx| tx.set(&tariff, &7)).unwrap();
+    for number in 0..20 {
+        let before = trips(node);
+        let pay = move |tx: &mut Tx| {
+            let (key, due) = (format!("account {number}"), tx.get(&Object::<i64>::new("tariff"))?.unwrap());
+            let left = balance(tx, &key)? - due;
+            tx.set(&Object::new(key), &left)
+        };
+        node.atomically(pay).unwrap();
+        assert_eq!(trips(node) - before, 2, "one for each object");
+        let audit = |tx: &mut Tx| (0..5).map(|n| balance(tx, &format!("account {n}"))).sum();
+        assert_eq!(node.atomically::<i64>(audit).unwrap(), -7 * (number + 1).min(5));
+    }
+    // A call that has only been reading fetches a copy, so that a write after all takes a second trip.
+    for (number, writes) in [false, false, true].into_iter().enumerate() {
+        let (before, key) = (trips(node), Object::<i64>::new(format!("notice {number}")));
+        let look =
+            move |tx: &mut Tx| if tx.get(&key)?.is_none() && writes { tx.set(&key, &1) } else { Ok(()) };
+        node.atomically(look).unwrap();
+        assert_eq!(trips(node) - before, 1 + u64::from(writes));
+    }
+}

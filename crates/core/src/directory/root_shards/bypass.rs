@@ -93,7 +93,7 @@ mod tests {
     use crate::types::Incarnation;
     use crate::types::client::{Mode, TxnId};
     use crate::types::membership::Member;
-    use crate::types::messages::{Admission, Claim, Ticket};
+    use crate::types::messages::{Admission, Claim, Level, Ticket};
     use crate::types::settings::Settings;
 
     const TICKET: Ticket = Ticket { cell: 0, number: 0 };
@@ -105,7 +105,8 @@ mod tests {
         fn new() -> Site {
             let me = Member { id: NodeId(0), site: 0, rack: 0, address: String::new() };
             let cx = Context::new(Time(0), Settings::new(me.id, vec![me]), Incarnation(1), 0);
-            let mut site = Site(Bypass::new(NodeId(1), 2), TourScheduler::new(&cx.settings, 1), cx);
+            let mut site =
+                Site(Bypass::new(NodeId(1), 2), TourScheduler::new(&cx.settings, 1, Level::Site), cx);
             site.pass(Duration::ZERO);
             site
         }

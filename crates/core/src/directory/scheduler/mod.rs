@@ -29,7 +29,7 @@ mod wait_queues;
 use crate::context::Context;
 use crate::types::client::Mode;
 use crate::types::inspect::{HotObject, Waiter};
-use crate::types::messages::{Claim, Request, Ticket};
+use crate::types::messages::{Claim, Level, Request, Ticket};
 use crate::types::settings::{Scheduler, Settings};
 use crate::types::{ObjectId, Rare, Time};
 use heat::Heat;
@@ -40,7 +40,7 @@ use std::time::Duration;
 use wait_queues::{QueueEstimate, QueueEstimates};
 
 /// A body that has lost this many runs to conflicts no longer parks: each lap would cost it another.
-pub(crate) const URGENT_PRIORITY: u8 = 4;
+const URGENT_PRIORITY: u8 = 4;
 /// Counting a turn costs table entries and a message, so most are not counted. Up to this many under way all are,
 /// which finds the objects that have queues though they are seldom written.
 const ALWAYS_COUNTED: usize = 128;
@@ -76,8 +76,8 @@ struct Obstacle {
 }
 
 impl TourScheduler {
-    pub fn new(settings: &Settings, cells: usize) -> TourScheduler {
-        let scales = Scales::new(&settings.timing, cells);
+    pub fn new(settings: &Settings, cells: usize, level: Level) -> TourScheduler {
+        let scales = Scales::new(&settings.timing, cells, level);
         TourScheduler {
             is_on: settings.scheduler == Scheduler::Ring,
             orders_remote_handoffs: settings.optimizations.remote_handoffs,
@@ -89,7 +89,8 @@ impl TourScheduler {
         }
     }
 
-    pub fn offer(&mut self, cx: &mut Context, mut request: Box<Request>) -> Offer {
+    /// An urgent request is never parked.
+    pub fn offer(&mut self, cx: &mut Context, mut request: Box<Request>, is_urgent: bool) -> Offer {
         if !self.is_on {
             return Offer::Uncounted(request);
         }
@@ -107,7 +108,8 @@ impl TourScheduler {
         if !lags {
             self.ring.note_prompt(cx.now, &request);
         }
-        let may_park = request.priority < URGENT_PRIORITY && self.ring.has_cell(request.ticket.cell);
+        let may_park =
+            !is_urgent && request.priority < URGENT_PRIORITY && self.ring.has_cell(request.ticket.cell);
         match obstacle {
             Some(Obstacle { object, .. }) if may_park => {
                 cx.counters.parked += 1;

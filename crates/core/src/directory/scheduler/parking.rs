@@ -197,7 +197,7 @@ fn take_those_of(member: NodeId, queue: &mut VecDeque<Parked>, most: usize, batc
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::messages::{Claim, Ticket};
+    use crate::types::messages::{Claim, Level, Ticket};
     use crate::types::settings::Timing;
 
     #[test]
@@ -219,7 +219,7 @@ mod tests {
             wait_queues.park(object);
             parking.park(Parked::new(Time(number), Box::new(request), object, false), false);
         }
-        let mut scales = Scales::new(&Timing::default(), 1);
+        let mut scales = Scales::new(&Timing::default(), 1, Level::Root);
         scales.batch = 2;
         let batch = parking.take_batch(Time(9), 0, &mut wait_queues, &scales);
         assert_eq!(Vec::from_iter(batch.iter().map(|parked| parked.request.ticket.number)), [0, 2, 4, 3]);

@@ -1,6 +1,6 @@
 //! The scheduler's limits. They follow from the settings, and nothing that is measured moves them.
 
-use crate::types::messages::Request;
+use crate::types::messages::{Level, Request};
 use crate::types::settings::Timing;
 use std::time::Duration;
 
@@ -27,13 +27,15 @@ pub(super) struct Scales {
 }
 
 impl Scales {
-    pub fn new(timing: &Timing, cells: usize) -> Scales {
+    pub fn new(timing: &Timing, cells: usize, level: Level) -> Scales {
         // Up to the root and down, and then the objects from another site.
         let trip = timing.widest_rtt * 3 / 2 + Duration::from_millis(4);
         let distance = trip.div_duration_f32(USUAL_TRIP).max(1.0);
+        // What a lower vertex admits moves only within a site, so distant sites make none of it hot.
+        let moves = if level == Level::Root { distance } else { 1.0 };
         Scales {
-            hot_gap: trip.max(USUAL_TRIP) * 2,
-            long_queue: ((LONG_QUEUE / distance.powi(2)) as u32).max(SHORTEST_LONG_QUEUE),
+            hot_gap: USUAL_TRIP.mul_f32(moves) * 2,
+            long_queue: ((LONG_QUEUE / moves.powi(2)) as u32).max(SHORTEST_LONG_QUEUE),
             batch: (LAP * distance / cells as f32).ceil() as usize,
             work: trip * 2,
             lag: trip * 2 + USUAL_TRIP,

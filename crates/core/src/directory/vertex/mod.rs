@@ -29,11 +29,12 @@ pub(crate) struct Vertex {
 impl Vertex {
     /// This node's vertex of that level, if the view gives it one.
     pub fn new(cx: &Context, view: &Arc<View>, level: Level) -> Option<Vertex> {
+        let parent = (level != Level::Root).then(|| Tree(view).root());
         Some(Vertex {
             fork: Fork::new(view, VertexAddress { node: cx.me, level }, Direct)?,
             level,
-            parent: (level != Level::Root).then(|| Tree(view).root()),
-            gate: Gate::new(cx, view, level),
+            parent,
+            gate: Gate::new(cx, view, level, parent),
             returns: 0,
             sharded: Sharded::new(view, level),
         })
@@ -67,11 +68,12 @@ impl Vertex {
     }
 
     fn going_up(&mut self, cx: &mut Context, message: Up) {
+        if let Up::Done { ticket, counted_by, body_us } = message {
+            self.gate.done(cx.now, ticket, Some(counted_by), Duration::from_micros(body_us.into()));
+        }
         match (message, self.parent) {
             (Up::Request(request), _) => self.arrive(cx, request),
-            (Up::Done { ticket, counted_by, body_us }, _) if counted_by == self.level => {
-                self.gate.done(cx.now, ticket, Duration::from_micros(body_us.into()));
-            }
+            (Up::Done { counted_by, .. }, _) if counted_by == self.level => {}
             (message, Some(parent)) => parent.send_up(cx, message),
             (Up::Evict(object), None) => self.send_home(cx, object),
             (Up::ReleaseToken(token_id), None) => {
@@ -85,10 +87,8 @@ impl Vertex {
 
     fn going_down(&mut self, cx: &mut Context, message: Down) {
         match message {
-            Down::Admit(admission) => {
-                if admission.reserved {
-                    self.gate.reserve(&admission.claims);
-                }
+            Down::Admit(mut admission) => {
+                self.gate.note_admitted_above(&mut admission);
                 self.admit(cx, admission)
             }
             Down::Withdrawn(ticket) | Down::Held(ticket) => self.tell(cx, ticket, message),

@@ -25,7 +25,7 @@ pub(crate) struct Request {
     pub lag_us: u32,
     /// Set if its transaction holds the priority token, or wants it: the ticket of the first such request.
     pub token_id: Option<Ticket>,
-    /// Set if its body discovers objects and has lost a run. The root then reserves what it has read.
+    /// Set if its body discovers objects and has lost a run. The vertices that it comes to then reserve its objects.
     pub reserved: Option<TxnId>,
 }
 
@@ -75,7 +75,7 @@ pub(crate) struct Admission {
     pub claims: Vec<Claim>,
     /// The vertex that wants to hear `Done`.
     pub counted_by: Option<Level>,
-    /// Whether writers of these objects must climb to the root.
+    /// Whether it holds the priority token, so that writers of these objects must climb to the root.
     pub reserved: bool,
     /// Its member, if the hot objects are to be handed off there.
     pub taker: Option<NodeId>,
@@ -96,7 +96,7 @@ pub(crate) enum Down {
         to: Ticket,
         hot: bool,
     },
-    /// The root no longer reserves these for that turn.
+    /// The root no longer reserves these for that turn of the token's holder.
     Unreserve {
         ticket: Ticket,
         claims: Box<[Claim]>,
@@ -127,7 +127,7 @@ impl DirectoryMessage {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Level {
     Hub,
     Site,

@@ -176,7 +176,7 @@ pub(crate) struct TurnRequest {
     pub allowance: Allowance,
     /// Whether it runs under the priority token.
     pub uses_token: bool,
-    /// Whether it asks the root to hold younger writers back.
+    /// Whether it asks the vertices that it passes to hold younger writers back.
     pub reserved: bool,
     pub age_us: u64,
     /// The age at which it is given up, if it has a deadline and this is its first request.
