@@ -43,19 +43,43 @@ Errors and panics go home too. That costs a second run, but the caller gets its 
 cannot be contained. So a call is offered once: it can end one hub, and then its caller, but not each hub in turn.
 
 ## Measurements
-`shift-peak` on modelled machines, p99 in ms for seeds 91 to 93 (`--objects 200000 --warmup 1 --duration 2`):
+`shift-peak` on [modelled machines](machines.md), at 62d8c07: p99 in ms for seeds 91 to 93. Nothing was given up.
+The command is `harbor sim workloads/shift-peak.toml --machines KIND --objects 200000 --warmup 1 --duration 2 [--procedures]`.
 
-| | Quiet | Slow | Noisy |
+| | Quiet | Slow | Noisy | Uneven |
+|---|--:|--:|--:|--:|
+| Closures | 69, 67, 67 | 131, 139, 135 | 132, 159, 183 | 1,162, 889, 882 |
+| Procedures | 65, 63, 67 | 109, 111, 101 | 222, 136, 157 | 539, 290, 351 |
+
+So they help where the visits are the limit, and not where the hubs themselves stall: on noisy hosts the difference is within the spread of the seeds.
+
+| Other work | Closures | Procedures | |
+|---|--:|--:|---|
+| `one-berth`, the storm is over in | 195 ms | 153 ms | Quiet machines, one seed, 200,000 objects |
+| `zipf-80`, p99 after 3 s | 4.1 s | 2.8 s | Quiet, one seed. **Both have a backlog** |
+| [One object, 4,000 times a second](../experiments/procedures/hot.toml), p99 | 126, 132, 160 ms | 65, 52, 56 ms | 24 real processes |
+| [Bodies of 3 ms](../experiments/procedures/slow.toml): the bystanders' p99 | 120, 30, 25 ms | 80, 25, 32 ms | 6 real processes. The hub ran 243 to 305 bodies in 8 s |
+| The same: their own p99 | 370, 340, 719 ms | 107, 473, 2,221 ms | Simulated, it is 29 to 33 against 30 to 35 |
+
+The real runs were at bb7b333, on a 32-core EPYC that other work kept at a load of 65, so they are noisy.
+
+On 23 freshly [drawn](../experiments/unseen/draw.py) workloads, the median stream's p99 did not change. The best fell to 0.21 of what it was, and the worst rose to 1.53.
+That workload was overloaded either way, and with three other seeds the two were within 7%.
+
+**Which calls to host.** [Hosting all](../experiments/procedures/host-all.patch) was as quick, in an early version, and saved a further 8% of the processor time.
+We host only those that meet others: the rest then add no result to the log, and none of the user's code to the hub.
+
+| p99 in ms | Quiet | Slow | Noisy |
 |---|--:|--:|--:|
-| Closures | 69, 68, 68 | 128, 145, 131 | 142, 151, 211 |
-| **Calls, hosted if others wait** | 64, 63, 62 | 105, 106, 108 | 117, 142, 171 |
-| Calls, all hosted | 63, 64, 63 | 107, 111, 110 | 128, 145, 114 |
+| **If others wait** | 64, 63, 62 | 105, 106, 108 | 117, 142, 171 |
+| All | 63, 64, 63 | 107, 111, 110 | 128, 145, 114 |
 
 ## How we know
 Three random runs in eleven make most of their transactions calls, including those that discover, confirm, overrun, or are unknown to the hub. A caller in doubt
 does not know what its call read, so each run is recorded where it happens, and the checker takes at most one of them for the transaction.
-With `RerunHostedCall` planted, a member ignores the results of a lost session, and seed 33 fails. `HostExpiredCall` took until seed 1773, so a story hunts it.
+With `RerunHostedCall` planted, a member ignores the results of a lost session, and at 5816699 seed 33 found it. `HostExpiredCall` took until seed 1773, so a story hunts it.
 
 ## Wrong guesses
 - We first asked only whether anybody waits *behind* a turn. The last call of each chain then gave up its handoff to wait for the hub, and went home all the same.
 - We expected hosting every call to overload the hubs. It costs them no more than the grants that it replaces.
+- The cost model had procedures hold `zipf-80` at 133 ms. They do not. The time goes in the directory, and we have not traced why.
