@@ -22,7 +22,7 @@ pub(super) struct LogWriter {
     pub fanout: Fanout,
     home: Home,
     questions: Questions,
-    phase: Phase,
+    phase: WriterPhase,
     /// From the plan, until the view is live and every shard is rebuilt.
     loader: Option<Box<Loader>>,
     /// The shards that are being rebuilt anywhere, as the root last said.
@@ -46,7 +46,7 @@ pub(super) struct EpochProgress {
     pub closed: Epoch,
 }
 
-enum Phase {
+enum WriterPhase {
     Reporting,
     Loading,
     /// Logging the recovered tail again, through this epoch.
@@ -62,7 +62,7 @@ impl LogWriter {
             fanout: Fanout::new(cx, view, cell),
             home: Home::new(view),
             questions: Questions::default(),
-            phase: Phase::Reporting,
+            phase: WriterPhase::Reporting,
             loader: None,
             rebuilding: Vec::new(),
             headway: Headway::default(),
@@ -75,7 +75,7 @@ impl LogWriter {
 
     /// A recovery point is proposed only once every hub is ready.
     pub fn is_ready(&self) -> bool {
-        matches!(self.phase, Phase::Ready)
+        matches!(self.phase, WriterPhase::Ready)
     }
 
     pub fn go_live(
@@ -85,13 +85,13 @@ impl LogWriter {
         replicas: &mut Replicas,
         recovery_point: &RecoveryPoint,
     ) {
-        self.phase = Phase::Live(before(recovery_point.first_epoch));
+        self.phase = WriterPhase::Live(before(recovery_point.first_epoch));
         self.fanout.go_live(recovery_point.progress());
         self.apply(cx, view, replicas);
     }
 
     pub fn epochs(&self) -> Option<EpochProgress> {
-        let Phase::Live(closed) = self.phase else { return None };
+        let WriterPhase::Live(closed) = self.phase else { return None };
         Some(EpochProgress { durable: self.fanout.durable(), applied: self.applied, closed })
     }
 
@@ -118,20 +118,23 @@ impl LogWriter {
                 if view.cells.iter().any(|cell| cell.hub == from) =>
             {
                 if from == cx.me {
-                    *phase = Phase::Live(epoch);
+                    *phase = WriterPhase::Live(epoch);
                 }
                 self.home.closed(epoch, writes);
             }
             (LogMessage::Question(question), _) if view.cells.iter().any(|cell| cell.hub == from) => {
                 self.questions.add(cx, view, from, *question, self.applied)
             }
-            (LogMessage::OwnBlock(block), Phase::Live(_)) if from == cx.me => {
+            (LogMessage::OwnBlock(block), WriterPhase::Live(_)) if from == cx.me => {
                 self.home.take_own_block(block.into_vec())
             }
-            (LogMessage::Hub(ToFanout::Report(_)), Phase::Loading | Phase::Carrying(_) | Phase::Ready) => {
+            (
+                LogMessage::Hub(ToFanout::Report(_)),
+                WriterPhase::Loading | WriterPhase::Carrying(_) | WriterPhase::Ready,
+            ) => {
                 self.headway.reassure(cx, from);
             }
-            (LogMessage::StandbyAdrift { shard }, Phase::Live(_)) => {
+            (LogMessage::StandbyAdrift { shard }, WriterPhase::Live(_)) => {
                 if let Some(shard) = self.home.shards().find(|&own| own == usize::from(shard)) {
                     standby::lead(cx, view, shard, replicas.own(shard, view.shards.len()));
                 }
@@ -140,15 +143,16 @@ impl LogWriter {
             (LogMessage::Hub(message), phase) => {
                 let durable = self.fanout.durable();
                 self.fanout.receive(cx, view, from, message);
-                if self.fanout.durable() > durable && !matches!(phase, Phase::Live(_)) {
+                if self.fanout.durable() > durable && !matches!(phase, WriterPhase::Live(_)) {
                     self.headway.make(cx.now);
                 }
             }
-            (LogMessage::Loader(ToLoader::Plan(plan)), Phase::Reporting) if from == view.root => {
+            (LogMessage::Loader(ToLoader::Plan(plan)), WriterPhase::Reporting) if from == view.root => {
                 self.fanout.open(plan.durable);
                 self.headway = Headway::begin(cx.now);
                 self.loader = Loader::new(cx, view, replicas, *plan).map(Box::new);
-                self.phase = if self.loader.is_some() { Phase::Loading } else { Phase::Reporting };
+                self.phase =
+                    if self.loader.is_some() { WriterPhase::Loading } else { WriterPhase::Reporting };
             }
             (LogMessage::Loader(ToLoader::Rebuilding(shards)), _) if from == view.root => {
                 self.rebuilding = shards
@@ -175,11 +179,11 @@ impl LogWriter {
                 loader.add_updates(shard.into(), first, updates)
             }
             LogMessage::Loader(ToLoader::Carry(last))
-                if from == view.root && loader.is_done() && matches!(self.phase, Phase::Loading) =>
+                if from == view.root && loader.is_done() && matches!(self.phase, WriterPhase::Loading) =>
             {
                 let tails = std::mem::take(&mut loader.tails);
                 self.home.open(cx, view, replicas, &loader.plan, tails, last);
-                self.phase = Phase::Carrying(last);
+                self.phase = WriterPhase::Carrying(last);
             }
             _ => return,
         }
@@ -201,18 +205,18 @@ impl LogWriter {
         self.fanout.resume(cx, view);
         self.home.scatter.resume(cx, view);
         match &mut self.phase {
-            Phase::Reporting | Phase::Ready => {}
-            Phase::Loading => {
+            WriterPhase::Reporting | WriterPhase::Ready => {}
+            WriterPhase::Loading => {
                 wake = self.loader.as_mut().map_or(wake, |loader| loader.load(cx, view, replicas))
             }
-            Phase::Carrying(last) => {
+            WriterPhase::Carrying(last) => {
                 while self.home.carry(cx, view, replicas, self.fanout.durable()) {}
                 if self.fanout.durable() >= *last && self.home.has_carried() {
                     cx.send_now(view.root, ToRoot::Ready);
-                    self.phase = Phase::Ready;
+                    self.phase = WriterPhase::Ready;
                 }
             }
-            Phase::Live(_) => {
+            WriterPhase::Live(_) => {
                 self.rebuild(cx, view, replicas);
                 self.home.log_epochs(cx, view, replicas, store, &self.fanout);
                 self.answer_questions(cx, view, replicas);
