@@ -23,6 +23,7 @@ Invoices write one to three objects of their own, and read one tariff. p99 in ms
 
 A backlog now drains about a tenth more slowly, since the other kind is served meanwhile. The last row is worse for both: there is no backlog to pass, and readers come in every batch.
 Of 30 freshly drawn workloads, none changed by more than a tenth.
+The table is from before the ring's [visits](ring.md). With those, the bold figures are within 4%, but for the overloaded tariff's 3,207; the last row is then 191 and 157.
 
 ## Options
 | Option | Verdict |

@@ -7,6 +7,15 @@ A hub that cannot answer closes the epoch, which acknowledges them as before. Th
 ## The problem
 A read waited for an epoch, and every epoch is a sync on every node. On five idle nodes a Redis `GET` took as long as a `SET`, and a cluster that was only read synced without pause.
 
+| Median in ms, one command at a time on five idle nodes | Write | Read |
+|---|--:|--:|
+| Real processes, `SET` and `GET`, before | 1.14 | 1.13 |
+| After, four runs | 1.00, 1.38, 1.39, 1.28 | 0.39, 0.40, 0.58, 0.48 |
+| Simulated, after | 2.01 | 0.68 |
+
+With 50 clients, five nodes answer 60,000 `GET`s a second where they did 36,000, and one node 101,000 where it did 28,000 (one run each, of the development build).
+The real runs were on a 32-core EPYC, at a load of 20 to 60 from other work. A quicker disk would narrow the gap.
+
 ## Options
 | Option | Verdict |
 |---|---|

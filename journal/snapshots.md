@@ -13,7 +13,18 @@ Readers queued with writers. Each read of a written object lent a copy, which th
 | `boards-hot.toml`: the planners | 35, 36, 36 | 88, 89, 83 | 95, 96, 91 | 35, 35, 34 | 15, 15, 15 |
 | Its 1,000 writes a second to the most read object | 47, 47, 49 | 115, 111, 105 | | 47, 46, 46 | |
 
-On the main job, with as many readers again (`shift-readers.toml`; quiet modelled machines, 200,000 objects, two seeds), the writers' p99 goes from 46 and 46 ms to 48 and 50. The readers' is 33 and 36.
+The main job with as many readers again is `shift-readers.toml`. We aimed at a quarter more for the writers, at most. p99 in ms, on modelled machines with 200,000 objects, for 2 s:
+
+| Machines | Writers alone | With readers | Readers |
+|---|--:|--:|--:|
+| Quiet, six seeds | 45 to 47 | 48 to 54 | 33 to 41 |
+| Slow, two | 66, 66 | 74, 77 | 54, 53 |
+| Uneven, two | 96, 103 | 115, 116 | 68, 75 |
+
+Of 30 freshly drawn workloads, eight had a stream of declared readers. The readers were quicker in all eight, and the writers beside them no slower; the best went from 73 ms to 26.
+
+**Real processes settled nothing.** On a 32-core EPYC at a load of 34 to 77 from other work, the planners of `boards.toml` had 50, 54 and 46 ms alone, and 42, 60 and 73 beside readers, who had 26, 40 and 45.
+In `boards-hot.toml` they had 77, 282 and 178 alone, and 163, 291 and 206 beside readers. That needs repeating on a quiet machine.
 
 ## Which moment
 | Option | Verdict |
@@ -43,6 +54,10 @@ The bound is 16 MiB divided among the hubs. A hub keeps the values over 4 KiB th
 needs nothing new to say "unchanged". A checkpoint moves that epoch, so the value is sent once more in each pass.
 
 A reader whose member has 16 MiB out already is dropped from its snapshot, and joins a later one with its room set aside. Holding its values would let a slow member pin a new version in every epoch.
+
+## What stays
+Shared copies do, for transactions that write one object and [read another](popular-reads.md), and for bodies that declare nothing. So does the empty record with which a member tests the cluster:
+an empty snapshot would do the same, but would wait behind other members' readers, and the test must wait behind nobody.
 
 ## Making a rare trap common
 A restarted member numbers its requests from 1 again, and may be sent its former self's answer (trap 40). Planted in a prototype, that passed 2,000 random seeds: the answer must be late by a whole restart,

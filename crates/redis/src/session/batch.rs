@@ -83,7 +83,7 @@ impl Batch {
         host: &(dyn Host + 'static),
         keys: &KeySet,
     ) -> (harbor::Result<Vec<Answer>>, Trace) {
-        // A `WATCH` usually has to write a mark, which no snapshot can take.
+        // A `WATCH` writes a mark for any key that has none, and the `EXEC` that follows wants the keys at hand.
         let watches = self.jobs().iter().any(|job| matches!(job, Job::Watch(..)));
         let reads = if watches && !self.read_only { Reads::Locked } else { Reads::Snapshot };
         host.commit(keys, reads, move |tx| self.run(tx).map(|(answers, _)| answers)).await

@@ -28,7 +28,20 @@ fn whatever_is_known_only_to_read_runs_on_a_snapshot() {
     }
 }
 
-/// It would only find that it has to write a mark, and start again.
+/// Each epoch is a sync on every node. The search for expired keys may close a few meanwhile.
+#[test]
+fn gets_alone_close_no_epoch() {
+    let cluster = Cluster::start(5);
+    let epochs = || cluster.nodes.iter().map(|node| node.internal().status().log.watermark.0).max().unwrap();
+    cluster.client(0).ask("SET berth 1");
+    let before = epochs();
+    for mut client in (0..5).map(|node| cluster.client(node)) {
+        (0..40).for_each(|_| client.converse("GET berth -> \"1\" \n GET missing -> $-1"));
+    }
+    assert!(epochs() - before < 100, "400 reads took {} epochs", epochs() - before);
+}
+
+/// For a missing key it would only find that it has to write a mark, and start again.
 #[test]
 fn a_watch_takes_no_snapshot() {
     let cluster = Cluster::start(1);
@@ -37,6 +50,6 @@ fn a_watch_takes_no_snapshot() {
         || cluster.nodes[0].internal().counters().rare.get("member: a reader outgrows its snapshot").copied();
     client.ask("SET berth 1");
     let before = outgrown();
-    assert_eq!(client.pipeline(&["WATCH berth", "GET berth"]), ["+OK", "\"1\""]);
+    assert_eq!(client.pipeline(&["WATCH missing", "GET missing"]), ["+OK", "$-1"]);
     assert_eq!(outgrown(), before);
 }
