@@ -9,6 +9,36 @@ In `far-yards.toml` each node follows chains through its own objects, with 36 ms
 Only the root had reservations. So a loser went there for each further step, and so did every neighbour who wanted one of its objects. Those trips lost more runs, and the overflow queued for the token,
 which serves three a second at that distance. The work never became local. A view change, or a move of the work, is the same cold start again.
 
+## Where it stands
+The chains' worst p99 of any second from the third on, in ms. Nothing was given up, and nobody took the token. *Simulated* is the whole file on ideal machines, with 200,000 objects, for 5 s, seed 2.
+*Real* is a fifth of it: 18 processes for 8 s, one run each, of an optimized development build, on a 32-core virtual machine at a load of over 50.
+
+| | Declared, at hand | By node | By rack | By site | *Far* | *Far*, declared | *Taken* | *Taken*, declared |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Simulated | 57 | 57 | 60 | 65 | 157 | 114 | 265 | 116 |
+| Real | 73 | 85 | 122 | 155 | 170 | 121 | | |
+
+The real seconds are noisy: by site they range from 82 to 155. Before, the plain file gave up 6,846 chains in 6 simulated seconds, and 1,809 on the real processes.
+
+| p99 in each second, from that of the event | Simulated | Real |
+|---|---|---|
+| The root is killed, by node | 833, 67, 57 | |
+| The same, by site | 1,007, 231, 66 | 842, 90, 69 |
+| A site's work moves to another | 490, 55, 60 | 516, 76, 75 |
+
+| Simulated p99, seeds 1 to 3, 7 s | Before | Now |
+|---|---|---|
+| `chase.toml`: chasers; declared | 113, 115, 118; 22, 22, 23 | 110, 114, 110; 21, 21, 21 |
+| `hot.toml`: chasers; declared hot | 95, 101, 93; 54, 53, 50 | 96, 106, 99; 53, 50, 49 |
+
+The 1,000 buyers of [the first free seat](discovery.md#reading-ahead) take 0.24 to 0.95 s on one node and 0.45 to 3.4 s on three, against 0.14 to 0.28 s if they declare (three runs, on that busy machine).
+
+### What is missed
+- **With 5% of picks far away, the p99 is 2.8 times that at hand, where we wanted 1.5.** One chain in forty fetches two distant objects, one after the other, and most such trips take 36 ms or more. So about 2.3 times is the floor. Declared, the same work takes twice as long as at hand.
+- **`hot.toml`'s chasers** are about 4% slower, and in one of the three runs one of them took the token. A holder's step to an object at hand now leaves a gap at the root.
+- **Bodies that discover objects which are half busy** still drain a backlog slowly, or not at all. Of 40 fresh draws of `--stability`, 2 fail, where 3 did. Of nine that were known to be hard, 27 and 79 are cured,
+  159 and 185 are somewhat better, and 4, 101, 140, 160 and 172 are worse: 160 has 2.2 s after its stall, not 0.8, and 140 now fails.
+
 ## Options
 Simulated, on ideal machines, with 200,000 objects, for 5 or 6 s; seed 1. [`variants.py`](../experiments/discovery/variants.py) writes the files. *Far* has 5% of picks among distant objects that nobody else wants,
 and *taken* has them in other nodes' yards. *Kill* ends the view at 1.5 or 2 s. Each cell is the chains' p99 in the last second, in ms; then uses of the token; then how many were given up.
@@ -41,6 +71,17 @@ and *taken* has them in other nodes' yards. *Kill* ends the view at 1.5 or 2 s. 
 | Plain requests also wait at the vertices that they only pass | Their waits add up. A writer of two contested objects waited 899 ms, where its test allows 500 |
 | A holder that must wait above gives up its reservations below | It loses again, and the token came back: 10 uses in *taken* |
 | Going to the root from the fourth retry | After the kill by site, the backlog lasted a second longer |
+
+## Exploring on a snapshot
+We hoped that it would let reservations go. In [the patch](../experiments/discovery/explore-on-snapshots.patch), a first run takes each object that is not cached from a [snapshot](snapshots.md), claims nothing, and asks for one turn at its end.
+
+| p50 / p99; for `far-yards`, the p99 of the last second | By node | By site | *Far* | `chase.toml` | `hot.toml`'s chasers |
+|---|--:|--:|--:|--:|--:|
+| On snapshots | 261 | 394 | 420 | 57 / 139 | 38 / 109 |
+| **In turns** | 57 | 65 | 149 | 31 / 110 | 24 / 96 |
+
+A snapshot waits for an epoch, so each step takes longer than a turn on an object nearby, and more runs are lost. These bodies' next keys depend on the values, so a lost run explores again. Reservations were needed
+more, not less. Homes keep no old versions, so we did not try one snapshot for a whole run.
 
 ## Why waits form no cycle
 At one vertex a request waits only for a higher rank. Between vertices, a writer below may wait for a holder whose request is held above. The reverse cannot be: a vertex's reservations end with the turn of the last request

@@ -76,9 +76,9 @@ fn local_chains_come_through_a_view_change() {
 fn local_chains_come_through_a_move_to_another_site() {
     let pick = |range| format!("{{ share = 1, range = {range}, affinity = 'node' }}");
     let before =
-        chains("name = 'before', rate = 1_700, from_nodes = [0, 6], stop_s = 2", &pick("[1_800, 7_200]"));
+        chains("name = 'before', rate = 3_400, from_nodes = [0, 12], stop_s = 2", &pick("[1_800, 7_200]"));
     let after =
-        chains("name = 'chain', rate = 1_700, from_nodes = [6, 12], start_s = 2", &pick("[0, 5_400]"));
+        chains("name = 'chain', rate = 3_400, from_nodes = [6, 18], start_s = 2", &pick("[0, 5_400]"));
     expect_calm_from(4, 1.5, &far_yards(&(before + &after), ""));
 }
 
