@@ -1,9 +1,38 @@
 # 600 nodes on one machine
 
 The target is the main job at its full rate with a p99 of 100 ms, on 32 cores and one disk. **On the Xeon the peaked job meets its target. The flat one has met it only while the host was quick:** 96 ms then, and 117 in our last run.
-On the EPYC neither does.
+On the EPYC neither does, though the flat job's p99 there is now 0.6 of what it was.
 
-## The latest runs
+## Against 07b6fc3, on the EPYC
+07b6fc3 and 7a7b152 in turn, on a 32-core virtual machine with one disk and nothing else running. Default settings, 5 million objects, 20 s after 5 s of warm-up, all verified ([data](../results/one-machine-pairs.csv)).
+The gain is from [shared flushes and fewer wake-ups](shared-flushes.md). Role holders had their raised priority.
+
+| p50 / p99, ms (time stolen) | 07b6fc3 | 7a7b152 | Ratio of p99s |
+|---|--:|--:|--:|
+| shift-change | 135 / 241 (2.1%) | 84 / 149 (0.2%) | 0.62 |
+| | 153 / 265 (4.1%) | 91 / 147 (1.1%) | 0.55 |
+| | 106 / 199 (0.2%) | 76 / 121 (0.1%) | 0.61 |
+| shift-peak at half its rate, 8 s | 87 / 598 (0.3%) | 74 / 611 (0.9%) | 1.02 |
+
+The host took more from the old code in the first two pairs, so the third is the fair one. A commit took 170 µs, not 177, and the median node 22 or 23 MB, not 21.
+
+- **shift-peak misses its 500 ms,** and by far. At full rate, in six short runs of drafts, p99 was 4.5 to 6.4 s whatever the intervals, and as procedures too. The time goes to hot requests, which wait in the directory.
+  We think that each visit waits too long for a core. At 0.6 of the rate drafts had 1.3 and 2.6 s, which is worse than the figures below from before the ring, though those had ten times the objects.
+- **Without the raised priority** the flat job had 90 / 155 ms against 72 / 101 with it, in a draft, on 500,000 objects. On a host that stole 6.5%, the finished code had 256 / 614 without it.
+- **A host that steals a tenth breaks both.** In one such session over 1% did not commit in shift-peak and one-berth under either code. The new code also failed so in `wide` and in the peak at half its rate, where the old had p99s of 873 and 853 ms.
+  The host took several times as much during the new code's `wide`, and we have no clean pair of that or of one-berth.
+- **Nine nodes lost nothing** (`harbor-peers` on 16 cores, one pair, in that session): a lone transaction took 1.44 ms against 1.98, and the peak was 141,000 a second against 144,000.
+  PostgreSQL did 14,900 there, which makes 9.5 times, and Redis's scripts 33,200.
+
+The log by origin alone had gained nothing here. These are three pairs of 07b6fc3 and 3474aac, which has no ring; the later runs were noisy, and processor time was equal.
+
+| p50 / p99, ms | 07b6fc3 | 3474aac |
+|---|---|---|
+| shift-change | 97 / 177, 96 / 138, 148 / 523 | 103 / 157, 212 / 416, 101 / 146 |
+| at 0.6 of the rate | 77 / 108, 138 / 265, 101 / 162 | 82 / 121, 91 / 138, 80 / 112 |
+| shift-peak at 0.6 | 86 / 611, 194 / 4,131 (1,066 refused), 100 / 586 | 95 / 814, 131 / 832, 90 / 521 |
+
+## The last runs on the Xeon
 On the Xeon, from 813efad to 99f9b54; nothing between those touches this job. These are all our whole runs. "Busy" means that builds and simulations ran beside it, which stretches [the paces](pacing.md).
 
 | Workload | Result | Target |

@@ -40,6 +40,26 @@ that took it. There it runs `fdatasync`, which sleeps for the inode and again fo
 | A smaller k, for a smaller quorum | k = 130 writes 1,010 MB a second, not 680, and the log's mean was 57 ms against 48 |
 | One file for all nodes of a machine | Then they are one disk, and a node's directory no longer holds its data. Not built |
 
+## Then the wait was for cores
+Shared flushes alone took p99 from 171 to 140 ms. Timing each step then showed a cell's writes counted after 15 ms on average, but the epoch durable only after 35: it waits for the slowest of 24 hubs, on a machine that is nine tenths full.
+So above eight nodes a core, a hub now holds packets for its members for up to 7.5 ms, where it was 2.5, and its naps grow with that. Neither change is enough alone:
+
+| One machine, one run each | p50 / p99, ms | From first to last hub's fragments, ms | µs a commit |
+|---|--:|--:|--:|
+| Shared flushes, 2.5 ms | 95 / 146 | 11.1 | 177 |
+| 5 ms | 85 / 232 | 9.8 | 173 |
+| **7.5 ms** | **70 / 98** | 6.5 | 170 |
+| 7.5 ms, and other links twice as slow | 72 / 101 | 6.3 | 168 |
+| The same, without shared flushes | 107 / 152 | 7.3 | 168 |
+| The same, with them, and an epoch every 23 ms, not 32 | 79 / 125 | 7.9 | 172 |
+| 7.5 ms, and each busy role holder pinned to a core of its own (two runs) | 67 / 92, 71 / 99 | 5.2, 5.6 | 164 |
+| 7.5 ms, and members under `SCHED_IDLE` | 851 / 2,290 | 5.3 | 165 |
+
+Pinning gained too little for a rule that two clusters on one machine would break. Telling counts sooner, zeroing segments in smaller pieces, and giving each hub its own phase gained nothing.
+[The paired runs](one-machine.md#against-07b6fc3-on-the-epyc) are of full size. We have not timed shared flushes on 25 nodes a machine, nor on a disk whose flushes are slow: 100 is a cautious guess.
+
+**Wrong guesses:** that the disk was slow to flush; and, from the idle machine, that threads would cure it.
+
 ## Why it is safe
 The protocol's part ([traps 70 and 71](../docs/traps.md)):
 - A flush stands only for writes that the hub had heard of when it began.
@@ -51,3 +71,4 @@ The driver's part (traps 72 and 73) rests on ext4, and on no standard. A direct 
 shared with a copy at any moment. Moving a running node's blocks with `e4defrag` is not guarded against.
 
 A quarter of the random runs share a device in each rack. `every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members` cuts the power of [a disk that forgets](syncing.md#is-it-durable) under three real nodes.
+With the flush taken out it failed in three runs of three, keeping 111 to 322 of the 379 to 446 acknowledged transfers.

@@ -97,7 +97,7 @@ The longest wait on another node, in seconds ([data](../results/stalls.csv)). Bu
 | `role-fails` at full rate | | 0.55, 0.80, 0.26; p99 normal within 2 s |
 
 Only the first row compares like with like: we gained about 0.1 s, and most of the third row's gain is the host's. At the 2.2 s no core was idle, and commits had fallen behind a second before the fault.
-We suspect other work on the machine, and did not prove it. `overload` still changes no view; nor did [ten minutes at the limit](one-machine.md#the-latest-runs), later.
+We suspect other work on the machine, and did not prove it. `overload` still changes no view; nor did [ten minutes at the limit](one-machine.md#the-last-runs-on-the-xeon), later.
 
 **Our wrong guess.** At full rate the cluster then seemed never to catch up after a view change, with seven cores idle, and we spent three runs on the window's size. The cause was our own timing.
 It logged each slow transaction to one file, so the slower they got, the longer 600 processes queued for that file. All figures of this last table are from programs without it. Those above logged some

@@ -1,5 +1,7 @@
 # Syncing through Linux AIO
 
+Where a hundred nodes share a disk, their hubs now [flush for them](shared-flushes.md).
+
 ## The problem
 Every member makes one write of 4 to 32 KB durable in every round. With 600 processes on one disk that is about 17,000 a
 second, and at 400 µs of processor each it would take 7 of the 32 cores. The loop must not wait for it either.
