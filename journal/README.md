@@ -46,7 +46,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Leaps](leaps.md) | Handoffs between cells, and cancelling them |
 | [Cache misses](cache-misses.md) | A cheaper root, which was not the cure |
 | [Scaling](scaling.md) | What stops 48 machines, and what we tried |
-| [Slices](slices.md) | Root shards: splitting the root, by ordering what it does not read |
+| [Slices](slices.md) | Removed: splitting the root gained too little on 48 machines |
 | [Detours](detours.md) | Rerouting around a stalled link |
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before assigning roles |
 | [Link health](link-health.md) | One table and one probe for data links, and one lease for giving up |

@@ -8,7 +8,6 @@ The development profile is optimized and keeps overflow checks. The tests run a 
 | `client` | A few Redis requests, to a real node | 10,025,000 | 52% | 232 | 0 |
 | `frames` | A connection to a real node's port for peers | 10,040,000 | 21% | 209 | 0 |
 | `packets` | A packet in a busy cluster of 2 to 7 nodes | 10,004,365 | 38% | 53 | 0 |
-| `root-shards` | The same, with a root of 1 to 3 shards (on 3 threads) | 10,000,689 | 34% | 101 | 0 |
 | `disk` | A disk that a cluster starts on | 10,002,000 | 78% | 263 | 0 |
 | `values` | A bucket with its envelope, read as seven types and as bytes (on 4 threads) | 3,006,000 | 29% | 145 | 0 |
 

@@ -1,14 +1,29 @@
 # Slices: splitting the root
 
-**Decision.** With `root_shards = N`, N nodes hold the root's arrows, and the root orders whole *convoys* of requests without reading them. Where the directory's nodes are the limit,
-six slices nearly double what a cluster commits. It is **off by default**: the main job does not need it, and we have **not timed it on more than one machine**. [The audit](audit.md#the-sixth-audit) ran it under faults on three.
+**Decision.** The root stays whole, and each site has one vertex. To stay in the main path, a split root had to give 1.3 times the rate on 48 machines. It gave 1.03 to 1.18, so it is now a patch
+in `experiments/slices`.
 
-All runs: 600 nodes on a 32-core Xeon virtual machine, 1 million objects, fixed paces, verified, with other work beside them ([data](../results/slices.csv)).
+960 nodes on 48 virtual machines of 4 EPYC cores, in 3 sites 4 ms apart, with hosts that stole up to 15%. The flat job on 2 million objects, its hot range grown with the rate. Each run had 2 s of warm-up,
+5 s measured and a deadline of 3 s, so the rates include some draining afterwards. One pair each, all verified:
+
+| Offered a second | Commits a second, whole root | With 6 slices | Ratio |
+|---|--:|--:|--:|
+| 500,000 | 378,000 | 390,000 | 1.03 |
+| 400,000, in a noisier minute | 279,000 | 317,000 | 1.14 |
+| 500,000, with the hubs' window doubled to 800. Both had a growing backlog | 415,000 | 492,000 | 1.18 |
+
+The whole root used 0.43 to 0.63 of a core, and 0.15 to 0.19 when split.
+
+**Wrong guess:** that the root was the limit. We think that the first limit was the hubs' window: 400 requests, each taking about 45 ms.
+
+The rest records what we built, and what we believed then. With `root_shards = N`, N nodes (*slices*) hold the root's arrows, and the root orders whole *convoys* of requests without reading them.
+Where the directory's nodes are made the limit, six slices nearly double what a cluster commits. [The audit](audit.md#the-sixth-audit) ran it under faults on three machines.
+All runs below: 600 nodes on a 32-core Xeon virtual machine, 1 million objects, fixed paces, verified, with other work beside them ([data](../results/slices.csv)).
 
 ## The problem
 [48 machines](scaling.md) committed 365,000 a second of 400,000, with the queue somewhere in the directory. One machine cannot offer that much, so we made the root weak instead. Held to 0.15 of a core it
 commits 100,000 a second, which is 1.5 µs a request, or 660,000 on a whole core. Its symptom was that of the 48: requests wait for admission, and objects travel as quickly as ever.
-There the root could get about 0.7 of a slower core. So it probably was the limit, and no cheaper root would make capacity grow with machines.
+There the root could get about 0.7 of a slower core. So we thought that it was the limit, and that no cheaper root would make capacity grow with machines.
 
 ## The options
 Each object's line needs only its own arrows, so arrows are easy to split. But all lines must agree with one order, and whoever decides it must not touch each request.

@@ -13,7 +13,6 @@
 |---|---|---|
 | Aggregators | `log/fanout/aggregators.rs` | The same |
 | Remote handoffs | `hub/remote_handoffs.rs`, `hub/*/remote.rs` | The same |
-| Root shards | `directory/root_shards/`, `directory/vertex/sharded.rs` | `Settings::root_shards` |
 | Prefetching | Each `prefetch.rs` | `IS_ON` in `types/prefetch.rs` |
 
 The glossary keeps 35 terms, of 79. A test in `crates/tidy` checks every link in the documents and, outside the journal,

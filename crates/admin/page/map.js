@@ -3,7 +3,7 @@
 import { byId, colour, element, whole } from "./common.js";
 
 // A node with several roles shows the first of these, and whether it is a hub.
-const LETTERS = { root: "R", "root-shard": "r", site: "S", hub: "H", leader: "L", deputy: "D" };
+const LETTERS = { root: "R", site: "S", hub: "H", leader: "L", deputy: "D" };
 // In a larger cluster, the squares have no room for their numbers.
 const MOST_NUMBERED = 100;
 const TRAIL_STOPS = 9;

@@ -71,11 +71,6 @@ fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
         ),
         ("object_hops_total", "Links crossed by objects that this node sent.", counters.object_hops),
         ("rerouted_packets_total", "Packets that were rerouted around a stalled link.", counters.rerouted),
-        (
-            "batched_requests_total",
-            "Requests that a site sent in a batch, past a sharded root.",
-            counters.batched,
-        ),
         ("handoffs_total", "Objects handed straight from member to member.", counters.handoffs),
         ("parked_total", "Requests that this node parked behind a congested object.", counters.parked),
         ("revocations_total", "Turns that this hub took back at their deadline.", counters.revocations),

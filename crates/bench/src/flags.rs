@@ -41,9 +41,6 @@ pub struct SettingFlags {
     /// The most fragments that it may take to rebuild a block
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub max_k: Option<u16>,
-    /// Split the root's work among this many nodes
-    #[arg(long)]
-    pub root_shards: Option<u8>,
     /// The nodes that should hold the roles, such as hub and root, while they are up
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     pub prefer_roles: Vec<u16>,
@@ -94,7 +91,6 @@ pub fn overrides(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<String
         ("scheduler", text(tuning.scheduler)),
         ("cell_size", text(tuning.cell_size)),
         ("max_k", text(tuning.max_k)),
-        ("root_shards", text(tuning.root_shards)),
         ("prefer_roles", text(Some(&tuning.prefer_roles).filter(|ids| !ids.is_empty()))),
         ("handoff", text(tuning.no_handoff.then_some(false))),
         ("cache", text(tuning.no_cache.then_some(false))),

@@ -179,7 +179,6 @@ impl SimArgs {
         settings.scheduler = tuning.scheduler.unwrap_or(settings.scheduler);
         settings.cell_size = tuning.cell_size.map(usize::from).or(settings.cell_size);
         settings.max_k = tuning.max_k.map(usize::from).or(settings.max_k);
-        settings.root_shards = tuning.root_shards.map_or(settings.root_shards, usize::from);
         settings.handoff &= !tuning.no_handoff;
         settings.cache &= !tuning.no_cache;
         setup.fixed_intervals |= tuning.link_interval_us.or(tuning.epoch_interval_us).is_some();

@@ -228,16 +228,6 @@ fn the_history_of_a_minority_that_is_wiped_for_good_is_still_checked() {
 }
 
 #[test]
-fn a_sharded_root_survives_the_loss_of_a_root_shard() {
-    let experiment = Experiment::new(3, &[(1.0, "kill", "role:root-shard", Some(0.5))]);
-    let flags = ["--root-shards", "2", "--cell-size", "2"];
-    let report = experiment.report(experiment.bench().args(flags).output().unwrap());
-    assert_eq!(report["faults"][0]["nodes"].as_array().unwrap().len(), 1);
-    assert!(count(&report["view_changes"]) >= 1);
-    assert!(count(&report["counters"]["batched"]) > 0);
-}
-
-#[test]
 fn hosts_share_the_nodes_and_the_first_reports_for_all() {
     let experiment = Experiment::new(4, &[(1.0, "kill", "nodes:5-6", Some(0.5))]);
     let hosts = ["2", "0", "1"].map(|index| {

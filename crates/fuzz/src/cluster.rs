@@ -21,24 +21,16 @@ pub struct Cluster {
     /// From, to, what.
     pub in_flight: VecDeque<(NodeId, NodeId, Packet)>,
     pub commits: u64,
-    root_shards: usize,
     now: Time,
     /// Each running node, and when it wants to be polled.
     nodes: Vec<Option<(Node, Time)>>,
 }
 
 impl Cluster {
-    pub fn start(rng: Rng, disks: Vec<Disk>, root_shards: usize) -> Cluster {
+    pub fn start(rng: Rng, disks: Vec<Disk>) -> Cluster {
         let nodes = disks.iter().map(|_| None).collect();
-        let mut cluster = Cluster {
-            rng,
-            disks,
-            in_flight: VecDeque::new(),
-            commits: 0,
-            root_shards,
-            now: Time(1 << 40),
-            nodes,
-        };
+        let mut cluster =
+            Cluster { rng, disks, in_flight: VecDeque::new(), commits: 0, now: Time(1 << 40), nodes };
         cluster.ids().for_each(|id| cluster.boot(id));
         cluster
     }
@@ -58,7 +50,6 @@ impl Cluster {
         // Disks here take no time, so only this keeps epochs apart.
         settings.timing.epoch_interval = Duration::from_millis(1);
         settings.cell_size = Some(3);
-        settings.root_shards = self.root_shards;
         settings.limits.segment_bytes = 32 << 10;
         settings.limits.resting_bytes = 400;
         let files =

@@ -43,8 +43,6 @@ enum Target {
     Frames,
     /// Packets between the nodes of a busy cluster.
     Packets,
-    /// The same, with a sharded root.
-    RootShards,
     /// The files that a node starts on.
     Disk,
     /// Stored values and their envelopes.
@@ -59,7 +57,6 @@ fn main() -> ExitCode {
         Target::Client => targets::client::episode,
         Target::Frames => targets::frames::episode,
         Target::Packets => targets::packets::episode,
-        Target::RootShards => targets::packets::sharded_root_episode,
         Target::Disk => targets::disk::episode,
         Target::Values => targets::values::episode,
         Target::Canary => targets::canary,

@@ -33,11 +33,6 @@ fn packets() {
 }
 
 #[test]
-fn packets_of_a_sharded_root() {
-    survives("root-shards", 100_000);
-}
-
-#[test]
 fn the_disk_formats() {
     survives("disk", 20_000);
 }

@@ -41,8 +41,8 @@ macro_rules! caught {
 
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those
         /// named here, so skewed ones, `log/shared_flushes.rs`,
-        /// `cancelled_handoffs.rs`, `procedures.rs` and `root_shards.rs` hunt those.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipCancel | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::MergeEarly | Bug::HostExpiredCall => {} };
+        /// `cancelled_handoffs.rs` and `procedures.rs` hunt those.
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipCancel | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::HostExpiredCall => {} };
     };
 }
 

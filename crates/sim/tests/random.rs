@@ -19,22 +19,17 @@ fn one_seed_gives_one_run() {
 
 #[test]
 fn every_promise_holds_under_random_faults() {
-    all_pass(2000, Skew::None, 0);
+    all_pass(2000, Skew::None);
 }
 
 #[test]
 fn every_promise_holds_under_long_partial_partitions() {
-    all_pass(400, Skew::Partitions, 0);
+    all_pass(400, Skew::Partitions);
 }
 
 #[test]
 fn every_promise_holds_with_two_processes_under_one_id() {
-    all_pass(400, Skew::StandIns, 0);
-}
-
-#[test]
-fn every_promise_holds_with_a_sharded_root() {
-    all_pass(500, Skew::None, 3);
+    all_pass(400, Skew::StandIns);
 }
 
 #[test]
@@ -49,10 +44,10 @@ fn every_promise_holds_without_the_optimizations() {
 }
 
 /// Outside CI, a machine of under 16 cores runs its share of the seeds.
-fn all_pass(most: u64, skew: Skew, root_shards: usize) {
+fn all_pass(most: u64, skew: Skew) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
     let seeds = if std::env::var_os("CI").is_some() { most } else { most * cores.min(16) / 16 };
-    let campaign = Campaign::run(0..seeds, skew, |setup| setup.settings.root_shards = root_shards, |_| {});
+    let campaign = Campaign::run(0..seeds, skew, |_| {}, |_| {});
     println!("{campaign}");
     assert!(campaign.failed.is_empty(), "{} of {seeds} seeds failed", campaign.failed.len());
 }

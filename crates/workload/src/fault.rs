@@ -6,7 +6,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range, str::FromStr, time::Duration};
 
-const ROLES: [&str; 7] = ["hub", "site", "root", "root-shard", "home", "deputy", "leader"];
+const ROLES: [&str; 6] = ["hub", "site", "root", "home", "deputy", "leader"];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

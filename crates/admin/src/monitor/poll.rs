@@ -60,7 +60,6 @@ pub enum Role {
     Hub,
     Site,
     Root,
-    RootShard,
     Home,
     Deputy,
     Leader,
@@ -164,7 +163,6 @@ impl ClusterPoll {
         let mut roles = Vec::from_iter(self.leader().map(|leader| (leader, Role::Leader)));
         if let Some(view) = &self.view {
             roles.push((view.root, Role::Root));
-            roles.extend(view.root_shards.iter().map(|&node| (node, Role::RootShard)));
             roles.extend(view.sites.iter().map(|&site| (site, Role::Site)));
             roles.extend(view.shards.iter().map(|shard| (shard.home, Role::Home)));
             roles.extend(view.shards.iter().filter_map(|shard| Some((shard.standby?, Role::Deputy))));
@@ -211,7 +209,6 @@ impl Role {
             Role::Hub => "hub",
             Role::Site => "site",
             Role::Root => "root",
-            Role::RootShard => "root-shard",
             Role::Home => "home",
             Role::Deputy => "deputy",
             Role::Leader => "leader",

@@ -27,7 +27,7 @@ mod tests {
     fn the_map_has_a_letter_for_each_role() {
         let (_, script) = super::file("/map.js").unwrap();
         let letters = script.lines().find(|line| line.starts_with("const LETTERS")).unwrap().replace('"', "");
-        for role in [Role::Root, Role::RootShard, Role::Site, Role::Hub, Role::Leader, Role::Deputy] {
+        for role in [Role::Root, Role::Site, Role::Hub, Role::Leader, Role::Deputy] {
             assert!(letters.contains(&format!(" {}: ", role.name())), "{role:?} has no letter");
         }
     }

@@ -181,7 +181,6 @@ impl BenchArgs {
         Ok(Tuning {
             scheduler: tuning.scheduler.or(set.scheduler),
             cell_size: tuning.cell_size.map(usize::from).or(set.cell_size),
-            root_shards: tuning.root_shards.or(set.root_shards),
             max_k: tuning.max_k.map(usize::from).or(set.max_k),
             cache: tuning.no_cache.then_some(false).or(set.cache),
             handoff: tuning.no_handoff.then_some(false).or(set.handoff),

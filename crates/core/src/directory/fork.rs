@@ -9,8 +9,7 @@ use crate::types::view::View;
 use crate::types::{CellId, NodeId, ObjectId};
 use std::sync::Arc;
 
-/// `O` says how its orders reach a child.
-pub(super) struct Fork<O = Direct> {
+pub(super) struct Fork {
     view: Arc<View>,
     /// At the root, an object without an arrow is at home. Elsewhere it is outside the subtree.
     is_root: bool,
@@ -18,25 +17,11 @@ pub(super) struct Fork<O = Direct> {
     /// By cell: the child on the way there.
     toward: Vec<Option<Child>>,
     pub arrows: Arrows,
-    pub outlet: O,
 }
 
-pub(super) trait Outlet {
-    fn send(&self, cx: &mut Context, child: VertexAddress, order: Down);
-}
-
-/// Orders need no number, since they all come from one node.
-pub(super) struct Direct;
-
-impl Outlet for Direct {
-    fn send(&self, cx: &mut Context, child: VertexAddress, order: Down) {
-        child.send_down(cx, order);
-    }
-}
-
-impl<O: Outlet> Fork<O> {
+impl Fork {
     /// `None` if no cell lies below that vertex.
-    pub fn new(view: &Arc<View>, vertex: VertexAddress, outlet: O) -> Option<Fork<O>> {
+    pub fn new(view: &Arc<View>, vertex: VertexAddress) -> Option<Fork> {
         let mut children = Vec::new();
         let toward = (0..view.cells.len() as CellId)
             .map(|cell| {
@@ -53,7 +38,6 @@ impl<O: Outlet> Fork<O> {
             children,
             toward,
             arrows: Arrows::default(),
-            outlet,
         })
     }
 
@@ -69,7 +53,7 @@ impl<O: Outlet> Fork<O> {
     }
 
     /// Turns one arrow toward a request, and sends for the object.
-    pub fn turn(&mut self, cx: &mut Context, claim: Claim, ticket: Ticket, taker: Option<NodeId>) {
+    fn turn(&mut self, cx: &mut Context, claim: Claim, ticket: Ticket, taker: Option<NodeId>) {
         let Some(toward) = self.child_toward(cx, ticket) else { return };
         let Claim { object, mode, hot } = claim;
         let was_outside = match mode {
@@ -138,6 +122,6 @@ impl<O: Outlet> Fork<O> {
     }
 
     fn send(&self, cx: &mut Context, child: Child, order: Down) {
-        self.outlet.send(cx, self.children[usize::from(child)], order);
+        self.children[usize::from(child)].send_down(cx, order);
     }
 }

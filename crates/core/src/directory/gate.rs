@@ -173,11 +173,6 @@ impl Gate {
         self.scheduler.next_look()
     }
 
-    /// Whether the root would want to count a request that climbs, as far as this vertex can tell.
-    pub fn finds_remarkable(&mut self, now: Time, request: &Request) -> bool {
-        self.scheduler.finds_remarkable(now, request)
-    }
-
     /// Whether a member with this round trip has its hot requests rest.
     pub fn is_slow_link(&self, lag_us: u32) -> bool {
         self.scheduler.is_slow_link(lag_us)
@@ -202,11 +197,6 @@ impl Gate {
 
     pub fn is_wanted(&self, object: ObjectId) -> bool {
         self.reservations.is_reserved(object) || self.scheduler.is_wanted(object)
-    }
-
-    /// Whether any request could be held up, whatever its objects.
-    pub fn has_reservations(&self) -> bool {
-        !self.reservations.is_empty()
     }
 
     pub fn is_held_by_token(&self, object: ObjectId) -> bool {

@@ -12,14 +12,12 @@ mod fork;
 mod gate;
 mod precedence;
 mod reservations;
-mod root_shards;
 mod scheduler;
 mod token;
 mod tree;
 mod vertex;
 
 pub(crate) use gate::{Decision, Gate};
-pub(crate) use root_shards::RootShard;
 pub(crate) use tree::{Tree, VertexAddress};
 pub(crate) use vertex::Vertex;
 

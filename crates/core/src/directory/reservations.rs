@@ -95,7 +95,7 @@ impl Reservations {
 
     /// An object for which the request must wait, and the highest rank that it waits for there.
     pub fn obstacle(&self, now: Time, request: &Request) -> Option<(ObjectId, ReservationRank)> {
-        if self.is_empty() {
+        if self.objects.is_empty() {
             return None;
         }
         let rank = match self.is_reserver(request) {
@@ -192,10 +192,6 @@ impl Reservations {
 
     pub fn is_reserver(&self, request: &Request) -> bool {
         self.reserver_of(request).is_some()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.objects.is_empty()
     }
 
     pub fn is_reserved(&self, object: ObjectId) -> bool {

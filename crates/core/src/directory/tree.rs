@@ -1,5 +1,4 @@
-//! The shape of the tree in one view: root, sites, hubs. A site that would not branch is left out, unless it
-//! has root shards to merge.
+//! The shape of the tree in one view: root, sites, hubs. A site that would not branch is left out.
 
 use crate::context::Context;
 use crate::types::messages::{DirectoryMessage, Down, Level, Up};
@@ -35,10 +34,10 @@ impl Tree<'_> {
     }
 
     pub fn parent_of_hub(&self, cell: CellId) -> VertexAddress {
-        let vertex = self.0.cells[usize::from(cell)].vertex;
-        let branches = self.0.cells.iter().filter(|other| other.vertex == vertex).nth(1).is_some();
-        if (branches && self.0.sites.len() > 1) || !self.0.root_shards.is_empty() {
-            VertexAddress { node: self.0.sites[vertex], level: Level::Site }
+        let site = self.0.cells[usize::from(cell)].site;
+        let branches = self.0.cells.iter().filter(|other| other.site == site).nth(1).is_some();
+        if branches && self.0.sites.len() > 1 {
+            VertexAddress { node: self.0.sites[site], level: Level::Site }
         } else {
             self.root()
         }

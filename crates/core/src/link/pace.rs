@@ -25,7 +25,7 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub(super) fn new(view: &View) -> Pace {
-        let widest = view.cells.chunk_by(|a, b| a.vertex == b.vertex).map(<[_]>::len).max().unwrap_or(0);
+        let widest = view.cells.chunk_by(|a, b| a.site == b.site).map(<[_]>::len).max().unwrap_or(0);
         let root_children = if view.sites.len() > 1 { view.sites.len() } else { widest };
         let [root_children, hub_siblings] =
             [root_children, widest].map(|count| count.min(MOST_CHILDREN) as u32);
@@ -39,7 +39,7 @@ impl Pace {
             Message::Directory(
                 DirectoryMessage::Up(Level::Site, _) | DirectoryMessage::Down(Level::Hub, _),
             ) => per_child() * self.hub_siblings.max(self.root_children),
-            Message::Directory(_) | Message::RootShards(_) => per_child() * self.root_children,
+            Message::Directory(_) => per_child() * self.root_children,
             Message::Hub(ToHub::Move { .. } | ToHub::Answer(_)) => match timing.transfer_interval {
                 Some(interval) => interval,
                 // It rides on the packet that closes the next epoch. But that may be waiting for this object.

@@ -3,12 +3,12 @@
 mod prefetch;
 
 use crate::context::Context;
-use crate::directory::{Gate, RootShard, Vertex};
+use crate::directory::{Gate, Vertex};
 use crate::hub::Hub;
 use crate::log::Log;
 use crate::table::Map;
 use crate::types::inspect::{HotObject, Sighting};
-use crate::types::messages::{DirectoryMessage, Level, LogMessage, Message, RootShardMessage, ToVertex};
+use crate::types::messages::{DirectoryMessage, Level, LogMessage, Message};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, ObjectId, Time};
 use std::cmp::Reverse;
@@ -20,7 +20,6 @@ pub(crate) struct Roles {
     hub: Option<Box<Hub>>,
     site: Option<Box<Vertex>>,
     root: Option<Box<Vertex>>,
-    root_shard: Option<Box<RootShard>>,
 }
 
 impl Roles {
@@ -29,18 +28,16 @@ impl Roles {
             hub: Hub::new(cx, view, first_epoch).map(Box::new),
             site: Vertex::new(cx, view, Level::Site).map(Box::new),
             root: Vertex::new(cx, view, Level::Root).map(Box::new),
-            root_shard: RootShard::new(cx, view).map(Box::new),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.hub.is_none() && self.site.is_none() && self.root.is_none() && self.root_shard.is_none()
+        self.hub.is_none() && self.site.is_none() && self.root.is_none()
     }
 
     pub fn receive(&mut self, cx: &mut Context, log: &mut Log, from: NodeId, message: Message) {
         match (message, &mut self.hub) {
             (Message::Directory(message), _) => self.receive_directory(cx, message),
-            (Message::RootShards(message), _) => self.receive_sharded(cx, from, message),
             (Message::Hub(message), Some(hub)) => hub.receive(cx, from, message),
             (Message::Log(message @ LogMessage::Closed { epoch, .. }), Some(hub)) => {
                 hub.note_peer_closed(cx, from, epoch);
@@ -68,24 +65,8 @@ impl Roles {
         }
     }
 
-    fn receive_sharded(&mut self, cx: &mut Context, from: NodeId, message: RootShardMessage) {
-        let is_here = match message {
-            RootShardMessage::RootShard(places, part) => {
-                self.root_shard.as_mut().map(|root_shard| root_shard.receive(cx, places, &part))
-            }
-            RootShardMessage::Vertex(message) => {
-                let vertex = if let ToVertex::Batch(_) = message { &mut self.root } else { &mut self.site };
-                vertex.as_mut().map(|vertex| vertex.receive_sharded(cx, from, message))
-            }
-        };
-        if is_here.is_none() {
-            cx.protocol_violation("a message came for a vertex that is not here");
-        }
-    }
-
     /// Returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
-        self.root_shard.iter_mut().for_each(|root_shard| root_shard.tick(cx));
         let vertices = self.root.iter_mut().chain(&mut self.site).map(|vertex| vertex.tick(cx));
         vertices
             .fold(Time::NEVER, Time::min)

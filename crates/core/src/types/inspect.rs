@@ -33,8 +33,6 @@ pub struct Counters {
     pub handoffs: u64,
     /// Packets that came by a reroute before they came by their own link.
     pub rerouted: u64,
-    /// Requests that a site sent in a batch, by way of the root's shards.
-    pub batched: u64,
     pub parked: u64,
     pub revocations: u64,
     pub fencings: u64,

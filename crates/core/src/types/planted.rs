@@ -38,7 +38,6 @@ pub enum Bug {
     NeverSplit,
     // Directory
     WriteDespiteCopies,
-    MergeEarly,
     // Redis
     WatchWithoutConfirming,
     KeepMarksUncommitted,

@@ -94,8 +94,6 @@ rare_events! {
     HostedCallSettledFromLog: "member: the result of a hosted call comes from the log",
     LinkToHubSlow: "member: the link to its hub is slow",
     WhatFetchedAheadTooLarge: "member: what was fetched ahead is too large",
-    SiteSendsBatch: "root shards: a site sends a batch",
-    RootOpensBatchForReservations: "root shards: the root opens a batch for its reservations",
     LaggingMemberRequestGathered: "scheduler: a lagging member's request is gathered",
     LateTurnLeftBehind: "scheduler: the ring leaves a late turn behind",
     CandidateGivenBetterLog: "views: a candidate was given a better log",

@@ -25,9 +25,6 @@ pub struct Settings {
     /// How many fragments rebuild a block, at most. By default, half to two thirds of the margin over a
     /// minority.
     pub max_k: Option<usize>,
-    /// Among how many nodes the root's arrows are split. The sites' work is then split about as many ways. 0
-    /// for none.
-    pub root_shards: usize,
     /// Whether members cache the objects that they reuse.
     pub cache: bool,
     /// Whether members hand a contended object straight to each other.
@@ -69,7 +66,6 @@ impl Settings {
             scheduler: Scheduler::Ring,
             cell_size: None,
             max_k: None,
-            root_shards: 0,
             cache: true,
             handoff: true,
             reservations: true,
@@ -86,7 +82,7 @@ impl Settings {
 }
 
 /// Mechanisms that only buy speed. Each has its own file, and reads its switch in one place.
-/// Two more are switched by [`Settings::root_shards`], and by a constant in `types/prefetch.rs`.
+/// One more is switched by a constant in `types/prefetch.rs`.
 #[derive(Clone, Copy, Debug)]
 pub struct Optimizations {
     /// The hottest objects are handed from member to member even between cells.

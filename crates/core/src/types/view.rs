@@ -16,12 +16,9 @@ pub struct View {
     pub members: Vec<Member>,
     /// In tree order: site by site, rack by rack. Every member is in exactly one, up or not.
     pub cells: Vec<Cell>,
-    /// Who holds the sites' vertices of the directory: one for each site that has a cell, or with root shards
-    /// maybe several.
+    /// Who holds the sites' vertices of the directory: one for each site that has a cell.
     pub sites: Vec<NodeId>,
     pub root: NodeId,
-    /// Who holds the root's arrows, each for an equal range of objects. If none, the root does.
-    pub root_shards: Vec<NodeId>,
     /// Their number depends on the membership alone. Every home is a hub; a hub may be home to several.
     pub shards: Vec<Shard>,
     /// The incarnation of every role holder.
@@ -62,10 +59,8 @@ pub enum Reason {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cell {
     pub hub: NodeId,
-    /// Counting only sites that have a cell.
-    pub site: usize,
     /// An index into [`View::sites`].
-    pub vertex: usize,
+    pub site: usize,
     /// Sorted by id, the hub among them.
     pub members: Vec<NodeId>,
 }
@@ -93,12 +88,11 @@ impl View {
     }
 
     /// Every role that a view assigns, by the name that operators know it by, and whether this node has it.
-    pub fn roles_of(&self, node: NodeId) -> [(&'static str, bool); 6] {
+    pub fn roles_of(&self, node: NodeId) -> [(&'static str, bool); 5] {
         [
             ("hub", self.cells.iter().any(|cell| cell.hub == node)),
             ("site", self.sites.contains(&node)),
             ("root", self.root == node),
-            ("root-shard", self.root_shards.contains(&node)),
             ("home", self.shards.iter().any(|shard| shard.home == node)),
             ("deputy", self.shards.iter().any(|shard| shard.standby == Some(node))),
         ]
@@ -106,10 +100,7 @@ impl View {
 
     /// Whether the view ends if this node is lost: it has some role other than a standby's.
     pub fn needs(&self, node: NodeId) -> bool {
-        self.root == node
-            || self.sites.contains(&node)
-            || self.root_shards.contains(&node)
-            || self.cells.iter().any(|cell| cell.hub == node)
+        self.root == node || self.sites.contains(&node) || self.cells.iter().any(|cell| cell.hub == node)
     }
 
     pub fn shard_of(&self, object: ObjectId) -> usize {
@@ -124,7 +115,7 @@ impl View {
 impl Placement {
     /// The role holders that it [needs](View::needs). Some may come more than once.
     pub fn needed(&self) -> impl Iterator<Item = NodeId> {
-        let of_tree = self.sites.iter().chain([&self.root]).chain(&self.root_shards).copied();
+        let of_tree = self.sites.iter().chain([&self.root]).copied();
         self.cells.iter().map(|cell| cell.hub).chain(of_tree)
     }
 }
@@ -159,7 +150,6 @@ pub(crate) struct Placement {
     pub cells: Vec<Cell>,
     pub sites: Vec<NodeId>,
     pub root: NodeId,
-    pub root_shards: Vec<NodeId>,
     pub shards: Vec<Shard>,
     pub holders: BTreeMap<NodeId, Incarnation>,
     pub k: usize,

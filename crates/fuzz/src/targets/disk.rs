@@ -12,7 +12,7 @@ const INPUTS: usize = 500;
 const STEP: Duration = Duration::from_millis(50);
 
 pub fn episode(rng: &mut Rng, counts: &mut Counts) {
-    let mut cluster = Cluster::start(rng.fork(), vec![Disk::new(); if rng.u8(..16) == 0 { 3 } else { 1 }], 0);
+    let mut cluster = Cluster::start(rng.fork(), vec![Disk::new(); if rng.u8(..16) == 0 { 3 } else { 1 }]);
     let commits = rng.u64(1..12);
     while cluster.commits < commits {
         cluster.offer_work();
@@ -24,7 +24,7 @@ pub fn episode(rng: &mut Rng, counts: &mut Counts) {
         let (file, bytes) = rng.choice(disk).expect("a node that ran has files");
         damage(rng, *file, bytes);
         counts.inputs += 1;
-        let mut restarted = Cluster::start(rng.fork(), disks, 0);
+        let mut restarted = Cluster::start(rng.fork(), disks);
         restarted.offer_work();
         let serves = (0..100).any(|_| {
             restarted.run_honestly(STEP);

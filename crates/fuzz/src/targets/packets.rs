@@ -14,17 +14,7 @@ const STEP: Duration = Duration::from_millis(3);
 const MOST_IN_FLIGHT: usize = 5000;
 
 pub fn episode(rng: &mut Rng, counts: &mut Counts) {
-    run(rng, counts, 0);
-}
-
-pub fn sharded_root_episode(rng: &mut Rng, counts: &mut Counts) {
-    let root_shards = rng.usize(1..4);
-    run(rng, counts, root_shards);
-}
-
-fn run(rng: &mut Rng, counts: &mut Counts, root_shards: usize) {
-    let mut cluster =
-        Cluster::start(rng.fork(), vec![Disk::new(); [2, 3, 5, 7][rng.usize(..4)]], root_shards);
+    let mut cluster = Cluster::start(rng.fork(), vec![Disk::new(); [2, 3, 5, 7][rng.usize(..4)]]);
     let (honest_steps, one_in) = (rng.usize(..STEPS / 4), 1 << rng.u8(..6));
     let mut previous = Vec::new();
     for step in 0..STEPS {

@@ -15,8 +15,6 @@ pub struct Tuning {
     pub cell_size: Option<usize>,
     /// How many fragments it may take to rebuild a block of the log, at most.
     pub max_k: Option<usize>,
-    /// Among how many nodes the root's work is split. By default it is not.
-    pub root_shards: Option<u8>,
     /// Whether members cache the objects that they reuse. They do by default.
     pub cache: Option<bool>,
     /// Whether members hand a contended object straight to each other. They do by default.
@@ -106,7 +104,6 @@ impl Tuning {
         settings.scheduler = self.scheduler.unwrap_or(settings.scheduler);
         settings.cell_size = self.cell_size;
         settings.max_k = self.max_k;
-        settings.root_shards = self.root_shards.map_or(0, usize::from);
         settings.cache = self.cache.unwrap_or(settings.cache);
         settings.handoff = self.handoff.unwrap_or(settings.handoff);
         settings.evict_after = self.evict_after_s.map(Duration::from_secs_f64);

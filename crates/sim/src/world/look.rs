@@ -185,7 +185,6 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.messages_handled += more.messages_handled;
     total.object_hops += more.object_hops;
     total.rerouted += more.rerouted;
-    total.batched += more.batched;
     total.handoffs += more.handoffs;
     total.parked += more.parked;
     total.revocations += more.revocations;

@@ -237,7 +237,6 @@ pub fn counters(counters: &harbor_core::inspect::Counters) -> BTreeMap<String, u
         ("messages_sent", counters.messages_sent),
         ("object_hops", counters.object_hops),
         ("rerouted", counters.rerouted),
-        ("batched", counters.batched),
         ("handoffs", counters.handoffs),
         ("parked", counters.parked),
         ("revocations", counters.revocations),

@@ -186,13 +186,6 @@ impl TourScheduler {
         self.scales.is_slow_link(lag_us)
     }
 
-    /// Whether the root would want to count a request that climbs, as far as this vertex can tell.
-    pub fn finds_remarkable(&mut self, now: Time, request: &Request) -> bool {
-        let wants_hot_object =
-            request.claims.iter().fold(false, |any, claim| any | self.hot.note(now, claim));
-        self.is_on && (wants_hot_object || self.lags(request))
-    }
-
     fn obstacle(&self, claim: &Claim, queue: Option<&QueueEstimate>) -> Option<Obstacle> {
         // Those that the ring has passed over go first, when there is room again.
         let is_full =

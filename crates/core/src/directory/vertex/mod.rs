@@ -2,17 +2,15 @@
 //! nothing durable.
 
 mod prefetch;
-mod sharded;
 
-use super::fork::{Direct, Fork};
+use super::fork::Fork;
 use super::gate::{Decision, Gate};
 use super::reservations::ReservedSet;
 use super::tree::{Tree, VertexAddress};
 use crate::context::Context;
-use crate::types::messages::{Admission, Claim, DirectoryMessage, Down, Level, Request, Ticket, Up};
+use crate::types::messages::{Claim, DirectoryMessage, Down, Level, Request, Up};
 use crate::types::view::View;
 use crate::types::{ObjectId, Time};
-use sharded::Sharded;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +21,6 @@ pub(crate) struct Vertex {
     gate: Gate,
     fork: Fork,
     returns: u64,
-    sharded: Sharded,
 }
 
 impl Vertex {
@@ -31,12 +28,11 @@ impl Vertex {
     pub fn new(cx: &Context, view: &Arc<View>, level: Level) -> Option<Vertex> {
         let parent = (level != Level::Root).then(|| Tree(view).root());
         Some(Vertex {
-            fork: Fork::new(view, VertexAddress { node: cx.me, level }, Direct)?,
+            fork: Fork::new(view, VertexAddress { node: cx.me, level })?,
             level,
             parent,
             gate: Gate::new(cx, view, level, parent),
             returns: 0,
-            sharded: Sharded::new(view, level),
         })
     }
 
@@ -61,9 +57,8 @@ impl Vertex {
             self.carry_out(cx, decision);
         }
         while let Some(ReservedSet { ticket, claims }) = self.gate.next_lifted() {
-            self.tell(cx, ticket, Down::Unreserve { ticket, claims });
+            self.fork.tell(cx, ticket, Down::Unreserve { ticket, claims });
         }
-        self.sharded.flush(cx);
         self.gate.next_look()
     }
 
@@ -78,7 +73,7 @@ impl Vertex {
             (Up::Evict(object), None) => self.send_home(cx, object),
             (Up::ReleaseToken(token_id), None) => {
                 if let Some(ticket) = self.gate.release_token(token_id) {
-                    self.tell(cx, ticket, Down::Withdrawn(ticket));
+                    self.fork.tell(cx, ticket, Down::Withdrawn(ticket));
                 }
             }
             (Up::Done { .. }, None) => {}
@@ -89,14 +84,14 @@ impl Vertex {
         match message {
             Down::Admit(mut admission) => {
                 self.gate.note_admitted_above(&mut admission);
-                self.admit(cx, admission)
+                self.fork.admit(cx, admission)
             }
-            Down::Withdrawn(ticket) | Down::Held(ticket) => self.tell(cx, ticket, message),
+            Down::Withdrawn(ticket) | Down::Held(ticket) => self.fork.tell(cx, ticket, message),
             Down::Give(object, delivery) => self.fork.give(cx, object, delivery),
             Down::Lend { object, .. } => self.fork.lend(cx, object, message),
             Down::Unreserve { ticket, ref claims } => {
                 self.gate.unreserve(claims);
-                self.tell(cx, ticket, message);
+                self.fork.tell(cx, ticket, message);
             }
             Down::Fetch { .. } | Down::Expect { .. } => {
                 cx.protocol_violation("a vertex was taken for a home")
@@ -109,34 +104,16 @@ impl Vertex {
         let ticket = request.ticket;
         match self.gate.arrive(cx, request, covers) {
             Some(decision) => self.carry_out(cx, decision),
-            None => self.tell(cx, ticket, Down::Held(ticket)),
+            None => self.fork.tell(cx, ticket, Down::Held(ticket)),
         }
     }
 
     fn carry_out(&mut self, cx: &mut Context, decision: Decision) {
         match decision {
-            Decision::Admit(admission) => self.admit(cx, admission),
-            Decision::Climb(request) => self.climb(cx, request),
-        }
-    }
-
-    fn climb(&mut self, cx: &mut Context, request: Box<Request>) {
-        if let Some(request) = self.sharded.offer(cx, &mut self.gate, request) {
-            self.parent.expect("the root covers everything").send_up(cx, Up::Request(request));
-        }
-    }
-
-    fn admit(&mut self, cx: &mut Context, admission: Admission) {
-        match &mut self.sharded {
-            Sharded::Root(dispatcher) => dispatcher.own.admit(admission),
-            _ => self.fork.admit(cx, admission),
-        }
-    }
-
-    fn tell(&mut self, cx: &mut Context, ticket: Ticket, order: Down) {
-        match &mut self.sharded {
-            Sharded::Root(dispatcher) => dispatcher.own.tell(ticket, order),
-            _ => self.fork.tell(cx, ticket, order),
+            Decision::Admit(admission) => self.fork.admit(cx, admission),
+            Decision::Climb(request) => {
+                self.parent.expect("the root covers everything").send_up(cx, Up::Request(request))
+            }
         }
     }
 
@@ -145,9 +122,6 @@ impl Vertex {
             return;
         }
         self.returns += 1;
-        match &mut self.sharded {
-            Sharded::Root(dispatcher) => dispatcher.own.send_home(object, self.returns),
-            _ => self.fork.send_home(cx, object, self.returns),
-        }
+        self.fork.send_home(cx, object, self.returns);
     }
 }

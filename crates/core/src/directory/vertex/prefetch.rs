@@ -14,15 +14,8 @@ impl Vertex {
             DirectoryMessage::Up(_, Up::Request(request)) => {
                 self.fork.prefetch(&request.claims[..request.claims.len().min(2)])
             }
-            DirectoryMessage::Up(..) => {}
-            DirectoryMessage::Down(_, order) => self.prefetch_order(order),
-        }
-    }
-
-    pub(super) fn prefetch_order(&self, order: &Down) {
-        match order {
-            Down::Admit(admission) => self.fork.prefetch(&admission.claims),
-            Down::Give(object, _) => self.fork.arrows.prefetch(*object),
+            DirectoryMessage::Down(_, Down::Admit(admission)) => self.fork.prefetch(&admission.claims),
+            DirectoryMessage::Down(_, Down::Give(object, _)) => self.fork.arrows.prefetch(*object),
             _ => {}
         }
     }

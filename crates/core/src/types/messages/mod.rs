@@ -6,7 +6,6 @@ mod control;
 mod directory;
 mod link;
 mod log;
-mod root_shards;
 mod snapshots;
 mod turns;
 
@@ -16,7 +15,6 @@ pub(crate) use control::*;
 pub(crate) use directory::*;
 pub(crate) use link::*;
 pub(crate) use log::*;
-pub(crate) use root_shards::*;
 pub(crate) use snapshots::*;
 pub(crate) use turns::*;
 
@@ -38,7 +36,6 @@ messages! {
     Member(ToMember),
     Log(LogMessage),
     Probe(ProbeMessage),
-    RootShards(RootShardMessage),
     Part(MessagePart),
 }
 

@@ -352,7 +352,6 @@ impl ViewChanger {
             last: state.last_placement(),
             cell_size: settings.cell_size,
             widest_rtt: settings.timing.widest_rtt,
-            root_shards: settings.root_shards,
             max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),
             rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.timeouts),
             written_off: &state.written_off,

@@ -33,7 +33,6 @@ pub(super) struct PlacementInput<'a> {
     pub last: Option<&'a Placement>,
     pub cell_size: Option<usize>,
     pub widest_rtt: Duration,
-    pub root_shards: usize,
     pub max_k: Option<usize>,
     /// The last view has lasted long enough for its standbys to be warm, so shards may move to even the load.
     pub rebalance: bool,
@@ -52,9 +51,8 @@ pub(super) fn assign(table: &PlacementInput) -> Placement {
     let homes = house_the_homeless(homes, &hubs);
     let heirs = assigner.heirs_among(&homes, &standbys, &hubs.concat(), true);
     heirs.iter().flatten().for_each(|&heir| _ = assigner.give(heir, Duty::Busy));
-    let mut cells = form_cells(&groups, &hubs);
-    let (sites, root) = assigner.choose_vertices(&mut cells, &spares);
-    let root_shards = assigner.choose_root_shards(root);
+    let cells = form_cells(&groups, &hubs);
+    let (sites, root) = assigner.choose_vertices(&cells, &spares);
     let loads = Loads::new(&assigner.players, &hubs.concat(), &homes_after(&homes, &heirs, &hubs.concat()));
     let lopsided = loads.are_lopsided() || heirs.iter().any(Option::is_some);
     let shards = assigner.choose_standbys(&homes, standbys, &heirs, loads);
@@ -63,7 +61,6 @@ pub(super) fn assign(table: &PlacementInput) -> Placement {
         cells: cells.into_iter().map(|(_, cell)| cell).collect(),
         sites,
         root,
-        root_shards,
         shards,
         holders: BTreeMap::new(),
         k: choose_k(table),
@@ -141,7 +138,7 @@ impl<'a> Assigner<'a> {
             table,
             players: players.collect(),
             group_roles: vec![0; groups.len()],
-            holders_are_hubs: table.cell_size.is_none() && table.root_shards == 0 && lacks_hubs(groups),
+            holders_are_hubs: table.cell_size.is_none() && lacks_hubs(groups),
         };
         assert!(!assigner.players.is_empty(), "some member must be eligible");
         assigner.count_role(table.leader);
@@ -176,7 +173,7 @@ impl<'a> Assigner<'a> {
         placement.holders.keys().for_each(|&holder| hubs[self.players[&holder].group].push(holder));
         hubs.iter_mut().for_each(|of_group| of_group.sort_by_key(|&hub| hub != placement.root));
         placement.cells = form_cells(groups, &hubs).into_iter().map(|(_, cell)| cell).collect();
-        placement.cells.iter().for_each(|cell| placement.sites[cell.vertex] = cell.hub);
+        placement.cells.iter().for_each(|cell| placement.sites[cell.site] = cell.hub);
     }
 
     /// Whether a holder of the last view is eligible, and has not restarted since.
@@ -270,43 +267,20 @@ impl<'a> Assigner<'a> {
     }
 
     /// A vertex above a single cell has no work to take off that cell's hub, and would only add a hop.
-    fn choose_vertices(
-        &mut self,
-        cells: &mut [(u16, Cell)],
-        spares: &[Option<NodeId>],
-    ) -> (Vec<NodeId>, NodeId) {
-        let (mut sites, all) = (Vec::new(), cells.len());
+    fn choose_vertices(&mut self, cells: &[(u16, Cell)], spares: &[Option<NodeId>]) -> (Vec<NodeId>, NodeId) {
+        let mut sites = Vec::new();
         let root = spares[0].or_else(|| self.pick_preferred_root());
-        for of_site in cells.chunk_by_mut(|a, b| a.0 == b.0) {
-            let (site, hub, count) = (of_site[0].0, of_site[0].1.hub, of_site.len());
-            // A site does almost as much as a whole root, so root shards would gain little without more of
-            // those too.
-            let vertices = (count * self.table.root_shards).div_ceil(all).clamp(1, count);
-            for (at, (_, cell)) in of_site.iter_mut().enumerate() {
-                cell.vertex = sites.len() + at * vertices / count;
-            }
-            for _ in 0..vertices {
-                let suits = |player: &Player| player.site == site && !sites.contains(&player.id);
-                let spare = spares[1..].iter().flatten().find(|node| suits(&self.players[node])).copied();
-                let holder = if count == 1 { None } else { spare.or_else(|| self.pick(Duty::Busy, suits)) };
-                sites.push(holder.unwrap_or(hub));
-            }
+        for of_site in cells.chunk_by(|a, b| a.0 == b.0) {
+            let (site, hub) = (of_site[0].0, of_site[0].1.hub);
+            let suits = |player: &Player| player.site == site;
+            let spare = spares[1..].iter().flatten().find(|node| suits(&self.players[node])).copied();
+            let holder =
+                if of_site.len() == 1 { None } else { spare.or_else(|| self.pick(Duty::Busy, suits)) };
+            sites.push(holder.unwrap_or(hub));
         }
         let one_cell = cells.len() == 1 && !self.holders_are_hubs;
         let root = if one_cell { None } else { root.or_else(|| self.pick(Duty::Busy, |_| true)) };
         (sites, root.unwrap_or(cells[0].1.hub))
-    }
-
-    /// They stand in the root's site, so that their hop is a short one. A small site has fewer.
-    fn choose_root_shards(&mut self, root: NodeId) -> Vec<NodeId> {
-        let (site, mut root_shards) = (self.players[&root].site, Vec::new());
-        while root_shards.len() < self.table.root_shards
-            && let Some(root_shard) =
-                self.pick(Duty::Busy, |player| player.site == site && !root_shards.contains(&player.id))
-        {
-            root_shards.push(root_shard);
-        }
-        root_shards
     }
 
     /// A standby is as far from its home as can be, and never in its rack if there is another. But a shard in a group with too many gets the hub of a
@@ -376,7 +350,7 @@ fn form_cells(groups: &[Vec<&Member>], hubs: &[Vec<NodeId>]) -> Vec<(u16, Cell)>
             group.iter().map(|member| member.id).filter(|id| !hubs.contains(id)).collect();
         for (&hub, share) in hubs.iter().zip(split_evenly(&plain, hubs.len())) {
             let site = cells.last().map_or(0, |(site, cell)| cell.site + usize::from(*site != group[0].site));
-            cells.push((group[0].site, Cell { hub, site, vertex: site, members: [&[hub], share].concat() }));
+            cells.push((group[0].site, Cell { hub, site, members: [&[hub], share].concat() }));
         }
     }
     for (group, _) in groups.iter().zip(hubs).filter(|(_, hubs)| hubs.is_empty()) {
@@ -415,14 +389,12 @@ impl Placement {
         in_cells.sort_unstable();
         let hubs: BTreeSet<NodeId> = self.cells.iter().map(|cell| cell.hub).collect();
         let sound = |cell: &Cell| {
-            cell.members.is_sorted() && cell.members.contains(&cell.hub) && cell.vertex < self.sites.len()
+            cell.members.is_sorted() && cell.members.contains(&cell.hub) && cell.site < self.sites.len()
         };
         members.is_sorted_by(|a, b| a.id < b.id)
             && in_cells.iter().eq(members.iter().map(|member| &member.id))
             && self.cells.iter().all(sound)
-            && [&self.sites, &self.root_shards]
-                .iter()
-                .all(|nodes| BTreeSet::from_iter(*nodes).len() == nodes.len())
+            && BTreeSet::from_iter(&self.sites).len() == self.sites.len()
             && !self.shards.is_empty()
             && self.shards.iter().all(|shard| hubs.contains(&shard.home))
             && self.shards.iter().all(|shard| shard.standby != Some(shard.home))
@@ -438,7 +410,6 @@ impl Placement {
             cells,
             sites,
             root,
-            root_shards,
             shards,
             holders,
             k,
@@ -447,20 +418,6 @@ impl Placement {
             reason,
             lopsided: _,
         } = self;
-        View {
-            id,
-            members,
-            cells,
-            sites,
-            root,
-            root_shards,
-            shards,
-            holders,
-            k,
-            previous,
-            written_off,
-            forced,
-            reason,
-        }
+        View { id, members, cells, sites, root, shards, holders, k, previous, written_off, forced, reason }
     }
 }

@@ -13,16 +13,6 @@ fn assign_to(
     last: Option<&Placement>,
     cell_size: Option<usize>,
 ) -> Placement {
-    assign_sharded(members, down, last, cell_size, 0)
-}
-
-fn assign_sharded(
-    members: &[Member],
-    down: &[NodeId],
-    last: Option<&Placement>,
-    cell_size: Option<usize>,
-    root_shards: usize,
-) -> Placement {
     let up = members.iter().filter(|member| !down.contains(&member.id));
     let eligible: std::collections::BTreeMap<_, _> = up.map(|member| (member.id, Incarnation(1))).collect();
     let assigned = assign(&PlacementInput {
@@ -34,7 +24,6 @@ fn assign_sharded(
         leader: *eligible.keys().next().unwrap(),
         last,
         cell_size,
-        root_shards,
         widest_rtt: std::time::Duration::ZERO,
         max_k: None,
         rebalance: down.is_empty(),
@@ -147,9 +136,8 @@ fn after_any_failures_a_warm_node_is_home_and_calm_spreads_the_homes() {
     }
 }
 
-/// Each leader assigns by its own setting, so that may differ from one view to the next.
 #[test]
-fn after_any_failures_root_shards_stand_beside_the_root_and_each_vertex_has_cells_of_one_site() {
+fn after_any_failures_each_site_has_one_vertex_among_its_own_members() {
     for seed in 0..400 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let most = [4, 12, 120][rng.usize(..3)];
@@ -158,22 +146,14 @@ fn after_any_failures_root_shards_stand_beside_the_root_and_each_vertex_has_cell
         let site_of = |node: NodeId| members[usize::from(node.0)].site;
         let mut last = None;
         for _ in 0..8 {
-            let (count, wanted) = (rng.usize(..members.len()), [0, 1, 2, 3, 7, 255][rng.usize(..6)]);
+            let count = rng.usize(..members.len());
             let down = rng.choose_multiple(members.iter().map(|member| member.id), count);
-            let assigned = assign_sharded(&members, &down, last.as_ref(), cell_size, wanted);
+            let assigned = assign_to(&members, &down, last.as_ref(), cell_size);
 
-            let is_near = |node: &NodeId| site_of(*node) == site_of(assigned.root);
-            let near = members.iter().filter(|member| is_near(&member.id) && !down.contains(&member.id));
-            assert_eq!(assigned.root_shards.len(), wanted.min(near.count()), "seed {seed}");
-            assert!(
-                assigned.root_shards.iter().all(|node| is_near(node) && assigned.holders.contains_key(node))
-            );
-
-            let below = Vec::from_iter(assigned.cells.chunk_by(|a, b| a.vertex == b.vertex));
-            assert!(below.iter().map(|cells| cells[0].vertex).eq(0..assigned.sites.len()), "seed {seed}");
-            assert!(assigned.sites.len() >= wanted.min(assigned.cells.len()), "seed {seed}");
+            let below = Vec::from_iter(assigned.cells.chunk_by(|a, b| site_of(a.hub) == site_of(b.hub)));
+            assert!(below.iter().map(|cells| cells[0].site).eq(0..assigned.sites.len()), "seed {seed}");
             for cell in &assigned.cells {
-                assert_eq!(site_of(assigned.sites[cell.vertex]), site_of(cell.hub), "seed {seed}");
+                assert_eq!(site_of(assigned.sites[cell.site]), site_of(cell.hub), "seed {seed}");
             }
             last = Some(assigned);
         }

@@ -32,7 +32,6 @@ impl Cluster {
             leader: *eligible.keys().next().unwrap(),
             last,
             cell_size: self.cell_size,
-            root_shards: 0,
             widest_rtt: std::time::Duration::ZERO,
             max_k: None,
             rebalance,
