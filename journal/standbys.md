@@ -33,6 +33,8 @@ In a cluster of 9 to 25 nodes [every standby is also a hub](small-clusters.md), 
 A killed standby now costs 65 ms, which is the usual longest wait. On 150 real processes at 9,000 transactions a second, on a busy 32-core virtual machine, p99 was 30 ms:
 in the second of a standby's kill or pause at most 32, of a hub's kill 154, and of the root's pause 521. Stopping and restarting each of six racks in turn, nobody else waited over 220 ms. Simulated at 30,000 a second, that was 396.
 
+Under `shift-peak` a killed hub costs 633 ms and a paused root 1,415, and p99 is normal within 3 s. A paused plain member costs 287: its hub asks after 50 ms, and fences it 150 later.
+
 **The first row was a wait for nothing.** After a broken link the leader gave the node a quarter of its timeout to answer. Its second dial had been refused within 10 ms, and it ignored that.
 
 ## A paused node

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 #[derive(Default)]
 pub(crate) struct Runs {
-    pub(super) open: FxHashMap<TxnId, Open>,
+    /// Boxed, or doubling the table under overload would stop the node for long enough to end a view.
+    pub(super) open: FxHashMap<TxnId, Box<Open>>,
 }
 
 pub(super) struct Open {
@@ -61,7 +62,10 @@ impl Runs {
     }
 
     pub(super) fn open_with(&mut self, run: RunId) -> Option<&mut Open> {
-        self.open.get_mut(&run.txn).filter(|open| open.running.as_ref().is_some_and(|it| it.id == run))
+        self.open
+            .get_mut(&run.txn)
+            .map(Box::as_mut)
+            .filter(|open| open.running.as_ref().is_some_and(|it| it.id == run))
     }
 }
 

@@ -22,7 +22,9 @@ impl Driver {
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {
                 submission.id.take().inspect(|id| _ = id.set(txn));
-                self.runs.open.insert(txn, Open { submission, since: now, running: None, outcome: None });
+                self.runs
+                    .open
+                    .insert(txn, Box::new(Open { submission, since: now, running: None, outcome: None }));
             }
             Err(failure) => self.refuse(submission, failure),
         }
@@ -39,9 +41,10 @@ impl Driver {
             Call::Host(id, call, objects) => match self.procedures.host(call) {
                 Some(body) => {
                     let submission = Submission::hosted(body);
-                    self.runs
-                        .open
-                        .insert(id.txn, Open { submission, since: now, running: None, outcome: None });
+                    self.runs.open.insert(
+                        id.txn,
+                        Box::new(Open { submission, since: now, running: None, outcome: None }),
+                    );
                     self.start_run(now, id, objects, Thread::Shared);
                 }
                 None => self.node_mut().hosted_run_ended(now, id, HostedRun::Refused),
@@ -65,7 +68,7 @@ impl Driver {
             Call::Done(txn, result, trace) => {
                 let open = self.runs.open.remove(&txn).expect("a transaction ends once");
                 self.stats.record(now - open.since, trace, result.err(), &open.submission.names);
-                self.finish(open, result, trace);
+                self.finish(*open, result, trace);
             }
         }
     }
@@ -171,7 +174,7 @@ impl Driver {
             // Nothing can commit before a run has ended, here or at the hub.
             let is_in_doubt = open.outcome.is_some() || open.submission.call.is_some();
             let failure = if is_in_doubt { Failure::Unknown } else { Failure::Unavailable };
-            self.finish(open, Err(failure), Trace::default());
+            self.finish(*open, Err(failure), Trace::default());
         }
     }
 
