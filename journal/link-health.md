@@ -43,6 +43,9 @@ Each clause had answered one random run. The promise took four bullets and three
 
 The timer went from nine fields and six fractions to three and two. The leader no longer tells a node that it has been given up, nor says in each heartbeat whether it has a majority. The core is 155 lines shorter.
 
+The old clauses had also hidden a trap: an operator who raised `suspect_after_ms` got a lease that could end before a failover began. Unless it is set, the lease is now at least 20 timeouts.
+We found that when a test with a timeout of 10 s once got `Unknown`, on a machine whose disk was very busy. We could not repeat it in 12 runs, so that cause is a guess.
+
 **We expected the old check to fail,** since it allowed no refusal until a node had lacked its hub or leader for 7 s on end. It passed 1,500 fresh seeds of long partitions: the clauses bought next to nothing.
 It still asks for what is no longer promised, so `sim/src/random/stranded.rs` now states the lease. A node that no fault struck may refuse a transaction only if that waited a whole lease, the node committed nothing
 for seven eighths of one, and partitions parted it from its hub or leader for over half of one. The first two conditions are new.

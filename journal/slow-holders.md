@@ -37,7 +37,7 @@ Nothing failed, and there were two view changes in each run. The slow node stays
 On modelled machines, one that turns 4 to 24 times slower hands over within 2 s, and from 32 times it is taken for dead.
 
 **False alarms.** No view changed in `shift-peak` on noisy machines, in that job at twice its rate on slow ones (p99 8 s), or in `limp` at eight times its rate on noisy ones (7 s). Those runs were of 3 to 6 simulated seconds.
-Nor did one in `overload` on noisy machines, or in ten minutes of 48 nodes on those at 3,000 a second. The main job costs what it did: p99 45 and 49 ms before, 48 and 47 after.
+Nor did one in `shift-peak` on uneven machines, in `overload` on noisy ones, or in ten minutes of 48 nodes on those at 3,000 a second. The main job costs what it did: p99 45 and 49 ms before, 48 and 47 after.
 Where each of 60 nodes is stalled a quarter of the time, for up to 180 ms, 1 of 200 runs of 15 s changed its view.
 
 **One that was not this rule's.** Nine real processes that were offered 300,000 a second lost a role holder to the *timeout* in 3 of 9 runs. All nodes stopped at the same moment, for up to 740 ms:

@@ -48,7 +48,8 @@ pub struct Tuning {
     pub body_limit_ms: Option<f64>,
     /// How long a role holder may be silent before it is replaced.
     pub suspect_after_ms: Option<f64>,
-    /// How long a node without a working majority holds transactions before it fails them.
+    /// How long a node without a working majority holds transactions before it fails them. By default 8 seconds, or
+    /// 20 times `suspect_after_ms` if that is more.
     pub give_up_after_ms: Option<f64>,
     /// A transaction that takes longer enters the slow log. 250 by default.
     pub slow_ms: Option<f64>,
@@ -94,10 +95,12 @@ impl Tuning {
             (&mut timing.turn_deadline, self.turn_deadline_ms),
             (&mut timing.body_limit, self.body_limit_ms),
             (&mut timing.suspect_after, self.suspect_after_ms),
-            (&mut timing.give_up_after, self.give_up_after_ms),
         ] {
             *span = ms.map_or(*span, millis);
         }
+        // A lease that ran out before a failover could end would leave the majority's callers in doubt.
+        let usual_lease = timing.give_up_after.max(timing.suspect_after.saturating_mul(20));
+        timing.give_up_after = self.give_up_after_ms.map_or(usual_lease, millis);
         timing.transfer_interval = self.transfer_interval_ms.map(millis).or(timing.transfer_interval);
         timing.reroute_after = timing.reroute_after.filter(|_| self.reroutes.unwrap_or(true));
         settings.timing = timing;
@@ -179,4 +182,28 @@ fn in_range(key: &str, value: f64, least: f64) -> Result<(), String> {
 
 fn millis(ms: f64) -> Duration {
     Duration::from_secs_f64(ms / 1e3)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lease_grows_with_the_timeout_unless_it_is_set() {
+        for (suspect_after_ms, give_up_after_ms, seconds) in [
+            (None, None, 8),
+            (Some(200.0), None, 8),
+            (Some(1000.0), None, 20),
+            (Some(1000.0), Some(3000.0), 3),
+        ] {
+            let mut settings = Settings::new(harbor_core::NodeId(0), Vec::new());
+            Tuning { suspect_after_ms, give_up_after_ms, ..Tuning::default() }.apply(
+                &mut settings,
+                3,
+                1,
+                None,
+            );
+            assert_eq!(settings.timing.give_up_after, Duration::from_secs(seconds));
+        }
+    }
 }

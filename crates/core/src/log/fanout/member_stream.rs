@@ -81,7 +81,8 @@ impl MemberStream {
     pub fn break_off(&mut self) -> bool {
         let attached = matches!(self.state, StreamState::Answering | StreamState::Silent);
         if attached {
-            self.state = StreamState::Broken;
+            // It is told at the next check.
+            (self.state, self.owes_since) = (StreamState::Broken, Time(0));
         }
         attached
     }
