@@ -2,7 +2,7 @@
 //!
 //! Each of their turns keeps its objects for a round trip. If they ask for more such turns than fit, wait queues grow
 //! without limit, and move so slowly that no object looks hot. So for a period after any long wait their requests
-//! stay in the admission queue, and those of their turns, already in the queue, that others wait for go back there. The wait queues then
+//! stay in the admission queue, and their turns that were let in already go back there. The wait queues then
 //! empty, and the tours catch up. In each period one request is let through, and one of the very oldest
 //! keeps its turn, so none starves.
 //! `journal/slow-nodes.md` has the measurements.
@@ -40,6 +40,11 @@ impl Throttle {
     /// Whether slow members' requests must stay in the admission queue for now.
     pub fn is_on(&self, now: Time) -> bool {
         now < self.until && now < self.next_exception
+    }
+
+    /// Whether there is a jam, and a slow member's request that was `let_in` then is not this period's exception.
+    pub fn would_keep_out(&self, cx: &Context, let_in: Time) -> bool {
+        cx.now < self.until && let_in + cx.settings.timing.turn_deadline * PERIOD != self.next_exception
     }
 
     /// A slow member's request leaves the admission queue.

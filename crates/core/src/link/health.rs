@@ -10,9 +10,6 @@ use crate::types::settings::Timing;
 use crate::types::{NodeId, Time};
 use std::time::Duration;
 
-/// A link is slow once all its round trips have been long for this many turn deadlines.
-const STEADY: u32 = 4;
-
 /// It outlasts views: a link that was slow in the last is slow in the next.
 #[derive(Default)]
 pub(crate) struct Health(Map<NodeId, LinkHealth>);
@@ -31,7 +28,7 @@ pub(crate) struct LinkSpeed {
     round_trips: [Duration; 2],
     /// Since when every round trip has been long.
     lagging_since: Option<Time>,
-    /// Whether that has lasted. A stall makes many round trips long at once, and is not enough.
+    /// Whether that has lasted for a turn's deadline. A stall makes many round trips long at once, and is not enough.
     pub is_slow: bool,
 }
 
@@ -66,7 +63,7 @@ impl Health {
         // Distance is not slowness: it never ends.
         let is_long = took > timing.turn_deadline / 2 + timing.widest_rtt;
         let lagging_since = is_long.then(|| speed.lagging_since.unwrap_or(since));
-        let is_slow = lagging_since.is_some_and(|since| now - since >= timing.turn_deadline * STEADY);
+        let is_slow = lagging_since.is_some_and(|since| now - since >= timing.turn_deadline);
         *speed = LinkSpeed { round_trips: [took, speed.round_trips[0]], lagging_since, is_slow };
         *speed
     }

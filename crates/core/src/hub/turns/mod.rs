@@ -257,7 +257,7 @@ impl Turns {
         }
     }
 
-    /// Lets a slow member's turn run empty, if it is ready and others wait for it: in a jam, or if the link has
+    /// Lets a slow member's turn run empty, if it is ready and others may wait for it: in a jam, or if the link has
     /// turned slow since it was let in. Returns its request, to be made anew.
     pub fn give_way(
         &mut self,
@@ -272,7 +272,9 @@ impl Turns {
         // The scheduler took it for a quick member's, and would have made it rest.
         let was_mistaken = turn.slowness_us == 0 && !sessions.slowness(cx, turn.member_index).is_zero();
         let may_wait = turn.request.is_for_client() && !turn.request.uses_token;
-        if !((is_slow || was_mistaken) && may_wait && turn.is_awaited(number, table)) {
+        // Whoever wants a slow member's objects is parked, out of the hub's sight. So in a jam any turn may be in the way.
+        let is_in_the_way = || throttle.would_keep_out(cx, turn.opened) || turn.is_awaited(number, table);
+        if !((is_slow || was_mistaken) && may_wait && is_in_the_way()) {
             return None;
         }
         let age_us = turn.request.age_us.saturating_add(cx.now.0 - turn.opened.0);
