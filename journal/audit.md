@@ -544,7 +544,7 @@ A hub calls a member slow only after 0.8 s, and meanwhile grants it dozens of co
 | That, and a slow member's own parked time too | **14.9**, 9.6, 11.7, 11.7 s | 5.1; 8.5 s | 50,500 |
 | Parked time, and a member is slow after 0.2 s | 9.8, 8.9, 6.6, 9.7 s | 4.8; 7.1 s | 51,500 |
 
-We kept none. [The last](../experiments/early-throttle) costs slow members a third of their commits, and on `5816699` fails both stories of `slow_minority.rs`: a quick node waited 10.2 s, where 9 are allowed.
+We kept none then; [the 0.2 s came back](stability.md#the-crawl). [The last](../experiments/early-throttle) costs slow members a third of their commits, and on `5816699` fails both stories of `slow_minority.rs`: a quick node waited 10.2 s, where 9 are allowed.
 
 | Changed test | As strict? |
 |---|---|

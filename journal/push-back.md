@@ -20,7 +20,7 @@ always. A hub planted to refuse half of all requests passed 1,000 seeds of 1,000
 
 **How many places may one object have?** A fixed share of an eighth lets eight backlogs fill the node. One budget for all contended work makes unrelated hot spots wait for each other.
 We took the rule by which switches share a buffer: a quarter of what is *free*. One backlog then gets a fifth of the places, n of them get 1 / (4 + n) each, and some are always left.
-We did not build the first two. Only declared objects are counted, so undeclared bodies on one hot key can still fill a node.
+We did not build the first two. What a body discovers is [counted too](stability.md).
 A transaction waits for one object's share at most, and is not charged to the shares of its other objects. When it was, two backlogs that read the same object shut out all its other readers.
 
 ## Deadlines

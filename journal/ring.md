@@ -95,5 +95,4 @@ Remote handoffs pay only for objects written over 400 times a second. For all ho
   On quiet machines neither scheduler holds it.
 - **1.5 times the peak.** The tour falls behind, and cold requests feel it more than under the sweep: one that meets a hot request waits for a lap.
 - **A stall on slow machines.** The hot backlog has not drained 4 s later.
-- **`limp`'s 0.5 s.** The worst waits come at the onset, and are about three of the slow member's round trips. A hub needs two to call it slow.
-- **A very slow minority, with no deadlines.** In 12 seeds of `slow_minority.rs` on 15 nodes, the longest wait of a quick node was 4.8 to 7.2 s in eleven, and 12.4 s in one. The story allows 9 s, and does not run that seed.
+- **Slow members, and drawn workloads:** [what is mended, and what is not](stability.md).

@@ -1,0 +1,90 @@
+# Stability and isolation
+
+**Decision.** Stability is a property that the simulator checks on drawn workloads: [`harbor sim --stability`](../docs/workloads.md#stability). It and the stories of
+`crates/sim/tests/isolation.rs` found the six holes below. **The property does not hold yet:** 22 of 300 fresh draws break it, and 5 of those collapse. None had a wrong answer.
+
+Figures are from the simulator, on ideal machines, unless they say otherwise. The code is `crates/sim/src/stability/`.
+
+## The check
+A draw is feasible by its own arithmetic, in `busy.rs`: a write keeps its object for its body and one round trip in a rack. That is the best order's cost, so it is hard on Harbor on purpose.
+It looks at one object at a time, and so lets through some draws that perhaps no order could serve: long bodies that each take several of a few dozen objects.
+
+| Choice | Why |
+|---|---|
+| The undisturbed p99 is that of the run's own first 2 s | A twin run would double the cost, and would excuse a workload that falls behind by itself. The price is noise: a stream of 3 a second has no p99 to speak of |
+| Those 2 s end a second before the disturbance | At first they ended at it. Whoever it caught then raised the figure, in one draw to 726 ms, where it had 172 afterwards. So nearly any recovery passed |
+| Only the disturbance's own stall is excused | The view that takes a paused node back, 4 s later, stalls bystanders too. We count it |
+| Most draws have under 3,000 transactions a second, and epochs of 4 ms | 300 draws take 22 minutes of one core. So they test contention, and hardly a lack of processors |
+
+## What it found
+| Hole | Before | The rule now | After |
+|---|---|---|---|
+| Up to eight nodes had one hub, even with sites 80 ms apart. Each turn kept its objects for that round trip | Draws 45, 107 and 121, under a tenth busy, gave up 9,000 to 42,000 transactions | A hub in each site from 5 ms on, not 100 | None given up; p99 about 420 ms |
+| Only declared objects counted in a share, so undeclared bodies on one key filled a member | Its bystanders: 5.7 s | A body that discovers a backlog *steps back*. It gives up its run and its place, and waits for the share. That costs one retry | 21 ms |
+| The ring waited at a cell for as long as turns ended there, and then 60 ms. A lower vertex cannot know of a backlog that the root has admitted | Another hot object: 72 ms, for 31 alone | It waits 20 ms in all, and [more when much is under way](ring.md) | 36 to 49 ms, at a flat 20 |
+| A slow member's resting requests used up their object's share at the hub | Its neighbours: 3.2 s | Slow members have shares apart | 0.34 s |
+| Turns that were let in before a link was known for slow were all granted, and the hot object was then cached there | `limp`, scaled down: 491 to 669 ms | Those turns give way, and a slow member caches no hot object | 339 to 495 ms |
+| The throttle let jams through: see below | | | |
+
+A step back drops the run, since a suspended body has a stack, and only places bound those. The price of a hub in each site is that nearly every node of a small cluster holds a role, so nearly every fault pauses all.
+
+## The crawl
+[The audit's crawl](audit.md#after-the-ring) failed its 12 s in 3 runs of 13. That entry names two holes in the throttle. We printed every slow member's turn, and found a third.
+In a jam a turn gave way only if somebody was queued behind it. But the ring parks whoever wants a slow member's object, where the hub cannot see them. So 197 of the 354 slow turns in one run ended in a jam and were not hot, and some lasted 3 s.
+Now each gives way, but for the period's one exception.
+
+The longest wait of each run, in seconds, on real processes in the development profile. The machine was a 32-core EPYC at a load of 44 to 76. Between the last two columns, the ring and the audit changed too.
+
+| Parked time is a sign of a jam | Slow after 0.2 s | Every turn gives way | On 5551e47 | On 62d8c07 or later |
+|---|---|---|---|---|
+| | | | 8.5 | |
+| Yes | Yes | | 10.8, 10.4, 7.4 | |
+| | **Yes** | **Yes** | 7.3, 8.9 | 7.9, 11.8, 9.8 |
+| Yes | Yes | Yes | 4.8, 7.3, 7.2, 7.8 | 10.7, 8.9, 11.0, 7.8, 8.6 |
+
+We kept the bold row. With the first rule too, any backlog in a cell throttles its slow members, and `slow_minority.rs` fails: they commit 29 times, where it asks for over 50.
+In a simulated crowd with eight chasers, the third rule alone took the worst of 12 seeds from 9.0 s to 6.7, and cost the slow members nothing.
+**That does not show the crawl to be mended.** No run failed, but five are too few, and one had 0.2 s to spare.
+
+## The worst ten of 300
+Seeds 10000 to 10299, which we had not seen ([all](../results/stability.csv)). They ran with all the rules that we kept, but before conflicts among neighbours were settled at their hub. p99 in ms.
+
+| Seed | Nodes | Sites apart, ms | Disturbance | Busy | Before | After | What it has |
+|--:|--:|--:|---|--:|--:|--:|---|
+| 10224 | 3 | 4 | Overload | 0.15 | 2,614 | 30,150 given up | One hub for three sites, and 20 objects for all |
+| 10113 | 8 | 4 | Stall | 0.50 | 2,476 | 8,255; 1,419 given up | One hub for two sites, and 36 objects for wide transactions |
+| 10211 | 130 | 80 | Cold start | 0.25 | 1,853 | 8,579 | Bursts of undeclared bodies from one node |
+| 10095 | 10 | 10 | Cold start | 0.36 | 2,301 | 8,314 | The same |
+| 10161 | 15 | 10 | View change | 0.25 | 2,436 | 4,132 | The same, from four nodes |
+| 10132 | 3 | 30 | Stall | 0.50 | 208 | 1,506 | Undeclared bodies; bursts of 20 ms bodies |
+| 10257 | 3 | 4 | Stall | 0.50 | 81 | 258 | One hub; undeclared bodies |
+| 10107 | 141 | 4 | Stall | 0.50 | 29 | 93 | Undeclared bodies under Zipf 0.9 |
+| 10180 | 3 | 80 | Stall | 0.40 | 710 | 934 | Bystanders had 1,030, for 270 alone, beside a later view |
+| 10131 | 5 | 80 | Cold start | 0.11 | 646 | 1,665 | Bursts of 5 ms bodies, on several of 47 objects each |
+
+The last column is read from the files, and not traced. All five that collapse were behind before their disturbance. Nine more recover too slowly. In eight the bystanders wait, and each of those has a later view change: no other draw fails them.
+
+## What one object can take
+Empty bodies from all nodes, in three sites 4 ms apart, on quiet [modelled machines](machines.md). p99 in ms, of one run of 2 s, which flatters whoever falls behind.
+
+| Writes a second | 2,000 | 4,000 | 8,000 | 16,000 | 32,000 |
+|---|--:|--:|--:|--:|--:|
+| 150 nodes | | 58 | 82 | 122 | 83 |
+| 600 nodes | 100 | 133 | 274 | 180 | 477 |
+
+So on 600 nodes it is **2,000 a second within 100 ms, and 16,000 within 300.** More is possible at all because a longer lap serves more writes at each member.
+
+## Tried, and dropped
+| | |
+|---|---|
+| A flat 20 ms for the ring's wait | As good on modelled slow and noisy machines, in three seeds each. But real ones make whole laps late even at 60 |
+| A slow member rests before its first visit, too | One visit fewer at the onset. But after a mere stall, a client with no further request would wait for up to 3 s |
+| One long round trip makes a turn give way | The same longest wait |
+| One slow member of a cell in each visit; a longer period for the throttle | No better in the simulated crowd |
+| Two queued writers make an object hot while few turns are under way | The worst of 24 seeds of `slow_minority.rs` was 8.0 s, against 8.1 |
+
+## Still missed
+- **`limp`'s 0.5 s.** At full size, in four seeds, the berth's other users waited 188 to 340 ms at most, but the cold stream 378, 418, 500 and **623**. We think that it meets several of the slow member's turns in a row.
+- **A very slow minority.** Before the throttle was mended, 1 of 48 seeds had a wait of 9.5 s, and other drafts up to 10.2, where the story allows 9. We have not run as many since.
+- **One hub for sites under 5 ms apart,** in clusters of up to eight nodes.
+- **A burst on many objects** fills its own member, whose other callers wait in line. So do 32 long bodies at once, and 65,536 callbacks.
