@@ -62,7 +62,7 @@ Seeds 10000 to 10299, which we had not seen ([all](../results/stability.csv)). T
 | 10180 | 3 | 80 | Stall | 0.40 | 710 | 934 | Bystanders had 1,030, for 270 alone, beside a later view |
 | 10131 | 5 | 80 | Cold start | 0.11 | 646 | 1,665 | Bursts of 5 ms bodies, on several of 47 objects each |
 
-The last column is read from the files, and not traced. All five that collapse were behind before their disturbance. Nine more recover too slowly. In eight the bystanders wait, and each of those has a later view change: no other draw fails them.
+Since then, 10211, 10095, 10161 and 10107 have become stable; we ran only nine of these again. The last column is read from the files, and not traced. All five that collapse were behind before their disturbance. Nine more recover too slowly. In eight the bystanders wait, and each of those has a later view change: no other draw fails them.
 
 ## What one object can take
 Empty bodies from all nodes, in three sites 4 ms apart, on quiet [modelled machines](machines.md). p99 in ms, of one run of 2 s, which flatters whoever falls behind.
