@@ -1,7 +1,7 @@
 //! Links that are dead for good, though the leader reaches everybody.
 
 use harbor_core::Rare;
-use harbor_core::{Lane, NodeId};
+use harbor_core::{Lane, MessageKind, NodeId};
 use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -214,6 +214,28 @@ fn a_late_word_from_the_leader_neither_shortens_a_lease_nor_renews_it() {
     story.partition(&[old_hub], &others);
     story.mend(cut);
     expect_refusal_on_time(&mut story, ticket);
+}
+
+#[test]
+fn a_commit_that_is_learnt_between_two_cuts_renews_the_lease() {
+    let mut story = Story::new(7);
+    let (hub, member) = story.hub_and_member();
+    story.hold_from(hub, member, MessageKind::Durable);
+    let first = story.submit(member, txn().add("berth", 1));
+    story.run_until("it is durable", |story| story.is_holding(hub, member));
+    let cut = story.isolate(&[member]);
+    story.break_link(hub, member, Lane::Data);
+    story.release(hub, member);
+    let second = story.submit(member, txn().add("crane", 1));
+    story.run_for(ms(5000));
+    assert_eq!(story.outcome(first), None);
+    story.mend(cut);
+    let committed_at = story.expect_commit(first).ended_at;
+    story.isolate(&[member]);
+    let ended = story.wait_for(second);
+    assert_ne!(ended.outcome, Outcome::Committed);
+    let lease = ended.ended_at - committed_at;
+    assert!((ms(7800)..ms(8200)).contains(&lease), "{lease:?}");
 }
 
 #[test]

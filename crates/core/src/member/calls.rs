@@ -63,6 +63,7 @@ impl LocalMember {
         let results = durable.results(cx.incarnation);
         for result in results {
             if let Some(txn) = self.txns.get_mut(&result.txn).filter(|txn| txn.is_offered) {
+                self.lease.note_progress();
                 txn.book_hosted_run(cx.now, result);
                 cx.effects.push(Effect::Client(Call::Returned(result.txn, result.value.clone())));
                 let place = self.finish(cx, result.txn, Ok(()));

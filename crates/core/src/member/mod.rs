@@ -397,6 +397,7 @@ impl LocalMember {
         for id in self.session.take_records(cx, durable, true) {
             let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
             txn.record = None;
+            self.lease.note_progress();
             if matches!(txn.hold, Hold::Reported) {
                 let place = self.finish(cx, id, Ok(()));
                 self.places.leave(&place);
