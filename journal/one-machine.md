@@ -21,6 +21,8 @@ The host took more from the old code in the first two pairs, so the third is the
 - **Without the raised priority** the flat job had 90 / 155 ms against 72 / 101 with it, in a draft, on 500,000 objects. On a host that stole 6.5%, the finished code had 256 / 614 without it.
 - **A host that steals a tenth breaks both.** In one such session over 1% did not commit in shift-peak and one-berth under either code. The new code also failed so in `wide` and in the peak at half its rate, where the old had p99s of 873 and 853 ms.
   The host took several times as much during the new code's `wide`, and we have no clean pair of that or of one-berth.
+  A second try, with d4f0ebe, met such a host again. In `wide` the old code failed half its transactions (22% stolen), and the new had not finished when we stopped it at 58 s.
+  one-berth's storm took 2.4 s under the old code (7% stolen) and 7.8 s under the new (14%), with p99s of 0.6 and 4.9 s for the other stream.
 - **Nine nodes lost nothing** (`harbor-peers` on 16 cores, one pair, in that session): a lone transaction took 1.44 ms against 1.98, and the peak was 141,000 a second against 144,000.
   PostgreSQL did 14,900 there, which makes 9.5 times, and Redis's scripts 33,200.
 
