@@ -13,6 +13,8 @@ fn cluster() -> (Cluster, Vec<Harbor>) {
         config.settings.cell_size = Some(2);
         // With a long timeout, only an overflowing link ends the view, and no slow machine does.
         config.settings.suspect_after_ms = Some(10_000.0);
+        // The lease would grow with it, and hide a stall.
+        config.settings.give_up_after_ms = Some(8000.0);
     });
     let view = cluster.nodes[0].internal().view().unwrap();
     let member_of = |cell: &harbor_core::views::Cell| {
