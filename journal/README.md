@@ -13,6 +13,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Custody](custody.md) | Turns: what a record names, what a member caches, and how a handoff can fail |
 | [The ring](ring.md) | The scheduler: four rules, and what pays beside them |
 | [Stability](stability.md) | Drawn workloads that must not collapse; isolation, slow members, and what one object can take |
+| [The ring on real machines](ring-on-real-machines.md) | What traces showed that the simulator had not, and why its timeout fed itself |
 | [The sweep](scheduler.md) | Superseded: the scheduler before it, and the four rivals |
 | [Discovery](discovery.md) | Bodies that name nothing ahead, and the bound on retries |
 | [Local conflicts](local-conflicts.md) | Reserving at the hub first, so that work among neighbours stays among them |

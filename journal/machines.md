@@ -1,6 +1,6 @@
 # Modelled machines
 
-**Decision.** `harbor sim FILE --machines quiet|slow|noisy` runs the real protocol with each rack on a modelled machine of 4 cores, which charges for all that its nodes do. We choose designs there, and confirm them on
+**Decision.** `harbor sim FILE --machines quiet|slow|noisy|uneven` runs the real protocol with each rack on a modelled machine of 4 cores, which charges for all that its nodes do. We choose designs there, and confirm them on
 real machines. On the flat job it is within 15% of [the reference cluster](many-machines.md) in the mean of every stage that takes time. It **flatters the peaked job**: it shows the collapse on slow hosts, but a milder one.
 
 Simulated figures are of commit 43c349b. The real ones are from [earlier runs](../results/reference-cluster.csv), on 4-core AMD EPYC virtual machines.
@@ -32,6 +32,10 @@ The code is in `crates/sim/src/world/machines/`, and the prices are in its `mode
 | `quiet` | 1 | 1%, in stalls of 1.5 ms | 4%, by 0.4 ms |
 | `slow` | 1.4 | the same | 6%, by 0.5 ms |
 | `noisy` | 1.1 | 2.5%, in stalls of 6 ms | 4%, by 0.7 ms |
+| `uneven` | 1.1 | 1 to 11% by machine, in stalls of 4.5 ms | 4 to 24%, by 1.2 ms |
+
+`uneven` came later, when [the other three had hidden a collapse](ring-on-real-machines.md). A few of its machines are far worse than the rest, and no round trip is under 1.7 ms.
+It gave the first ring's peak a p50 / p99 of 93 / 1,367 ms in 3 s, and its cold requests 78 / 221. Real runs with the same lap had 90 / 1,361 and 72 / 220, though others had 4,400. Use it before trusting a scheduler.
 
 Stalls and lateness are means. They were chosen to fit latencies; we have no measurement of either.
 

@@ -4,14 +4,14 @@
 
 1. An object is hot if it is written 50 times a second, or has a long wait queue. Both limits fall as sites lie further apart.
 2. A request is parked if it wants a hot object, or any object of a hot request under way.
-3. The ring goes round the cells, and admits each one's parked requests as one batch, sorted by member, with [readers last](popular-reads.md). At most one lap is under way, of at most 3,600 hot requests.
+3. The ring goes round the cells, and admits each one's parked requests as one batch, sorted by member, with [readers last](popular-reads.md). At most one lap is under way, of at most 4,800 visits.
 4. The ring neither waits for a full wait queue nor adds to it. A queue is full if it holds a turn that is late or at a slow member, or 20 ms of bodies.
 
 On simulated slow and noisy machines it holds `shift-peak` with a p99 of about 130 ms, where the sweep fell behind. It is 820 lines, for 1,300. It is **worse** under Zipf 0.8, and
 transactions with no hot object wait a little longer. Handoffs and remote handoffs stay; the priority boost and the tour backlog are gone.
 The code is `crates/core/src/directory/scheduler/`, and the sweep is [a patch](../experiments/sweep).
 
-Every figure here is from the simulator, on [modelled machines](machines.md). The runs are short, 1 to 7 s, with 200,000 to 500,000 objects. That flatters whoever falls behind.
+**Real machines [changed three of its rules](ring-on-real-machines.md),** after the runs below. Every figure here is from the simulator, on [modelled machines](machines.md). The runs are short, 1 to 7 s, with 200,000 to 500,000 objects. That flatters whoever falls behind.
 
 ## The problem
 The sweep admitted only some 20 ms ahead of each hot object, so that cold objects were not held for long. But then the tour's work lies on a few machines at a time, and on slow ones
@@ -56,7 +56,7 @@ Of 40 freshly drawn workloads ([data](../results/ring-unseen.csv)), by the worst
 ## Rule 4
 It stands for the sweep's separate tours, its blame, and its setting aside for stuck queues. Whatever is slow drops out of the ring, and goes as fast as its own queue empties.
 
-- **Late** means that the ring has waited 60 ms at a cell and seen no turn end there. A fixed 120 ms from admission made whole laps late on slow machines: 835 ms, against 568 with 440 ms.
+- **Late** meant that the ring had waited 60 ms at a cell and seen no turn end there; [the wait now grows with the work under way](ring-on-real-machines.md#the-collapse). A fixed 120 ms from admission made whole laps late on slow machines: 835 ms, against 568 with 440 ms.
 - An object that was passed over resumes at the same cell, so no cell starves.
 - Objects take turns to fill a batch, so one's backlog keeps no other's requests out. The hottest is cut short first, which also shortens the lap.
 - The ring does not wait for an object with a backlog even while its queue has room. When it did, the storm stood still after every four cells, and took 330 ms.

@@ -1,13 +1,38 @@
 # What stops Harbor at 48 machines
 
-**Outcome.** We aimed at 500,000 a second on 48 machines, and **missed**: we now hold 300,000 with a p99 of 160 ms, and commit 365,000 of 400,000. We had blamed the packets between hubs. The queue
-was in the directory's tree, at the root or on its three links. The root is [cheaper](cache-misses.md). It can now be [split](slices.md), which doubled a directory that we had
-weakened on one machine, but **we have not tried that on the 48**.
+**Outcome.** We aim at 500,000 a second on 48 machines, and **miss** it: 300,000 is held, and about 380,000 is committed of 500,000. We blamed first the packets between hubs, and then the root.
+[Splitting the root](slices.md) gave only 1.03 to 1.18 times the rate, and is gone. The first limit is now the hubs' window, and behind it are hosts that steal time.
 
+## The latest runs
+At db5dd96, with 5 s measured and a deadline of 3 s, on 2 million objects with the hot range grown with the rate. The hosts stole up to 15%. One run each, all verified.
+
+| Offered a second | Window | Committed | p50 / p99, ms | Root, cores | Hubs, at most |
+|--:|--:|--:|--:|--:|--:|
+| 300,000 | 400 | 300,000 | 99 / 443, rising | 0.48 | 0.51 |
+| 400,000, in a noisier minute | 400 | 279,000 | behind | 0.43 | 0.50 |
+| 500,000 | 400 | 378,000 | behind | 0.46 | 0.55 |
+| 500,000 | 800 | 415,000 | behind | 0.63 | 0.53 |
+
+No node is full. A request keeps its place in the window for about 50 ms on these hosts, so 400 places pass 8,000 a second at each hub, which is 384,000. With 800 places objects took 37 ms to travel, not 23, and the log 100, not 63.
+We [kept 400](ring-on-real-machines.md#what-is-left). Capacity on 6 and 12 machines was not measured again.
+
+## Few nodes on each of 102 machines
+The reference cluster hides the hop from member to hub. Here the flat job's 600 nodes were six to a machine, on 48 machines of 4 cores and 54 of 2, with 1 million objects. One run of 5 or 6 s each, all verified.
+
+| | p50 / p99, ms | Given up |
+|---|--:|--:|
+| 07b6fc3 | 707 / never | 5% |
+| With a window of 800 | 1,601 / 2,767 | 0 |
+| **Roles on the machines of 4 cores** (`prefer_roles`) | **121 / 233** | 0 |
+| The same, with a window of 800 and the reference cluster's intervals | 104 / 803, with a view change | 0 |
+
+We infer that a hub does not fit on 2 cores beside a tunnel that now carries its members' packets too. So [an operator says which nodes hold roles](preferred-nodes.md).
+Even then the log takes 67 ms, about twice what it does with a rack on each machine. We have not mended that.
+
+## The first attempts
 All runs: 960 nodes on 48 virtual machines of 4 EPYC cores, 4 s of warm-up and 8 measured, verified ([data](../results/scaling-attempts.csv)). Their hosts had other tenants, who took up to a sixth
 of some machines, so equal runs differ widely.
 
-## What we tried
 | Offered a second | Change | Committed | Root, cores | Hubs, cores each |
 |--:|---|--:|--:|--:|
 | 300,000 | Tellers (below) | 292,000 | 0.68 | 0.41 |
