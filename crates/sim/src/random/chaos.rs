@@ -522,6 +522,8 @@ impl Chaos {
                 Undo::SpeedUpLinks => world.slow(id, Duration::ZERO),
                 Undo::RepairDisk => {
                     world.set_disk_trouble(id, None);
+                    // A twin that is now frozen may have a failed write still to hear of.
+                    self.twins.call_off(world, id);
                     world.restart(id);
                 }
                 Undo::Mend(_) | Undo::CutPower(_) | Undo::Release(..) => {}

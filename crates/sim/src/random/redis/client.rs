@@ -224,7 +224,7 @@ impl Client {
     }
 
     async fn back_off(&mut self) {
-        (self.connection, self.timeout) = (None, self.timeout.map(|timeout| 2 * timeout));
+        (self.connection, self.timeout) = (None, self.timeout.map(|timeout| timeout.saturating_mul(2)));
         self.runtime.sleep(self.rng.span(ms(5)..=self.habits.suspect_after)).await;
     }
 }

@@ -18,8 +18,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-/// A search that goes on longer fails the run, rather than take all memory.
-const MOST_STATES: usize = 1 << 20;
+/// A search that goes on longer fails the run, rather than take all memory. About one run in 30,000 needs a sixteenth of this.
+const MOST_STATES: usize = 1 << 24;
 
 pub(super) struct History {
     /// How far any clock may be from the world's.
