@@ -34,6 +34,20 @@ The log by origin alone had gained nothing here. These are three pairs of 07b6fc
 | at 0.6 of the rate | 77 / 108, 138 / 265, 101 / 162 | 82 / 121, 91 / 138, 80 / 112 |
 | shift-peak at 0.6 | 86 / 611, 194 / 4,131 (1,066 refused), 100 / 586 | 95 / 814, 131 / 832, 90 / 521 |
 
+## The new code alone, on a quiet EPYC
+**A regression in one-berth and `wide` is neither shown nor ruled out.** These were meant to be pairs, but 07b6fc3 has no `--objects`, and rejected our command. To pair them, shrink the workload files instead.
+The runs are of db4e0b5, on 1 million objects, for 6 or 8 s after 2 s of warm-up. All verified, and none gave up a transaction ([data](../results/one-machine-short-runs.csv)).
+
+| p50 / p99, ms (time stolen) | First | Second | Third |
+|---|--:|--:|--:|
+| one-berth: the whole storm, whose target is 1 s | **3.06 s** | **1.11 s** | **1.28 s** |
+| one-berth: the other stream | 178 / 652 (2.0%) | 82 / 170 (0.2%) | 94 / 199 (1.2%) |
+| shift-peak at half its rate | 73 / 573 (0.3%) | 71 / 587 (0.1%) | 73 / 662 (0.1%) |
+| wide | 425 / 928 (1.0%) | 205 / 406 (0.1%) | 248 / 584 (0.1%) |
+
+The failures above did not recur. But every storm missed its target, and the first, with 2% stolen, was slower than the old code's 2.4 s with 7% on another host.
+The peak is about where both codes were in the pair above. What varies most in `wide` is the wait in the directory: 248, 76 and 115 ms on average.
+
 ## The last runs on the Xeon
 On the Xeon, from 813efad to 99f9b54; nothing between those touches this job. These are all our whole runs. "Busy" means that builds and simulations ran beside it, which stretches [the paces](pacing.md).
 
