@@ -48,3 +48,8 @@ fn draws_are_feasible_and_of_every_kind() {
         assert!(draws.iter().flat_map(|draw| &draw.workload.streams).any(is_of_kind), "kind {number}");
     }
 }
+
+#[test]
+fn a_spot_that_is_smaller_than_a_transaction_still_gives_a_valid_draw() {
+    (52_180..52_240).for_each(|seed| drop(Draw::new(seed)));
+}

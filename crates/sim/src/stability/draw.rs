@@ -140,7 +140,12 @@ fn stream(rng: &mut Rng, workload: &Workload, number: usize, spot: &Pick, most_r
         }
     };
     let (is_berth, share) = (rng.one_in(4), rng.pick(&[0.1, 0.4, 0.8, 1.0]));
-    let share = if is_berth { 0.0 } else { share };
+    let is_too_small = spot.slice(&workload.topology(), 0).len() < writes[1] + reads[1];
+    let share = match share {
+        _ if is_berth => 0.0,
+        1.0 if is_too_small => 0.8,
+        _ => share,
+    };
     let submitters =
         rng.pick(&[workload.nodes, workload.nodes, workload.nodes, workload.nodes.div_ceil(4), 1]);
     let first = rng.usize(0..=workload.nodes - submitters);
