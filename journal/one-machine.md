@@ -19,11 +19,11 @@ The host took more from the old code in the first two pairs, so the third is the
 - **shift-peak misses its 500 ms,** and by far. At full rate, in six short runs of drafts, p99 was 4.5 to 6.4 s whatever the intervals, and as procedures too. The time goes to hot requests, which wait in the directory.
   We think that each visit waits too long for a core. At 0.6 of the rate drafts had 1.3 and 2.6 s, which is worse than the figures below from before the ring, though those had ten times the objects.
 - **Without the raised priority** the flat job had 90 / 155 ms against 72 / 101 with it, in a draft, on 500,000 objects. On a host that stole 6.5%, the finished code had 256 / 614 without it.
-- **A host that steals a tenth breaks both.** In one such session over 1% did not commit in shift-peak and one-berth under either code. The new code also failed so in `wide` and in the peak at half its rate, where the old had p99s of 873 and 853 ms.
+- **A host that steals a tenth breaks both.** On one such host over 1% did not commit in shift-peak and one-berth under either code. The new code also failed so in `wide` and in the peak at half its rate, where the old had p99s of 873 and 853 ms.
   The host took several times as much during the new code's `wide`, and we have no clean pair of that or of one-berth.
   A second try, with d4f0ebe, met such a host again. In `wide` the old code failed half its transactions (22% stolen), and the new had not finished when we stopped it at 58 s.
   one-berth's storm took 2.4 s under the old code (7% stolen) and 7.8 s under the new (14%), with p99s of 0.6 and 4.9 s for the other stream.
-- **Nine nodes lost nothing** (`harbor-peers` on 16 cores, one pair, in that session): a lone transaction took 1.44 ms against 1.98, and the peak was 141,000 a second against 144,000.
+- **Nine nodes lost nothing** (`harbor-peers` on 16 cores, one pair, on that host): a lone transaction took 1.44 ms against 1.98, and the peak was 141,000 a second against 144,000.
   PostgreSQL did 14,900 there, which makes 9.5 times, and Redis's scripts 33,200.
 
 The log by origin alone had gained nothing here. These are three pairs of 07b6fc3 and 3474aac, which has no ring; the later runs were noisy, and processor time was equal.
