@@ -25,7 +25,8 @@ pub enum Episode {
     Partition,
     /// Quick blows to any nodes, each during the recovery from the last.
     Flurry,
-    /// Everything is killed, and a minority's disks are harmed. The cluster must then start without some.
+    /// Everything is killed, and a minority's disks are harmed. The cluster must start with all; and after
+    /// one more such blow, without some.
     Blackout,
     /// Members are added, removed or replaced, perhaps while one restarts.
     Membership,
@@ -234,13 +235,20 @@ impl FaultInjector<'_> {
         for _ in 0..self.rng.u32(1..=3) {
             self.start_the_dead()?;
             self.wait_up_to(400);
-            self.harm(Harm::Kill, &nodes)?;
-            let harm = self.pick(&[Harm::Kill, Harm::Wipe, Harm::Rewind, Harm::Corrupt]);
-            if harm != Harm::Kill {
-                self.harm(harm, &nodes[..self.largest_minority()])?;
-            }
+            self.kill_all(&nodes)?;
         }
+        self.recover()?;
+        self.kill_all(&nodes)?;
         self.start_without_some(&nodes)
+    }
+
+    /// It may also harm the disks of the first minority of `nodes`.
+    fn kill_all(&mut self, nodes: &[NodeId]) -> Result<()> {
+        self.harm(Harm::Kill, nodes)?;
+        match self.pick(&[Harm::Kill, Harm::Wipe, Harm::Rewind, Harm::Corrupt]) {
+            Harm::Kill => Ok(()),
+            harm => self.harm(harm, &nodes[..self.largest_minority()]),
+        }
     }
 
     /// All are dead, and the first minority of `nodes` may have bad disks. An even cluster must start by itself
