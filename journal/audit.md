@@ -557,3 +557,44 @@ We kept none then; [the 0.2 s came back](stability.md#the-crawl). [The last](../
 | The random plan's new intervals | As strict, but no run paced the tree and not the cells, as a cluster with cores to spare does. A sixth now do |
 
 The audit itself still does not check scans, backups, expiry, clocks, the limits, a forced start, one-way cuts, or a loss of power.
+
+## After snapshots, procedures and the lease
+Another who wrote none of the code read all changes since `2450e01`, and repeated the audit on a 32-core virtual machine. **No history had a wrong answer, or a refusal on the majority's side.
+Four crawls failed the 12 s while another test flooded their disk.** Times are the longest waits.
+
+| Newly promised | Checked by |
+|---|---|
+| A call takes effect once, and a missed deadline means not at all | Half of the library's transactions are calls. With `RerunHostedCall` planted, one is applied twice. `HostExpiredCall` was **not found** in one run |
+| A snapshot is fresh, and a body may outgrow it | Every plain read; and library bodies that declare only their reads |
+| A hub that is cut off answers no read, even while nobody writes | `lull`. With `AnswerRollCallAlone` planted, it finds a cycle |
+| A cold start without one member of an even cluster, or without those written off | `blackout` |
+| A hub flushes for its members; a shard is rebuilt while others serve | The runs below, but with no loss of power |
+
+| Run | `ad96203`, seed 396814, load 60 to 90 | `229c045`, seed 754963, load 15 to 45 |
+|---|---|---|
+| The default plan on 3, 4, 5, 9 and 24 nodes; on 9 beside listings and backups | All kept; 8.6 s | All kept; 8.3 s |
+| Stand-ins; large values, and their old seed 871374 | All kept; 1.1 and 8.8 s | All kept; 0.7 and 8.1 s |
+| 48 library clients on 4 and 9 nodes, with lulls (first with seed 5511) | All kept; 8.6 s | All kept; 8.1 s. Hubs ran 13,294 calls |
+| The default plan on 9 nodes with `shared_flushes` | | All kept; 8.1 s |
+| Five crawls | All kept; 11.6 s | **Failed (1):** 15.0 s |
+| Five crawls, seed 205590 | All kept; 10.6 s | **Three of four failed (1):** 13.5, 13.6, 11.9 and 13.7 s |
+| The same four times more, with no other test running | | All kept; 7.3, 9.0, 6.7 and 7.4 s |
+| The sixteen bugs' scripts | **One failed (2)** | No anomaly |
+
+Between those commits, a throwaway client killed a hub and all standbys eight times under reads, counters and `KEYS`: five shards were rebuilt in a live view, and every answer was right. Of 10,700 fresh random runs, **two failed (3, 4).**
+
+1. **The crawls ran side by side with a script that writes gigabytes.** In all four, the waits over 12 s span the same quarter of a minute by the wall clock, in one before any fault. Outside it, none was over 9.9 s.
+   We infer that the disk stalled them. That does not show that the crawl's older failures on an overfull machine are cured.
+2. **Bursts of large values on 4 of 7 distant nodes cost a view change,** at a load of 85. Nothing was refused or lost. The cause is unknown, and five later runs had none.
+3. **A node refused 3.9 s after a commit** (`--long-partitions`, seed 8840354). An acknowledgement that came with the answer to `Attach` did not renew the lease. Fixed, with a story.
+4. A cold start was stuck after a write-off (seed 8802090). It passes since `7bb2b6b`.
+
+| Changed test or promise | As strict? |
+|---|---|
+| The audit's `blackout` | **No.** It no longer demanded a start with every node, harmed disks among them. It now demands both |
+| `large_values.rs` | **No.** After it had once ended in doubt on a busy disk, a new default gave it a lease of 200 s. It has its 8 s again, and that failure is unexplained |
+| The lease: `stranded.rs`, four stories, and the fourth promise's fine print | Yes for the new text, which **promises less:** a node that is cut off during a pause may give up under 8 s after its cut |
+| The slow link in `isolation.rs` | Its limits were raised after its first draft failed. The 500 ms is the target for `limp.toml`; the sixth is fitted, so it shows only a regression |
+| A repaired disk ends a frozen twin; the Redis checker may search 16 times as long | Yes. No assertion changed, though a twin no longer returns after a repair |
+| Standbys and slow holders in the views' tests; exact counts of retries; the sites that get a hub; the split root's tests | They follow changes of design. No promise lost a check |
+| Calls in doubt; snapshots in stories; traps 35 and 38; the rot story; the starving writer; new random draws; the stability check | Yes, or stricter, by reading |
