@@ -26,7 +26,7 @@ pub enum Episode {
     /// Quick blows to any nodes, each during the recovery from the last.
     Flurry,
     /// Everything is killed, and a minority's disks are harmed. The cluster must start with all; and after
-    /// one more such blow, without some.
+    /// more such blows, without some.
     Blackout,
     /// Members are added, removed or replaced, perhaps while one restarts.
     Membership,
@@ -232,23 +232,24 @@ impl FaultInjector<'_> {
 
     fn blackout(&mut self) -> Result<()> {
         let nodes = self.line_up();
-        for _ in 0..self.rng.u32(1..=3) {
-            self.start_the_dead()?;
-            self.wait_up_to(400);
-            self.kill_all(&nodes)?;
-        }
+        self.kill_all(&nodes)?;
         self.recover()?;
         self.kill_all(&nodes)?;
         self.start_without_some(&nodes)
     }
 
-    /// It may also harm the disks of the first minority of `nodes`.
+    /// Up to three times, each during the start after the last. It may also harm the disks of the first minority.
     fn kill_all(&mut self, nodes: &[NodeId]) -> Result<()> {
-        self.harm(Harm::Kill, nodes)?;
-        match self.pick(&[Harm::Kill, Harm::Wipe, Harm::Rewind, Harm::Corrupt]) {
-            Harm::Kill => Ok(()),
-            harm => self.harm(harm, &nodes[..self.largest_minority()]),
+        for _ in 0..self.rng.u32(1..=3) {
+            self.start_the_dead()?;
+            self.wait_up_to(400);
+            self.harm(Harm::Kill, nodes)?;
+            let harm = self.pick(&[Harm::Kill, Harm::Wipe, Harm::Rewind, Harm::Corrupt]);
+            if harm != Harm::Kill {
+                self.harm(harm, &nodes[..self.largest_minority()])?;
+            }
         }
+        Ok(())
     }
 
     /// All are dead, and the first minority of `nodes` may have bad disks. An even cluster must start by itself
