@@ -20,7 +20,7 @@ The host took more from the old code in the first two pairs, so the third is the
   We think that each visit waits too long for a core. At 0.6 of the rate drafts had 1.3 and 2.6 s, which is worse than the figures below from before the ring, though those had ten times the objects.
 - **Without the raised priority** the flat job had 90 / 155 ms against 72 / 101 with it, in a draft, on 500,000 objects. On a host that stole 6.5%, the finished code had 256 / 614 without it.
 - **A host that steals a tenth breaks both.** On one such host over 1% did not commit in shift-peak and one-berth under either code. The new code also failed so in `wide` and in the peak at half its rate, where the old had p99s of 873 and 853 ms.
-  The host took several times as much during the new code's `wide`, and we have no clean pair of that or of one-berth.
+  The host took several times as much during the new code's `wide`, and that try gave no clean pair of it or of one-berth ([later pairs](#short-runs-of-one-berth-wide-and-the-peak)).
   A second try, with d4f0ebe, met such a host again. In `wide` the old code failed half its transactions (22% stolen), and the new had not finished when we stopped it at 58 s.
   one-berth's storm took 2.4 s under the old code (7% stolen) and 7.8 s under the new (14%), with p99s of 0.6 and 4.9 s for the other stream.
 - **Nine nodes lost nothing** (`harbor-peers` on 16 cores, one pair, on that host): a lone transaction took 1.44 ms against 1.98, and the peak was 141,000 a second against 144,000.
@@ -34,19 +34,27 @@ The log by origin alone had gained nothing here. These are three pairs of 07b6fc
 | at 0.6 of the rate | 77 / 108, 138 / 265, 101 / 162 | 82 / 121, 91 / 138, 80 / 112 |
 | shift-peak at 0.6 | 86 / 611, 194 / 4,131 (1,066 refused), 100 / 586 | 95 / 814, 131 / 832, 90 / 521 |
 
-## The new code alone, on a quiet EPYC
-**A regression in one-berth and `wide` is neither shown nor ruled out.** These were meant to be pairs, but 07b6fc3 has no `--objects`, and rejected our command. To pair them, shrink the workload files instead.
-The runs are of db4e0b5, on 1 million objects, for 6 or 8 s after 2 s of warm-up. All verified, and none gave up a transaction ([data](../results/one-machine-short-runs.csv)).
+## Short runs of one-berth, wide and the peak
+**`wide`'s p99 has probably regressed; one-berth and the peak show no regression.** Neither is proved, since only one of three pairs had a fairly quiet host.
+The runs are on the EPYC, on 1 million objects, for 6 or 8 s after 2 s of warm-up, each on a fresh seed. All that finished verified ([data](../results/one-machine-short-runs.csv)).
+db4e0b5 ran alone, since 07b6fc3 has no `--objects`. For the pairs, on another machine, we shrank the workload files instead. A percentage in bold is the share that did not commit.
 
-| p50 / p99, ms (time stolen) | First | Second | Third |
-|---|--:|--:|--:|
-| one-berth: the whole storm, whose target is 1 s | **3.06 s** | **1.11 s** | **1.28 s** |
-| one-berth: the other stream | 178 / 652 (2.0%) | 82 / 170 (0.2%) | 94 / 199 (1.2%) |
-| shift-peak at half its rate | 73 / 573 (0.3%) | 71 / 587 (0.1%) | 73 / 662 (0.1%) |
-| wide | 425 / 928 (1.0%) | 205 / 406 (0.1%) | 248 / 584 (0.1%) |
+| p50 / p99, ms (time stolen) | one-berth: the whole storm, whose target is 1 s | one-berth: the other stream | shift-peak at half its rate | wide |
+|---|--:|--:|--:|--:|
+| db4e0b5 alone | 3.06 s | 178 / 652 (2.0%) | 73 / 573 (0.3%) | 425 / 928 (1.0%) |
+| | 1.11 s | 82 / 170 (0.2%) | 71 / 587 (0.1%) | 205 / 406 (0.1%) |
+| | 1.28 s | 94 / 199 (1.2%) | 73 / 662 (0.1%) | 248 / 584 (0.1%) |
+| First pair: 07b6fc3 | 1.01 s | 106 / 186 (0.3%) | 101 / 899 (2.3%) | 231 / 353 (0.5%) |
+| 8109997 | 0.95 s | 88 / 152 (0.5%) | 98 / 625 (7.9%) | 352 / 2,100 (3.2%) |
+| Second pair: 07b6fc3 | 1.45 s | 139 / 241 (3.6%) | 145 / 869 (20%) | **54%** (27%) |
+| 8109997 | **69%** | **18%** (31%) | **14%** (40%) | 6,325 / 9,502, **0.2%** (34%) |
+| Third pair: 07b6fc3 | **89%** | **59%** (46%) | **65%** (49%) | **55%** (53%) |
+| 8109997 | **89%** | **63%** (51%) | **67%** (57%) | unfinished when the three runs' 132 s ran out |
 
-The failures above did not recur. But every storm missed its target, and the first, with 2% stolen, was slower than the old code's 2.4 s with 7% on another host.
-The peak is about where both codes were in the pair above. What varies most in `wide` is the wait in the directory: 248, 76 and 115 ms on average.
+- **`wide`:** all four fairly quiet runs of the new code have a worse p99 than the old code's one, by 1.15 to 5.9 times, and two of them had less stolen. The time goes to the directory: 76 to 386 ms on average, against 42.
+- **one-berth:** the first pair is level. But only that storm of the new code's four quiet ones met its target, and the other three were slower than the old code's 1.01 s.
+- **The peak** is no worse in the first pair, and misses its 500 ms under both codes.
+- **The later pairs compare nothing.** The host took more from the new code in every run of a pair, and up to nine times as much in the second.
 
 ## The last runs on the Xeon
 On the Xeon, from 813efad to 99f9b54; nothing between those touches this job. These are all our whole runs. "Busy" means that builds and simulations ran beside it, which stretches [the paces](pacing.md).
