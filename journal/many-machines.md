@@ -1,9 +1,41 @@
 # The main job on 24 machines
 
-**Outcome.** 600 nodes hold the flat job's 150,000 transactions a second, and the peaked job's only where the machines are quick. We aimed at a p99 of 50 ms, and **missed**.
-Which machines we are given matters more than any recent change. Every run verified.
+**Outcome.** 600 nodes hold the flat job's 150,000 transactions a second, and the peaked job's only where the machines are quick. We aimed at 0.7 times the first version's p99, and **missed**: it is 0.70 to 0.91 times.
+Which machines we are given matters more than any change of ours. We have had no quiet set since the redesign.
 
-## The latest runs
+## Against 07b6fc3
+In turn on one slow set: 24 virtual machines of 4 EPYC cores, with round trips of 3 ms inside a site and 4 between. The median machine lost 0.1 to 2.4% of its time to its host, and the worst 2 to 18%.
+Runs are of 8 or 12 s, all verified, with the role holders' raised priority ([data](../results/reference-pairs.csv)). The new code is c7fe3fb or 229c045. Figures are p50 / p99 in ms.
+
+| | 07b6fc3 | Now | Target |
+|---|---|---|---|
+| `shift-change` | 98 / 162, 105 / 273, 84 / 132 | 87 / 148, 99 / 190, 67 / 118 | 0.7 times: **missed** |
+| `shift-peak` | 27% and 29% refused, cold work alike | 8.6% and 1.2% missed their 10 s; p50 7.2 and 4.1 s | None given up, 500 ms: **missed** |
+| ... its cold stream | p50 118; 27% refused | p50 7.0 and 3.8 s | 1.5 times the flat job: **missed** |
+| ... as procedures (one run) | | 900 / 4,777, none given up | |
+| `shift-peak` at 0.6 of its rate | 72 / 674, 61 / 320, 60 / 540 | 56 / 243, 53 / 194, 50 / 168 | |
+| ... its cold stream's p99 | 113, 99, 93 | 147, 121, 106 | |
+| ... as procedures | | 50 / 106, 50 / 109 | |
+
+The new code alone, one run each unless there are two figures:
+
+| | Result | Target |
+|---|---|---|
+| `one-berth` | A storm of 0.59 s; the other stream's p99 was 98 ms, against 91 and 94 with no storm | 0.3 s **missed**; 1.2 times met |
+| The flat job's p99 with 150,000 readers a second added | 119 and 154 ms, against 91 and 94 without. The readers had 80 and 100 | A quarter more: **missed** |
+| A hub killed; the root paused | The longest waits were 0.81 and 0.95 s | 0.35 s **missed** |
+| Twice the rate on 24 machines | Not held: the wait grew to 4.9 s in 7 s | **Missed** |
+| 12,500 a second for each machine | 6 machines hold it, with 86 / 222. 12 do not, and one of them lost a fifth of its time | |
+
+- **The gain is in the log,** which takes 34 to 58 ms where it took 50 to 65. Objects travel 2 to 6 ms longer, since they wait for the tick.
+- **A commit costs 250 µs of processor time, where it cost 220.** That is the price of more epochs, and of no pace inside a cell. On hosts like these it is also what the peak lacks: even as procedures it kept the machines 54 to 83% busy, with no one thread over 0.65 of a core.
+- **Past its limit the peak holds up cold work,** at the hubs' admission queues. [The ring's entry](ring-on-real-machines.md#what-is-left) has what we tried.
+- **Views changed with no fault** in all three runs of the overloaded peak on drafts, and in none of the three above. Each time [a role holder was taken for slow](slow-holders.md).
+- On an earlier set, with round trips of 2 ms, the flat job had p99s of 162, 165, 216, 451, 166 and 233 ms under 07b6fc3. With the bugs fixed and the code rearranged it had 187, 243 and 174; with the log by origin too, 160, 102, 930 and 187.
+
+The rest of this entry is of the first version.
+
+## Its last runs
 At commit c7d9c8b, on a quick set, one whole run each. None refused anything.
 
 | | Result | Target |

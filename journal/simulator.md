@@ -189,6 +189,17 @@ The one before the last was at ea3071f, with hails, soundings, the hubs' window 
 **The last campaign,** at c7d9c8b: 163,800 ordinary seeds from 40,000,000 pass. One more batch of 4,200, from 40,155,400, met our time limit and has no verdict.
 Skewed seeds at that commit did not all pass: see bugs 21 and 22 below.
 
+**After the redesign,** with the stricter judge, Redis sessions, twins, snapshots and procedures:
+
+| Code | Seeds | Failures |
+|---|---|---|
+| c7fe3fb | About 100,000 from 41,000,000; three batches had not ended when we read the logs | 7. One was Harbor's: under long partitions, 41025158 refused a transaction with no excuse. It passes at 229c045, we think through bf16d3c's renewal of the lease |
+| 229c045 | 100,000 from 43,000,000, and 5,000 each with `--long-partitions` and `--stand-ins`: 116 million transactions | **None** |
+
+The other six were the harness's, and a second reader checked their repair. A client's doubling timeout overflowed (two). A twin that froze with a full disk heard of its failed write after the repair, and rightly stopped (one).
+And the search for an order of the Redis history ran out of states (three); it now may take 2^24, and finds one in each.
+The slowest seeds still draw 600 nodes and a rival scheduler. 43180369 took over six minutes and passed. 41054562, with `naive`, had no verdict after ten.
+
 ## Long partial partitions
 An ordinary run seldom has two cuts at once that outlast a node's patience. `harbor sim --long-partitions` draws little else: 5 to 60 nodes, a majority that always stays, and
 cuts of 4 to 16 s, five in eight of them partial. CI runs 400 such seeds. An earlier skew of this kind had failed 5 seeds in 11,000, and was not kept.

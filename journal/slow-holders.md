@@ -48,6 +48,7 @@ the driver's table of open transactions was doubling, with every waiting submiss
 - **We compared with the peers' best period.** Where all nodes stall often that is 0, and an unlucky one lost its role. It is now their mean.
 
 ## Still weak
+- **It has false alarms on real machines.** With `shift-peak` past what a slow set of 24 could do, three runs of six changed their view for a slow holder. No run that kept up with its load did, but one on 102 machines had a view change that we did not trace.
 - A leader on the slow machine sees everybody else as late, and gives way only at 100 ms.
 - A hub that is slow only on its data links, or only to some peers, is not noticed.
 - In a cluster with one or two hubs, a hub that its own load makes 25 ms late hands over, in vain, up to once a minute.
