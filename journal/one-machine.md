@@ -56,6 +56,19 @@ db4e0b5 ran alone, since 07b6fc3 has no `--objects`. For the pairs, on another m
 - **The peak** is no worse in the first pair, and misses its 500 ms under both codes.
 - **The later pairs compare nothing.** The host took more from the new code in every run of a pair, and up to nine times as much in the second.
 
+### `wide` has regressed, and the ring is why
+Three later pairs on a quiet 32-core EPYC settle it. They are of 5 s on 1 million objects, all verified. The new code is 229c045.
+
+| | p50 / p99, ms | Requests parked |
+|---|---|--:|
+| 07b6fc3 | 189 / 243, 189 / 243, 182 / 233 | 8,000 |
+| Now | 168 / **309**, 173 / **326**, 160 / **290** | 102,000 to 124,000 |
+| With `--scheduler fifo` | 167 / 233 | 0 |
+| Four queued writers make an object hot, not two | 166 / 288 | 51,000 |
+| Twice the rate of writes does | 169 / 316 | 113,000 |
+
+With 40 ms between sites, [the ring](ring.md#wrong-guesses) takes lukewarm objects for hot, and each such request waits for a lap. Those low limits are what `far` needs, so we have not simply raised them. It is not mended.
+
 ## The last runs on the Xeon
 On the Xeon, from 813efad to 99f9b54; nothing between those touches this job. These are all our whole runs. "Busy" means that builds and simulations ran beside it, which stretches [the paces](pacing.md).
 
