@@ -35,7 +35,7 @@ The log by origin alone had gained nothing here. These are three pairs of 07b6fc
 | shift-peak at 0.6 | 86 / 611, 194 / 4,131 (1,066 refused), 100 / 586 | 95 / 814, 131 / 832, 90 / 521 |
 
 ## Short runs of one-berth, wide and the peak
-**`wide`'s p99 has probably regressed; one-berth and the peak show no regression.** Neither is proved, since only one of three pairs had a fairly quiet host.
+**`wide`'s p99 has regressed, as later pairs below show. One-berth and the peak show no regression,** but that is not proved, since only one of three pairs had a fairly quiet host.
 The runs are on the EPYC, on 1 million objects, for 6 or 8 s after 2 s of warm-up, each on a fresh seed. All that finished verified ([data](../results/one-machine-short-runs.csv)).
 db4e0b5 ran alone, since 07b6fc3 has no `--objects`. For the pairs, on another machine, we shrank the workload files instead. A percentage in bold is the share that did not commit.
 

@@ -198,7 +198,7 @@ Skewed seeds at that commit did not all pass: see bugs 21 and 22 below.
 
 The other six were the harness's, and a second reader checked their repair. A client's doubling timeout overflowed (two). A twin that froze with a full disk heard of its failed write after the repair, and rightly stopped (one).
 And the search for an order of the Redis history ran out of states (three); it now may take 2^24, and finds one in each.
-The slowest seeds still draw 600 nodes and a rival scheduler. 43180369 took over six minutes and passed. 41054562, with `naive`, had no verdict after ten.
+The slowest seeds still draw 600 nodes and a rival scheduler. 43180369 took over six minutes and passed. 41054562, with `naive`, had no verdict after twenty.
 
 ## Long partial partitions
 An ordinary run seldom has two cuts at once that outlast a node's patience. `harbor sim --long-partitions` draws little else: 5 to 60 nodes, a majority that always stays, and
