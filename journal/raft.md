@@ -6,7 +6,7 @@ early whether TiKV's `raft` (0.7) could serve, since the alternative was to writ
 asynchronous runtime, which our simulator cannot drive.
 
 ## What it costs
-`cargo test --release -p harbor-core measure_the_cost -- --ignored --nocapture` runs the whole control plane in one thread. Counts
+`cargo test --release -p harbor-stm-core measure_the_cost -- --ignored --nocapture` runs the whole control plane in one thread. Counts
 are exact. Times are the real time spent in one node's control plane, without sockets or disk, on a 32-core Xeon virtual machine
 that was very busy (load average over 100); we give the range of two runs.
 

@@ -3,5 +3,5 @@
 # promise (journal/audit.md). About 13 minutes. Flags are those of `harbor-audit local --help`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-cargo build --release -p harbor-cli -p harbor-audit --bins --examples
+cargo build --release -p harbor-stm-cli -p harbor-audit --bins --examples
 exec "${CARGO_TARGET_DIR:-target}/release/harbor-audit" local "$@"

@@ -25,12 +25,12 @@ esac
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- --deny warnings
 # The production program: it must work, and hold nothing that is only for tests.
-cargo clippy --package harbor-cli --no-default-features --all-targets --locked -- --deny warnings
-production=$(cargo tree --package harbor-cli --no-default-features --locked --edges normal --format '{p} [{f}]')
-if grep -E 'harbor-(bench|sim|workload) |harbor(-[a-z]+)? v.*\[.*(faults|simulation)' <<<"$production"; then
+cargo clippy --package harbor-stm-cli --no-default-features --all-targets --locked -- --deny warnings
+production=$(cargo tree --package harbor-stm-cli --no-default-features --locked --edges normal --format '{p} [{f}]')
+if grep -E 'harbor-(bench|sim|workload) |harbor(-[a-z]+)* v.*\[.*(faults|simulation)' <<<"$production"; then
     echo "The production program must not depend on the above." >&2
     exit 1
 fi
-cargo test --package harbor-cli --no-default-features --locked
+cargo test --package harbor-stm-cli --no-default-features --locked
 
 cargo test --workspace --locked --no-fail-fast

@@ -472,7 +472,7 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
     assert!(b.net.unidentified.is_empty());
 }
 
-/// The figures of `journal/injected-delay.md`: `cargo test --release -p harbor -- --ignored --nocapture`.
+/// The figures of `journal/injected-delay.md`: `cargo test --release -p harbor-stm -- --ignored --nocapture`.
 #[test]
 #[ignore = "a measurement, for an idle machine"]
 fn measure_injected_delay() {
