@@ -2,7 +2,7 @@
 
 ## Decision
 Scripts run on stock Lua 5.1.5, as in Redis, and **we compile it ourselves with `-fwrapv`** (`crates/redis/build.rs`). Scripts get
-none of the functions that load code, steer the collector or look inside the machine. JSON and patterns are Rust.
+none of the functions that load code, steer the collector or look inside the machine. JSON, MessagePack, `bit` and patterns are Rust.
 
 ## The problem
 A read-only user crashed a node with one `EVAL_RO`. A sparse table can have a length near 2^31, and `unpack(t, -4194303)` then
@@ -43,9 +43,9 @@ Tests are in `crates/redis/tests/redis/scripts.rs`: **A** is `the_published_atta
 | CVE-2015-4335 | Crafted bytecode | No: only text is compiled | | B |
 | CVE-2022-0543 | `package.loadlib` left in | No | | B |
 | CVE-2015-8080, 2018-11219, 2020-14147 | `struct` | No: absent | | A |
-| CVE-2018-11218 | `cmsgpack` | No: absent | | A |
-| CVE-2024-31449 | `bit.tohex` | No: absent | | A |
-| CVE-2022-24834 | Heap overflows in `cjson` and `cmsgpack` | No: our `cjson` is safe Rust | | A |
+| CVE-2018-11218 | `cmsgpack` overflows Lua's stack | No: ours is safe Rust, and bounds its results and their depth | | A, `nor_overflows_a_stack` |
+| CVE-2024-31449 | `bit.tohex` | No: ours is safe Rust | | A |
+| CVE-2022-24834 | Heap overflows in `cjson` and `cmsgpack` | No: ours are safe Rust | | A |
 | CVE-2021-32626 | Converting replies overflows Lua's stack | No: `mlua` checks for room, and nesting is bounded | | A, `nor_overflows_a_stack` |
 | CVE-2021-32672, 2020-24370, 2019-6706 | Redis's debugger; `debug` | No: absent | | B |
 | CVE-2021-43519 | Coroutines overflow the C stack | No: absent | | B |

@@ -52,7 +52,7 @@ pub const SCRIPT_TIME: Duration = Duration::from_secs(1);
 pub const DRY_RUNS: usize = 2;
 pub const DRY_RUN_TIME: Duration = Duration::from_millis(10);
 pub const DRY_RUN_KEYS: usize = 16;
-/// Of a script's result, of JSON, and of a pattern's backtracking.
+/// Of a script's result, of JSON and MessagePack, and of a pattern's backtracking.
 pub const NESTING: usize = 128;
 /// How long `EVALSHA` knows a script that was only given to `EVAL`. `SCRIPT LOAD` is for good.
 pub const SCRIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);

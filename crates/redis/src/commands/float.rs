@@ -81,3 +81,18 @@ fn shifted_left(number: u64, mut shift: u32) -> String {
     let digits: String = limbs.iter().rev().map(|limb| format!("{limb:018}")).collect();
     digits.trim_start_matches('0').to_owned()
 }
+
+/// As C's `%.*g`.
+pub fn format_number(number: f64, digits: usize) -> String {
+    let trimmed = |text: &str| {
+        if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text }.to_owned()
+    };
+    let scientific = format!("{number:.*e}", digits - 1);
+    let Some((mantissa, exponent)) = scientific.split_once('e') else { return scientific.to_lowercase() };
+    match exponent.parse::<i32>().unwrap_or(0) {
+        exponent @ -4.. if exponent < digits as i32 => {
+            trimmed(&format!("{number:.*}", (digits as i32 - 1 - exponent) as usize))
+        }
+        exponent => format!("{}e{exponent:+03}", trimmed(mantissa)),
+    }
+}

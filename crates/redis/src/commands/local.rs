@@ -1,7 +1,8 @@
 //! Commands whose replies depend on no state, and so need no transaction.
 
+use super::args::is;
 use super::filter::Glob;
-use crate::error::{Error, Outcome};
+use crate::error::{Error, Outcome, SYNTAX, quoted};
 use crate::resp::{Arg, Reply};
 use std::time::SystemTime;
 
@@ -16,6 +17,10 @@ const SETTINGS: [(&str, &str); 8] = [
     ("save", ""),
     ("timeout", "0"),
 ];
+
+/// These choose how Redis lays out its memory. They change no reply that Harbor gives.
+const LAYOUT_SETTINGS: [&str; 5] =
+    ["hash-max-*", "list-max-*", "list-compress-depth", "set-max-*", "zset-max-*"];
 
 /// Also `ECHO`.
 pub fn ping(args: &[Arg]) -> Outcome {
@@ -37,4 +42,30 @@ pub fn config_get(args: &[Arg]) -> Outcome {
     let wanted =
         SETTINGS.into_iter().filter(|(name, _)| globs.iter().any(|glob| glob.matches(name.as_bytes())));
     Ok(Reply::Map(wanted.flat_map(<[_; 2]>::from).map(Reply::bulk).collect()))
+}
+
+/// Succeeds only if there is nothing to change.
+pub fn config_set(args: &[Arg]) -> Outcome {
+    let (settings, []) = args[2..].as_chunks() else { return Err(SYNTAX.into()) };
+    for [name, value] in settings {
+        let name = name.to_ascii_lowercase();
+        let is_so = SETTINGS.iter().any(|setting| is(&name, setting.0) && is(value, setting.1));
+        let is_layout = |pattern: &str| Glob::new(pattern.as_bytes()).is_ok_and(|glob| glob.matches(&name));
+        if !is_so && !LAYOUT_SETTINGS.into_iter().any(is_layout) {
+            let name = quoted(&name);
+            return Err(
+                format!("ERR CONFIG SET cannot change '{name}': Harbor's settings are in its file").into()
+            );
+        }
+    }
+    Ok(Reply::OK)
+}
+
+/// For a command that has nothing to do, and takes at most one of these words.
+pub fn accept(options: &[Arg], words: [&str; 2]) -> Outcome {
+    match options {
+        [] => Ok(Reply::OK),
+        [option] if words.iter().any(|word| is(option, word)) => Ok(Reply::OK),
+        _ => Err(SYNTAX.into()),
+    }
 }

@@ -3,6 +3,7 @@
 //! A command is a plain function from a [`Keyspace`] and its arguments to a reply. It checks things in the
 //! order in which Redis 7 does, so that a request with two mistakes gets the same error from both.
 
+mod absent;
 pub mod args;
 mod expiry;
 pub mod filter;
@@ -92,6 +93,7 @@ pub enum SessionCommand {
     ClientId,
     ClientInfo,
     ClientSetname,
+    ConfigResetstat,
     Hello,
     Info,
 }
@@ -118,6 +120,9 @@ impl Command {
 }
 
 fn unknown(args: &[Arg]) -> Error {
+    if let Some(explanation) = absent::explain(&args[0]) {
+        return explanation.into();
+    }
     let name = quoted(&args[0]);
     let prefix = format!("{}|", name.to_lowercase());
     if COMMANDS.iter().any(|command| command.name.starts_with(&prefix)) {

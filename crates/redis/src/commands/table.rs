@@ -1,6 +1,8 @@
 //! Every command: its name, how many words it takes, what it may do, where its keys are, and its code.
 
-use super::SessionCommand::{Auth, ClientGetname, ClientId, ClientInfo, ClientSetname, Hello, Info};
+use super::SessionCommand::{
+    Auth, ClientGetname, ClientId, ClientInfo, ClientSetname, ConfigResetstat, Hello, Info,
+};
 use super::expiry::Unit::{Ex, ExAt, Px, PxAt};
 use super::lists::End::{Left, Right};
 use super::{
@@ -138,6 +140,16 @@ pub static COMMANDS: &[Command] = &[
     command("reset",         1, ReadOnly,  NONE, Handler::Control(Control::Reset)),
     command("select",        2, ReadOnly,  NONE, Local(|args| keys::check_database(&args[1]).map(|()| Reply::OK))),
     command("time",          1, ReadOnly,  NONE, Local(local::time)),
+    // Housekeeping that finds nothing to do
+    command("client|no-evict", 3, ReadOnly, NONE, Local(|args| local::accept(&args[2..], ["on", "off"]))),
+    command("client|unpause", 2, ReadOnly, NONE, Local(|_| Ok(Reply::OK))),
+    command("config|resetstat", 2, ReadWrite, NONE, Session(ConfigResetstat)),
+    command("config|set",   -4, ReadOnly,  NONE, Local(local::config_set)),
+    command("function|flush", -2, ReadOnly, NONE, Local(|args| local::accept(&args[2..], ["async", "sync"]))),
+    command("function|list", -2, ReadOnly, NONE, Local(|_| Ok(Reply::Array(Vec::new())))),
+    command("latency|reset", -2, ReadOnly, NONE, Local(|_| Ok(Reply::count(0)))),
+    command("memory|purge",  2, ReadOnly,  NONE, Local(|_| Ok(Reply::OK))),
+    command("slowlog|reset", 2, ReadOnly,  NONE, Local(|_| Ok(Reply::OK))),
 ];
 
 #[test]

@@ -14,6 +14,7 @@ pub fn run(session: &mut Session, command: SessionCommand, args: &[Arg]) -> Outc
         SessionCommand::ClientId => client_id(session, args),
         SessionCommand::ClientInfo => client_info(session, args),
         SessionCommand::ClientSetname => client_setname(session, args),
+        SessionCommand::ConfigResetstat => config_resetstat(session),
         SessionCommand::Hello => hello(session, args),
         SessionCommand::Info => info(session, args),
     }
@@ -114,6 +115,12 @@ fn client_info(session: &mut Session, _: &[Arg]) -> Outcome {
     Ok(Reply::Text(format!("id={id} name={name} db=0 user={user} resp={resp}\n")))
 }
 
+/// `INFO` has only one statistic.
+fn config_resetstat(session: &mut Session) -> Outcome {
+    session.service.sessions_counted.store(0, Relaxed);
+    Ok(Reply::OK)
+}
+
 fn info(session: &mut Session, args: &[Arg]) -> Outcome {
     let service = &session.service;
     let server = format!(
@@ -128,7 +135,7 @@ fn info(session: &mut Session, args: &[Arg]) -> Outcome {
         ("Server", server),
         ("Clients", format!("connected_clients:{}", service.sessions_open.load(Relaxed))),
         ("Persistence", "loading:0 aof_enabled:1".into()),
-        ("Stats", format!("total_connections_received:{}", service.sessions_begun.load(Relaxed))),
+        ("Stats", format!("total_connections_received:{}", service.sessions_counted.load(Relaxed))),
         ("Replication", "role:master connected_slaves:0".into()),
         ("Cluster", "cluster_enabled:0".into()),
     ];

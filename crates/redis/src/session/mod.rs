@@ -47,6 +47,8 @@ pub struct Service {
     contention: Contention,
     budget: Arc<Semaphore>,
     sessions_begun: AtomicUsize,
+    /// Those begun since `CONFIG RESETSTAT`.
+    sessions_counted: AtomicUsize,
     sessions_open: AtomicUsize,
 }
 
@@ -78,6 +80,7 @@ impl Service {
             contention: Contention::default(),
             budget: Semaphore::new(limits::SHARED_BODY_BYTES).into(),
             sessions_begun: 0.into(),
+            sessions_counted: 0.into(),
             sessions_open: 0.into(),
         })
     }
@@ -91,6 +94,7 @@ impl Service {
 impl Session {
     pub fn new(service: &Arc<Service>) -> Session {
         service.sessions_open.fetch_add(1, Relaxed);
+        service.sessions_counted.fetch_add(1, Relaxed);
         Session {
             id: service.sessions_begun.fetch_add(1, Relaxed) + 1,
             parser: Parser::default(),

@@ -252,6 +252,39 @@ fn patterns_mean_what_they_do_in_lua() {
 }
 
 #[test]
+fn bit_and_cmsgpack_give_what_they_do_in_redis() {
+    const BITS: &str = "local a, b, found = ARGV[1], ARGV[2], {}
+        for name in ('tobit bnot bswap band bor bxor lshift rshift arshift rol ror tohex'):gmatch('%a+') do
+            found[#found + 1] = bit[name](a + 0, b, 7)
+        end
+        return found";
+    // The bytes are taken apart, and what they held is put together again.
+    const BYTES: &str = "local function again(ok, ...) return ok and cmsgpack.pack(0, ...) or 'error' end
+        return {again(pcall(cmsgpack.unpack, ARGV[1])), again(pcall(cmsgpack.unpack_one, ARGV[1], ARGV[2])),
+            again(pcall(cmsgpack.unpack_limit, ARGV[1], ARGV[2], 1))}";
+    let Some(redis) = RealRedis::start() else { return };
+    let cluster = Cluster::start(1);
+    let mut twins = Twins::connect(&redis, &cluster, 0, 2);
+    let mut random = Requests { rng: Rng::with_seed(setting("HARBOR_SEED", 1)), episode: 0 };
+    for _ in 0..setting("HARBOR_EPISODES", 160) {
+        let probes = (0..20).flat_map(|_| {
+            let [a, b] = [(); 2].map(|()| match random.rng.u8(..3) {
+                0 => random.pick("0 1 -1 2.5 3.5 -0.5 31 32 -8 2147483648 4294967295 1e15 1e300 0xff"),
+                _ => (random.rng.i64(..) >> random.rng.u8(20..64)).to_string(),
+            });
+            let bytes = (0..random.rng.usize(..12)).map(|_| {
+                let markers = b"\x81\x90\x91\x92\xa1\xc0\xc2\xc3\xc4\xca\xcb\xcc\xcd\xce\xcf\xd0\xd1\xd2\xd3\xd9\xda\xdc\xde\xff";
+                if random.rng.bool() { random.rng.u8(..3) } else { *random.rng.choice(markers).unwrap() }
+            });
+            let (bytes, number) = (bytes.collect(), random.rng.i8(-1..4).to_string().into());
+            let eval = |script, args: [_; 2]| [["eval", script, "0"].map(Vec::from).into(), Vec::from(args)].concat();
+            [eval(BITS, [a.into(), b.into()]), eval(BYTES, [bytes, number])]
+        });
+        twins.compare(&probes.collect::<Vec<_>>());
+    }
+}
+
+#[test]
 fn scripts_convert_values_and_report_errors_alike() {
     let Some(redis) = RealRedis::start() else { return };
     let cluster = Cluster::start(1);
@@ -273,7 +306,10 @@ fn connection_commands_and_misuse_are_answered_alike() {
         auth a; auth a b; auth default b; auth a b c; hello 4; hello x; hello 2 nonsense; hello 2 auth a b; client getname; \
         client setname berth; client getname; client setname a\tb; client; client nonsense; config get; config get databases; \
         config get nothing; select 0; script; script load; script nonsense; script flush now; script kill; eval x -1; eval x 2; \
-        eval x y; evalsha x 0; scan x; scan 0 count 0; scan 0 match; keys; command getkeys mset a 1 b 2; command info nonsense";
+        eval x y; evalsha x 0; scan x; scan 0 count 0; scan 0 match; keys; command getkeys mset a 1 b 2; command info nonsense; \
+        function flush; function flush async; function list; config resetstat; config set save ; config set save; \
+        config set list-max-ziplist-size 5 set-max-intset-entries 512; slowlog reset; latency reset; memory purge; \
+        client no-evict on; client no-evict maybe; client unpause";
     twins.compare(&lines.split("; ").map(words).collect::<Vec<_>>());
 
     let uses = [format!("script exists {DIGEST} x"), format!("evalsha {} 0", DIGEST.to_uppercase())]

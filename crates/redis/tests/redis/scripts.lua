@@ -41,3 +41,25 @@ return cjson.encode(function() end)
 return cjson.encode(1 / 0)
 return cjson.encode(cjson.decode('{"ship": "Aurora", "berth": 7, "cranes": [1, 2.5, null], "s": "\\u00e9\\n", "ok": false, "e": []}'))
 return {cjson.decode('null') == cjson.null, cjson.decode(' 12 '), (pcall(cjson.decode, '{x')), (pcall(cjson.decode, '1 2'))}
+return {redis.REDIS_VERSION, redis.REDIS_VERSION_NUM}
+#!js NEWLINE return 1
+#!lua nonsense=1 NEWLINE return 1
+#!lua flags=allow-oom,nonsense NEWLINE return 1
+#!lua flags=allow-stale,no-cluster NEWLINE return 1
+#!lua flags= NEWLINE return 1
+return {bit.tohex(255), bit.tohex(-1, -2), bit.tohex(1, 0), bit.band(5), bit.bor(1, 2, 4, ARGV[1] + 1)}
+local bits = bit.band(1, {})
+local bits = bit.lshift(1)
+local bits = bit.bnot(ARGV[2])
+return cmsgpack.pack(0, 127, 128, 65536, 2^32, 2^63, -2^63, -32, -33, -129, -2^31 - 1, 0.5, 0.1, 1 / 0, -0, true, nil, error)
+return {cmsgpack.pack(('a'):rep(31), ('b'):rep(32), ('c'):rep(256), ''), redis.sha1hex(cmsgpack.pack(('d'):rep(65536)))}
+return cmsgpack.pack({}, {1, {2}}, {a = 1, b = {}}, {[2] = 1}, {1, 2, [0] = 3}, {[1.5] = 1}, cjson.null)
+local t = {} for i = 1, 70000 do t[i] = i end return {redis.sha1hex(cmsgpack.pack(t)), #cmsgpack.unpack(cmsgpack.pack(t))}
+local t = {} t.t = t return cmsgpack.pack(t)
+local bytes = cmsgpack.pack()
+local value = cmsgpack.unpack({})
+local value = cmsgpack.unpack('\205\1')
+local value = cmsgpack.unpack('\193')
+local value = cmsgpack.unpack_one('\1', 2)
+local value = cmsgpack.unpack_limit('\1', -1)
+local value = cmsgpack.unpack_limit('\1')

@@ -88,6 +88,8 @@ fn nor_past_the_limits_on_memory_and_size() {
         "local t = {('x'):rep(1e5)} for i = 1, 30 do t = {t, t} end pcall(cjson.encode, t) return 'caught'",
         "local t = {} t[1] = t return t",
         "for i = 1, 100 do redis.call('setrange', 'big' .. i, 1e6, 'x') end",
+        "local t = {('x'):rep(1e5)} for i = 1, 15 do t = {t, t} end pcall(cmsgpack.pack, t) return 'caught'",
+        "pcall(cmsgpack.unpack, '\\221\\255\\255\\255\\255' .. ('\\144'):rep(3e6)) return 'caught'",
         "redis.call('hset', 'hash', 'a', 1) redis.call('hrandfield', 'hash', -2^50)",
     ];
     expect_failures(&scripts, "limit");
@@ -101,6 +103,8 @@ fn nor_overflows_a_stack() {
         "local function down() table.sort({1, 2}, down) end down()",
         "string.find(('a'):rep(3e5), ('a?'):rep(3e5))",
         "cjson.decode(('['):rep(1e6))",
+        "cmsgpack.unpack(('\\145'):rep(1e6))",
+        "cmsgpack.unpack(('\\1'):rep(1e6))",
         "local t = {} t.t = t cjson.encode(t)",
         "unpack({}, -2^31, 2^31 - 1)",
         "table.insert({}, -2^31, 1)",
@@ -118,6 +122,7 @@ fn the_deepest_recursion_fits_a_body_s_stack() {
         "pcall(down)",
     ];
     let bottom = "pcall(cjson.encode, loop) pcall(cjson.decode, ('['):rep(200)) \
+                  pcall(cmsgpack.unpack, ('\\145'):rep(200)) \
                   pcall(string.find, ('a'):rep(200), ('a?'):rep(200)) pcall(redis.call, 'lcs', 'x', 'y')";
     let cluster = Cluster::start(1);
     for descent in descents {
@@ -166,6 +171,8 @@ fn the_published_attacks_on_lua_fail() {
         ("error({err = 'ERR one\\r\\n+forged'})".into(), "one  +forged"),
         ("getmetatable('').__index = {}".into(), "attempt to index"),
         ("setmetatable(cjson.null, {})".into(), "table expected"),
+        ("error(bit.tohex(65535, -2147483648))".into(), "0000FFFF"),
+        ("cmsgpack.unpack('\\219\\255\\255\\255\\255')".into(), "Missing bytes"),
         ("cjson.decode(('{\"a\":'):rep(1e5))".into(), "recursion limit"),
         (
             "local t = {} for i = 1, 7997 do t[i] = 'a' .. i end redis.call('del', 0, unpack(t))".into(),
@@ -175,7 +182,7 @@ fn the_published_attacks_on_lua_fail() {
     for (script, error) in attacks {
         expect_failures(&[&script], error);
     }
-    let absent = ["struct", "cmsgpack", "bit", "collectgarbage", "gcinfo", "setfenv", "module"];
+    let absent = ["struct", "collectgarbage", "gcinfo", "setfenv", "module"];
     expect_failures(&absent.map(|name| format!("return {name}")).each_ref().map(|s| &s[..]), "nonexistent");
 }
 

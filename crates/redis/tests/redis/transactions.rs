@@ -5,6 +5,20 @@ use crate::cluster::{Cluster, eventually};
 use std::collections::BTreeSet;
 
 #[test]
+fn what_harbor_lacks_is_refused_with_the_reason() {
+    let cluster = Cluster::start(1);
+    cluster.client(0).converse(
+        "SUBSCRIBE news -> -ERR unknown command 'subscribe': publish/subscribe is not transactional memory...
+         XADD log * a 1 -> -ERR unknown command 'xadd': streams are not transactional memory...
+         FUNCTION LOAD x -> -ERR unknown command 'function': functions are not transactional memory...
+         EVAL redis.call('publish',1,2) 0 -> -ERR unknown command 'publish': publish/subscribe is not...
+         CONFIG SET appendonly no -> -ERR CONFIG SET cannot change 'appendonly'...
+         CONFIG RESETSTAT -> +OK
+         INFO stats -> \"# Stats\\r\\ntotal_connections_received:0...",
+    );
+}
+
+#[test]
 fn a_pipeline_keeps_its_order_without_a_commit_between_commands() {
     let cluster = Cluster::start(3);
     let commits = || cluster.nodes[0].internal().counters().committed;

@@ -3,7 +3,7 @@
 use super::convert;
 use super::dry_run::DryRun;
 use super::guard::Guard;
-use crate::commands::{Command, Handler, Request};
+use crate::commands::{Command, Handler, Request, absent};
 use crate::error::{Outcome, settle};
 use crate::keyspace::Keyspace;
 use crate::resp::{Arg, Reply};
@@ -44,7 +44,9 @@ impl Caller<'_, '_> {
     }
 
     fn authorize(&self, args: Vec<Arg>) -> Outcome<Request> {
-        let command = Command::of(&args).map_err(|_| "ERR Unknown Redis command called from script")?;
+        let command = Command::of(&args).map_err(|_| {
+            absent::explain(&args[0]).unwrap_or_else(|| "ERR Unknown Redis command called from script".into())
+        })?;
         if !command.accepts(&args) {
             return Err("ERR Wrong number of args calling Redis command from script".into());
         }

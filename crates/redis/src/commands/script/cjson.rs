@@ -1,8 +1,9 @@
 //! The `cjson` table. `serde_json` parses; writing follows cjson's habits, so that a script stores the
 //! same bytes as it would in Redis.
 
-use super::convert::{format_number, number};
+use super::convert::number;
 use super::guard::{Guard, OUT_OF_MEMORY};
+use crate::commands::float::format_number;
 use crate::limits;
 use mlua::{Lua, LuaString, Table, Value};
 use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};

@@ -1,6 +1,7 @@
 //! Between Lua's values and Redis's, by Redis's rules.
 
 use super::guard::Guard;
+use crate::commands::float::format_number;
 use crate::error::{Error, Outcome, REPLY_TOO_LARGE};
 use crate::limits;
 use crate::resp::{Arg, Protocol, Reply};
@@ -45,6 +46,7 @@ pub fn to_lua(lua: &Lua, guard: &Guard, reply: Reply, protocol: Protocol) -> mlu
         Reply::Integer(number) => Ok(Value::Number(number as f64)),
         Reply::Boolean(yes) => Ok(Value::Boolean(yes)),
         Reply::Bulk(bytes) => string(lua, guard, &bytes),
+        Reply::Double(text) if resp3 => tagged("double", Value::Number(text.parse().unwrap_or(f64::NAN))),
         Reply::Double(text) | Reply::Text(text) => lua.pack(text),
         Reply::Nil | Reply::NilArray => Ok(if resp3 { Value::Nil } else { Value::Boolean(false) }),
         Reply::Map(items) if resp3 => {
@@ -53,6 +55,13 @@ pub fn to_lua(lua: &Lua, guard: &Guard, reply: Reply, protocol: Protocol) -> mlu
                 map.raw_set(to_lua(lua, guard, key, protocol)?, to_lua(lua, guard, value, protocol)?)?;
             }
             tagged("map", Value::Table(map))
+        }
+        Reply::Set(members) if resp3 => {
+            let set = lua.create_table()?;
+            members
+                .into_iter()
+                .try_for_each(|member| set.raw_set(to_lua(lua, guard, member, protocol)?, true))?;
+            tagged("set", Value::Table(set))
         }
         Reply::Pairs(items) if resp3 => sequence(&mut pairs(items).map(|pair| Reply::Array(pair.into()))),
         Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
@@ -125,28 +134,23 @@ fn scalar(table: &Table) -> mlua::Result<Option<Reply>> {
     Ok(text("err")?.map(Reply::Error).or(text("ok")?.map(|text| Reply::Status(text.into()))).or(double))
 }
 
+/// As Lua's own library words it.
+pub fn bad_argument(function: &str, args: &MultiValue, at: usize, expected: &str) -> mlua::Error {
+    let found =
+        args.get(at).map_or("no value", |value| number(value).map_or(value.type_name(), |_| "number"));
+    mlua::Error::runtime(format!(
+        "bad argument #{} to '{function}' ({expected} expected, got {found})",
+        at + 1
+    ))
+}
+
 pub fn number(value: &Value) -> Option<f64> {
     value.as_number().or(value.as_integer().map(|integer| integer as f64))
 }
 
 /// As x86 does it, and so Redis: what does not fit becomes the least integer.
-fn truncate(number: f64) -> i64 {
+pub fn truncate(number: f64) -> i64 {
     if number < i64::MAX as f64 { number as i64 } else { i64::MIN }
-}
-
-/// As C's `%.*g`.
-pub fn format_number(number: f64, digits: usize) -> String {
-    let trimmed = |text: &str| {
-        if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text }.to_owned()
-    };
-    let scientific = format!("{number:.*e}", digits - 1);
-    let Some((mantissa, exponent)) = scientific.split_once('e') else { return scientific.to_lowercase() };
-    match exponent.parse::<i32>().unwrap_or(0) {
-        exponent @ -4.. if exponent < digits as i32 => {
-            trimmed(&format!("{number:.*}", (digits as i32 - 1 - exponent) as usize))
-        }
-        exponent => format!("{}e{exponent:+03}", trimmed(mantissa)),
-    }
 }
 
 impl From<mlua::Error> for Error {

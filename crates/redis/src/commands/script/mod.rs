@@ -3,8 +3,10 @@
 //! A script's text is an object like any other, named by its digest. So `EVALSHA` works on every node,
 //! from a read-only copy, and survives restarts.
 
+mod bit;
 mod caller;
 mod cjson;
+mod cmsgpack;
 mod convert;
 mod dry_run;
 mod guard;

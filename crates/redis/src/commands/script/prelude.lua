@@ -2,7 +2,7 @@
 --
 -- The time limit is checked between instructions, so no function written in C may run for long. Those
 -- that could are replaced here, or refuse the arguments that would make them.
-local natives, cjson = ...
+local natives, bit, cjson, cmsgpack = ...
 local find, caught, fail, note_line, setresp, sha1hex, draw, seed = unpack(natives)
 local error, pcall, select, tonumber, type = error, pcall, select, tonumber, type
 local rep, sub = string.rep, string.sub
@@ -113,6 +113,7 @@ end
 function redis.log() end
 function redis.set_repl() end
 function redis.replicate_commands() return true end
+redis.REDIS_VERSION, redis.REDIS_VERSION_NUM = '7.0.15', 0x07000f
 redis.LOG_DEBUG, redis.LOG_VERBOSE, redis.LOG_NOTICE, redis.LOG_WARNING = 0, 1, 2, 3
 
 string.dump, string.gfind, table.foreach, table.foreachi, table.setn = nil
@@ -132,15 +133,16 @@ local functions = setmetatable({
   end,
 })
 local show = {
-  globals = showing(functions), redis = showing(redis), cjson = showing(cjson),
-  math = showing(math), string = showing(string), table = showing(table),
+  globals = showing(functions), redis = showing(redis), bit = showing(bit), cjson = showing(cjson),
+  cmsgpack = showing(cmsgpack), math = showing(math), string = showing(string), table = showing(table),
 }
 function show.globals.__newindex() error('Attempt to modify a readonly table', 2) end
 
 return function(script, keys, arguments, call, try)
   local globals = {
     KEYS = keys, ARGV = arguments, redis = setmetatable({ call = call, pcall = try }, show.redis),
-    cjson = setmetatable({}, show.cjson), math = setmetatable({}, show.math),
+    bit = setmetatable({}, show.bit), cjson = setmetatable({}, show.cjson),
+    cmsgpack = setmetatable({}, show.cmsgpack), math = setmetatable({}, show.math),
     string = setmetatable({}, show.string), table = setmetatable({}, show.table),
   }
   globals._G = globals

@@ -5,7 +5,7 @@
 
 use super::caller::{Caller, Raised};
 use super::guard::{Guard, OUT_OF_MEMORY};
-use super::{cjson, convert, digest, pattern};
+use super::{bit, cjson, cmsgpack, convert, digest, pattern};
 use crate::error::Outcome;
 use crate::limits;
 use crate::resp::{Arg, Protocol};
@@ -59,7 +59,8 @@ impl Sandbox {
         let lua = Lua::new_with(StdLib::STRING | StdLib::TABLE | StdLib::MATH, LuaOptions::new())?;
         let run = Rc::new(Run::default());
         let prelude = lua.load(include_str!("prelude.lua")).set_name("@prelude");
-        let launch = prelude.call((natives(&lua, &run)?, cjson::library(&lua, &run.guard)?))?;
+        let (cjson, cmsgpack) = (cjson::library(&lua, &run.guard)?, cmsgpack::library(&lua, &run.guard)?);
+        let launch = prelude.call((natives(&lua, &run)?, bit::library(&lua)?, cjson, cmsgpack))?;
         let guard = run.guard.clone();
         let triggers = HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_CHECK);
         lua.set_hook(triggers, move |_, _| guard.check().map(|()| VmState::Continue))?;
@@ -74,6 +75,7 @@ impl Sandbox {
         if source.len() > limits::SCRIPT_BYTES {
             return Err("ERR the script is over the limit of 128 KiB".into());
         }
+        check_header(header(source))?;
         // Lua 5.1's parser is not safe against a collection in mid-parse. Bytecode is not safe at all.
         let chunk = self.lua.load(&source[header(source).len()..]).set_name(NAME).set_mode(ChunkMode::Text);
         self.lua.gc_stop();
@@ -143,6 +145,25 @@ impl Sandbox {
 /// A first line such as `#!lua flags=no-writes`, or nothing.
 pub fn header(source: &[u8]) -> &[u8] {
     source.split(|&byte| byte == b'\n').next().filter(|line| line.starts_with(b"#!")).unwrap_or_default()
+}
+
+/// Only `no-writes` has an effect. The other flags concern replicas, Redis Cluster and eviction.
+fn check_header(header: &[u8]) -> Outcome<()> {
+    const FLAGS: [&str; 6] =
+        ["", "no-writes", "allow-oom", "allow-stale", "no-cluster", "allow-cross-slot-keys"];
+    let header = String::from_utf8_lossy(header);
+    let mut words = header.split_ascii_whitespace();
+    if let Some(engine) = words.next().filter(|&engine| engine != "#!lua") {
+        return Err(format!("ERR Unexpected engine in script shebang: {engine}").into());
+    }
+    for option in words {
+        let flags =
+            option.strip_prefix("flags=").ok_or(format!("ERR Unknown lua shebang option: {option}"))?;
+        if let Some(flag) = flags.split(',').find(|flag| !FLAGS.contains(flag)) {
+            return Err(format!("ERR Unexpected flag in script shebang: {flag}").into());
+        }
+    }
+    Ok(())
 }
 
 /// The functions that the prelude needs from Rust.
