@@ -40,6 +40,7 @@
 //!
 //! # Where to look
 //! - [`Harbor`] is a running node. [`Transaction`] describes a transaction, and [`Tx`] is what its body sees.
+//! - A [`Queue`] or a [`Map`] holds any number of items, and an operation moves only those near it.
 //! - A [`Procedure`] is a body that Harbor may run on another node, which helps with the very busiest objects.
 //! - [`Harbor::inspect`] watches a node, and [`Harbor::admin`] changes the cluster and takes [backups](backup).
 //! - [`config`] describes a cluster, and [`tls`] secures it.
@@ -51,7 +52,9 @@
 //   backup             saving and restoring
 //   api                `Harbor`, and submitting transactions
 //   runtime            the event loop and the worker threads, which drive the protocol
+//   collections        typed queues and maps
 //   body, net, disk    what the runtime drives: the user's closures, sockets and files
+//   tree               collections of bytes, and their parts
 //   encoding, tls      keys and values as bytes; certificates
 //   config
 //   os, error
@@ -63,6 +66,7 @@ mod admin;
 mod api;
 pub mod backup;
 mod body;
+pub mod collections;
 pub mod config;
 mod disk;
 mod encoding;
@@ -73,13 +77,16 @@ mod net;
 mod os;
 mod runtime;
 pub mod tls;
+mod tree;
 
 pub use admin::Admin;
 pub use api::inspect::{self, Inspect};
 pub use api::{Entry, Harbor, Idempotent, Page, Pending, Portable, Procedure, Snapshot, Transaction};
-pub use body::{Bytes, Object, Tx};
+pub use body::{Object, Tx};
+pub use collections::{Map, Queue};
 pub use config::{Config, NodeConfig};
 pub use disk::DISK_VERSION;
+pub use encoding::bytes::Bytes;
 pub use encoding::envelope::{Envelope, Kind};
 pub use error::{Error, Result};
 pub use harbor_core::NodeId;

@@ -61,8 +61,9 @@ impl Harbor {
 
     fn launch(config: Config, id: NodeId, directory: Directory) -> Result<Harbor> {
         let settings = config.settings_for(id)?;
-        let node = LocalNode::new(runtime::start(config, settings, directory)?);
-        Ok(Harbor(Arc::new(Owner(Arc::new(node)))))
+        let node = Arc::new(LocalNode::new(runtime::start(config, settings, directory)?));
+        super::collector::schedule(&node);
+        Ok(Harbor(Arc::new(Owner(node))))
     }
 
     /// Blocks until this node can run transactions. After `timeout` it fails with [`Error::NotServing`] if the

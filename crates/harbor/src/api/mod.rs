@@ -4,6 +4,7 @@
 //! runtime's inbox. Its result comes back through a callback, or [`pending`].
 
 pub(crate) mod capacity;
+mod collector;
 mod handle;
 pub mod inspect;
 mod local_node;

@@ -11,7 +11,7 @@ use harbor_core::client::Mode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-/// Its value is the id of the backup that is being restored.
+/// Its value is the id of the backup that is being restored, and then the [salt](crate::tree::garbage::salted).
 pub(crate) const MARKER: Key = Key { name: b"unfinished restore", hidden: true };
 
 #[derive(Default)]
@@ -37,6 +37,13 @@ impl RestoreCheck {
         let (check, required) = (self.clone(), self.required.load(SeqCst));
         move || _ = check.passed.fetch_max(required + 1, SeqCst)
     }
+}
+
+/// The salt, if the restore of this backup is under way.
+pub(crate) fn read_salt(tx: &mut Tx, backup: u64) -> Result<Option<u64>> {
+    let marker =
+        tx.read_record::<[[u8; 8]; 2]>(MARKER, Mode::Read)?.map(|marker| marker.map(u64::from_le_bytes));
+    Ok(marker.filter(|&[id, _]| id == backup).map(|[_, salt]| salt))
 }
 
 pub(crate) fn read_marker(tx: &mut Tx) -> Result<Option<u64>> {

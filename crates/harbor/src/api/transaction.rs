@@ -7,6 +7,7 @@ use crate::body::{Tx, nesting};
 use crate::encoding::keys::{Key, Names};
 use crate::error::{Error, Result};
 use crate::runtime::{Input, Outcome, Submission};
+use crate::tree::PartId;
 use harbor_core::client::{Failure, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -90,6 +91,12 @@ impl<'a> Transaction<'a> {
     /// Without a deadline it waits for as long as it must: overload refuses nobody.
     pub fn deadline(self, deadline: Instant) -> Self {
         Transaction { deadline: Some(deadline), ..self }
+    }
+
+    /// Declares a part of a [raw collection](crate::collections::raw), as its hints foresee it.
+    pub fn part(mut self, part: PartId, mode: Mode) -> Self {
+        self.declared.push(Want { object: self.node.runtime.hasher.id(part.key()), mode });
+        self
     }
 
     pub(crate) fn declare(&mut self, key: Key, mode: Mode) {

@@ -7,10 +7,11 @@
 //! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
 
 use super::file::{Contents, Reader, verify};
-use crate::api::restore_check::{MARKER, read_marker};
+use crate::api::restore_check::{MARKER, read_marker, read_salt};
 use crate::api::{Entry, Harbor, Transaction};
 use crate::encoding::envelope::Envelope;
 use crate::error::{Error, Result};
+use crate::tree::garbage;
 use harbor_core::client::{Failure, Mode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -127,9 +128,11 @@ impl<'a> Restore<'a> {
     /// From now on this node refuses clients, and so does any that starts later. Call
     /// [`Restore::expect`] on the others that are running.
     pub fn begin(&self) -> Result<()> {
-        let id = self.id.to_le_bytes();
-        with_marker(self.harbor.transaction(), Mode::Write)
-            .run(move |tx| tx.write(MARKER, Some((Envelope::default(), &id))))?;
+        let id = self.id;
+        with_marker(self.harbor.transaction(), Mode::Write).run(move |tx| {
+            let salt = read_salt(tx, id)?.unwrap_or_else(|| tx.random().max(1));
+            tx.write(MARKER, Some((Envelope::default(), [id, salt].map(u64::to_le_bytes).as_flattened())))
+        })?;
         self.expect();
         Ok(())
     }
@@ -148,24 +151,39 @@ impl<'a> Restore<'a> {
 
     /// Writes in as few transactions as their limits allow, even past `memory_limit_mb`. It fails once the restore
     /// is over, so that a late repeat cannot undo a client's write.
-    pub fn write(&self, entries: Vec<Entry>) -> Result<()> {
+    pub fn write(&self, mut entries: Vec<Entry>) -> Result<()> {
+        let id = self.id;
+        let salt = with_marker(self.harbor.transaction(), Mode::Read).run(move |tx| read_salt(tx, id))?;
+        let salt = salt.ok_or_else(superseded)?;
+        for entry in &mut entries {
+            if let Some((part, value)) =
+                garbage::salted(entry.as_key(), entry.envelope.kind, &entry.value, salt)
+            {
+                part.into_iter().for_each(|part| entry.key = part.key().name.into());
+                entry.value = value.to_vec();
+            }
+        }
+        self.write_salted(entries, salt)
+    }
+
+    fn write_salted(&self, entries: Vec<Entry>, salt: u64) -> Result<()> {
         let entries = Arc::new(entries);
         // What they replace counts against the limits too, and only trying tells how much that is.
-        match self.write_at_once(entries.clone()) {
+        match self.write_at_once(entries.clone(), salt) {
             Err(Error::Failed(Failure::TooLarge)) if entries.len() > 1 => {
                 let mut first = Arc::unwrap_or_clone(entries);
                 let second = first.split_off(first.len() / 2);
-                self.write(first).and_then(|()| self.write(second))
+                self.write_salted(first, salt).and_then(|()| self.write_salted(second, salt))
             }
             written => written,
         }
     }
 
-    fn write_at_once(&self, entries: Arc<Vec<Entry>>) -> Result<()> {
+    fn write_at_once(&self, entries: Arc<Vec<Entry>>, salt: u64) -> Result<()> {
         let (id, mut transaction) = (self.id, with_marker(self.harbor.transaction(), Mode::Read));
         entries.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
-        transaction.run(move |tx| match read_marker(tx)? {
-            Some(marker) if marker == id => entries
+        transaction.run(move |tx| match read_salt(tx, id)? {
+            Some(found) if found == salt => entries
                 .iter()
                 .try_for_each(|entry| tx.write(entry.as_key(), Some((entry.envelope, &entry.value)))),
             _ => Err(superseded()),
@@ -177,7 +195,10 @@ impl<'a> Restore<'a> {
         let id = self.id;
         with_marker(self.harbor.transaction(), Mode::Write).run(move |tx| match read_marker(tx)? {
             Some(marker) if marker != id => Err(superseded()),
-            _ => tx.write(MARKER, None),
+            _ => {
+                read_salt(tx, id)?.map_or(Ok(()), |salt| garbage::add_restored(tx, salt))?;
+                tx.write(MARKER, None)
+            }
         })
     }
 }

@@ -6,10 +6,11 @@ mod habits;
 pub(crate) mod handle;
 pub(crate) mod nesting;
 mod object;
+mod parts;
 pub(crate) mod run;
 pub(crate) mod stack;
 mod tx;
 mod values;
 
-pub use object::{Bytes, Object};
+pub use object::Object;
 pub use tx::Tx;

@@ -1,9 +1,7 @@
-//! Typed names for objects, and the bytes that come out of them.
+//! Typed names for objects.
 
-use harbor_core::Value;
 use std::fmt;
 use std::marker::PhantomData;
-use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 /// A key, and the type of what is stored under it. Making one touches nothing, and cloning it is cheap.
@@ -55,39 +53,5 @@ impl<T> Clone for Object<T> {
 impl<T> fmt::Debug for Object<T> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "Object(\"{}\")", self.key.escape_ascii())
-    }
-}
-
-/// A key's value, shared with the node and not copied.
-#[derive(Clone)]
-pub struct Bytes {
-    pub(crate) bucket: Value,
-    pub(crate) place: Range<usize>,
-}
-
-impl Deref for Bytes {
-    type Target = [u8];
-    fn deref(&self) -> &[u8] {
-        &self.bucket[self.place.clone()]
-    }
-}
-
-impl AsRef<[u8]> for Bytes {
-    fn as_ref(&self) -> &[u8] {
-        self
-    }
-}
-
-impl PartialEq for Bytes {
-    fn eq(&self, other: &Bytes) -> bool {
-        **self == **other
-    }
-}
-
-impl Eq for Bytes {}
-
-impl fmt::Debug for Bytes {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "b\"{}\"", self.escape_ascii())
     }
 }

@@ -46,7 +46,8 @@ impl<T> Run<T> {
             if result.is_err() {
                 tx.rollback();
             }
-            (tx.finish(), result)
+            let listed = tx.list_garbage().inspect_err(|_| tx.rollback());
+            (tx.finish(), listed.and(result))
         });
         Run { coroutine: Some(coroutine), handle }
     }

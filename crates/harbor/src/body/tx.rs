@@ -2,7 +2,7 @@
 
 use super::habits::Habit;
 use super::handle::{Pause, RunHandle, Yielder};
-use super::object::Bytes;
+use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::{self, Envelope};
 use crate::encoding::keys::{self, Hasher, Key, Names};
 use crate::error::{Error, Result};
@@ -28,6 +28,8 @@ pub struct Tx {
     /// When the body went on after its last step.
     resumed: Option<Instant>,
     pub(super) expiry: Expiry,
+    /// The collections that it has made large.
+    pub(super) founded: Vec<u64>,
     /// The type of the user's closure, if it is known.
     pub(crate) body_type: TypeId,
     /// A simulator's wall clock and random numbers, in place of the machine's.
@@ -81,8 +83,7 @@ impl Tx {
 
     /// Whether using this key would need no trip.
     pub fn has_at_hand(&self, key: impl AsRef<[u8]>) -> bool {
-        let id = self.hasher.id(Key::plain(&key));
-        self.slots.binary_search_by_key(&id, |slot| slot.id).is_ok()
+        self.holds(Key::plain(&key))
     }
 
     /// Discovers several keys in one trip. They count as read.
@@ -92,15 +93,8 @@ impl Tx {
 
     /// The same, with a mode for each key.
     pub fn prefetch_each<K: AsRef<[u8]>>(&mut self, keys: impl IntoIterator<Item = (K, Mode)>) -> Result<()> {
-        let want = |(key, mode)| (Want { object: self.hasher.id(Key::plain(&key)), mode }, key);
-        let keys: Vec<(Want, K)> = keys.into_iter().map(want).collect();
-        let missing: Vec<_> = keys.iter().filter(|(want, _)| self.mark_read(want.object).is_none()).collect();
-        if !missing.is_empty() {
-            let wants = missing.iter().map(|(want, _)| *want).collect();
-            self.discover(wants, missing.iter().map(|(_, key)| key.as_ref()))?;
-            missing.iter().for_each(|(want, _)| _ = self.mark_read(want.object));
-        }
-        Ok(())
+        let keys = Vec::from_iter(keys);
+        self.fetch(keys.iter().map(|(key, mode)| (Key::plain(key), *mode)))
     }
 
     /// Waits until all that this run has read is durable, and was still current after this call began.
@@ -117,6 +111,7 @@ impl Tx {
     /// or the body is run again. So this is only for writes that do no harm alone, such as a
     /// [mark](crate::Envelope::mark).
     pub fn commit_retaining(&mut self) -> Result<()> {
+        self.list_garbage()?;
         let mut writes = Vec::new();
         for slot in &mut self.slots {
             if let Some(value) = slot.written.take() {
@@ -176,6 +171,7 @@ impl Tx {
             slots: objects.into_iter().map(Slot::new).collect(),
             resumed: None,
             expiry: Expiry::default(),
+            founded: Vec::new(),
             body_type: TypeId::of::<()>(),
             simulated: None,
         }
@@ -186,6 +182,29 @@ impl Tx {
         // SAFETY: the promise made to `new`. A `Tx` is not `Send`, so this is the run's own thread.
         let objects = unsafe { &*self.yielder }.suspend(pause);
         self.check().map(|()| objects)
+    }
+
+    pub(super) fn holds(&self, key: Key) -> bool {
+        self.slots.binary_search_by_key(&self.hasher.id(key), |slot| slot.id).is_ok()
+    }
+
+    pub(crate) fn fetch<'a>(&mut self, keys: impl Iterator<Item = (Key<'a>, Mode)>) -> Result<()> {
+        let mut missing = Vec::new();
+        for (key, mode) in keys {
+            let object = self.hasher.id(key);
+            missing.extend(self.mark_read(object).is_none().then_some((Want { object, mode }, key)));
+        }
+        if !missing.is_empty() {
+            let names = missing.iter().filter(|(_, key)| !key.hidden).map(|(_, key)| key.name);
+            self.discover(missing.iter().map(|(want, _)| *want).collect(), names)?;
+            missing.iter().for_each(|(want, _)| _ = self.mark_read(want.object));
+        }
+        Ok(())
+    }
+
+    /// Each bucket that it has written, as it was and as it is.
+    pub(super) fn changes(&self) -> impl Iterator<Item = (&Value, &Value)> {
+        self.slots.iter().filter_map(|slot| Some((&slot.given, slot.written.as_ref()?)))
     }
 
     pub(crate) fn has_read_more_than(&self, objects: usize) -> bool {
@@ -251,9 +270,10 @@ impl Tx {
         loop {
             match self.mark_read(object) {
                 Some(index) => return Ok(&mut self.slots[index]),
-                None => {
-                    self.discover([Want { object, mode }].into_iter().collect(), [key.name].into_iter())?
-                }
+                None => self.discover(
+                    [Want { object, mode }].into_iter().collect(),
+                    (!key.hidden).then_some(key.name).into_iter(),
+                )?,
             }
         }
     }

@@ -4,8 +4,9 @@
 //! once that is committed, no node with a slower clock shows the key again.
 
 use super::habits::Habit;
-use super::object::{Bytes, Object};
+use super::object::Object;
 use super::tx::{Intent, Tx};
+use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::Key;
 use crate::encoding::typed;
@@ -102,7 +103,7 @@ impl Tx {
     }
 
     #[inline(always)]
-    fn value(&mut self, key: Key, intent: Intent) -> Result<Option<(Kind, Bytes)>> {
+    pub(super) fn value(&mut self, key: Key, intent: Intent) -> Result<Option<(Kind, Bytes)>> {
         match self.read_for(key, intent)? {
             Some((Envelope { kind: Kind::Placeholder, .. }, _)) | None => Ok(None),
             Some((envelope, _)) if envelope.expires.is_some() && self.has_expired(envelope) => {

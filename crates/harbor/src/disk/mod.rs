@@ -37,7 +37,7 @@ pub(crate) struct Disk {
     pool: BlockingPool,
     on_finished: Arc<dyn Fn(Finished) + Send + Sync>,
     /// Files that are open, or have work.
-    files: FxHashMap<File, Queue>,
+    files: FxHashMap<File, DiskQueue>,
     startable: Vec<File>,
     pub done: Vec<(OpId, File, OpResult)>,
     pub syncs: u64,
@@ -46,7 +46,7 @@ pub(crate) struct Disk {
 }
 
 #[derive(Default)]
-struct Queue {
+struct DiskQueue {
     waiting: VecDeque<(OpId, Op)>,
     /// A batch is under way, and has the handle.
     busy: bool,
@@ -162,7 +162,7 @@ impl Disk {
         }
         if self.files.len() > MAX_OPEN_FILES {
             // A failed write-back is sure to be reported only through a handle that was open when it failed.
-            let unsynced = |queue: &Queue| queue.handle.as_ref().is_some_and(|handle| handle.unsynced);
+            let unsynced = |queue: &DiskQueue| queue.handle.as_ref().is_some_and(|handle| handle.unsynced);
             self.files.retain(|&other, queue| {
                 other == file || queue.busy || !queue.waiting.is_empty() || unsynced(queue)
             });
@@ -170,7 +170,7 @@ impl Disk {
     }
 }
 
-impl Queue {
+impl DiskQueue {
     /// Writes that follow each other in the file go as one, so a disk that falls behind syncs less often.
     fn next_batch(&mut self) -> (SmallVec<[OpId; 2]>, Op) {
         let (id, mut op) = self.waiting.pop_front().expect("it has work");

@@ -32,10 +32,16 @@ pub enum Kind {
     Typed,
     /// No value: the key is missing, and is stored only to have a mark.
     Placeholder,
-    /// A Redis list.
+    /// A [`Queue`](crate::Queue), which is also a Redis list.
     List,
     /// A Redis hash.
     Hash,
+    /// A [`Map`](crate::Map).
+    Map,
+    /// A Redis set.
+    Set,
+    /// A Redis sorted set.
+    SortedSet,
 }
 
 impl Envelope {
@@ -53,6 +59,11 @@ impl Kind {
     /// Whether the value is its bytes and no more.
     pub fn is_string(self) -> bool {
         matches!(self, Kind::String | Kind::Integer)
+    }
+
+    /// Whether the value is the root of a [collection](crate::collections).
+    pub fn is_collection(self) -> bool {
+        matches!(self, Kind::List | Kind::Hash | Kind::Map | Kind::Set | Kind::SortedSet)
     }
 }
 

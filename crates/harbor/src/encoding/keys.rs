@@ -51,6 +51,11 @@ impl Hasher {
         self.id(Key::plain(key))
     }
 
+    #[cfg(feature = "simulation")]
+    pub fn id_of_hidden(&self, key: impl AsRef<[u8]>) -> ObjectId {
+        self.id(Key { name: key.as_ref(), hidden: true })
+    }
+
     pub(crate) fn id(&self, key: Key) -> ObjectId {
         ObjectId::from_hash(if key.hidden { self.hidden } else { self.plain }.hash(key.name))
     }

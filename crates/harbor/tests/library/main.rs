@@ -3,6 +3,7 @@
 mod backups;
 mod bodies;
 mod cluster;
+mod collections;
 mod config;
 mod large_values;
 mod overload;

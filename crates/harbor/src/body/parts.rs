@@ -1,0 +1,71 @@
+//! Collections as a run sees them: their roots are keys, and their parts hidden keys.
+//!
+//! A root may be deleted, overwritten, moved or found expired by any code that writes keys, and a write may be taken
+//! back. So none of those places knows of parts. At its end, the run compares the roots that it found with those it leaves.
+
+use super::tx::{Intent, Tx};
+use crate::encoding::bytes::Bytes;
+use crate::encoding::envelope::Envelope;
+use crate::encoding::keys::{self, Key};
+use crate::error::Result;
+use crate::tree::{PartId, Parts, garbage, id_of};
+use harbor_core::client::Mode;
+use std::collections::BTreeSet;
+
+impl Parts for Tx {
+    fn part(&mut self, id: PartId, mode: Mode) -> Result<Option<Bytes>> {
+        Ok(self.read(id.key(), mode)?.map(|(_, bytes)| bytes))
+    }
+
+    fn set_part(&mut self, id: PartId, bytes: Option<Bytes>) -> Result<()> {
+        let existed = self.part(id, Mode::Write)?.is_some();
+        if !existed && bytes.is_none() {
+            return Ok(());
+        }
+        if !existed && id != garbage::LIST && id == PartId::top(id.collection()) {
+            self.founded.push(id.collection());
+        }
+        self.write(id.key(), bytes.as_deref().map(|bytes| (Envelope::default(), bytes)))
+    }
+
+    fn prefetch_parts(&mut self, wanted: &[(PartId, Mode)]) -> Result<()> {
+        self.fetch(wanted.iter().map(|(id, mode)| (id.key(), *mode)))
+    }
+
+    fn has_part_at_hand(&self, id: PartId) -> bool {
+        self.holds(id.key())
+    }
+
+    fn draw(&mut self) -> u64 {
+        self.random()
+    }
+}
+
+impl Tx {
+    /// What is stored under a key that has a value.
+    pub(crate) fn live(&mut self, key: Key, mode: Mode) -> Result<Option<(Envelope, Bytes)>> {
+        if self.value(key, Intent::Known(mode))?.is_some() { self.read(key, mode) } else { Ok(None) }
+    }
+
+    /// Puts on the garbage list each large collection that this run leaves with no root.
+    pub(super) fn list_garbage(&mut self) -> Result<()> {
+        let mut orphans = BTreeSet::from_iter(std::mem::take(&mut self.founded));
+        self.changes().flat_map(|(old, _)| roots(old)).for_each(|id| _ = orphans.insert(id));
+        if !orphans.is_empty() {
+            self.changes().flat_map(|(_, new)| roots(new)).for_each(|id| _ = orphans.remove(&id));
+        }
+        for id in orphans {
+            // One that has become small again has deleted its own parts.
+            let top = PartId::top(id);
+            if !self.has_part_at_hand(top) || self.part(top, Mode::Read)?.is_some() {
+                garbage::add_collection(self, id)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The ids of the large collections whose roots are in a bucket.
+fn roots(bucket: &[u8]) -> impl Iterator<Item = u64> {
+    keys::entries(bucket).flatten().filter_map(|(_, envelope, place)| id_of(envelope.kind, &bucket[place]))
+}

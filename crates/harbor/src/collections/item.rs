@@ -1,0 +1,59 @@
+//! The values in collections.
+
+use crate::encoding::envelope::Kind;
+use crate::encoding::typed;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// What a queue or a map can hold: whatever an [`Object`](crate::Object) can, and in the same form; or an [`Item`].
+pub trait Element: Sized {
+    #[doc(hidden)]
+    fn to_item(&self) -> Result<Item, String>;
+    #[doc(hidden)]
+    fn from_item(kind: Kind, bytes: &[u8]) -> Result<Self, String>;
+}
+
+/// A value of any type, as it is stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Item {
+    /// How the bytes are to be read.
+    pub kind: Kind,
+    /// As [`Tx::get_stored`](crate::Tx::get_stored) would give them for a key with this value.
+    pub bytes: Vec<u8>,
+}
+
+impl Item {
+    /// Its form in a [raw](super::raw) collection.
+    pub fn to_stored(&self) -> Vec<u8> {
+        Item::stored(self.kind, &self.bytes)
+    }
+
+    /// The same, from its fields.
+    pub fn stored(kind: Kind, bytes: &[u8]) -> Vec<u8> {
+        [&*postcard::to_slice(&kind, &mut [0; 5]).expect("a varint fits"), bytes].concat()
+    }
+
+    /// The fields of a stored item.
+    pub fn parse(stored: &[u8]) -> Option<(Kind, &[u8])> {
+        postcard::take_from_bytes(stored).ok()
+    }
+}
+
+impl Element for Item {
+    fn to_item(&self) -> Result<Item, String> {
+        Ok(self.clone())
+    }
+
+    fn from_item(kind: Kind, bytes: &[u8]) -> Result<Item, String> {
+        Ok(Item { kind, bytes: bytes.into() })
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Element for T {
+    fn to_item(&self) -> Result<Item, String> {
+        typed::encode(self).map(|(kind, bytes)| Item { kind, bytes })
+    }
+
+    fn from_item(kind: Kind, bytes: &[u8]) -> Result<T, String> {
+        typed::decode(kind, bytes)
+    }
+}

@@ -1,0 +1,32 @@
+//! A [`Queue`] and an ordered [`Map`], for any transaction.
+//!
+//! A small collection is one object, under its key, and an empty one is a missing key. A large one is split into hidden
+//! objects of a few kilobytes, and an operation moves and logs only those that it touches.
+//!
+//! - **Keep the handle, and clone it.** It remembers where things were, so that an operation usually fetches all its
+//!   objects in one trip. A new handle takes a trip for each level of the tree.
+//! - Declaring the key helps while the collection is small. Once it is large, nearly every operation only reads the key,
+//!   and transactions that declare it as written take turns for nothing.
+//! - To delete or overwrite the key drops the whole collection, however large. Its memory comes back soon afterwards.
+//! - The [limits](crate::MAX_OBJECTS) of a transaction hold, so one can read about 10 MB of small items. Read more
+//!   in pages. An item must fit in [an object](crate::MAX_OBJECT_BYTES), with the collection's key and 256 bytes of ours.
+
+mod handle;
+mod item;
+mod key;
+mod map;
+mod queue;
+
+pub use item::{Element, Item};
+pub use key::{AnyKey, OrderedKey};
+pub use map::Map;
+pub use queue::Queue;
+
+/// Collections of byte strings, for a layer that keeps its own account of keys, as the Redis server does.
+pub mod raw {
+    #[cfg(feature = "simulation")]
+    pub use crate::tree::memory::MemoryParts;
+    pub use crate::tree::{
+        Direction, End, Hints, PartId, Parts, RawMap, RawQueue, Root, Touch, copy, is_large,
+    };
+}

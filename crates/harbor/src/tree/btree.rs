@@ -1,0 +1,285 @@
+//! A B+ tree whose nodes are parts: finding a leaf, and changing it.
+
+use super::garbage;
+use super::node::{Child, Node};
+use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
+use super::path::{Path, Shape, Step, Target, child_number};
+use super::root::{Holding, Root, fresh_id};
+use crate::error::Result;
+use harbor_core::client::{Failure, Mode};
+use std::ops::Range;
+
+/// The usual limits on a node. A write logs a whole leaf, and a read of everything needs them all in one transaction.
+const MAP_LEAF_BYTES: usize = 2 << 10;
+pub(super) const QUEUE_LEAF_BYTES: usize = 4 << 10;
+const INNER_BYTES: usize = 2 << 10;
+/// A map stays in its root for as long as a Redis hash stays in order, and for as long as one leaf would do.
+const SMALL_MAP_ENTRIES: usize = 128;
+const SMALL_MAP_BYTES: usize = 20 << 10;
+/// Two keys must differ within so many bytes, for an inner node has to tell them apart.
+const SEPARATOR_BYTES: usize = 128 << 10;
+
+#[derive(Clone)]
+pub(super) struct Tree {
+    pub root: Root,
+    pub shape: Shape,
+}
+
+impl Tree {
+    pub fn is_counted(&self) -> bool {
+        self.shape != Shape::Plain
+    }
+
+    pub fn part(&self, number: u64) -> PartId {
+        PartId::new(self.root.id().expect("only a large collection has parts"), number)
+    }
+
+    pub fn load(&self, parts: &mut dyn Parts, number: u64, mode: Mode) -> Result<Node> {
+        if let Holding::Small(node) = &self.root.content {
+            return Ok(node.clone());
+        }
+        let node = Node::parse(parts.part(self.part(number), mode)?.ok_or_else(malformed)?)?;
+        self.root.hints.iter().for_each(|hints| hints.learn(self.part(number), &node));
+        Ok(node)
+    }
+
+    pub fn store(&self, parts: &mut dyn Parts, number: u64, node: Node) -> Result<()> {
+        self.root.hints.iter().for_each(|hints| hints.learn(self.part(number), &node));
+        parts.set_part(self.part(number), Some(node.bytes))
+    }
+
+    /// The path that the hints suggest.
+    pub fn guess(&self, place: Target) -> Option<Path> {
+        self.root.hints.as_ref()?.path(self.root.id()?, place)
+    }
+
+    /// Fetches in one trip what a split at `place` is likely to need.
+    pub fn prepare_split(&self, parts: &mut dyn Parts, place: Target) -> Result<()> {
+        let Some((path, id)) = self.guess(place).zip(self.root.id()) else { return Ok(()) };
+        parts.prefetch_parts(&path.wanted_for_split(id, self.is_counted()))
+    }
+
+    /// Reads every node on the way to a leaf.
+    pub fn find(&self, parts: &mut dyn Parts, place: Target, mode: Mode) -> Result<(Path, Node)> {
+        let inner_mode = if self.is_counted() { mode } else { Mode::Read };
+        if let Some((path, id)) = self.guess(place).zip(self.root.id()) {
+            parts.prefetch_parts(&Vec::from_iter(path.wanted(id, inner_mode, mode)))?;
+        }
+        let mut path = Path::default();
+        loop {
+            let is_leaf = path.steps.last().is_some_and(|step| step.node.header.height == 1);
+            let node = self.load(parts, path.leaf, if is_leaf { mode } else { inner_mode })?;
+            if node.is_leaf() {
+                return Ok((path, node));
+            }
+            path.descend(node, place)?;
+        }
+    }
+
+    /// Whether a node that has changed so needs a change in its parent.
+    pub fn reshapes(&self, old: &Node, new: &Node) -> bool {
+        new.len() == 0 || new.is_overfull(self.usual_bytes(new)) || self.should_merge(old, new)
+    }
+
+    /// Puts `new` in place of the node at the end of `path`, and mends the tree above it.
+    pub fn replace(
+        &mut self,
+        parts: &mut dyn Parts,
+        mut path: Path,
+        mut old: Node,
+        mut new: Node,
+    ) -> Result<()> {
+        // A leaf's range grows when its neighbour goes, and this is when it finds out.
+        if self.shape == Shape::Plain && new.is_leaf() && new.fences() != path.fences() {
+            new = new.with_fences(path.fences());
+        }
+        let mut number = path.leaf;
+        while let Some(Step { number: above, node: parent, at }) = path.steps.pop() {
+            let least = parent.entry(at)?.0;
+            let changed = if new.len() == 0 {
+                parts.set_part(self.part(number), None)?;
+                parent.splice(at..at + 1, [])
+            } else if new.is_overfull(self.usual_bytes(&new)) {
+                let mut pieces = self.split(&new)?;
+                pieces[0].0 = least;
+                self.adopt(parts, (above, &parent), at..at + 1, Some(number), pieces)?
+            } else if let Some(changed) = self.merge(parts, (&parent, at), &old, &new)? {
+                changed
+            } else if self.is_counted() && new.count() != old.count() {
+                self.adopt(parts, (above, &parent), at..at + 1, Some(number), vec![(least, new)])?
+            } else {
+                return self.store(parts, number, new);
+            };
+            (number, old, new) = (above, parent, changed);
+        }
+        self.replace_top(parts, new)
+    }
+
+    /// Removes the entries of these ranks. Whole subtrees go to the garbage list unread.
+    pub fn remove_ranks(&mut self, parts: &mut dyn Parts, mut ranks: Range<usize>) -> Result<()> {
+        while !ranks.is_empty() {
+            let (mut path, leaf) = self.find(parts, Target::Rank(ranks.start), Mode::Write)?;
+            let (mut old, mut first) = (leaf, ranks.start - path.before);
+            let mut doomed = old.len().saturating_sub(first).min(ranks.len());
+            let mut removed = doomed;
+            // Climb for as long as all of a node would go.
+            while let Some(step) = path.steps.pop_if(|_| first == 0 && doomed == old.len()) {
+                let mut numbers = Vec::new();
+                removed = 0;
+                for (_, child) in step.node.children().skip(step.at) {
+                    if removed + child.count > ranks.len() {
+                        break;
+                    }
+                    removed += child.count;
+                    numbers.push(child.number);
+                }
+                (path.leaf, old, first, doomed) = (step.number, step.node, step.at, numbers.len());
+                if first > 0 || doomed < old.len() || path.steps.is_empty() {
+                    garbage::add(parts, self.part(TOP).collection(), &numbers)?;
+                    break;
+                }
+            }
+            ranks.end -= Some(removed).filter(|&removed| removed > 0).ok_or_else(malformed)?;
+            let new = old.splice(first..first + doomed, []);
+            self.replace(parts, path, old, new)?;
+        }
+        Ok(())
+    }
+
+    fn replace_top(&mut self, parts: &mut dyn Parts, mut top: Node) -> Result<()> {
+        while !top.is_leaf() && top.len() <= 1 {
+            let mut child = Node::empty(0);
+            if let Some((_, only)) = top.children().next() {
+                child = self.load(parts, only.number, Mode::Write)?;
+                parts.set_part(self.part(only.number), None)?;
+            }
+            let named = top.header.named;
+            top = child.with_fences((&[], &[])).with(|header| header.named = named);
+        }
+        let is_few = top.len() <= SMALL_MAP_ENTRIES && top.size() <= SMALL_MAP_BYTES;
+        if self.shape != Shape::Sequence && top.is_leaf() && (is_few || !top.is_overfull(MAP_LEAF_BYTES)) {
+            return self.make_small(parts, top, if self.is_counted() { 0 } else { TALLIES });
+        }
+        while top.is_overfull(self.usual_bytes(&top)) {
+            let pieces = self.split(&top)?;
+            if self.root.is_small() {
+                self.root.set(Holding::Large(fresh_id(parts)));
+                let first = (TOP..=1).chain((0..pieces.len() as u32).map(|nth| child_number(TOP, nth)));
+                parts
+                    .prefetch_parts(&Vec::from_iter(first.map(|number| (self.part(number), Mode::Write))))?;
+            }
+            let height = top.header.height.checked_add(1).ok_or_else(malformed)?;
+            let above = Node::empty(height).with(|header| header.named = top.header.named);
+            top = self.adopt(parts, (TOP, &above), 0..0, None, pieces)?;
+        }
+        self.store(parts, TOP, top)
+    }
+
+    /// Makes `node` the root. If the collection was large, deletes its top and so many parts after that.
+    pub fn make_small(&mut self, parts: &mut dyn Parts, node: Node, others: u64) -> Result<()> {
+        if !self.root.is_small() {
+            let doomed = Vec::from_iter((TOP..=others).map(|number| (self.part(number), Mode::Write)));
+            parts.prefetch_parts(&doomed)?;
+            doomed.into_iter().try_for_each(|(id, _)| parts.set_part(id, None))?;
+        }
+        self.root.set(Holding::Small(node));
+        Ok(())
+    }
+
+    /// Each piece, with the least key that belongs in it.
+    fn split<'a>(&self, node: &'a Node) -> Result<Vec<(&'a [u8], Node)>> {
+        let (runs, keys) =
+            (node.runs(self.usual_bytes(node)), Vec::from_iter(node.iter().map(|(key, _)| key)));
+        let mut bounds = vec![node.fences().0];
+        for run in &runs[1..] {
+            let Some(&[before, least]) = keys.get(run.start - 1..=run.start) else { return Err(malformed()) };
+            let common = std::iter::zip(before, least).take_while(|(a, b)| a == b).count();
+            if node.is_leaf() && common >= SEPARATOR_BYTES {
+                return Err(Failure::TooLarge.into());
+            }
+            bounds.push(least.get(..=common).filter(|_| node.is_leaf()).unwrap_or(least));
+        }
+        bounds.push(node.fences().1);
+        let is_fenced = self.shape == Shape::Plain && node.is_leaf();
+        let pieces = runs.into_iter().zip(bounds.windows(2)).map(|(run, bounds)| {
+            (bounds[0], node.piece(run, if is_fenced { (bounds[0], bounds[1]) } else { (&[], &[]) }))
+        });
+        Ok(pieces.collect())
+    }
+
+    /// Stores `children`, and returns their parent with them in `place`. The first may have a number already.
+    fn adopt(
+        &self,
+        parts: &mut dyn Parts,
+        (above, parent): (u64, &Node),
+        place: Range<usize>,
+        first: Option<u64>,
+        children: Vec<(&[u8], Node)>,
+    ) -> Result<Node> {
+        // The names follow from the parent, so a run that starts over asks for the same ones.
+        let (mut numbers, mut named) = (Vec::from_iter(first), parent.header.named);
+        while numbers.len() < children.len() {
+            let count = (children.len() - numbers.len()) as u32;
+            let fresh = (0..count).map(|nth| self.part(child_number(above, named.wrapping_add(nth))));
+            let fresh = Vec::from_iter(fresh.map(|id| (id, Mode::Write)));
+            parts.prefetch_parts(&fresh)?;
+            for (id, mode) in fresh {
+                numbers.extend(parts.part(id, mode)?.is_none().then_some(id.number()));
+            }
+            named = named.wrapping_add(count);
+        }
+        let mut entries = Vec::new();
+        for ((least, node), number) in children.into_iter().zip(numbers) {
+            entries.push((least, self.child(number, &node)));
+            self.store(parts, number, node)?;
+        }
+        let parent = parent.splice(place, entries.iter().map(|(least, child)| (*least, &child[..])));
+        Ok(if named == parent.header.named { parent } else { parent.with(|header| header.named = named) })
+    }
+
+    /// Tried each time that a thin node halves, so that one with a full neighbour does not keep asking.
+    fn should_merge(&self, old: &Node, new: &Node) -> bool {
+        new.size() < self.usual_bytes(new) / 4 && new.size().leading_zeros() > old.size().leading_zeros()
+    }
+
+    /// If the child `at` is thin, and fits in one node with its neighbour, returns the parent of that node.
+    fn merge(
+        &self,
+        parts: &mut dyn Parts,
+        (parent, at): (&Node, usize),
+        old: &Node,
+        new: &Node,
+    ) -> Result<Option<Node>> {
+        if !self.should_merge(old, new) {
+            return Ok(None);
+        }
+        let first = at.saturating_sub(1);
+        let mut pair = parent.children().skip(first);
+        let Some(((least, left), (between, right))) = pair.next().zip(pair.next()) else { return Ok(None) };
+        let other = self.load(parts, if at == first { right.number } else { left.number }, Mode::Write)?;
+        let (low, high) = if at == first { (new, &other) } else { (&other, new) };
+        let moved = high.iter().enumerate();
+        let moved =
+            moved.map(|(at, (key, value))| (if at == 0 && !high.is_leaf() { between } else { key }, value));
+        let merged = low.splice(low.len()..low.len(), moved).with_fences((low.fences().0, high.fences().1));
+        if merged.is_overfull(self.usual_bytes(&merged)) {
+            return Ok(None);
+        }
+        let child = self.child(left.number, &merged);
+        self.store(parts, left.number, merged)?;
+        parts.set_part(self.part(right.number), None)?;
+        Ok(Some(parent.splice(first..first + 2, [(least, &child[..])])))
+    }
+
+    fn child(&self, number: u64, node: &Node) -> Vec<u8> {
+        Child { number, count: if self.is_counted() { node.count() } else { 0 } }.encode()
+    }
+
+    fn usual_bytes(&self, node: &Node) -> usize {
+        match self.shape {
+            _ if !node.is_leaf() => INNER_BYTES,
+            Shape::Sequence => QUEUE_LEAF_BYTES,
+            Shape::Plain | Shape::Ranked => MAP_LEAF_BYTES,
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The list of subtrees that no collection has any more.
+//!
+//! A transaction that drops more parts than it could touch adds their tops to this list. It is an object like any
+//! other, so that is atomic and durable. Later transactions delete a few parts each, and list their children instead.
+//!
+//! Each entry is a collection's id, with the numbers of some of its parts. A long list moves into a part of the
+//! collection 0, and lists that.
+
+use super::node::Node;
+use super::parts::{PartId, Parts, TALLIES, TOP};
+use super::root::{id_of, large_root};
+use crate::encoding::bytes::Bytes;
+use crate::encoding::envelope::Kind;
+use crate::encoding::keys::Key;
+use crate::error::Result;
+use harbor_core::client::Mode;
+
+pub(crate) const LIST: PartId = PartId::new(0, TOP);
+const LIST_BYTES: usize = 16 << 10;
+/// Few enough for one transaction, even if each is as large as an object can be.
+const PARTS_AT_ONCE: usize = 48;
+
+/// Adds all of a collection.
+pub(crate) fn add_collection(parts: &mut dyn Parts, id: u64) -> Result<()> {
+    add(parts, id, &[TOP])
+}
+
+pub(super) fn add(parts: &mut dyn Parts, id: u64, numbers: &[u64]) -> Result<()> {
+    let mut doomed = load(parts)?;
+    doomed.extend(numbers.iter().map(|&number| PartId::new(id, number)));
+    store(parts, doomed)
+}
+
+/// Deletes some parts. Returns whether there were any.
+pub(crate) fn collect_some(parts: &mut dyn Parts) -> Result<bool> {
+    let mut doomed = load(parts)?;
+    let mut now = Vec::new();
+    while let Some(id) = doomed.pop_if(|_| now.len() < PARTS_AT_ONCE) {
+        // A top takes the fixed parts with it, so that no step adds more to the list than it frees.
+        let last = if id.number() == TOP { TALLIES } else { id.number() };
+        now.extend((id.number()..=last).map(|number| PartId::new(id.collection(), number)));
+    }
+    parts.prefetch_parts(&Vec::from_iter(now.iter().map(|&id| (id, Mode::Write))))?;
+    for &id in &now {
+        // What cannot be read has no children that could be found.
+        let node = parts.part(id, Mode::Write)?.and_then(|bytes| Node::parse(bytes).ok());
+        parts.set_part(id, None)?;
+        let sibling = |number| PartId::new(id.collection(), number);
+        match node {
+            Some(list) if id.collection() == 0 => doomed.extend(decode(&list)),
+            Some(node) if !node.is_leaf() => {
+                doomed.extend(node.children().map(|(_, child)| sibling(child.number)))
+            }
+            _ => {}
+        }
+    }
+    store(parts, doomed).map(|()| !now.is_empty())
+}
+
+/// A hidden entry or a root, as it is restored from a backup: with `salt` added to each collection's id. For the cluster
+/// may have the same collection still, or on its garbage list. The backup's own list is left for [`add_restored`].
+pub(crate) fn salted(key: Key, kind: Kind, value: &[u8], salt: u64) -> Option<(Option<PartId>, Bytes)> {
+    let renamed = |id: PartId| match id.collection() {
+        0 => PartId::new(0, id.number() ^ salt),
+        collection => PartId::new(collection ^ salt, id.number()),
+    };
+    let Some(id) = PartId::of(key) else { return id_of(kind, value).map(|id| (None, large_root(id ^ salt))) };
+    let list = (id.collection() == 0).then(|| Node::parse(value.into()).ok()).flatten();
+    let value = list.map_or_else(|| value.into(), |list| encode(&Vec::from_iter(decode(&list).map(renamed))));
+    Some((Some(renamed(id)), value))
+}
+
+/// Adds the garbage that came with a backup, if there was any.
+pub(crate) fn add_restored(parts: &mut dyn Parts, salt: u64) -> Result<()> {
+    match parts.part(PartId::new(0, salt), Mode::Read)? {
+        Some(_) => add(parts, 0, &[salt]),
+        None => Ok(()),
+    }
+}
+
+fn load(parts: &mut dyn Parts) -> Result<Vec<PartId>> {
+    parts.part(LIST, Mode::Write)?.map_or(Ok(Vec::new()), |bytes| Ok(decode(&Node::parse(bytes)?).collect()))
+}
+
+fn store(parts: &mut dyn Parts, mut doomed: Vec<PartId>) -> Result<()> {
+    if doomed.len() > LIST_BYTES / 8 {
+        let overflow = PartId::new(0, parts.draw().max(TOP + 1));
+        let kept = doomed.split_off(doomed.len() - PARTS_AT_ONCE);
+        parts.set_part(overflow, Some(encode(&doomed)))?;
+        doomed = [&[overflow], &kept[..]].concat();
+    }
+    parts.set_part(LIST, (!doomed.is_empty()).then(|| encode(&doomed)))
+}
+
+fn encode(ids: &[PartId]) -> Bytes {
+    let runs = ids.chunk_by(|a, b| a.collection() == b.collection()).map(|run| {
+        (
+            run[0].collection().to_be_bytes(),
+            Vec::from_iter(run.iter().flat_map(|id| id.number().to_be_bytes())),
+        )
+    });
+    let runs = Vec::from_iter(runs);
+    Node::empty(0).splice(0..0, runs.iter().map(|(id, numbers)| (&id[..], &numbers[..]))).bytes
+}
+
+fn decode(list: &Node) -> impl Iterator<Item = PartId> {
+    list.iter().flat_map(|(id, numbers)| {
+        let id = id.try_into().map(u64::from_be_bytes).ok();
+        numbers
+            .as_chunks()
+            .0
+            .iter()
+            .filter_map(move |&number| Some(PartId::new(id?, u64::from_be_bytes(number))))
+    })
+}

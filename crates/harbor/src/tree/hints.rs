@@ -1,0 +1,118 @@
+//! Remembering the shape of large collections, so that an operation can ask for all its objects at once.
+//!
+//! A hint may be stale, or come from a run that never committed. No answer depends on one.
+
+use super::node::Node;
+use super::parts::{PartId, TALLIES, TOP};
+use super::path::{End, Path, Shape, Target};
+use crate::encoding::envelope::Kind;
+use harbor_core::client::Mode;
+use parking_lot::RwLock;
+use std::collections::HashMap;
+
+/// Beyond this, all is forgotten. Inner nodes are about a hundredth of a collection.
+const MOST_BYTES: usize = 32 << 20;
+const OVERHEAD: usize = 128;
+
+/// The large collections that have been seen, and their inner nodes.
+#[derive(Default)]
+pub struct Hints(RwLock<Known>);
+
+#[derive(Default)]
+struct Known {
+    ids: HashMap<Vec<u8>, (u64, Kind)>,
+    nodes: HashMap<PartId, Node>,
+    bytes: usize,
+}
+
+/// What an operation is going to use.
+#[derive(Clone, Copy)]
+pub enum Touch<'a> {
+    /// A key of a map.
+    Key(&'a [u8], Mode),
+    /// The length of a map, to change it by adding or removing this key.
+    Growth(&'a [u8]),
+    /// The length, to read it.
+    Length,
+    /// An end of a queue.
+    End(End, Mode),
+}
+
+impl Hints {
+    /// The kind of the collection under `key`, if it was large when it was last seen. Then its root need only be read.
+    pub fn large_kind(&self, key: &[u8]) -> Option<Kind> {
+        self.id(key).map(|(_, kind)| kind)
+    }
+
+    /// Adds to `wanted` the parts that the collection under `key` is likely to need.
+    pub fn foresee(&self, key: &[u8], touch: Touch, wanted: &mut Vec<(PartId, Mode)>) {
+        let Some((id, kind)) = self.id(key) else { return };
+        let part = |number, mode| (PartId::new(id, number), mode);
+        let is_tally =
+            |(other, _): &(PartId, Mode)| other.collection() == id && (1..=TALLIES).contains(&other.number());
+        match (Shape::of(kind), touch) {
+            (Shape::Sequence, Touch::End(end, mode)) => wanted.push(part(end as u64, mode)),
+            (Shape::Sequence, Touch::Length) => {
+                wanted.extend(End::BOTH.map(|end| part(end as u64, Mode::Read)))
+            }
+            (Shape::Ranked, Touch::Length) => wanted.push(part(TOP, Mode::Read)),
+            (Shape::Plain, Touch::Length) => {
+                wanted.extend((1..=TALLIES).map(|number| part(number, Mode::Read)))
+            }
+            (shape @ (Shape::Plain | Shape::Ranked), Touch::Key(key, mode)) => {
+                match self.path(id, Target::Key(key)) {
+                    Some(path) if shape == Shape::Ranked => wanted.extend(path.wanted(id, mode, mode)),
+                    Some(path) => wanted.push(part(path.leaf, mode)),
+                    None => wanted.push(part(TOP, Mode::Read)),
+                }
+            }
+            (Shape::Plain, Touch::Growth(key)) if !wanted.iter().any(is_tally) => {
+                wanted.extend(self.path(id, Target::Key(key)).map(|path| part(path.tally(), Mode::Write)));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn path(&self, id: u64, place: Target) -> Option<Path> {
+        let (known, mut path) = (self.0.read(), Path::default());
+        while path.steps.last().is_none_or(|step| step.node.header.height > 1) {
+            path.descend(known.nodes.get(&PartId::new(id, path.leaf))?.clone(), place).ok()?;
+        }
+        Some(path)
+    }
+
+    pub(super) fn learn_root(&self, key: &[u8], id: Option<(u64, Kind)>) {
+        if self.id(key) != id {
+            let mut known = self.0.write();
+            match id {
+                Some(id) => known.add(key.len()).ids.insert(key.to_vec(), id),
+                None => known.ids.remove(key),
+            };
+        }
+    }
+
+    pub(super) fn learn(&self, id: PartId, node: &Node) {
+        if node.is_leaf() || self.0.read().nodes.get(&id).is_some_and(|old| old.bytes == node.bytes) {
+            return;
+        }
+        let mut known = self.0.write();
+        let old = known.nodes.remove(&id).map_or(0, |old| old.bytes.len() + OVERHEAD);
+        known.bytes -= old;
+        known.add(node.bytes.len()).nodes.insert(id, node.clone());
+    }
+
+    fn id(&self, key: &[u8]) -> Option<(u64, Kind)> {
+        self.0.read().ids.get(key).copied()
+    }
+}
+
+impl Known {
+    /// Makes room for one more hint.
+    fn add(&mut self, bytes: usize) -> &mut Known {
+        if self.bytes > MOST_BYTES {
+            *self = Known::default();
+        }
+        self.bytes += bytes + OVERHEAD;
+        self
+    }
+}

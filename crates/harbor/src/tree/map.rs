@@ -1,0 +1,224 @@
+//! An ordered map from bytes to bytes.
+
+use super::btree::Tree;
+use super::node::Node;
+use super::parts::{Parts, TALLIES, TOP};
+use super::path::{Path, Shape, Target};
+use super::range::{Direction, Query};
+use super::root::{Holding, Root};
+use crate::encoding::bytes::Bytes;
+use crate::error::Result;
+use harbor_core::client::Mode;
+use std::ops::{Bound, Range};
+
+/// An ordered map from bytes to bytes, opened for one transaction. After a change, its [root](RawMap::root) must be stored.
+#[derive(Clone)]
+pub struct RawMap(Tree);
+
+impl RawMap {
+    /// A [sorted set](crate::Kind::SortedSet) is *ranked*: it can find an entry by its place in the order, but all its writers conflict.
+    pub fn new(root: Root) -> RawMap {
+        RawMap(Tree { shape: Shape::of(root.kind), root })
+    }
+
+    /// What its key is to hold.
+    pub fn root(&self) -> &Root {
+        &self.0.root
+    }
+
+    /// See [`Root::is_empty`].
+    pub fn is_empty(&self) -> bool {
+        self.root().is_empty()
+    }
+
+    /// See [`Root::is_small`].
+    pub fn is_small(&self) -> bool {
+        self.root().is_small()
+    }
+
+    /// It conflicts with whoever adds or removes a key.
+    pub fn len(&self, parts: &mut dyn Parts) -> Result<usize> {
+        if self.is_small() || self.0.is_counted() {
+            return Ok(self.0.load(parts, TOP, Mode::Read)?.count());
+        }
+        parts
+            .prefetch_parts(&Vec::from_iter((1..=TALLIES).map(|number| (self.0.part(number), Mode::Read))))?;
+        let sum = (1..=TALLIES).try_fold(0, |sum, number| {
+            self.tally(parts, number, Mode::Read).map(|tally| tally.wrapping_add(sum))
+        });
+        Ok(sum?.max(0) as usize)
+    }
+
+    /// The value of `key`.
+    pub fn get(&self, parts: &mut dyn Parts, key: &[u8]) -> Result<Option<Bytes>> {
+        self.get_in_mode(parts, key, Mode::Read)
+    }
+
+    /// The same, for a key that may then be written.
+    pub fn get_in_mode(&self, parts: &mut dyn Parts, key: &[u8], mode: Mode) -> Result<Option<Bytes>> {
+        let (_, leaf) = match self.shortcut(parts, key, mode)? {
+            Some(found) => found,
+            None => self.0.find(parts, Target::Key(key), mode)?,
+        };
+        Ok(leaf.search(key).1)
+    }
+
+    /// Returns the old value.
+    pub fn insert(&mut self, parts: &mut dyn Parts, key: &[u8], value: &[u8]) -> Result<Option<Bytes>> {
+        self.root().check_room(key.len() + value.len())?;
+        self.set(parts, key, Some(value))
+    }
+
+    /// Returns the old value.
+    pub fn remove(&mut self, parts: &mut dyn Parts, key: &[u8]) -> Result<Option<Bytes>> {
+        self.set(parts, key, None)
+    }
+
+    /// Fetches the leaves of many keys, in one trip for each level of the tree.
+    pub fn prefetch<K: AsRef<[u8]>>(&self, parts: &mut dyn Parts, keys: &[K], mode: Mode) -> Result<()> {
+        if self.is_small() || keys.len() < 2 {
+            return Ok(());
+        }
+        let place = |at: usize| Target::Key(keys[at].as_ref());
+        let guesses = (0..keys.len()).map(|at| Some((self.0.part(self.0.guess(place(at))?.leaf), mode)));
+        if let Some(leaves) = guesses.collect::<Option<Vec<_>>>().filter(|_| !self.0.is_counted()) {
+            return parts.prefetch_parts(&leaves);
+        }
+        let inner_mode = if self.0.is_counted() { mode } else { Mode::Read };
+        let mut numbers = vec![TOP; keys.len()];
+        for height in (1..=self.0.load(parts, TOP, inner_mode)?.header.height).rev() {
+            for (at, number) in numbers.iter_mut().enumerate() {
+                let mut path = Path::default();
+                path.descend(self.0.load(parts, *number, inner_mode)?, place(at))?;
+                *number = path.leaf;
+            }
+            let mode = if height == 1 { mode } else { inner_mode };
+            parts
+                .prefetch_parts(&Vec::from_iter(numbers.iter().map(|&number| (self.0.part(number), mode))))?;
+        }
+        Ok(())
+    }
+
+    /// The first `limit` entries within `bounds`, from either side.
+    pub fn range(
+        &self,
+        parts: &mut dyn Parts,
+        (start, end): (Bound<&[u8]>, Bound<&[u8]>),
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>> {
+        let successor = |key: &[u8]| [key, &[0]].concat();
+        let start = match start {
+            Bound::Included(key) => key.to_vec(),
+            Bound::Excluded(key) => successor(key),
+            Bound::Unbounded => Vec::new(),
+        };
+        let end = match end {
+            Bound::Included(key) => Some(successor(key)),
+            Bound::Excluded(key) => Some(key.to_vec()),
+            Bound::Unbounded => None,
+        };
+        let query = Query { start: &start, end: end.as_deref(), ranks: 0..usize::MAX, direction, limit };
+        match self.range_by_fences(parts, &query)? {
+            Some(found) => Ok(found),
+            None => self.0.read(parts, &query),
+        }
+    }
+
+    /// How many keys are less than `key`. The map must be ranked.
+    pub fn rank(&self, parts: &mut dyn Parts, key: &[u8]) -> Result<usize> {
+        assert!(self.0.is_counted(), "only a ranked map has ranks");
+        let (path, leaf) = self.0.find(parts, Target::Key(key), Mode::Read)?;
+        Ok(path.before + leaf.search(key).0)
+    }
+
+    /// The entries of these ranks. The map must be ranked.
+    pub fn slice(&self, parts: &mut dyn Parts, ranks: Range<usize>) -> Result<Vec<(Bytes, Bytes)>> {
+        assert!(self.0.is_counted(), "only a ranked map has ranks");
+        self.0.read(parts, &Query::of_ranks(ranks))
+    }
+
+    /// All the entries of the leaf where `key` belongs. There is one at least, unless the map is empty.
+    pub fn neighbours(&self, parts: &mut dyn Parts, key: &[u8]) -> Result<Vec<(Bytes, Bytes)>> {
+        let (_, leaf) = self.0.find(parts, Target::Key(key), Mode::Read)?;
+        Ok(leaf.shared(0..leaf.len()).collect())
+    }
+
+    fn set(&mut self, parts: &mut dyn Parts, key: &[u8], value: Option<&[u8]>) -> Result<Option<Bytes>> {
+        let shortcut = self.shortcut(parts, key, Mode::Write)?;
+        let is_guessed = shortcut.is_some();
+        let (mut path, leaf) =
+            shortcut.map_or_else(|| self.0.find(parts, Target::Key(key), Mode::Write), Ok)?;
+        let (at, old) = leaf.search(key);
+        if old.as_deref() == value {
+            return Ok(old);
+        }
+        let new = leaf.splice(at..at + usize::from(old.is_some()), value.map(|value| (key, value)));
+        let (was_small, tally) = (self.is_small(), path.tally());
+        let growth = new.len() as i64 - if was_small { 0 } else { leaf.len() as i64 };
+        if is_guessed && !self.0.reshapes(&leaf, &new) {
+            self.0.store(parts, path.leaf, new)?;
+        } else {
+            if is_guessed {
+                self.0.prepare_split(parts, Target::Key(key))?;
+                (path, _) = self.0.find(parts, Target::Key(key), Mode::Write)?;
+            }
+            self.0.replace(parts, path, leaf, new)?;
+        }
+        if growth != 0 && !self.is_small() && !self.0.is_counted() {
+            self.add_to_length(parts, tally, growth)?;
+        }
+        Ok(old)
+    }
+
+    /// A transaction that has one tally at hand needs no other.
+    fn add_to_length(&self, parts: &mut dyn Parts, own: u64, growth: i64) -> Result<()> {
+        let mut numbers = [own].into_iter().chain(1..=TALLIES);
+        let number = numbers.find(|&number| parts.has_part_at_hand(self.0.part(number))).unwrap_or(own);
+        let tally = self.tally(parts, number, Mode::Write)?.wrapping_add(growth);
+        self.0.store(parts, number, Node::empty(0).with(|header| header.tally = tally))
+    }
+
+    fn tally(&self, parts: &mut dyn Parts, number: u64, mode: Mode) -> Result<i64> {
+        parts.part(self.0.part(number), mode)?.map_or(Ok(0), |bytes| Ok(Node::parse(bytes)?.header.tally))
+    }
+
+    /// The leaf of `key`, if the hints lead to it. The rest of the path is only a guess.
+    fn shortcut(&self, parts: &mut dyn Parts, key: &[u8], mode: Mode) -> Result<Option<(Path, Node)>> {
+        Ok(self.guess_leaf(parts, Target::Key(key), mode)?.filter(|(_, leaf)| leaf.covers(key)))
+    }
+
+    /// Any leaf that exists is in the tree, for a map of this shape deletes its nodes at once.
+    fn guess_leaf(&self, parts: &mut dyn Parts, place: Target, mode: Mode) -> Result<Option<(Path, Node)>> {
+        let (Shape::Plain, Holding::Large(_)) = (self.0.shape, &self.root().content) else { return Ok(None) };
+        let Some(path) = self.0.guess(place) else { return Ok(None) };
+        let leaf = parts.part(self.0.part(path.leaf), mode)?.map(Node::parse).transpose()?;
+        Ok(leaf.filter(Node::is_leaf).map(|leaf| (path, leaf)))
+    }
+
+    /// Answers a short range from one leaf, or from two that adjoin, if the hints lead to them.
+    fn range_by_fences(&self, parts: &mut dyn Parts, query: &Query) -> Result<Option<Vec<(Bytes, Bytes)>>> {
+        let (mut found, mut start, mut end) = (Vec::new(), query.start.to_vec(), query.end.map(Vec::from));
+        for _ in 0..2 {
+            let rest = Query { start: &start, end: end.as_deref(), ranks: 0..usize::MAX, ..*query };
+            let Some((_, leaf)) = self.guess_leaf(parts, rest.origin(), Mode::Read)? else { break };
+            let (has_start, has_end) = (leaf.reaches_down_to(rest.start), leaf.reaches_up_to(rest.end));
+            let (low, high) = leaf.fences();
+            let is_forward = query.direction == Direction::Forward;
+            // It must have the range's near side, and its far fence must be exact, for the next leaf begins there.
+            if !(if is_forward { has_start } else { has_end }) || !leaf.has_exact_fences() {
+                break;
+            }
+            rest.collect(&leaf, 0, &mut found);
+            if found.len() == query.limit || has_start && has_end {
+                return Ok(Some(found));
+            }
+            if is_forward {
+                start = start.max(high.to_vec());
+            } else {
+                end = Some(end.filter(|end| &end[..] < low).unwrap_or(low.to_vec()));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,68 @@
+//! Parts in a plain table, for tests and fuzzers.
+
+use super::garbage;
+use super::parts::{PartId, Parts};
+use crate::encoding::bytes::Bytes;
+use crate::error::Result;
+use harbor_core::client::{Failure, MAX_OBJECT_BYTES, Mode};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// It keeps account of what a transaction would have cost.
+#[derive(Default)]
+pub struct MemoryParts {
+    /// All that exist.
+    pub parts: BTreeMap<PartId, Bytes>,
+    /// Since the last [`MemoryParts::begin`]: all that were fetched, and all that were written.
+    pub read: BTreeSet<PartId>,
+    /// See `read`.
+    pub written: BTreeSet<PartId>,
+    /// How often something had to be fetched.
+    pub trips: usize,
+    drawn: u64,
+}
+
+impl MemoryParts {
+    /// Begins the account of a new transaction.
+    pub fn begin(&mut self) {
+        (self.read, self.written, self.trips) = Default::default();
+    }
+
+    /// Deletes all that is on the garbage list.
+    pub fn collect_garbage(&mut self) -> Result<()> {
+        while garbage::collect_some(self)? {}
+        Ok(())
+    }
+}
+
+impl Parts for MemoryParts {
+    fn part(&mut self, id: PartId, mode: Mode) -> Result<Option<Bytes>> {
+        self.prefetch_parts(&[(id, mode)]).map(|()| self.parts.get(&id).cloned())
+    }
+
+    fn set_part(&mut self, id: PartId, bytes: Option<Bytes>) -> Result<()> {
+        self.prefetch_parts(&[(id, Mode::Write)])?;
+        self.written.insert(id);
+        match bytes {
+            Some(bytes) if bytes.len() + 32 > MAX_OBJECT_BYTES => return Err(Failure::TooLarge.into()),
+            Some(bytes) => self.parts.insert(id, bytes),
+            None => self.parts.remove(&id),
+        };
+        Ok(())
+    }
+
+    fn prefetch_parts(&mut self, wanted: &[(PartId, Mode)]) -> Result<()> {
+        let before = self.read.len();
+        self.read.extend(wanted.iter().map(|(id, _)| *id));
+        self.trips += usize::from(self.read.len() > before);
+        Ok(())
+    }
+
+    fn has_part_at_hand(&self, id: PartId) -> bool {
+        self.read.contains(&id)
+    }
+
+    fn draw(&mut self) -> u64 {
+        self.drawn += 1;
+        self.drawn
+    }
+}

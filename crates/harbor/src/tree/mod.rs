@@ -1,0 +1,38 @@
+//! Queues and ordered maps of byte strings, built from objects. The typed collections and Redis are both made of these.
+//!
+//! A collection's *root* is the value of its key. A small collection is all in its root. A large one has an id there and
+//! nothing else, so its root is read by every operation and written by none. The rest is in *parts*, hidden objects
+//! that are named by that id:
+//!
+//! | | Its parts |
+//! |---|---|
+//! | A map | A B+ tree. Each leaf knows its range of keys, so whoever [guesses](Hints) the right leaf reads no other node. Its length is the sum of 32 tallies, each for a stretch of the keys |
+//! | A ranked map | A B+ tree whose inner nodes count the entries below them. So every write reaches the top |
+//! | A queue | Its two ends, and between them such a counted tree, which an end visits once in a few kilobytes |
+//!
+//! Invariant: every part is reachable from one root, or from the garbage list. An operation that is refused
+//! has written nothing.
+
+mod btree;
+pub(crate) mod garbage;
+mod hints;
+mod map;
+#[cfg(any(test, feature = "simulation"))]
+pub mod memory;
+mod node;
+mod parts;
+mod path;
+mod queue;
+mod range;
+mod root;
+#[cfg(test)]
+mod tests;
+
+pub use hints::{Hints, Touch};
+pub use map::RawMap;
+pub use parts::{PartId, Parts};
+pub use path::End;
+pub use queue::RawQueue;
+pub use range::Direction;
+pub(crate) use root::id_of;
+pub use root::{Root, copy, is_large};

@@ -1,0 +1,71 @@
+//! Where the parts of large collections are kept.
+
+use crate::encoding::bytes::Bytes;
+use crate::encoding::keys::Key;
+use crate::error::{Error, Result};
+use harbor_core::client::Mode;
+
+/// The number of a tree's top node.
+pub(super) const TOP: u64 = 0;
+/// The next so many are a map's tallies. A queue uses two of them for its ends.
+pub(super) const TALLIES: u64 = 32;
+
+/// Names one part of one collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PartId([u8; 16]);
+
+/// One transaction's view of all parts.
+pub trait Parts {
+    /// `mode` says how to fetch it, if it is not at hand.
+    fn part(&mut self, id: PartId, mode: Mode) -> Result<Option<Bytes>>;
+
+    /// With `None`, deletes it.
+    fn set_part(&mut self, id: PartId, bytes: Option<Bytes>) -> Result<()>;
+
+    /// Fetches several in one trip.
+    fn prefetch_parts(&mut self, wanted: &[(PartId, Mode)]) -> Result<()>;
+
+    /// Whether using it would need no trip.
+    fn has_part_at_hand(&self, id: PartId) -> bool;
+
+    /// Draws a number.
+    fn draw(&mut self) -> u64;
+}
+
+impl PartId {
+    pub(crate) const fn new(collection: u64, number: u64) -> PartId {
+        PartId(((collection as u128) << 64 | number as u128).to_be_bytes())
+    }
+
+    pub(crate) fn top(collection: u64) -> PartId {
+        PartId::new(collection, TOP)
+    }
+
+    /// No other hidden key has this length.
+    pub(crate) fn of(key: Key) -> Option<PartId> {
+        key.name.try_into().ok().filter(|_| key.hidden).map(PartId)
+    }
+
+    pub(crate) fn key(&self) -> Key<'_> {
+        Key { name: &self.0, hidden: true }
+    }
+
+    pub(crate) fn collection(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> 64) as u64
+    }
+
+    pub(super) fn number(self) -> u64 {
+        u128::from_be_bytes(self.0) as u64
+    }
+}
+
+/// Its hidden key.
+impl AsRef<[u8]> for PartId {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+pub(super) fn malformed() -> Error {
+    Key::plain("a collection").encoding_error("its stored form is not one that this library wrote")
+}

@@ -1,0 +1,203 @@
+//! A double-ended queue of byte strings.
+//!
+//! A large one has a part for each end, which is never empty, and a counted tree for all between. An end that is
+//! overfull moves most of its items to the tree, and one that is empty takes a leaf from it. Each end's tally says how
+//! many it has moved there on balance, so the two ends tell the length.
+
+use super::btree::{QUEUE_LEAF_BYTES, Tree};
+use super::node::{Node, Pair};
+use super::parts::{Parts, TOP};
+use super::path::{End, Shape, Target};
+use super::range::Query;
+use super::root::{Holding, Root, fresh_id};
+use crate::encoding::bytes::Bytes;
+use crate::error::Result;
+use harbor_core::client::Mode;
+use std::ops::Range;
+
+/// A queue of byte strings, opened for one transaction. After a change, its [root](RawQueue::root) must be stored.
+#[derive(Clone)]
+pub struct RawQueue(Tree);
+
+impl RawQueue {
+    /// Opens the queue that has this root.
+    pub fn new(root: Root) -> RawQueue {
+        RawQueue(Tree { root, shape: Shape::Sequence })
+    }
+
+    /// What its key is to hold.
+    pub fn root(&self) -> &Root {
+        &self.0.root
+    }
+
+    /// See [`Root::is_empty`].
+    pub fn is_empty(&self) -> bool {
+        self.root().is_empty()
+    }
+
+    /// It conflicts with changes at both ends.
+    pub fn len(&self, parts: &mut dyn Parts) -> Result<usize> {
+        let (front, middle, back) = self.thirds(parts, Mode::Read)?;
+        Ok(front.len() + middle + back.len())
+    }
+
+    /// Pushes `items` one after another.
+    pub fn push<T: AsRef<[u8]>>(&mut self, parts: &mut dyn Parts, end: End, items: &[T]) -> Result<()> {
+        items.iter().try_for_each(|item| self.root().check_room(item.as_ref().len()))?;
+        let (old, items) = (self.end(parts, end, Mode::Write)?, items.iter().map(entry));
+        let new = match end {
+            End::Front => old.splice(0..0, items.rev()),
+            End::Back => old.splice(old.len()..old.len(), items),
+        };
+        self.set_end(parts, end, new)
+    }
+
+    /// Up to `count` items, the outermost first.
+    pub fn pop(&mut self, parts: &mut dyn Parts, end: End, count: usize) -> Result<Vec<Bytes>> {
+        let old = self.end(parts, end, Mode::Write)?;
+        let mut items;
+        if count <= old.len() || self.root().is_small() {
+            let range = end.outermost(count, old.len());
+            items = Vec::from_iter(old.shared(range.clone()).map(|(_, item)| item));
+            if !range.is_empty() {
+                self.set_end(parts, end, old.splice(range, []))?;
+            }
+        } else {
+            let range = end.outermost(count, self.len(parts)?);
+            items = self.range(parts, range.clone())?;
+            self.splice(parts, range, None)?;
+        }
+        if end == End::Back {
+            items.reverse();
+        }
+        Ok(items)
+    }
+
+    /// The outermost item.
+    pub fn peek(&self, parts: &mut dyn Parts, end: End, mode: Mode) -> Result<Option<Bytes>> {
+        let node = self.end(parts, end, mode)?;
+        Ok(node.shared(end.outermost(1, node.len())).next().map(|(_, item)| item))
+    }
+
+    /// Those of these indexes that it has.
+    pub fn range(&self, parts: &mut dyn Parts, range: Range<usize>) -> Result<Vec<Bytes>> {
+        let front = self.end(parts, End::Front, Mode::Read)?;
+        let mut found = Vec::from_iter(front.shared(range.clone()));
+        if range.end > front.len() && !self.root().is_small() {
+            let (_, middle, back) = self.thirds(parts, Mode::Read)?;
+            found.extend(self.0.read(parts, &Query::of_ranks(within(&range, front.len(), middle)))?);
+            found.extend(back.shared(within(&range, front.len() + middle, back.len())));
+        }
+        Ok(found.into_iter().map(|(_, item)| item).collect())
+    }
+
+    /// Removes `range`, however long it is, and puts `item` in its place.
+    pub fn splice(
+        &mut self,
+        parts: &mut dyn Parts,
+        range: Range<usize>,
+        mut item: Option<&[u8]>,
+    ) -> Result<()> {
+        item.map_or(Ok(()), |item| self.root().check_room(item.len()))?;
+        let (front, middle, back) = self.thirds(parts, Mode::Write)?;
+        if self.root().is_small() {
+            return self.set_end(parts, End::Front, front.splice(range, item.map(entry)));
+        }
+        let new_front = front.splice(range.clone(), item.take_if(|_| range.start <= front.len()).map(entry));
+        let inner = within(&range, front.len(), middle);
+        let growth = i64::from(item.is_some() && inner.start < middle) - inner.len() as i64;
+        if let Some(item) = item.take_if(|_| inner.start < middle) {
+            let (path, leaf) = self.0.find(parts, Target::Rank(inner.start), Mode::Write)?;
+            let at = inner.start - path.before;
+            let new = leaf.splice(at..at, [entry(item)]);
+            self.0.replace(parts, path, leaf, new)?;
+            self.0.remove_ranks(parts, inner.start + 1..inner.end + 1)?;
+        } else {
+            self.0.remove_ranks(parts, inner)?;
+        }
+        let new_back = back.splice(within(&range, front.len() + middle, back.len()), item.map(entry));
+        self.set_ends(parts, [tallied(&new_front, growth), new_back])
+    }
+
+    /// Of a small queue, all of it.
+    fn end(&self, parts: &mut dyn Parts, end: End, mode: Mode) -> Result<Node> {
+        self.0.load(parts, end as u64, mode)
+    }
+
+    /// The ends, and the number of items between them. A small queue is all front.
+    fn thirds(&self, parts: &mut dyn Parts, mode: Mode) -> Result<(Node, usize, Node)> {
+        if let Holding::Small(node) = &self.root().content {
+            return Ok((node.clone(), 0, Node::default()));
+        }
+        parts.prefetch_parts(&End::BOTH.map(|end| (self.0.part(end as u64), mode)))?;
+        let (front, back) = (self.end(parts, End::Front, mode)?, self.end(parts, End::Back, mode)?);
+        let middle = front.header.tally.wrapping_add(back.header.tally).clamp(0, 1 << 48) as usize;
+        Ok((front, middle, back))
+    }
+
+    fn set_end(&mut self, parts: &mut dyn Parts, end: End, node: Node) -> Result<()> {
+        match (self.root().is_small(), node.is_overfull(QUEUE_LEAF_BYTES)) {
+            (true, false) => self.0.make_small(parts, node, 0),
+            (true, true) => self.make_large(parts, &node),
+            (false, true) => self.spill(parts, end, &node),
+            (false, false) if node.len() == 0 => self.refill(parts, end, &node),
+            (false, false) => self.0.store(parts, end as u64, node),
+        }
+    }
+
+    /// An end that is empty goes last, for it may take what the other has.
+    fn set_ends(&mut self, parts: &mut dyn Parts, [front, back]: [Node; 2]) -> Result<()> {
+        let mut ends = [(End::Front, front), (End::Back, back)];
+        ends.sort_by_key(|(_, node)| node.len() == 0);
+        let [(first, node), (last, last_node)] = ends;
+        if last_node.len() == 0 {
+            self.0.store(parts, last as u64, last_node.clone())?;
+        }
+        self.set_end(parts, first, node)?;
+        if self.root().is_small() { Ok(()) } else { self.set_end(parts, last, last_node) }
+    }
+
+    fn make_large(&mut self, parts: &mut dyn Parts, all: &Node) -> Result<()> {
+        self.0.root.set(Holding::Large(fresh_id(parts)));
+        parts.prefetch_parts(&[TOP, 1, 2].map(|number| (self.0.part(number), Mode::Write)))?;
+        self.0.store(parts, TOP, Node::empty(0))?;
+        let halves = [0..all.len() / 2, all.len() / 2..all.len()];
+        self.set_ends(parts, halves.map(|half| all.piece(half, (&[], &[]))))
+    }
+
+    /// Keeps a few items, so that a push and a pop in turn do not visit the tree each time.
+    fn spill(&mut self, parts: &mut dyn Parts, end: End, node: &Node) -> Result<()> {
+        let runs = node.runs(QUEUE_LEAF_BYTES / 4);
+        let kept = runs[end.outermost(1, runs.len()).start].len();
+        let moved = end.opposite().outermost(node.len() - kept, node.len());
+        self.0.prepare_split(parts, end.place())?;
+        let (path, leaf) = self.0.find(parts, end.place(), Mode::Write)?;
+        let new = leaf.splice(end.outermost(0, leaf.len()), node.iter().take(moved.end).skip(moved.start));
+        self.0.replace(parts, path, leaf, new)?;
+        self.0.store(parts, end as u64, tallied(&node.splice(moved.clone(), []), moved.len() as i64))
+    }
+
+    fn refill(&mut self, parts: &mut dyn Parts, end: End, node: &Node) -> Result<()> {
+        let (path, leaf) = self.0.find(parts, end.place(), Mode::Write)?;
+        if leaf.len() == 0 {
+            let rest = self.end(parts, end.opposite(), Mode::Write)?;
+            return self.0.make_small(parts, rest.piece(0..rest.len(), (&[], &[])), 2);
+        }
+        self.0.store(parts, end as u64, tallied(&node.splice(0..0, leaf.iter()), -(leaf.len() as i64)))?;
+        let emptied = leaf.splice(0..leaf.len(), []);
+        self.0.replace(parts, path, leaf, emptied)
+    }
+}
+
+fn entry<T: AsRef<[u8]> + ?Sized>(item: &T) -> Pair<'_> {
+    (&[], item.as_ref())
+}
+
+fn tallied(end: &Node, growth: i64) -> Node {
+    end.with(|header| header.tally = header.tally.wrapping_add(growth))
+}
+
+/// What `range` covers of the `len` items that begin at `start`, counted from there.
+fn within(range: &Range<usize>, start: usize, len: usize) -> Range<usize> {
+    range.start.saturating_sub(start).min(len)..range.end.saturating_sub(start).min(len)
+}

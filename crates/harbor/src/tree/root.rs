@@ -1,0 +1,144 @@
+//! What a collection's key holds.
+
+use super::hints::Hints;
+use super::node::Node;
+use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
+use crate::encoding::bytes::Bytes;
+use crate::encoding::envelope::Kind;
+use crate::error::Result;
+use harbor_core::client::{Failure, MAX_OBJECT_BYTES, Mode};
+use std::sync::Arc;
+
+/// A large collection's root begins so. A node begins with its height, which is less.
+const LARGE: u8 = u8::MAX;
+/// It is padded to this, which is more than its deletion adds to the garbage list. So a full cluster allows that.
+const LARGE_ROOT_BYTES: usize = 96;
+/// Room for an envelope, a header, two fences and the framing.
+const ENTRY_OVERHEAD: usize = 256;
+
+/// A collection's root, as an operation has left it.
+#[derive(Clone)]
+pub struct Root {
+    pub(super) content: Holding,
+    pub(super) kind: Kind,
+    pub(super) hints: Option<Arc<Hints>>,
+    /// The length of the collection's key, which shares an object with a small collection.
+    key_bytes: usize,
+    changed: bool,
+}
+
+#[derive(Clone)]
+pub(super) enum Holding {
+    Small(Node),
+    /// With the collection's id, which is never 0 and never used again.
+    Large(u64),
+}
+
+impl Root {
+    /// `stored` is the value of `key`. A missing key is an empty collection.
+    pub fn open(key: &[u8], kind: Kind, stored: Option<Bytes>, hints: Option<Arc<Hints>>) -> Result<Root> {
+        let content = match stored {
+            None => Holding::Small(Node::empty(0)),
+            Some(bytes) => match large(&bytes) {
+                Some(id) => Holding::Large(id),
+                None => {
+                    Holding::Small(Some(Node::parse(bytes)?).filter(Node::is_leaf).ok_or_else(malformed)?)
+                }
+            },
+        };
+        let root = Root { content, kind, hints, key_bytes: key.len(), changed: false };
+        root.hints.iter().for_each(|hints| hints.learn_root(key, root.id().map(|id| (id, kind))));
+        Ok(root)
+    }
+
+    /// The kind that its key has.
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    /// Whether its key must be written. A change to a large collection seldom changes its root.
+    pub fn has_changed(&self) -> bool {
+        self.changed
+    }
+
+    /// What its key is to hold: nothing, if the collection is empty.
+    pub fn bytes(&self) -> Option<Bytes> {
+        match &self.content {
+            Holding::Small(node) => (node.len() > 0).then(|| node.bytes.clone()),
+            Holding::Large(id) => Some(large_root(*id)),
+        }
+    }
+
+    /// Whether it has no entries. That takes no part to tell.
+    pub fn is_empty(&self) -> bool {
+        matches!(&self.content, Holding::Small(node) if node.len() == 0)
+    }
+
+    /// Whether it is all in one object.
+    pub fn is_small(&self) -> bool {
+        self.id().is_none()
+    }
+
+    pub(super) fn id(&self) -> Option<u64> {
+        if let Holding::Large(id) = self.content { Some(id) } else { None }
+    }
+
+    pub(super) fn set(&mut self, content: Holding) {
+        (self.content, self.changed) = (content, true);
+    }
+
+    /// Any entry may come to be the only one, and so to lie in the root.
+    pub(super) fn check_room(&self, entry_bytes: usize) -> Result<()> {
+        let fits = self.key_bytes + entry_bytes.max(64 << 10) + ENTRY_OVERHEAD <= MAX_OBJECT_BYTES;
+        if fits { Ok(()) } else { Err(Failure::TooLarge.into()) }
+    }
+}
+
+pub(super) fn fresh_id(parts: &mut dyn Parts) -> u64 {
+    parts.draw().max(1)
+}
+
+pub(super) fn large_root(id: u64) -> Bytes {
+    let mut bytes = [0; LARGE_ROOT_BYTES];
+    bytes[0] = LARGE;
+    bytes[1..9].copy_from_slice(&id.to_be_bytes());
+    Bytes::from(&bytes[..])
+}
+
+fn large(root: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(*root.strip_prefix(&[LARGE])?.first_chunk()?)).filter(|&id| id != 0)
+}
+
+/// The id of the large collection whose root this value is, if it is one.
+pub(crate) fn id_of(kind: Kind, value: &[u8]) -> Option<u64> {
+    kind.is_collection().then(|| large(value)).flatten()
+}
+
+/// Whether this value is the root of a collection that has parts. Such a value may be moved to another key, but only
+/// [`copy`] can copy it.
+pub fn is_large(kind: Kind, value: &[u8]) -> bool {
+    id_of(kind, value).is_some()
+}
+
+/// Copies all the parts of a large collection, and returns the copy's root. So it must fit in a transaction twice over.
+pub fn copy(parts: &mut dyn Parts, root: &[u8]) -> Result<Bytes> {
+    let (from, to) = (large(root).ok_or_else(malformed)?, fresh_id(parts));
+    let (mut level, mut height) = (Vec::from_iter(TOP..=TALLIES), u8::MAX);
+    while !level.is_empty() {
+        let both =
+            |&number| [(PartId::new(from, number), Mode::Read), (PartId::new(to, number), Mode::Write)];
+        parts.prefetch_parts(&Vec::from_iter(level.iter().flat_map(both)))?;
+        let above = height;
+        for number in std::mem::take(&mut level) {
+            let Some(bytes) = parts.part(PartId::new(from, number), Mode::Read)? else { continue };
+            let node =
+                Some(Node::parse(bytes)?).filter(|node| node.header.height < above).ok_or_else(malformed)?;
+            if !node.is_leaf() {
+                height = node.header.height;
+                level.extend(node.children().map(|(_, child)| child.number));
+            }
+            parts.set_part(PartId::new(to, number), Some(node.bytes))?;
+        }
+    }
+    Ok(large_root(to))
+}

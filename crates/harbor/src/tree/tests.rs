@@ -1,0 +1,287 @@
+//! The collections against the standard library's, and what their operations touch.
+
+use super::memory::MemoryParts;
+use super::*;
+use crate::encoding::bytes::Bytes;
+use crate::encoding::envelope::Kind;
+use fastrand::Rng;
+use harbor_core::client::Mode;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+/// One key, and several nodes that use it. So each one's hints are stale.
+#[derive(Default)]
+struct World {
+    parts: MemoryParts,
+    root: Option<Bytes>,
+    hints: [Arc<Hints>; 3],
+}
+
+impl World {
+    fn open(&mut self, kind: Kind, node: usize) -> Root {
+        self.parts.begin();
+        Root::open(b"key", kind, self.root.clone(), self.hints.get(node).cloned()).unwrap()
+    }
+
+    fn save(&mut self, root: &Root) {
+        if root.has_changed() {
+            self.root = root.bytes();
+        }
+    }
+
+    fn with_map<T>(
+        &mut self,
+        kind: Kind,
+        node: usize,
+        work: impl FnOnce(&mut RawMap, &mut MemoryParts) -> T,
+    ) -> T {
+        let mut map = RawMap::new(self.open(kind, node));
+        let result = work(&mut map, &mut self.parts);
+        self.save(map.root());
+        result
+    }
+
+    fn with_queue<T>(&mut self, node: usize, work: impl FnOnce(&mut RawQueue, &mut MemoryParts) -> T) -> T {
+        let mut queue = RawQueue::new(self.open(Kind::List, node));
+        let result = work(&mut queue, &mut self.parts);
+        self.save(queue.root());
+        result
+    }
+
+    /// Goes on with a copy, and drops the original.
+    fn replace_by_copy(&mut self) {
+        if let Some(id) = self.root.as_ref().and_then(|root| id_of(Kind::Map, root)) {
+            self.root = Some(copy(&mut self.parts, self.root.as_ref().unwrap()).unwrap());
+            garbage::add_collection(&mut self.parts, id).unwrap();
+        }
+    }
+
+    fn must_leave_nothing(mut self) {
+        let id = self.root.as_ref().and_then(|root| id_of(Kind::Map, root));
+        id.into_iter().for_each(|id| garbage::add_collection(&mut self.parts, id).unwrap());
+        self.parts.collect_garbage().unwrap();
+        assert_eq!(self.parts.parts.len(), 0);
+    }
+}
+
+/// Each seed has its own usual size, and a few items of any.
+fn item(rng: &mut Rng, usual: usize) -> Vec<u8> {
+    let most = if rng.u16(..500) == 0 { 80_000 } else { usual };
+    let mut item = rng.u32(..).to_le_bytes().to_vec();
+    item.resize(rng.usize(..=most), 7);
+    item
+}
+
+fn plain(entries: Vec<(Bytes, Bytes)>) -> Vec<(Vec<u8>, Vec<u8>)> {
+    entries.iter().map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
+}
+
+#[test]
+fn a_map_behaves_as_a_btree_map_does() {
+    for seed in 0..24 {
+        let (mut rng, mut world, mut model) = (Rng::with_seed(seed), World::default(), BTreeMap::new());
+        let kind = [Kind::Map, Kind::SortedSet][seed as usize % 2];
+        // Long prefixes make deep trees, and fences that are cut.
+        let (prefix, usual) =
+            (vec![1; [0, 62, 400][seed as usize % 3]], [4, 100, 600, 3000][seed as usize / 6]);
+        let key =
+            |rng: &mut Rng| [&prefix, &rng.u16(..3000).to_be_bytes()[..], &[0][..rng.usize(..2)]].concat();
+        for step in 0..12_000 {
+            let (node, grows) = (rng.usize(..4), step / 3000 % 2 == 0);
+            let (mut a, b, value) = (key(&mut rng), key(&mut rng), item(&mut rng, usual));
+            world.with_map(kind, node, |map, parts| match rng.u8(..10) {
+                0..6 if grows || step % 16 == 0 => {
+                    let old = map.insert(parts, &a, &value).unwrap();
+                    assert_eq!(old.as_deref(), model.insert(a, value).as_deref());
+                }
+                0..7 => {
+                    a = model
+                        .range(a.clone()..)
+                        .chain(&model)
+                        .next()
+                        .filter(|_| !grows)
+                        .map_or(a, |(key, _)| key.clone());
+                    assert_eq!(map.remove(parts, &a).unwrap().as_deref(), model.remove(&a).as_deref());
+                }
+                7 => {
+                    map.prefetch(parts, &[&a, &b], Mode::Read).unwrap();
+                    assert_eq!(map.get(parts, &a).unwrap().as_deref(), model.get(&a).map(Vec::as_slice));
+                    assert_eq!((map.len(parts).unwrap(), map.is_empty()), (model.len(), model.is_empty()));
+                }
+                8 if kind == Kind::SortedSet => {
+                    let (rank, count) = (model.range(..a.clone()).count(), rng.usize(..60));
+                    assert_eq!(map.rank(parts, &a).unwrap(), rank);
+                    let expected =
+                        model.range(a..).take(count).map(|(key, value)| (key.clone(), value.clone()));
+                    assert_eq!(
+                        plain(map.slice(parts, rank..rank + count).unwrap()),
+                        Vec::from_iter(expected)
+                    );
+                }
+                _ => {
+                    let bounds = [&a, &b].map(|key| {
+                        [Bound::Included(&key[..]), Bound::Excluded(key), Bound::Unbounded][rng.usize(..3)]
+                    });
+                    let (bounds, limit) = ((bounds[0], bounds[1]), [0, 1, 10, 10, 100][rng.usize(..5)]);
+                    let within =
+                        model.iter().filter(|(key, _)| RangeBounds::<[u8]>::contains(&bounds, &key[..]));
+                    let (direction, expected): (_, Vec<_>) = match rng.bool() {
+                        true => (Direction::Forward, within.take(limit).collect()),
+                        false => (Direction::Backward, within.rev().take(limit).collect()),
+                    };
+                    let found = plain(map.range(parts, bounds, direction, limit).unwrap());
+                    assert!(
+                        found.iter().map(|(key, value)| (key, value)).eq(expected),
+                        "seed {seed}, step {step}"
+                    );
+                }
+            });
+            if step % 1000 == 999 {
+                world.replace_by_copy();
+                let all = (Bound::Unbounded, Bound::Unbounded);
+                let found = world
+                    .with_map(kind, 0, |map, parts| map.range(parts, all, Direction::Forward, usize::MAX));
+                assert!(BTreeMap::from_iter(plain(found.unwrap())) == model);
+            }
+        }
+        world.must_leave_nothing();
+    }
+}
+
+#[test]
+fn a_queue_behaves_as_a_deque_does() {
+    for seed in 0..24 {
+        let (mut rng, mut world, mut model) = (Rng::with_seed(seed), World::default(), VecDeque::new());
+        let (usual, burst) = ([4, 100, 600, 5000][seed as usize % 4], [2, 30, 200][seed as usize % 3]);
+        for step in 0..2000 {
+            let (node, end, grows) = (rng.usize(..4), End::BOTH[rng.usize(..2)], step / 500 % 2 == 0);
+            let start = rng.usize(..=model.len());
+            let range = start..model.len().min(start + rng.usize(..burst));
+            world.with_queue(node, |queue, parts| match rng.u8(..10) {
+                0..5 if grows || step % 4 == 0 => {
+                    let items = Vec::from_iter((0..=rng.usize(..burst)).map(|_| item(&mut rng, usual)));
+                    queue.push(parts, end, &items).unwrap();
+                    let push = if end == End::Front { VecDeque::push_front } else { VecDeque::push_back };
+                    items.into_iter().for_each(|item| push(&mut model, item));
+                }
+                0..6 => {
+                    let (count, pop) = (
+                        rng.usize(..2 * burst),
+                        if end == End::Front { VecDeque::pop_front } else { VecDeque::pop_back },
+                    );
+                    let popped = queue.pop(parts, end, count).unwrap();
+                    assert!(
+                        popped.iter().map(|item| item.to_vec()).eq((0..count).map_while(|_| pop(&mut model)))
+                    );
+                }
+                6 | 7 => {
+                    let range =
+                        if !grows && step % 50 == 0 { start..rng.usize(start..=model.len()) } else { range };
+                    let new = rng.bool().then(|| item(&mut rng, usual));
+                    queue.splice(parts, range.clone(), new.as_deref()).unwrap();
+                    model.drain(range);
+                    new.into_iter().for_each(|item| model.insert(start, item));
+                }
+                _ => {
+                    assert!(
+                        queue
+                            .range(parts, range.clone())
+                            .unwrap()
+                            .iter()
+                            .map(|item| &item[..])
+                            .eq(model.range(range))
+                    );
+                    assert_eq!(
+                        (queue.len(parts).unwrap(), queue.is_empty()),
+                        (model.len(), model.is_empty())
+                    );
+                    assert_eq!(
+                        queue.peek(parts, End::Back, Mode::Read).unwrap().as_deref(),
+                        model.back().map(Vec::as_slice)
+                    );
+                }
+            });
+            if step % 250 == 249 {
+                world.replace_by_copy();
+                let all = world.with_queue(0, |queue, parts| queue.range(parts, 0..usize::MAX).unwrap());
+                assert!(all.iter().map(|item| &item[..]).eq(&model), "seed {seed}, step {step}");
+            }
+        }
+        world.must_leave_nothing();
+    }
+}
+
+#[test]
+fn a_long_queue_is_trimmed_unread_and_leaves_nothing() {
+    let mut world = World::default();
+    for _ in 0..100 {
+        world.with_queue(0, |queue, parts| queue.push(parts, End::Back, &[[7; 500]; 2000]).unwrap());
+    }
+    assert!(world.parts.parts.len() > 20_000);
+    world.with_queue(0, |queue, parts| queue.splice(parts, 3..199_990, None).unwrap());
+    assert!(world.parts.read.len() < 30, "{}", world.parts.read.len());
+    assert_eq!(world.with_queue(0, |queue, parts| queue.pop(parts, End::Front, 99).unwrap()).len(), 13);
+    assert!(world.root.is_none());
+    world.must_leave_nothing();
+}
+
+fn map_of(entries: u32) -> World {
+    let mut world = World::default();
+    for key in 0..entries {
+        world.with_map(Kind::Map, 0, |map, parts| {
+            map.insert(parts, &(2 * key).to_be_bytes(), &[7; 20]).unwrap()
+        });
+    }
+    world
+}
+
+#[test]
+fn a_map_that_shrinks_is_one_object_again() {
+    let mut world = map_of(20_000);
+    for key in (0..20_000u32).filter(|key| key % 2000 != 0) {
+        world.with_map(Kind::Map, 0, |map, parts| map.remove(parts, &(2 * key).to_be_bytes()).unwrap());
+    }
+    assert_eq!(world.parts.parts.len(), 0);
+}
+
+#[test]
+fn inserts_of_distant_keys_share_no_part() {
+    for entries in [200, 5000, 100_000] {
+        let (mut world, mut touched) = (map_of(entries), BTreeSet::new());
+        for key in [1, entries + 1, 2 * entries - 3] {
+            world.with_map(Kind::Map, 0, |map, parts| map.insert(parts, &key.to_be_bytes(), b"").unwrap());
+            // Its leaf and its tally, and not the root.
+            assert_eq!((world.parts.read.len(), world.parts.written.len()), (2, 2));
+            assert!(world.parts.read.iter().all(|&id| touched.insert(id)));
+        }
+    }
+}
+
+#[test]
+fn an_end_of_a_long_queue_seldom_needs_another_part() {
+    let (mut world, mut visits) = (World::default(), 0);
+    world.with_queue(0, |queue, parts| queue.push(parts, End::Back, &vec![[7; 20]; 100_000]).unwrap());
+    let root = world.root.clone();
+    for _ in 0..5000 {
+        world.with_queue(0, |queue, parts| queue.push(parts, End::Back, &[[7; 20]]).unwrap());
+        let pushed = world.parts.read.clone();
+        world.with_queue(0, |queue, parts| queue.pop(parts, End::Front, 1).unwrap());
+        visits += usize::from(pushed.len() > 1) + usize::from(world.parts.read.len() > 1);
+        assert!(pushed.len().min(world.parts.read.len()) > 1 || pushed.is_disjoint(&world.parts.read));
+    }
+    assert!(visits < 100 && world.root == root, "{visits}");
+}
+
+#[test]
+fn what_is_too_large_is_refused_and_changes_nothing() {
+    let mut world = World::default();
+    let long = |last: u8| [&[1; 200_000][..], &[last]].concat();
+    world.with_map(Kind::Map, 0, |map, parts| {
+        map.insert(parts, b"a", &[7; (1 << 20) - 300]).unwrap();
+        map.insert(parts, &long(1), b"").unwrap();
+        parts.begin();
+        assert!(map.insert(parts, b"b", &[7; 1 << 20]).is_err() && map.insert(parts, &long(2), b"").is_err());
+        assert_eq!((parts.written.len(), map.len(parts).unwrap()), (0, 2));
+    });
+}

@@ -1,0 +1,215 @@
+//! Queues and maps, on real nodes.
+
+use crate::{Cluster, eventually, one_node};
+use harbor::backup::{Draft, Reader};
+use harbor::{Error, Harbor, Map, Queue, Tx};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::thread;
+
+type Berths = Map<u64, String>;
+
+/// So that a few thousand entries make a tree of three levels.
+fn bulky(number: u64) -> String {
+    format!("{number:0300}")
+}
+
+fn fill(node: &Harbor, map: &Berths, keys: Range<u64>) {
+    for start in keys.clone().step_by(500) {
+        let (map, end) = (map.clone(), keys.end.min(start + 500));
+        node.atomically(move |tx| {
+            (start..end).try_for_each(|key| map.insert(tx, &key, &bulky(key)).map(drop))
+        })
+        .unwrap();
+    }
+}
+
+fn queue_of(node: &Harbor, key: &str, items: u64) -> Queue<String> {
+    let queue = Queue::new(key);
+    for start in (0..items).step_by(500) {
+        let queue = queue.clone();
+        node.atomically(move |tx| {
+            (start..start + 500).try_for_each(|item| queue.push_back(tx, &bulky(item)))
+        })
+        .unwrap();
+    }
+    queue
+}
+
+/// Only a backup shows them.
+fn parts(node: &Harbor) -> usize {
+    let dir = tempfile::tempdir().unwrap();
+    let mut draft = Draft::create(dir.path().join("backup")).unwrap();
+    node.admin().write_backup(|bytes| draft.append(&bytes)).unwrap();
+    draft.commit().unwrap();
+    let entries = Reader::open(dir.path().join("backup")).unwrap().flat_map(Result::unwrap);
+    entries.filter(|entry| entry.hidden).count()
+}
+
+/// How often `first` runs, if `second` commits after its first run has done its work.
+fn runs_of(
+    cluster: &Cluster,
+    first: impl Fn(&mut Tx) -> harbor::Result<()> + Send + Sync + 'static,
+    second: impl Fn(&mut Tx) -> harbor::Result<()> + Send + Sync + 'static,
+) -> usize {
+    let (runs, go_on) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicBool::new(false)));
+    let (counted, told) = (runs.clone(), go_on.clone());
+    let pending = cluster.nodes[0].transaction().run_async(move |tx| {
+        first(tx)?;
+        counted.fetch_add(1, SeqCst);
+        // Each discovery gives the turn back, and lets the other in.
+        for number in (0..).take_while(|_| !told.load(SeqCst)) {
+            tx.get_raw(format!("elsewhere/{number}"))?;
+            thread::sleep(std::time::Duration::from_millis(1));
+        }
+        tx.set_raw("done", "")
+    });
+    eventually(|| runs.load(SeqCst) > 0);
+    cluster.nodes[1].atomically(second).unwrap();
+    go_on.store(true, SeqCst);
+    pending.wait().unwrap();
+    runs.load(SeqCst)
+}
+
+#[test]
+fn ends_and_distant_keys_do_not_conflict_but_a_range_sees_a_new_key() {
+    let cluster = Cluster::start(3, |_, _| {});
+    let (queue, map) = (queue_of(&cluster.nodes[2], "work", 500), Map::<u64, u64>::new("slots"));
+    let filled = map.clone();
+    cluster.nodes[2]
+        .atomically(move |tx| (0..3000).try_for_each(|key| filled.insert(tx, &(2 * key), &0).map(drop)))
+        .unwrap();
+
+    let other = queue.clone();
+    let push = move |tx: &mut Tx| other.push_back(tx, &"last".into());
+    assert_eq!(runs_of(&cluster, move |tx| queue.pop_front(tx).map(drop), push), 1);
+
+    let insert = |key: u64| {
+        let map = map.clone();
+        move |tx: &mut Tx| map.insert(tx, &key, &1).map(drop)
+    };
+    assert_eq!(runs_of(&cluster, insert(11), insert(4001)), 1);
+    let gap = || {
+        let map = map.clone();
+        move |tx: &mut Tx| map.range(tx, 1001..1002, 10).map(drop)
+    };
+    assert_eq!(runs_of(&cluster, gap(), insert(3001)), 1);
+    assert_eq!(runs_of(&cluster, gap(), insert(1001)), 2);
+}
+
+#[test]
+fn items_pass_from_a_queue_to_a_map_once_each_and_in_order() {
+    const EACH: u64 = 300;
+    let cluster = Cluster::start(3, |_, _| {});
+    let popped: Vec<Vec<(u64, u64)>> = thread::scope(|scope| {
+        for (producer, node) in (0..6).zip(cluster.nodes.iter().cycle()) {
+            let queue = Queue::<(u64, u64, String)>::new("work");
+            scope.spawn(move || {
+                for serial in 0..EACH {
+                    let queue = queue.clone();
+                    node.atomically(move |tx| queue.push_back(tx, &(producer, serial, bulky(serial))))
+                        .unwrap();
+                }
+            });
+        }
+        let consume = |node: &Harbor| {
+            let (queue, done) =
+                (Queue::<(u64, u64, String)>::new("work"), Map::<(u64, u64), String>::new("done"));
+            let take = move |tx: &mut Tx| {
+                let Some((producer, serial, load)) = queue.pop_front(tx)? else { return Ok(None) };
+                // What came before it is there already, and it is not.
+                let before = done
+                    .range_rev(tx, (producer, 0)..(producer + 1, 0), 1)?
+                    .pop()
+                    .map(|((_, serial), _)| serial);
+                assert_eq!(before, serial.checked_sub(1));
+                done.insert(tx, &(producer, serial), &load).map(|_| Some((producer, serial)))
+            };
+            std::iter::repeat_with(|| node.atomically(take.clone()).unwrap())
+                .flatten()
+                .take(2 * EACH as usize)
+                .collect()
+        };
+        let consumers = Vec::from_iter(cluster.nodes.iter().map(|node| scope.spawn(move || consume(node))));
+        consumers.into_iter().map(|consumer| consumer.join().unwrap()).collect()
+    });
+    assert_eq!(BTreeSet::from_iter(popped.concat()).len(), 6 * EACH as usize);
+    let done = Map::<(u64, u64), String>::new("done");
+    let lengths =
+        cluster.nodes[0].atomically(move |tx| Ok((done.len(tx)?, done.range(tx, .., usize::MAX)?.len())));
+    assert_eq!(lengths.unwrap(), (6 * EACH as usize, 6 * EACH as usize));
+    assert_eq!(
+        Vec::from_iter(cluster.nodes[0].snapshot().flat_map(Result::unwrap).map(|entry| entry.key)),
+        [b"done"]
+    );
+}
+
+#[test]
+fn a_dropped_collection_leaves_no_part_even_if_all_nodes_crash() {
+    let mut cluster = Cluster::start(3, |_, _| {});
+    let (node, map) = (&cluster.nodes[1], Berths::new("cleared"));
+    fill(node, &map, 0..5000);
+    queue_of(node, "overwritten", 1000);
+    let spared = queue_of(node, "spared", 500);
+    let (before, doomed) = (parts(node), spared.clone());
+    let gives_up = node.atomically(move |tx| doomed.clear(tx).and(Err::<(), _>(Error::abort("no"))));
+    assert!(gives_up.is_err() && before > 1000 && parts(node) == before);
+    node.atomically(move |tx| {
+        let brief = Queue::new("brief");
+        (0..100).try_for_each(|item| brief.push_front(tx, &bulky(item)))?;
+        brief.clear(tx).and(map.clear(tx)).and(tx.set_raw("overwritten", "plain"))
+    })
+    .unwrap();
+
+    cluster.restart_all();
+    let node = &cluster.nodes[2];
+    eventually(|| parts(node) < 100);
+    let all = node.atomically(move |tx| std::iter::from_fn(|| spared.pop_front(tx).transpose()).collect());
+    assert!(Vec::<String>::into_iter(all.unwrap()).eq((0..500).map(bulky)));
+    eventually(|| parts(node) == 0);
+}
+
+#[test]
+fn a_backup_brings_back_a_collection_that_has_been_changed_or_dropped_since() {
+    let cluster = one_node();
+    let (node, file) = (&cluster.nodes[0], cluster.dir.path().join("backup"));
+    let maps = ["changed", "dropped", "dropped before"].map(Berths::new);
+    let clear = |map: &Berths| {
+        let map = map.clone();
+        node.atomically(move |tx| map.clear(tx)).unwrap()
+    };
+    maps.iter().for_each(|map| fill(node, map, 0..500));
+    clear(&maps[2]);
+    node.admin().save_backup(&file).unwrap();
+    fill(node, &maps[0], 500..1000);
+    clear(&maps[1]);
+
+    node.admin().restore_backup(&file, true).unwrap();
+    let with_garbage = parts(node);
+    eventually(|| parts(node) < with_garbage / 2);
+    for map in &maps[..2] {
+        let reader = map.clone();
+        let (len, all) =
+            node.atomically(move |tx| Ok((reader.len(tx)?, reader.range(tx, .., 9999)?))).unwrap();
+        assert!(len == 500 && all.into_iter().eq((0..500).map(|key| (key, bulky(key)))));
+        clear(map);
+    }
+    eventually(|| parts(node) == 0);
+}
+
+#[test]
+fn the_wrong_type_is_an_error_that_changes_nothing() {
+    let cluster = one_node();
+    let checked = cluster.nodes[0].atomically(|tx| {
+        let (words, numbers) = (Queue::<String>::new("queue"), Queue::<u8>::new("queue"));
+        words.push_back(tx, &"Aurora".into())?;
+        assert!(matches!(numbers.pop_back(tx), Err(Error::Encoding { .. })));
+        assert!(matches!(Berths::new("queue").clear(tx), Err(Error::Encoding { .. })));
+        assert!(matches!(tx.get_raw("queue"), Err(Error::Encoding { .. })));
+        assert!(words.push_back(tx, &"x".repeat(1 << 20)).is_err());
+        words.range(tx, ..)
+    });
+    assert_eq!(checked.unwrap(), ["Aurora"]);
+}
