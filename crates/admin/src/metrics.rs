@@ -52,6 +52,7 @@ fn membership(page: &mut Page, harbor: &Harbor, status: &Status) {
 fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
     let counters = harbor.internal().counters();
     page.gauge("open_transactions", "Transactions accepted and not yet answered.", status.open_txns);
+    page.gauge("waiting_transactions", "Transactions that wait for a change.", status.waiting_txns);
     for (name, help, total) in [
         ("commits_total", "Transactions of this node that committed.", counters.committed),
         ("failures_total", "Transactions of this node that were refused or left in doubt.", counters.failed),
@@ -62,6 +63,7 @@ fn transactions(page: &mut Page, harbor: &Harbor, status: &Status) {
             "Calls of procedures that this node, as a hub, ran for its members.",
             counters.hosted_calls,
         ),
+        ("wakeups_total", "Wakings of transactions that waited for a change.", counters.wakeups),
         ("snapshot_commits_total", "Commits of readers that ran on a snapshot.", counters.snapshot_commits),
         ("roll_calls_total", "Attempts to acknowledge reads with no sync.", counters.roll_calls),
         (

@@ -34,6 +34,9 @@ pub struct SimArgs {
     /// Skew the random faults to two processes under one node's id
     #[arg(long, conflicts_with_all = ["workloads", "long_partitions"])]
     stand_ins: bool,
+    /// Add transactions that wait for a change to the random traffic
+    #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins"])]
+    waiting: bool,
     /// Also write the report here. Several seeds of a file give a list of reports
     #[arg(long, value_name = "OUT")]
     json: Option<PathBuf>,
@@ -131,6 +134,7 @@ fn run_random(args: &SimArgs) -> anyhow::Result<()> {
     let skew = match (args.long_partitions, args.stand_ins) {
         (true, _) => Skew::Partitions,
         (_, true) => Skew::StandIns,
+        _ if args.waiting => Skew::Waiting,
         _ => Skew::None,
     };
     let campaign = Campaign::run(seeds.clone(), skew, |setup| args.adjust(setup), watch);

@@ -171,6 +171,13 @@ impl Node {
         self.member.withdraw(&mut self.cx, unwanted);
     }
 
+    /// Ends these transactions, which have asked to wait at some time, as if their deadlines had passed. One that may have
+    /// committed goes on.
+    pub fn cancel(&mut self, now: Time, unwanted: &[TxnId]) {
+        self.cx.advance(now);
+        self.member.cancel(&mut self.cx, unwanted);
+    }
+
     /// A thread has taken up a `Run`, a `Resume` or a `Host`. Returns false if the run must not go on: its `Abandon`
     /// follows.
     pub fn body_begins(&mut self, now: Time, run: RunId) -> bool {
@@ -436,6 +443,7 @@ impl Node {
             serving: self.is_serving(),
             prefers_roles: self.cx.settings.prefers_roles,
             open_txns: self.member.open_count(),
+            waiting_txns: self.member.suspended_count(),
             objects_held: self.member.objects_cached() + at_hub,
             views: self.views.status(),
             log: self.log.status(),

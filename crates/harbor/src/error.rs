@@ -30,6 +30,15 @@ pub enum Error {
     /// Seen only inside a body, which should pass it on with `?`: this run's result will not be used.
     #[error("this run of the body was abandoned")]
     Abandoned,
+    /// Seen only inside a body, from [`Tx::retry`](crate::Tx::retry). Pass it on with `?`.
+    #[error("the body waits for a change")]
+    Retry,
+    /// The body still [retried](crate::Tx::retry) when the transaction's [timeout](crate::Transaction::timeout) was up.
+    #[error("the transaction's condition did not come true before its timeout")]
+    TimedOut,
+    /// The transaction was [cancelled](crate::Cancel), and would have had to wait.
+    #[error("the transaction was cancelled while it waited for a change")]
+    Cancelled,
     /// A body tried to submit a transaction, or to wait for a node.
     #[error("a transaction's body cannot submit another transaction, or wait for a node; use its `Tx`")]
     Nested,

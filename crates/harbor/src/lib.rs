@@ -34,6 +34,8 @@
 //! - One that blocks or runs long holds up the node for two milliseconds at most, but takes one of its
 //!   [`MAX_BUSY_BODIES`] threads until it returns, and bodies that were suspended there wait or start over. Past the
 //!   time limit (five seconds by default) its transaction fails with [`Failure::TimeLimit`].
+//! - A body whose condition does not hold yet calls [`Tx::retry`], and runs again once something that it read is different.
+//!   [`Tx::or_else`] composes alternatives, and [`Harbor::follow`] gives a key's values as they change.
 //! - A body cannot submit a transaction ([`Error::Nested`]). A callback can, but cannot wait for one
 //!   ([`Error::WouldBlockNode`]).
 //! - Sizes are limited by [`MAX_OBJECT_BYTES`], [`MAX_OBJECTS`], [`MAX_READ_BYTES`] and [`MAX_WRITE_BYTES`].
@@ -81,8 +83,8 @@ mod tree;
 
 pub use admin::Admin;
 pub use api::inspect::{self, Inspect};
-pub use api::{Entry, Harbor, Idempotent, Page, Pending, Portable, Procedure, Snapshot, Transaction};
-pub use body::{Object, Tx};
+pub use api::{Entry, Follow, Harbor, Idempotent, Page, Pending, Portable, Procedure, Snapshot, Transaction};
+pub use body::{Object, Savepoint, Tx};
 pub use collections::{Map, Queue};
 pub use config::{Config, NodeConfig};
 pub use disk::DISK_VERSION;
@@ -96,3 +98,4 @@ pub use harbor_core::client::{
 };
 pub use harbor_core::settings::Scheduler;
 pub use net::{WIRE_VERSION, listen};
+pub use runtime::Cancel;

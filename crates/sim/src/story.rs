@@ -20,9 +20,9 @@ use crate::object_id;
 use crate::world::{Body, Ended, Missing, Outcome, Setup, Ticket, Tx, World};
 use harbor_core::client::{Mode, ProcedureId, Reads, Want, Wants};
 use harbor_core::views::View;
-use harbor_core::{NodeId, ObjectId, Rare, Value};
+use harbor_core::{NodeId, ObjectId, Rare, Time, Value};
 use std::collections::BTreeMap;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -196,6 +196,8 @@ pub struct Txn {
     procedure: Option<ProcedureId>,
     is_unknown_to_hubs: bool,
     reads: Reads,
+    /// When it stops waiting for a change, and commits with no writes.
+    waits_until: Option<Time>,
     seen: BTreeMap<ObjectId, i64>,
     /// By all its runs.
     pub revealed: Vec<i64>,
@@ -206,6 +208,9 @@ enum Action {
     Read(ObjectId),
     Add(ObjectId, i64),
     Set(ObjectId, i64),
+    /// The least and the most that it waits for.
+    Await(ObjectId, i64, i64),
+    Take([ObjectId; 2]),
     Work(Duration),
     Compare(ObjectId, ObjectId),
     Reveal(ObjectId),
@@ -240,6 +245,26 @@ impl Txn {
         self.then(Action::Set(named(name), value))
     }
 
+    /// Retries until the object holds such a number.
+    pub fn await_value(self, name: &str, wanted: RangeInclusive<i64>) -> Txn {
+        self.then(Action::Await(named(name), *wanted.start(), *wanted.end()))
+    }
+
+    /// Retries until the object holds something, and subtracts 1: a queue's blocking pop.
+    pub fn take(self, name: &str) -> Txn {
+        self.take_either(name, name)
+    }
+
+    /// Takes from the first, or else from the second, which it does not declare.
+    pub fn take_either(self, first: &str, second: &str) -> Txn {
+        self.then(Action::Take([first, second].map(named)))
+    }
+
+    /// From then on it does not retry, but commits with no writes.
+    pub fn timeout_at(self, time: Time) -> Txn {
+        Txn { waits_until: Some(time), ..self }
+    }
+
     /// Panics unless it found the same in both, which it has read. That checks runs that are thrown away too.
     pub fn find_equal(self, one: &str, other: &str) -> Txn {
         self.then(Action::Compare(named(one), named(other)))
@@ -257,7 +282,7 @@ impl Txn {
 
     /// The objects of later steps are not declared: the body finds them as it runs.
     pub fn discover(self) -> Txn {
-        Txn { discovers_from: Some(self.steps.len()), ..self }
+        Txn { discovers_from: self.discovers_from.or(Some(self.steps.len())), ..self }
     }
 
     /// Sets a deadline.
@@ -288,6 +313,11 @@ impl Txn {
         self
     }
 
+    fn retry(&self, tx: &Tx) -> Result<(), Missing> {
+        let left = self.waits_until.map(|until| until - tx.now());
+        if left == Some(Duration::ZERO) { Ok(()) } else { tx.retry(left) }
+    }
+
     fn look(&mut self, tx: &mut Tx, object: ObjectId, mode: Mode) -> Result<i64, Missing> {
         let number = tx.get(object, mode)?.first_chunk().map_or(0, |bytes| i64::from_le_bytes(*bytes));
         self.seen.insert(object, number);
@@ -299,8 +329,10 @@ impl Body for Txn {
     fn declared(&self) -> Wants {
         let declaring = &self.steps[..self.discovers_from.unwrap_or(self.steps.len())];
         let want = |action: &Action| match *action {
-            Action::Read(object) => Some(Want { object, mode: Mode::Read }),
-            Action::Add(object, _) | Action::Set(object, _) => Some(Want { object, mode: Mode::Write }),
+            Action::Read(object) | Action::Await(object, ..) => Some(Want { object, mode: Mode::Read }),
+            Action::Add(object, _) | Action::Set(object, _) | Action::Take([object, _]) => {
+                Some(Want { object, mode: Mode::Write })
+            }
             Action::Work(_) | Action::Compare(..) | Action::Reveal(_) => None,
         };
         declaring.iter().filter_map(want).collect()
@@ -340,6 +372,18 @@ impl Body for Txn {
                     *writes.entry(object).or_insert(found) += amount;
                 }
                 Action::Set(object, value) => _ = writes.insert(object, value),
+                Action::Await(object, least, most) => {
+                    if !(least..=most).contains(&self.look(tx, object, Mode::Read)?) {
+                        return self.retry(tx);
+                    }
+                }
+                Action::Take([first, second]) => {
+                    let object = if self.look(tx, first, Mode::Write)? > 0 { first } else { second };
+                    match self.look(tx, object, Mode::Write)? {
+                        0 => return self.retry(tx),
+                        found => *writes.entry(object).or_insert(found) -= 1,
+                    }
+                }
                 Action::Work(span) => tx.work(span),
                 Action::Reveal(object) => {
                     tx.confirm()?;

@@ -41,8 +41,9 @@ macro_rules! caught {
 
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those
         /// named here, so skewed ones, `log/shared_flushes.rs`,
-        /// `cancelled_handoffs.rs` and `procedures.rs` hunt those.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipCancel | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::HostExpiredCall => {} };
+        /// `cancelled_handoffs.rs`, `procedures.rs` and `waiting.rs` hunt those.
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipCancel | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::HostExpiredCall
+            | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::TellFencedOnce => {} };
     };
 }
 
@@ -77,6 +78,13 @@ caught! {
 #[test]
 fn letting_a_replaced_process_vouch_for_its_disk() {
     is_caught(Bug::ReadmitReplacedProcess, Skew::StandIns, TOO_FEW_COPIES);
+}
+
+#[test]
+fn losing_a_wake_up() {
+    for bug in [Bug::LoseWatchedCopy, Bug::WakeOnlyOne, Bug::SleepThroughLostSession] {
+        is_caught(bug, Skew::Waiting, &["a wake-up is lost"]);
+    }
 }
 
 #[test]

@@ -33,6 +33,11 @@ fn every_promise_holds_with_two_processes_under_one_id() {
 }
 
 #[test]
+fn no_wake_up_is_lost_under_random_faults() {
+    all_pass(400, Skew::Waiting);
+}
+
+#[test]
 fn every_promise_holds_without_the_optimizations() {
     let run = |optimizations| {
         Campaign::run(0..150, Skew::None, |setup| setup.settings.optimizations = optimizations, |_| {})

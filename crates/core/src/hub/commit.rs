@@ -100,7 +100,8 @@ impl Hub {
             }
             Next::Grant => {
                 self.admission_queue.leave(number);
-                if self.try_to_host(cx, number) {
+                if !self.waiters.is_empty() && self.keeps_waiting(cx, number) || self.try_to_host(cx, number)
+                {
                     return;
                 }
                 match self.turns.give_way(cx, number, &self.table, &mut self.sessions, &mut self.throttle) {
@@ -129,10 +130,14 @@ impl Hub {
             report.as_ref().map_or((0, 0), |report| (report.handed_off, report.body_us));
         let own = turn.slowness() + Duration::from_micros(body_us.into());
         self.throttle.note_wait(cx, (cx.now - turn.admitted).saturating_sub(own));
+        let was_reported = report.is_some();
         let record = report.and_then(|report| report.record);
         let committed = record.is_some();
         if let Some(record) = record {
             self.accept(cx, turn.member_index, record);
+        }
+        if !self.waiters.is_empty() {
+            self.tell_waiters_of_end(&turn, was_reported, committed);
         }
         self.turns.hand_on(cx, number, &turn, handed_off, &self.table, &self.sessions);
         self.leave_queues(cx, number, &turn, committed);

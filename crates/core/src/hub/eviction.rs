@@ -44,7 +44,7 @@ impl Eviction {
         }
         while let Some((_, object)) = self.absent.pop_front_if(|(due, _)| *due <= cx.now) {
             self.noted.remove(&object);
-            if table.is_absent(object) {
+            if table.is_absent(object) && !table.is_watched(object) {
                 parent.send_up(cx, Up::Evict(object));
                 // The root may ignore the request, so look again.
                 self.note_absent(cx.now, object);

@@ -5,6 +5,7 @@
 //! | [`object_table`] | the objects that are here, and each one's wait queue |
 //! | [`turns`] | each request, from when it is let in until its record is accepted |
 //! | [`snapshots`] | read-only transactions, which take no turn |
+//! | [`waiters`] | requests that are kept until something that their body read is different |
 //! | [`roll_calls`] | acknowledging reads while nobody writes, with no sync |
 //! | [`remote_handoffs`] | which handoffs from other cells may be trusted |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
@@ -34,6 +35,7 @@ mod roll_calls;
 mod sessions;
 mod snapshots;
 mod turns;
+mod waiters;
 
 use crate::admission::{AdmissionQueue, Throttle, Waiting};
 use crate::context::Context;
@@ -63,6 +65,7 @@ use snapshots::Snapshots;
 use std::sync::Arc;
 use std::time::Duration;
 use turns::Turns;
+use waiters::Waiters;
 
 pub(crate) struct Hub {
     cell: CellId,
@@ -73,6 +76,7 @@ pub(crate) struct Hub {
     throttle: Throttle,
     turns: Turns,
     snapshots: Snapshots,
+    waiters: Waiters,
     roll_calls: RollCalls,
     head_count: HeadCount,
     sessions: SessionTable,
@@ -99,6 +103,7 @@ impl Hub {
             throttle: Throttle::default(),
             turns: Turns::new(RemoteHandoffs::new(view.clone(), cell)),
             snapshots: Snapshots::new(view.clone()),
+            waiters: Waiters::default(),
             roll_calls: RollCalls::new(view.clone()),
             head_count: HeadCount::new(view.clone(), cell),
             sessions: SessionTable::new(cx, &view.cells[usize::from(cell)].members),
@@ -171,6 +176,8 @@ impl Hub {
             ToHub::SnapshotDropped { bytes } => self.snapshots.release(cx, member_index, bytes),
             ToHub::Present(number) => self.head_count.take_answer(cx, member_index, number, &self.sessions),
             ToHub::Report(report) => self.take_report(cx, member_index, *report),
+            ToHub::Wait { grant, read } => self.take_wait(cx, member_index, grant, read),
+            ToHub::StopWaiting(txn) => self.waiters.forget(member_index, txn),
             ToHub::Return(object) => self.take_return(member_index, object),
             ToHub::Test(record) => self.take_test(cx, member_index, *record),
             ToHub::ReleaseToken(txn) => {
@@ -259,6 +266,7 @@ impl Hub {
         if self.next_check == Time::NEVER
             && (self.sessions.needs_watching()
                 || self.procedures.needs_watching()
+                || self.waiters.needs_watching()
                 || self.admission_queue.holds_any())
         {
             self.next_check = cx.now + cx.settings.timing.turn_deadline / 8;
@@ -268,7 +276,8 @@ impl Hub {
         let head_count = self.head_count.tick(cx, &mut self.epochs, &self.sessions);
         let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
-        self.next_check.min(admissions).min(supplies).min(eviction).min(epochs)
+        let reminders = self.sessions.remind_fenced(cx);
+        self.next_check.min(reminders).min(admissions).min(supplies).min(eviction).min(epochs)
     }
 
     /// Closes the epoch or calls the roll. Returns when it next needs a call. Both send this hub messages, which bring one.
@@ -317,7 +326,8 @@ impl Hub {
         Waiting::new(cx.now, member_index, request, lags)
     }
 
-    fn let_in(&mut self, cx: &mut Context, waiting: Waiting) {
+    /// Returns the number of its turn.
+    fn let_in(&mut self, cx: &mut Context, waiting: Waiting) -> u64 {
         let member_index = waiting.member_index;
         let (number, request) = self.admission_queue.enter(cx, waiting);
         let ticket = Ticket { cell: self.cell, number };
@@ -348,6 +358,7 @@ impl Hub {
             Some(decision) => self.carry_out(cx, decision),
             None => self.admission_queue.leave_window(ticket.number),
         }
+        number
     }
 
     fn release_held(&mut self, cx: &mut Context) {
@@ -376,6 +387,8 @@ impl Hub {
     fn run_until_idle(&mut self, cx: &mut Context) {
         self.postponed.wake(self.epochs.open(), self.epochs.watermark());
         loop {
+            // Before the wait queues move, and take away a copy that was fetched for them.
+            while self.wake_waiters(cx) {}
             self.release_held(cx);
             while let Some(step) = self.table.next_step(cx, &mut self.sessions) {
                 match step {
@@ -391,7 +404,7 @@ impl Hub {
                 self.advance_turn(cx, number);
             } else if let Some(waiting) = self.next_to_let_in(cx) {
                 self.let_in(cx, waiting);
-            } else {
+            } else if !self.wake_waiters(cx) {
                 return;
             }
         }
@@ -416,6 +429,7 @@ impl Hub {
         }
         self.turns.revoke_overdue(cx, &mut self.sessions);
         self.stop_late_runs(cx);
+        self.waiters.end_long_rounds(cx);
         for Waiting { member_index, request, .. } in self.admission_queue.take_expired(cx.now) {
             cx.reached(Rare::RequestMissesDeadlineInAdmissionQueue);
             cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
@@ -432,6 +446,7 @@ impl Hub {
         self.postponed.drop_all_of(member_index);
         self.procedures.forget_session(member_index);
         self.snapshots.drop_all_of(member_index);
+        self.waiters.drop_all_of(member_index);
         self.turns.drop_all_of(cx, member_index, &mut self.sessions);
         for object in debts.recalls {
             self.table.mark_ready(object);

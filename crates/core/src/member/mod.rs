@@ -5,6 +5,7 @@
 //! | [`txn`] | one transaction: what it wants, what it holds, and how far its body has got |
 //! | [`running`] | (no state) the loop that takes a transaction from request to record |
 //! | [`snapshots`] | (no state) the short way of a transaction that only reads |
+//! | [`waiting`] | transactions that sleep until something that they read is different |
 //! | [`timing`] | (no state) bodies that run too long, or wait too long for a thread |
 //! | [`contention`] | how a transaction meets a conflict; the [`rivals`] are behind it |
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
@@ -29,6 +30,7 @@ mod session;
 mod snapshots;
 mod timing;
 mod txn;
+mod waiting;
 
 use crate::admission::{Budget, Place, Places, TimeBounds};
 use crate::context::Context;
@@ -52,6 +54,7 @@ use session::{Session, SessionStage};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use txn::{Hold, Txn};
+use waiting::Suspended;
 
 #[derive(Default)]
 pub(crate) struct LocalMember {
@@ -68,6 +71,7 @@ pub(crate) struct LocalMember {
     orphans: Map<TxnId, (Ask, Place)>,
     /// Transactions that wait in `places` for a second time. They have no run, and hold nothing.
     stepped_back: Map<TxnId, Box<Txn>>,
+    suspended: Suspended,
     lease: Lease,
     /// They share the session and the lease with the transactions.
     scans: Asker,
@@ -126,7 +130,11 @@ impl LocalMember {
             None => Box::new(Txn::new(cx, id, bounds, place)),
         };
         self.txns.insert(id, txn);
-        if bounds.deadline <= cx.now {
+        self.start(cx, id);
+    }
+
+    fn start(&mut self, cx: &mut Context, id: TxnId) {
+        if self.txn(id).bounds.deadline <= cx.now {
             self.fail(cx, id, Failure::DeadlineMissed)
         } else {
             self.proceed(cx, id)
@@ -155,7 +163,7 @@ impl LocalMember {
     pub fn enter(&mut self, cx: &Context, view: &View) {
         self.hub = view.cell_of(cx.me).map(|cell| view.cells[cell].hub);
         self.session.leave_view();
-        self.lose_session();
+        self.lose_session(cx);
     }
 
     pub fn go_live(&mut self, cx: &Context) {
@@ -176,7 +184,7 @@ impl LocalMember {
 
     pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
         if self.session.hub() == Some(peer) && self.session.restart(cx) {
-            self.lose_session();
+            self.lose_session(cx);
         }
     }
 
@@ -195,6 +203,11 @@ impl LocalMember {
         }
         if self.session.stage() == SessionStage::Attaching {
             return;
+        }
+        if !self.suspended.is_empty()
+            && let Some(ask) = message.ask()
+        {
+            self.wake_for(cx, ask);
         }
         match message {
             ToMember::Fenced => self.link_broken(cx, from),
@@ -247,12 +260,13 @@ impl LocalMember {
         while let Some(id) = self.budget.next(&cx.settings.limits) {
             self.wake(cx, id);
         }
+        self.wake_those_due(cx);
         let check_timeouts = self.check_timeouts(cx, is_led);
         while let Some((id, bounds, place)) = self.places.next(cx) {
             self.open(cx, id, bounds, place);
         }
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
-        let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts);
+        let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts).min(self.suspended.next_alarm());
         if self.lease.has_run_out() {
             self.scans.give_up(cx);
         }
@@ -269,7 +283,9 @@ impl LocalMember {
     /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake
     /// anyway.
     fn check_timeouts(&mut self, cx: &mut Context, is_led: bool) -> Time {
-        if self.places.is_idle() && !self.scans.is_waiting() && !self.lease.has_run_out() {
+        // Those that sleep expect no commit. But if no leader is heard either, the node may be cut off.
+        let may_sleep = is_led || self.suspended.is_empty();
+        if self.places.is_idle() && may_sleep && !self.scans.is_waiting() && !self.lease.has_run_out() {
             self.last_check = None;
             self.lease.note_progress();
             return Time::NEVER;
@@ -297,6 +313,7 @@ impl LocalMember {
             let limit = cx.settings.timing.give_up_after;
             self.fail_open(cx, Failure::Unavailable, |txn| now - txn.bounds.submitted >= limit);
             self.fail_waiting(cx, Failure::Unavailable, |_, bounds| now - bounds.submitted >= limit);
+            self.give_up_on_suspended(cx);
         }
         cx.now + interval
     }
@@ -311,7 +328,10 @@ impl LocalMember {
         }
     }
 
-    fn lose_session(&mut self) {
+    fn lose_session(&mut self, cx: &Context) {
+        if !cx.planted(Bug::SleepThroughLostSession) {
+            self.suspended.ring_all_alarms();
+        }
         self.cached = Cache::default();
         self.grants.clear();
         self.stray_handoffs.clear();
@@ -349,18 +369,10 @@ impl LocalMember {
             return self.resume_after(cx, accepted);
         }
         // The hub that had this member's records is gone. What became of them is in the log.
-        let request = TurnRequest {
-            ask: Ask { txn: OWN_BUSINESS, number: attempt },
-            wants: vec![Want { object: ObjectId::outcomes_of(cx.me), mode: Mode::Read }],
-            takes_snapshot: false,
-            retries: 1,
-            allowance: Allowance::Full,
-            uses_token: false,
-            reserved: false,
-            age_us: 0,
-            deadline_ms: None,
-            offer: None,
-        };
+        let ask = Ask { txn: OWN_BUSINESS, number: attempt };
+        let wants = vec![Want { object: ObjectId::outcomes_of(cx.me), mode: Mode::Read }];
+        let request =
+            TurnRequest { retries: 1, allowance: Allowance::Full, ..TurnRequest::plain(ask, wants) };
         self.session.send(cx, true, ToHub::Request(Box::new(request)));
     }
 
@@ -501,6 +513,10 @@ impl LocalMember {
     /// Including those that wait for room.
     pub fn open_count(&self) -> usize {
         self.txns.len() + self.places.waiting()
+    }
+
+    pub fn suspended_count(&self) -> usize {
+        self.suspended.len()
     }
 
     pub fn objects_cached(&self) -> usize {

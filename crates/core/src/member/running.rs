@@ -19,10 +19,10 @@ use crate::admission::BudgetVerdict;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{
-    Failure, MAX_OBJECT_BYTES, MAX_WANTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want,
+    Failure, MAX_OBJECT_BYTES, MAX_WANTS, MAX_WRITE_BYTES, Mode, RunId, Step, TxnId, Want, Wants,
 };
 use crate::types::messages::{Grant, GrantId, Record, Report, ToHub, ToMember, TurnRequest};
-use crate::types::{ObjectId, Value};
+use crate::types::{ObjectId, Time, Value};
 use std::time::Duration;
 
 impl LocalMember {
@@ -45,6 +45,10 @@ impl LocalMember {
             }
             Step::Confirm { read, writes } => (read, written(&writes), RunState::NeedsConfirmation(writes)),
             Step::Finished { read, writes } => (read, written(&writes), RunState::Finished(writes)),
+            Step::Wait { read, at_most } => {
+                let until = at_most.map_or(Time::NEVER, |span| cx.now + span);
+                (read, Wants::new(), RunState::Waits { until })
+            }
         };
         let ran = txn.lap(cx.now);
         txn.trace.body += ran;
@@ -103,6 +107,7 @@ impl LocalMember {
             _ if txn.run.as_ref().is_some_and(|run| !run.agrees_with(objects)) => self.conflict(cx, id),
             None | Some(RunState::NeedsObjects) => self.run_body(cx, id),
             Some(RunState::Queued | RunState::Overdue | RunState::Running) => {}
+            Some(&RunState::Waits { until }) => self.suspend(cx, id, until),
             Some(RunState::NeedsConfirmation(_)) if txn.record.is_some() => {}
             Some(RunState::Finished(_)) if matches!(txn.hold, Hold::Snapshot { .. }) => {
                 self.commit_on_snapshot(cx, id)
@@ -118,6 +123,7 @@ impl LocalMember {
         }
         // Cached objects can be taken from a slow body, however often that has happened.
         if txn.trace.retries < UNHURRIED_FROM
+            && !txn.would_wait()
             && let Some(objects) = self.cached.borrow(id, &txn.wants)
         {
             txn.use_cached(objects);
@@ -142,7 +148,11 @@ impl LocalMember {
     /// Something that the run has read has changed since.
     fn conflict(&mut self, cx: &mut Context, id: TxnId) {
         let txn = self.txn(id);
+        let is_what_it_waits_for = txn.would_wait();
         txn.abandon_run(cx);
+        if is_what_it_waits_for {
+            return self.run_body(cx, id);
+        }
         txn.count_retry(cx);
         let needs_token = txn.strayed && !txn.uses_token && txn.trace.retries >= TOKEN_FROM;
         match txn.contention.after_conflict(cx, needs_token) {

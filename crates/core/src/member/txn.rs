@@ -110,6 +110,10 @@ pub(super) enum RunState {
     /// With the writes that are yet to be recorded.
     NeedsConfirmation(Vec<(ObjectId, Value)>),
     Finished(Vec<(ObjectId, Value)>),
+    /// It has ended, and the transaction is to sleep on what it read.
+    Waits {
+        until: Time,
+    },
 }
 
 impl Hold {
@@ -144,6 +148,12 @@ impl Txn {
             trace: Trace::default(),
             last_lap: bounds.submitted,
         }
+    }
+
+    /// After a sleep. It still wants what it did.
+    pub fn begin_afresh(&mut self, now: Time) {
+        (self.bounds.submitted, self.last_lap, self.trace) = (now, now, Trace::default());
+        (self.revocations, self.retry_counted, self.strayed, self.uses_token) = (0, false, false, false);
     }
 
     pub fn want_all_as(&mut self, mode: Mode) {

@@ -12,6 +12,8 @@
 //! ([`Node::body_begins`](crate::Node::body_begins)). Only from then until its next step is the body charged
 //! for its time.
 //!
+//! A body may end with `Step::Wait` instead. `Abandon` follows, and some time later another `Run`.
+//!
 //! `Abandon` may come at any point after `Run`, and is followed by another `Run` or by `Done`.
 //! A committed transaction's result is that of its last run.
 //!
@@ -164,6 +166,9 @@ pub enum Step {
     /// It returned. A body that failed or panicked finishes with no writes: its error reveals state, so it
     /// commits like any reader. `writes` may name objects that it was not given, each once.
     Finished { read: Vec<ObjectId>, writes: Vec<(ObjectId, Value)> },
+    /// It returned, but has nothing to commit or to reveal. It is to run again once any of `read` is different, and
+    /// after `at_most` in any case. It may run sooner.
+    Wait { read: Vec<ObjectId>, at_most: Option<Duration> },
 }
 
 /// Every failure but `Unknown` means that the transaction certainly changed nothing.
@@ -187,7 +192,8 @@ pub enum Failure {
     OutOfMemory,
 }
 
-/// Where a transaction's time went. The parts add up to the time from `submit` to `Done`.
+/// Where a transaction's time went. The parts add up to the time from `submit` to `Done`. If it has waited for a change, all
+/// this begins with its last waking.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trace {
     /// Runs beyond the first, and turns given up.
@@ -204,4 +210,11 @@ pub struct Trace {
     pub body: Duration,
     /// From its record until that was durable; or from its request until it had a snapshot.
     pub log: Duration,
+}
+
+impl Trace {
+    /// The sum of its parts.
+    pub fn total(&self) -> Duration {
+        self.directory + self.wait_queue + self.travel + self.body + self.log
+    }
 }

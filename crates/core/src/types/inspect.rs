@@ -13,6 +13,8 @@ pub struct Counters {
     pub committed: u64,
     pub failed: u64,
     pub retries: u64,
+    /// Times that the hub has woken a transaction that waited for a change. They are not retries.
+    pub wakeups: u64,
     /// Commits that ran on cached objects, with no turn.
     pub local_commits: u64,
     /// Calls of procedures that it committed as a hub, for its members.
@@ -58,6 +60,8 @@ pub struct Status {
     /// Whether it is attached to a hub in a live view, and so can run transactions now.
     pub serving: bool,
     pub open_txns: usize,
+    /// Those that wait for a change. They do not count as open.
+    pub waiting_txns: usize,
     pub prefers_roles: bool,
     /// Objects that it caches as a member, and those that it holds as a hub.
     pub objects_held: usize,

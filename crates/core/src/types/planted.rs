@@ -27,6 +27,12 @@ pub enum Bug {
     WaitOnThreads,
     RefuseHalf,
     OverfillEpoch,
+    // Waiting
+    /// A hub does not fetch again what its waiters have read.
+    LoseWatchedCopy,
+    WakeOnlyOne,
+    SleepThroughLostSession,
+    TellFencedOnce,
     // Snapshots
     AnswerAtWatermark,
     MixSnapshotWithTable,

@@ -109,11 +109,11 @@ impl Harbor {
     }
 
     /// Stops gracefully: refuses new transactions, finishes the open ones, and gives this node's roles to
-    /// others. Each step has a time limit, so this returns even if the rest of the cluster is gone.
+    /// others. Those that [wait for a change](Tx::retry) fail with [`Failure::Unavailable`]. Each step has a time limit, so this returns even if the rest of the cluster is gone.
     pub fn shutdown(&self) -> Result<()> {
         nesting::may_block()?;
         let runtime = self.runtime();
-        runtime.inbox.drain();
+        runtime.with_driver(|driver, now| driver.drain(now));
         let limit = runtime.timing.body_limit + runtime.timing.give_up_after;
         self.await_condition(limit, || {
             runtime.with_driver(|driver, _| driver.has_answered_all()).unwrap_or(true)

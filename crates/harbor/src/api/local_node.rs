@@ -1,9 +1,8 @@
 //! What all handles to one node share.
 
-use super::capacity::Capacity;
 use super::receipts::CleanupQueue;
 use super::restore_check::RestoreCheck;
-use crate::runtime::Runtime;
+use crate::runtime::{Capacity, Runtime};
 use parking_lot::Mutex;
 use std::sync::Arc;
 

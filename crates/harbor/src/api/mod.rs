@@ -1,10 +1,10 @@
 //! What a program calls: [`Harbor`], and all that it hands out.
 //!
-//! A transaction is described in [`transaction`], passes [`capacity`] and [`restore_check`], and is posted to the
+//! A transaction is described in [`transaction`], passes [`restore_check`], and is posted to the
 //! runtime's inbox. Its result comes back through a callback, or [`pending`].
 
-pub(crate) mod capacity;
 mod collector;
+mod follow;
 mod handle;
 pub mod inspect;
 mod local_node;
@@ -16,6 +16,7 @@ pub(crate) mod scan;
 mod token;
 mod transaction;
 
+pub use follow::Follow;
 pub use handle::Harbor;
 pub use pending::Pending;
 pub use procedure::{Portable, Procedure};

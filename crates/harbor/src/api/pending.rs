@@ -2,6 +2,7 @@
 
 use crate::body::nesting;
 use crate::error::{Error, Result};
+use crate::runtime::Cancel;
 use futures_channel::oneshot::{self, Canceled};
 use harbor_core::client::{Failure, Trace};
 use std::pin::Pin;
@@ -9,11 +10,12 @@ use std::task::{Context, Poll};
 
 /// The result of a transaction that has been submitted. Await it, or [wait](Pending::wait) for it.
 ///
-/// Dropping this does not cancel the transaction, unless the node was full when it came and has still not admitted
-/// it: a full node holds only what somebody waits for.
+/// Dropping this [cancels](Pending::cancel) only the transaction's waiting for a change. Otherwise it goes on, unless the
+/// node was full when it came and has still not admitted it: a full node holds only what somebody waits for.
 #[must_use = "the transaction may fail"]
 pub struct Pending<T> {
     answer: oneshot::Receiver<(Result<T>, Trace)>,
+    pub(super) cancel: Cancel,
     withdraw: Option<Box<dyn FnOnce() + Send + Sync>>,
 }
 
@@ -21,7 +23,9 @@ impl<T> Pending<T> {
     /// Also returns the function that supplies the result.
     pub(super) fn new() -> (Pending<T>, impl FnOnce(Result<T>, Trace)) {
         let (sender, answer) = oneshot::channel();
-        (Pending { answer, withdraw: None }, move |result, trace| _ = sender.send((result, trace)))
+        (Pending { answer, cancel: Cancel::new(), withdraw: None }, move |result, trace| {
+            _ = sender.send((result, trace))
+        })
     }
 
     pub(super) fn failed(error: Error) -> Pending<T> {
@@ -33,6 +37,11 @@ impl<T> Pending<T> {
     /// Has `withdraw` called if this is dropped before its result has come.
     pub(super) fn if_dropped(&mut self, withdraw: impl FnOnce() + Send + Sync + 'static) {
         self.withdraw = Some(Box::new(withdraw));
+    }
+
+    /// Stops the transaction from waiting for a change, as a [`Cancel`] does. The result says whether that came in time.
+    pub fn cancel(&self) {
+        self.cancel.cancel();
     }
 
     /// Blocks this thread, for callers that keep many transactions in flight and have no executor.
@@ -60,6 +69,7 @@ fn unanswered<T>(_: Canceled) -> (Result<T>, Trace) {
 
 impl<T> Drop for Pending<T> {
     fn drop(&mut self) {
+        self.cancel();
         if let Some(withdraw) = self.withdraw.take().filter(|_| matches!(self.answer.try_recv(), Ok(None))) {
             withdraw();
         }

@@ -6,11 +6,11 @@ use super::restore_check::{MARKER, read_marker};
 use crate::body::{Tx, nesting};
 use crate::encoding::keys::{Key, Names};
 use crate::error::{Error, Result};
-use crate::runtime::{Input, Outcome, Submission};
+use crate::runtime::{Cancel, Input, Outcome, Submission};
 use crate::tree::PartId;
 use harbor_core::client::{Failure, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// A transaction in the making, from [`Harbor::transaction`](crate::Harbor::transaction).
 ///
@@ -38,6 +38,10 @@ pub struct Transaction<'a> {
     /// How many of those are the library's own.
     hidden: usize,
     deadline: Option<Instant>,
+    /// When its timeout is up.
+    waits_until: Option<Instant>,
+    /// The caller's, and that of its [`Pending`].
+    cancels: [Option<Cancel>; 2],
     /// Only a restore's own transactions may enter a half-restored cluster, or pass the memory limit.
     is_restore: bool,
     /// What another node would need to run its body.
@@ -53,6 +57,8 @@ impl<'a> Transaction<'a> {
             names: Names::default(),
             hidden: 0,
             deadline: None,
+            waits_until: None,
+            cancels: [None, None],
             is_restore: false,
             call: None,
         }
@@ -84,13 +90,26 @@ impl<'a> Transaction<'a> {
         Transaction { reads: Reads::Locked, ..self }
     }
 
-    /// Gives the transaction up if it still waits for objects by then. It fails with
+    /// Gives the transaction up if it still waits for objects, or for a change, by then. It fails with
     /// [`Failure::DeadlineMissed`](crate::Failure::DeadlineMissed), about a tenth of a second later at most, and has
     /// certainly changed nothing. The time that its body runs, or waits for the disks, is not cut short.
     ///
     /// Without a deadline it waits for as long as it must: overload refuses nobody.
     pub fn deadline(self, deadline: Instant) -> Self {
         Transaction { deadline: Some(deadline), ..self }
+    }
+
+    /// Limits how long from now it may [wait for a change](Tx::retry). The body then runs a last time, and if it still
+    /// retries, the result is [`Error::TimedOut`]. That is as true as any read: the condition did not hold at some moment
+    /// after the timeout. With zero, the body is tried once.
+    pub fn timeout(self, timeout: Duration) -> Self {
+        Transaction { waits_until: Instant::now().checked_add(timeout), ..self }
+    }
+
+    /// Lets `cancel` stop it from waiting for a change.
+    pub fn cancel_with(mut self, cancel: &Cancel) -> Self {
+        self.cancels[0] = Some(cancel.clone());
+        self
     }
 
     /// Declares a part of a [raw collection](crate::collections::raw), as its hints foresee it.
@@ -127,11 +146,12 @@ impl<'a> Transaction<'a> {
 
     /// The result passes through `ended` first.
     pub(crate) fn run_async_then<T: Send + 'static, U: Send + 'static>(
-        self,
+        mut self,
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
         ended: impl FnOnce(Result<T>) -> Result<U> + Send + 'static,
     ) -> Pending<U> {
         let (mut pending, fulfil) = Pending::new();
+        self.cancels[1] = Some(pending.cancel.clone());
         let id = self.node.capacity.is_full().then(Arc::<OnceLock<TxnId>>::default);
         if let Some(id) = id.clone() {
             let inbox = self.node.runtime.inbox.clone();
@@ -175,7 +195,7 @@ impl<'a> Transaction<'a> {
             self.declare(MARKER, Mode::Read);
         }
         let (check, most_objects) = ((!self.is_restore).then(|| check.clone()), MAX_OBJECTS + self.hidden);
-        let permit = self.node.capacity.take();
+        let (waits_until, hidden) = (self.waits_until, self.hidden);
         self.node.runtime.inbox.submit(Submission {
             // A hub makes neither of the checks below for this node.
             call: self.call.filter(|_| !reads_marker && self.declared.len() <= most_objects),
@@ -184,13 +204,16 @@ impl<'a> Transaction<'a> {
             names: self.names,
             deadline: self.deadline.map(|deadline| self.node.runtime.clock.time_of(deadline)),
             id,
+            permit: Some(self.node.capacity.take()),
+            cancels: self.cancels,
             ignores_memory_limit: self.is_restore,
             body: Arc::new(move |tx| {
                 if reads_marker && read_marker(tx)?.is_some() {
                     return Err(Error::Restoring);
                 }
                 tx.body_type = std::any::Any::type_id(&body);
-                let result = body(tx);
+                let left = waits_until.map(|until| until.saturating_duration_since(Instant::now()));
+                let result = tx.with_patience(left, hidden, &body);
                 if tx.has_read_more_than(most_objects) {
                     return Err(Failure::TooLarge.into());
                 }
@@ -201,7 +224,6 @@ impl<'a> Transaction<'a> {
                 Ok(Box::new(result?))
             }),
             done: Box::new(move |outcome: Outcome, trace| {
-                drop(permit);
                 on_pass.filter(|_| outcome.is_ok()).into_iter().for_each(|pass| pass());
                 done(outcome.map(|value| *value.downcast().expect("it came from this body")), trace);
             }),

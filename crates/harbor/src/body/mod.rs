@@ -11,6 +11,7 @@ pub(crate) mod run;
 pub(crate) mod stack;
 mod tx;
 mod values;
+mod waiting;
 
 pub use object::Object;
-pub use tx::Tx;
+pub use tx::{Savepoint, Tx};

@@ -23,7 +23,7 @@ pub struct Run<T: 'static> {
 /// How far a body has got.
 pub enum Progress<T> {
     Paused(Pause),
-    /// The step is [`Step::Finished`].
+    /// The step is [`Step::Finished`], or with [`Error::Retry`], [`Step::Wait`].
     Finished(Step, Result<T>),
 }
 
@@ -43,8 +43,10 @@ impl<T> Run<T> {
             let mut tx = unsafe { Tx::new(yielder, hasher, for_tx, objects) };
             let result = catch_unwind(AssertUnwindSafe(|| body(&mut tx)));
             let result = result.unwrap_or_else(|panic| Err(Error::Panicked(panic_message(&*panic))));
-            if result.is_err() {
-                tx.rollback();
+            match result {
+                Err(Error::Retry) => return (tx.wait(), result),
+                Err(_) => tx.rollback(),
+                Ok(_) => {}
             }
             let listed = tx.list_garbage().inspect_err(|_| tx.rollback());
             (tx.finish(), listed.and(result))

@@ -11,7 +11,7 @@ use harbor_core::{ObjectId, Value};
 use std::any::TypeId;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// One run of a body.
 ///
@@ -30,6 +30,9 @@ pub struct Tx {
     pub(super) expiry: Expiry,
     /// The collections that it has made large.
     pub(super) founded: Vec<u64>,
+    pub(super) patience: Patience,
+    /// How often it has called [`Tx::commit_retaining`].
+    early_commits: u32,
     /// The type of the user's closure, if it is known.
     pub(crate) body_type: TypeId,
     /// A simulator's wall clock and random numbers, in place of the machine's.
@@ -43,6 +46,23 @@ pub(super) struct Expiry {
     pub now: Option<i64>,
     /// The keys that it found expired.
     pub met: Vec<Vec<u8>>,
+}
+
+/// What one run knows of waiting.
+#[derive(Default)]
+pub(super) struct Patience {
+    /// The transaction's timeout is up.
+    pub is_over: bool,
+    /// How long it would wait, at most, if it retried.
+    pub at_most: Option<Duration>,
+}
+
+/// A run's writes up to some point, from [`Tx::savepoint`].
+#[derive(Debug)]
+pub struct Savepoint {
+    /// Sorted.
+    writes: Vec<(ObjectId, Value)>,
+    early_commits: u32,
 }
 
 type WallClock = Box<dyn Fn() -> i64>;
@@ -112,6 +132,7 @@ impl Tx {
     /// [mark](crate::Envelope::mark).
     pub fn commit_retaining(&mut self) -> Result<()> {
         self.list_garbage()?;
+        self.early_commits += 1;
         let mut writes = Vec::new();
         for slot in &mut self.slots {
             if let Some(value) = slot.written.take() {
@@ -124,7 +145,24 @@ impl Tx {
 
     /// Forgets this run's writes so far.
     pub fn rollback(&mut self) {
-        self.slots.iter_mut().for_each(|slot| slot.written = None);
+        self.rollback_to(Savepoint { writes: Vec::new(), early_commits: self.early_commits });
+    }
+
+    /// Notes this run's writes so far. [`Tx::or_else`] is made of this and [`Tx::rollback_to`].
+    pub fn savepoint(&self) -> Savepoint {
+        let writes = self.slots.iter().filter_map(|slot| Some((slot.id, slot.written.clone()?)));
+        Savepoint { writes: writes.collect(), early_commits: self.early_commits }
+    }
+
+    /// Forgets the writes since `savepoint`, which must be of this run. What was read meanwhile still counts as read.
+    pub fn rollback_to(&mut self, Savepoint { mut writes, early_commits }: Savepoint) {
+        if early_commits != self.early_commits {
+            writes.clear();
+        }
+        let mut writes = writes.into_iter().peekable();
+        for slot in &mut self.slots {
+            slot.written = writes.next_if(|(id, _)| slot.read && *id == slot.id).map(|(_, value)| value);
+        }
         self.delete_expired_again();
     }
 
@@ -172,6 +210,8 @@ impl Tx {
             resumed: None,
             expiry: Expiry::default(),
             founded: Vec::new(),
+            patience: Patience::default(),
+            early_commits: 0,
             body_type: TypeId::of::<()>(),
             simulated: None,
         }
@@ -209,6 +249,11 @@ impl Tx {
 
     pub(crate) fn has_read_more_than(&self, objects: usize) -> bool {
         self.slots.len() > objects && self.read_so_far().len() > objects
+    }
+
+    /// Ends a run that has retried. It teaches no habit, since the run that gets through may well write.
+    pub(crate) fn wait(self) -> Step {
+        Step::Wait { read: self.read_so_far(), at_most: self.patience.at_most }
     }
 
     pub(crate) fn finish(self) -> Step {

@@ -13,6 +13,7 @@ use crate::encoding::typed;
 use crate::error::Result;
 use harbor_core::client::Mode;
 use serde::{Serialize, de::DeserializeOwned};
+use std::time::Duration;
 
 impl Tx {
     /// `None` if the object does not exist.
@@ -88,6 +89,11 @@ impl Tx {
         }
     }
 
+    /// What any of the `get`s would find, not yet decoded.
+    pub(crate) fn live_value(&mut self, key: Key) -> Result<Option<(Kind, Bytes)>> {
+        self.value(key, Intent::Known(Mode::Read))
+    }
+
     fn typed<T: Serialize + DeserializeOwned>(&mut self, key: Key, intent: Intent) -> Result<Option<T>> {
         let Some((kind, bytes)) = self.value(key, intent)? else { return Ok(None) };
         typed::decode(kind, &bytes).map(Some).map_err(|problem| key.encoding_error(problem))
@@ -116,6 +122,10 @@ impl Tx {
 
     fn has_expired(&mut self, envelope: Envelope) -> bool {
         let now = self.expiry.now.unwrap_or_else(|| self.unix_millis());
+        // A key's expiry is a change that nobody need write.
+        if let Some(left) = envelope.expires.and_then(|at| u64::try_from(at.saturating_sub(now)).ok()) {
+            self.wake_after(Duration::from_millis(left + 1));
+        }
         envelope.has_expired(*self.expiry.now.insert(now))
     }
 

@@ -15,7 +15,7 @@ use harbor_core::{Incarnation, Lane, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Raise this with any change to what nodes send each other.
-pub const WIRE_VERSION: u32 = 25;
+pub const WIRE_VERSION: u32 = 26;
 pub(super) const MAX_GREETING: usize = 1024;
 const MAGIC: [u8; 6] = *b"harbor";
 const PURPOSE: &str = "hello between nodes";

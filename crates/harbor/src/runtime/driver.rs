@@ -154,11 +154,12 @@ impl Driver {
         let now = self.clock.now();
         let mut inputs = std::mem::take(&mut self.inputs);
         self.inbox.take(&mut inputs);
-        let mut unwanted = Vec::new();
+        let (mut unwanted, mut cancelled) = (Vec::new(), Vec::new());
         for input in inputs.drain(..) {
             match (input, &mut self.resources) {
                 (Input::Submit(submission), _) => self.submit(now, submission),
                 (Input::Withdraw(id), _) => unwanted.extend(id.get()),
+                (Input::Cancel(txn), _) => cancelled.push(txn),
                 (Input::Timer { from, until, callback }, _) => self.timers.insert(from, until, callback),
                 (Input::Wake(run), _) => self.wake(now, run),
                 (Input::Disk(batch), Ok(resources)) => resources.disk.finish(batch),
@@ -169,6 +170,9 @@ impl Driver {
         self.inputs = inputs;
         if !unwanted.is_empty() {
             self.node_mut().withdraw(now, &unwanted);
+        }
+        if !cancelled.is_empty() {
+            self.cancel(now, &cancelled);
         }
         while let Some(callback) = self.timers.pop_due(now) {
             self.workers.call(callback);
@@ -294,7 +298,11 @@ impl Driver {
             match input {
                 Input::Submit(submission) => self.refuse(submission, Failure::Unavailable),
                 Input::Timer { callback, .. } => self.workers.dispose(callback),
-                Input::Withdraw(_) | Input::Wake(_) | Input::Disk(_) | Input::Resolved(_) => {}
+                Input::Withdraw(_)
+                | Input::Cancel(_)
+                | Input::Wake(_)
+                | Input::Disk(_)
+                | Input::Resolved(_) => {}
             }
         }
         self.workers.dispose((std::mem::take(&mut self.timers), std::mem::take(&mut self.watchers)));

@@ -23,6 +23,8 @@ pub(crate) enum Input {
     Submit(Submission),
     /// Nobody waits for this transaction any more.
     Withdraw(Arc<OnceLock<TxnId>>),
+    /// This one is to wait for no more changes.
+    Cancel(TxnId),
     Timer {
         from: Time,
         until: Time,
@@ -99,6 +101,12 @@ impl Inbox {
     /// Refuses new transactions from now on.
     pub fn drain(&self) {
         self.state.lock().draining = true;
+    }
+
+    /// Whether it refuses new transactions.
+    pub fn is_draining(&self) -> bool {
+        let state = self.state.lock();
+        state.draining || state.closed
     }
 
     /// Refuses all inputs from now on, and returns those that are left.

@@ -6,6 +6,8 @@
 //! thread that is, and [`threads`] has the loop. User code never runs under the lock, and neither do the destructors
 //! of user values: both become [jobs](workers::Job).
 
+mod cancel;
+mod capacity;
 mod driver;
 mod inbox;
 mod procedures;
@@ -17,10 +19,13 @@ mod submission;
 mod threads;
 mod timers;
 mod transactions;
+mod waiting;
 mod watchdog;
 mod watchers;
 mod workers;
 
+pub use cancel::Cancel;
+pub(crate) use capacity::Capacity;
 pub(crate) use driver::Resources;
 pub(crate) use inbox::Input;
 pub(crate) use procedures::Registered;

@@ -1,5 +1,6 @@
 //! Open transactions: their bodies and callbacks, and the runs that the node has asked for.
 
+use super::cancel::Subscription;
 use super::submission::{Body, Outcome, Submission};
 use super::workers::{WorkerId, WorkerPool};
 use crate::body::handle::RunHandle;
@@ -21,6 +22,19 @@ pub(super) struct Open {
     pub running: Option<Running>,
     /// Of the last run that ended.
     pub outcome: Option<Outcome>,
+    pub waiter: Option<Box<WaitState>>,
+}
+
+impl Open {
+    pub fn new(submission: Submission, since: Time) -> Box<Open> {
+        Box::new(Open { submission, since, running: None, outcome: None, waiter: None })
+    }
+}
+
+/// What is kept of a transaction from when it first asks to wait.
+pub(super) struct WaitState {
+    pub _subscriptions: Vec<Subscription>,
+    pub is_cancelled: bool,
 }
 
 pub(super) struct Running {

@@ -1,5 +1,7 @@
 //! A transaction as the runtime gets it, with the types of its body and result erased.
 
+use super::cancel::Cancel;
+use super::capacity::Permit;
 use crate::body::Tx;
 use crate::encoding::keys::Names;
 use crate::error::Result;
@@ -22,6 +24,8 @@ pub(crate) struct Submission {
     pub deadline: Option<Time>,
     /// Where to put its id, if it may be withdrawn.
     pub id: Option<Arc<OnceLock<TxnId>>>,
+    pub permit: Option<Permit>,
+    pub cancels: [Option<Cancel>; 2],
     pub ignores_memory_limit: bool,
     pub body: Body,
     pub done: Box<dyn FnOnce(Outcome, Trace) + Send>,
@@ -30,7 +34,7 @@ pub(crate) struct Submission {
 impl Submission {
     /// Another node's call, for which nobody here waits.
     pub(super) fn hosted(body: Body) -> Submission {
-        let (declared, names, call, deadline, id) = Default::default();
+        let (declared, names, call, deadline, id, permit, cancels) = Default::default();
         Submission {
             reads: Reads::Locked,
             declared,
@@ -38,6 +42,8 @@ impl Submission {
             call,
             deadline,
             id,
+            permit,
+            cancels,
             ignores_memory_limit: false,
             body,
             done: Box::new(|_, _| {}),

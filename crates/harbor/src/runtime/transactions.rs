@@ -22,17 +22,14 @@ impl Driver {
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {
                 submission.id.take().inspect(|id| _ = id.set(txn));
-                self.runs
-                    .open
-                    .insert(txn, Box::new(Open { submission, since: now, running: None, outcome: None }));
+                self.runs.open.insert(txn, Open::new(submission, now));
             }
             Err(failure) => self.refuse(submission, failure),
         }
     }
 
     pub(super) fn refuse(&mut self, submission: Submission, failure: Failure) {
-        let open = Open { submission, since: Time(0), running: None, outcome: None };
-        self.finish(open, Err(failure), Trace::default());
+        self.finish(*Open::new(submission, Time(0)), Err(failure.into()), Trace::default());
     }
 
     pub(super) fn handle_call(&mut self, now: Time, call: Call) {
@@ -40,11 +37,7 @@ impl Driver {
             Call::Run(id, objects, thread) => self.start_run(now, id, objects, thread),
             Call::Host(id, call, objects) => match self.procedures.host(call) {
                 Some(body) => {
-                    let submission = Submission::hosted(body);
-                    self.runs.open.insert(
-                        id.txn,
-                        Box::new(Open { submission, since: now, running: None, outcome: None }),
-                    );
+                    self.runs.open.insert(id.txn, Open::new(Submission::hosted(body), now));
                     self.start_run(now, id, objects, Thread::Shared);
                 }
                 None => self.node_mut().hosted_run_ended(now, id, HostedRun::Refused),
@@ -67,7 +60,15 @@ impl Driver {
             }
             Call::Done(txn, result, trace) => {
                 let open = self.runs.open.remove(&txn).expect("a transaction ends once");
-                self.stats.record(now - open.since, trace, result.err(), &open.submission.names);
+                let took = if open.waiter.is_some() { trace.total() } else { now - open.since };
+                self.stats.record(took, trace, result.err(), &open.submission.names);
+                let result = result.map_err(|failure| match (failure, &open.waiter) {
+                    (Failure::DeadlineMissed, Some(waiter)) if waiter.is_cancelled => Error::Cancelled,
+                    (Failure::DeadlineMissed, Some(_)) if self.inbox.is_draining() => {
+                        Failure::Unavailable.into()
+                    }
+                    _ => failure.into(),
+                });
                 self.finish(*open, result, trace);
             }
         }
@@ -139,7 +140,10 @@ impl Driver {
                 return;
             }
             Progress::Paused(Pause::Step(step, names, ran)) => {
-                names.iter().for_each(|name| open.submission.names.push(name));
+                // A waiter may run for ever.
+                if open.waiter.is_none() {
+                    names.iter().for_each(|name| open.submission.names.push(name));
+                }
                 // Each step goes over all objects so far. For thousands of discoveries that comes to seconds.
                 let took = now - open.running.as_ref().expect("it has this run").taken_up;
                 self.node_mut().excuse_body(now, run, took.saturating_sub(ran.unwrap_or(took)));
@@ -147,7 +151,8 @@ impl Driver {
             }
             Progress::Finished(step, outcome) => {
                 open.running = None;
-                if let Some(earlier) = open.outcome.replace(outcome) {
+                let outcome = Some(outcome).filter(|_| !matches!(step, Step::Wait { .. }));
+                if let Some(earlier) = std::mem::replace(&mut open.outcome, outcome) {
                     self.workers.dispose(earlier);
                 }
                 step
@@ -156,7 +161,11 @@ impl Driver {
         if self.runs.open[&run.txn].submission.ignores_memory_limit {
             self.node_mut().ignore_memory_limit(run.txn);
         }
+        let waits = matches!(step, Step::Wait { .. });
         self.guarded(|driver| driver.node_mut().body_stepped(now, run, step));
+        if waits {
+            self.note_wait(now, run.txn);
+        }
     }
 
     /// The run's waker has been called.
@@ -174,17 +183,17 @@ impl Driver {
             // Nothing can commit before a run has ended, here or at the hub.
             let is_in_doubt = open.outcome.is_some() || open.submission.call.is_some();
             let failure = if is_in_doubt { Failure::Unknown } else { Failure::Unavailable };
-            self.finish(*open, Err(failure), Trace::default());
+            self.finish(*open, Err(failure.into()), Trace::default());
         }
     }
 
-    fn finish(&mut self, open: Open, result: Result<(), Failure>, trace: Trace) {
-        let Open { submission: Submission { body, done, .. }, running, outcome, .. } = open;
+    fn finish(&mut self, open: Open, result: Result<()>, trace: Trace) {
+        let Open { submission: Submission { body, done, permit, .. }, running, outcome, .. } = open;
         running.inspect(|running| running.abandon(&mut self.workers));
         assert!(result.is_err() || outcome.is_some(), "a transaction committed without a run");
         self.workers.call(Box::new(move || {
-            drop(body);
-            done(result.map_err(Error::from).and_then(|()| outcome.expect("checked above")), trace);
+            drop((body, permit));
+            done(result.and_then(|()| outcome.expect("checked above")), trace);
         }));
     }
 }

@@ -9,6 +9,7 @@ mod large_values;
 mod overload;
 mod procedures;
 mod transactions;
+mod waiting;
 
 use harbor::{Config, Harbor, NodeConfig, NodeId, Object, Result, Tx};
 use std::time::{Duration, Instant};

@@ -5,7 +5,7 @@
 //! often absent, follows from the first one's. Writers set it blindly. Whoever reads both compares them on
 //! the spot, which also shows that a run that is later abandoned saw a consistent state.
 
-use crate::{Body, Missing, Tx, object_id};
+use crate::{Body, Missing, Tx, Txn, object_id};
 use harbor_core::client::{Mode, ProcedureId, Reads, Want, Wants};
 use harbor_core::{ObjectId, Time, Value};
 use harbor_workload::{Access, Generator, Record, Seen, Tag, Transaction};
@@ -23,6 +23,8 @@ pub(crate) enum Job {
     },
     /// What a real body declares.
     Real(Wants, Reads),
+    /// On objects outside the workload.
+    Story(Box<Txn>),
 }
 
 #[derive(Clone)]
@@ -72,6 +74,7 @@ impl Body for Job {
             }
             Job::Ballast { .. } => return Wants::from_elem(Want { object: ballast(), mode: Mode::Write }, 1),
             Job::Real(wants, _) => return wants.clone(),
+            Job::Story(txn) => return txn.declared(),
             Job::Work(work) => work,
         };
         let mut wants = Wants::new();
@@ -89,37 +92,42 @@ impl Body for Job {
     fn reads(&self) -> Reads {
         match self {
             Job::Real(_, reads) => *reads,
+            Job::Story(txn) => txn.reads(),
             Job::Work(work) if work.quirks.locks_reads => Reads::Locked,
             _ => Reads::Snapshot,
         }
     }
 
     fn within(&self) -> Option<Duration> {
-        let Job::Work(work) = self else { return None };
+        let Job::Work(work) = self else { return self.story()?.within() };
         let deadline = work.transaction.deadline.filter(|_| !work.quirks.has_no_deadline)?;
         Some(Duration::from_micros((deadline - work.record.submitted).max(0) as u64))
     }
 
     /// Each stream has its own.
     fn procedure(&self) -> Option<ProcedureId> {
-        let Job::Work(work) = self else { return None };
+        let Job::Work(work) = self else { return self.story()?.procedure() };
         let id = u64::from(work.record.arrival.stream) << 1 | u64::from(work.quirks.is_unknown_to_hubs);
         (work.transaction.is_call || work.quirks.is_call).then_some(ProcedureId(id))
     }
 
     fn for_hub(&self) -> Option<Job> {
-        let Job::Work(work) = self else { return None };
+        let Job::Work(work) = self else { return Some(Job::Story(Box::new(self.story()?.for_hub()?))) };
         (self.procedure().is_some() && !work.quirks.is_unknown_to_hubs).then(|| Job::Work(work.clone()))
     }
 
     fn result(&self) -> Value {
-        let Job::Work(work) = self else { unreachable!("no other job is a call") };
+        let Job::Work(work) = self else { return self.story().expect("no other job is a call").result() };
         let seen = Vec::from_iter(work.record.seen.iter().map(|seen| (seen.object, seen.tag.0)));
         postcard::to_stdvec(&(work.record.writes, seen)).expect("numbers can be written")[..].into()
     }
 
     fn take_result(&mut self, result: &[u8]) {
-        let Job::Work(work) = self else { unreachable!("no other job is a call") };
+        let work = match self {
+            Job::Work(work) => work,
+            Job::Story(txn) => return txn.take_result(result),
+            _ => unreachable!("no other job is a call"),
+        };
         let (writes, seen): (_, Vec<_>) = postcard::from_bytes(result).expect("it is what `result` wrote");
         work.record.finish_run(&Vec::from_iter(
             seen.into_iter().map(|(object, tag)| Seen { object, tag: Tag(tag) }),
@@ -136,6 +144,7 @@ impl Body for Job {
                 Ok(())
             }
             Job::Work(work) => work.run(tx),
+            Job::Story(txn) => txn.run(tx),
             Job::Ballast { bytes, found } => {
                 *found = tx.get(ballast(), Mode::Write)?.len();
                 tx.set(ballast(), vec![0; *bytes][..].into());
@@ -143,6 +152,12 @@ impl Body for Job {
             }
             Job::Real(..) => unreachable!("the real body runs in its place"),
         }
+    }
+}
+
+impl Job {
+    fn story(&self) -> Option<&Txn> {
+        if let Job::Story(txn) = self { Some(txn) } else { None }
     }
 }
 

@@ -30,9 +30,10 @@ impl Judge<'_> {
             // A `WATCH` turn may wait too long for its client. Any other overrun is an error that a client
             // gets.
             Job::Real(..) => (true, true),
+            Job::Story(_) => (false, true),
             _ => return,
         };
-        let Ended { ticket, node, outcome, runs, .. } = *ended;
+        let Ended { ticket, node, outcome, runs, waits, .. } = *ended;
         let is_calm = ended.submitted_at >= self.calm_since;
         let is_spared = self.is_spared(node, ended.submitted_at, ended.ended_at);
         let allowed = match outcome {
@@ -42,7 +43,7 @@ impl Judge<'_> {
                     && !self.chaos.has_spared(node)
                     && self.chaos.struck.contains_key(&Kind::ClockJump);
                 let is_over = |span| ended.ended_at - ended.submitted_at >= span || has_jumped;
-                ended.body.within().is_some_and(is_over)
+                ended.body.within().is_some_and(is_over) || ended.is_cancelled
             }
             Outcome::Failed(Failure::TimeLimit) => overruns || !(is_calm || self.chaos.has_spared(node)),
             Outcome::Failed(Failure::Unknown | Failure::Unavailable) | Outcome::Lost => !is_spared,
@@ -54,7 +55,8 @@ impl Judge<'_> {
         assert!(allowed, "{outcome:?} with no excuse, for {ticket:?} on node {node}");
         // The rivals promise no bound.
         if is_calm && matches!(self.settings.scheduler, Scheduler::Ring | Scheduler::Fifo) {
-            let retries = runs.saturating_sub(1).max(ended.trace.retries.into());
+            // The bound holds afresh after each wait.
+            let retries = runs.div_ceil(waits + 1).saturating_sub(1).max(ended.trace.retries.into());
             assert!(
                 retries <= MAX_RETRIES.into(),
                 "too many retries: {retries}, for {ticket:?} on node {node}"

@@ -14,6 +14,7 @@
 //! | `OutOfMemory` at the memory limit, and only there | `memory.rs` |
 //! | Redis clients: all of the above as they see it, `WATCH`, and tokens | their own history, in `redis/` |
 //! | A call of a procedure takes effect once, wherever it runs | the history, in three runs of eleven |
+//! | No wake-up is lost, and each item is taken once | `waiting.rs`, with [`Skew::Waiting`] |
 //! | With too many disks lost, no wrong answer | [`Severity::Beyond`] |
 
 mod chaos;
@@ -29,6 +30,7 @@ mod stranded;
 mod traffic;
 mod trial;
 mod twins;
+mod waiting;
 
 pub use chaos::Kind;
 pub use plan::{Severity, Skew};
@@ -173,6 +175,7 @@ impl fmt::Display for Failed {
             Skew::None => "",
             Skew::Partitions => " --long-partitions",
             Skew::StandIns => " --stand-ins",
+            Skew::Waiting => " --waiting",
         };
         write!(f, "To see every step: harbor sim --seeds {seed}..{}{flag} --trace", seed + 1)
     }

@@ -32,6 +32,8 @@ pub enum Skew {
     Partitions,
     /// Stand-ins for frozen nodes, in clusters small enough for one disk to matter.
     StandIns,
+    /// The usual faults, with transactions that wait for a change among the traffic.
+    Waiting,
 }
 
 pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
@@ -50,7 +52,7 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
         _ if skew == Skew::StandIns => rng.pick(&[Severity::Minority, Severity::Rough, Severity::Rough]),
         0..10 => Severity::Calm,
         10..50 => Severity::Minority,
-        50..54 if nodes > 1 => Severity::Beyond,
+        50..54 if nodes > 1 && skew != Skew::Waiting => Severity::Beyond,
         _ => Severity::Rough,
     };
     let mut setup = Setup::new(nodes).seed(seed).spread(rng.usize(1..=3), rng.usize(1..=3));
@@ -72,7 +74,7 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
         settings.scheduler =
             rng.pick(&[Scheduler::Fifo, Scheduler::Naive, Scheduler::Backoff, Scheduler::Window]);
     }
-    if severity == Severity::Minority && skew == Skew::None && rng.one_in(12) {
+    if severity == Severity::Minority && matches!(skew, Skew::None | Skew::Waiting) && rng.one_in(12) {
         settings.evict_after = Some(settings.timing.suspect_after * rng.u32(3..10));
     }
     if seed.is_multiple_of(3) {
@@ -96,10 +98,10 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
 
 /// Shrinks all the limits on bytes together, and may set one on memory. That is done once the workload is
 /// known, so that a window holds about as many of its values as a real one does of the largest.
-pub(super) fn fit_to(traffic: &mut Traffic, setup: &mut Setup, severity: Severity) -> Option<Memory> {
+pub(super) fn fit_to(traffic: &mut Traffic, setup: &mut Setup, may_fill: bool) -> Option<Memory> {
     let (mut rng, settings) = (Rng::with_seed(crate::object_id(!setup.seed).0), &mut setup.settings);
     let (nodes, workload) = (settings.members.len(), &traffic.workload);
-    let memory = Memory::draw(workload, nodes, &mut rng).filter(|_| severity != Severity::Beyond);
+    let memory = Memory::draw(workload, nodes, &mut rng).filter(|_| may_fill);
     settings.memory_limit = memory.as_ref().map(|memory| memory.limit as u64);
     if nodes <= 60 && rng.one_in(3) {
         let least =

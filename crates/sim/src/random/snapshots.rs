@@ -125,7 +125,7 @@ impl Snapshots {
             }
             clients.note_revealed(walk.since, now, &seen);
         }
-        walk.found.remove(&ballast());
+        super::waiting::objects().chain([ballast()]).for_each(|object| _ = walk.found.remove(&object));
         assert!(walk.found.is_empty(), "a walk lists objects that nobody wrote: {:?}", walk.found);
         self.completed += 1;
     }

@@ -10,6 +10,7 @@ use super::redis::Redis;
 use super::redundancy;
 use super::snapshots::Snapshots;
 use super::traffic::Traffic;
+use super::waiting::Waiting;
 use crate::clients::{Clients, Job};
 use crate::{Outcome, Setup, World, ms};
 use fastrand::Rng;
@@ -31,6 +32,7 @@ pub(super) struct Trial {
     snapshots: Snapshots,
     memory: Option<Memory>,
     redis: Option<Redis>,
+    waiting: Option<Waiting>,
     is_loaded: bool,
     watcher: Watcher,
     /// What is submitted from this moment on must commit, within the bound on retries.
@@ -50,7 +52,8 @@ impl Trial {
         let (mut setup, severity) = plan::draw(seed, skew, &mut rng);
         adjust(&mut setup);
         let mut traffic = Traffic::draw(&setup, rng.fork());
-        let memory = plan::fit_to(&mut traffic, &mut setup, severity);
+        let memory =
+            plan::fit_to(&mut traffic, &mut setup, severity != Severity::Beyond && skew != Skew::Waiting);
         plan::draw_machines(&traffic, &mut setup);
         let chaos = Chaos::new(&setup, severity, skew, rng.fork());
         if setup.trace {
@@ -63,6 +66,8 @@ impl Trial {
             snapshots: Snapshots::new(rng.fork(), traffic.workload.objects, traffic.shadowed),
             // What the Redis clients write would blur the point at which the memory is full.
             redis: Redis::draw(&setup).filter(|_| memory.is_none()),
+            waiting: (skew == Skew::Waiting)
+                .then(|| Waiting::new(rng.fork(), traffic.workload.value_bytes[1])),
             world: World::new(setup),
             traffic,
             chaos,
@@ -79,6 +84,11 @@ impl Trial {
         self.found();
         for _ in 0..self.rng.scale(1..=8) {
             self.episode();
+            // Later faults would wake a waiter that these had left behind.
+            if self.waiting.is_some() && self.rng.one_in(3) {
+                self.settle("an episode");
+                self.check_waiters();
+            }
         }
         if self.rng.one_in(4) {
             self.restart_a_reader();
@@ -91,12 +101,19 @@ impl Trial {
         if self.severity == Severity::Beyond {
             self.overstep();
         } else {
+            self.check_waiters();
             self.fill_and_free_memory();
             self.work_in_peace();
+            self.check_waiters();
             if self.severity == Severity::Rough && self.rng.bool() {
+                if self.waiting.is_some() {
+                    // Those who still wait are about to lose their nodes.
+                    self.calm_since = self.world.now() + Duration::from_micros(1);
+                }
                 self.chaos.last_blow(&mut self.world);
                 self.settle("the last power cut");
             }
+            self.satisfy_waiters();
             self.count_everything();
         }
         let rare_for_clients = self.redis.as_ref().map(Redis::check);
@@ -248,12 +265,40 @@ impl Trial {
 
     fn is_settled(&self) -> bool {
         let world = &self.world;
-        let is_ready =
-            |id: NodeId| world.serves_newest(id) && world.is_caught_up(id) && world.open_txns(id).is_empty();
-        self.traffic.next_due() == Time::NEVER
+        let is_patient = |ticket| self.waiting.as_ref().is_some_and(|waiting| waiting.is_patient(ticket));
+        let is_idle = |id| {
+            let is_at_rest = world.node(id).is_some_and(|node| node.status().open_txns == 0);
+            world.open_txns(id).into_iter().all(|ticket| is_patient(ticket) && is_at_rest)
+        };
+        let is_ready = |id: NodeId| world.serves_newest(id) && world.is_caught_up(id) && is_idle(id);
+        self.next_due() == Time::NEVER
             && self.chaos.is_over()
             && self.redis.as_ref().is_none_or(Redis::is_idle)
             && self.chaos.living().into_iter().all(is_ready)
+    }
+
+    fn next_due(&self) -> Time {
+        self.traffic.next_due().min(self.waiting.as_ref().map_or(Time::NEVER, Waiting::next_due))
+    }
+
+    /// A wake-up may still be on its way, so this looks again and again, for as long as the cluster may take to settle.
+    fn check_waiters(&mut self) {
+        let (end, mut pause) = (self.deadline(), ms(10));
+        while let Some(waiting) = &mut self.waiting {
+            waiting.begin_survey(&mut self.world, &self.chaos.living());
+            self.settle("a survey of what waiters wait for");
+            let Some(wrong) = self.waiting.as_ref().and_then(Waiting::overslept) else { return };
+            assert!(self.world.now() < end, "{wrong}\n{}", self.world.describe());
+            pause *= 2;
+            self.run_for(pause);
+        }
+    }
+
+    fn satisfy_waiters(&mut self) {
+        let Some(waiting) = &mut self.waiting else { return };
+        waiting.satisfy_all(&mut self.world, &self.chaos.living());
+        self.settle("every waiter's condition has come true");
+        self.check_waiters();
     }
 
     /// Data can be added exactly while the ballast is away, whatever the faults have done with it.
@@ -375,6 +420,9 @@ impl Trial {
     fn add_wave(&mut self, span: Duration, most: u64) {
         if self.is_loaded {
             self.traffic.add_wave(self.world.now(), span, most, &self.chaos.living());
+            if let Some(waiting) = &mut self.waiting {
+                waiting.add_wave(self.world.now(), span, most / 3, &self.chaos.living());
+            }
             if self.rng.one_in(3) {
                 self.traffic.add_readers(self.world.now(), span, most / 4, &self.chaos.living());
             }
@@ -411,6 +459,7 @@ impl Trial {
             self.clients.collect(&mut self.world, |ended| {
                 judge.examine(ended);
                 memory.inspect(|memory| memory.note(ended));
+                self.waiting.iter_mut().for_each(|waiting| waiting.note(ended));
             });
             self.snapshots.tend(&mut self.world, &mut self.clients, &judge);
         }
@@ -427,7 +476,7 @@ impl Trial {
     /// Stops early if the watcher sees something.
     fn send_traffic_until(&mut self, end: Time) {
         while self.world.now() < end {
-            while self.step_before(end.min(self.traffic.next_due())) {
+            while self.step_before(end.min(self.next_due())) {
                 if self.watcher == Watcher::Watching
                     && let Some(node) = self.world.take_novelty()
                 {
@@ -436,6 +485,7 @@ impl Trial {
                 }
             }
             self.traffic.submit_due(&mut self.world, &mut self.clients);
+            self.waiting.iter_mut().for_each(|waiting| waiting.submit_due(&mut self.world));
         }
     }
 }

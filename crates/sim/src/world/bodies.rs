@@ -46,13 +46,20 @@ pub struct Tx<'a> {
     work: Duration,
 }
 
-/// The body cannot go on without this object, or with none, without a confirmation.
-pub struct Missing(Option<Want>);
+/// What the body cannot go on without.
+pub struct Missing(Lack);
+
+enum Lack {
+    Object(Want),
+    Confirmation,
+    /// For so long at most.
+    Change(Option<Duration>),
+}
 
 impl Tx<'_> {
     /// The value as the transaction found it, whatever it has written since.
     pub fn get(&mut self, object: ObjectId, mode: Mode) -> Result<Value, Missing> {
-        let value = find(self.objects, object).ok_or(Missing(Some(Want { object, mode })))?;
+        let value = find(self.objects, object).ok_or(Missing(Lack::Object(Want { object, mode })))?;
         self.read.push(object);
         Ok(value.clone())
     }
@@ -64,8 +71,13 @@ impl Tx<'_> {
 
     /// Waits until all that it has read is durable, and was still current at some moment after the call.
     pub fn confirm(&mut self) -> Result<(), Missing> {
-        self.confirmed = self.confirmed.checked_sub(1).ok_or(Missing(None))?;
+        self.confirmed = self.confirmed.checked_sub(1).ok_or(Missing(Lack::Confirmation))?;
         Ok(())
+    }
+
+    /// Ends the run. The next begins once something that this one has read is different, or after `at_most`.
+    pub fn retry(&self, at_most: Option<Duration>) -> Result<(), Missing> {
+        Err(Missing(Lack::Change(at_most)))
     }
 
     /// The world's time at the start of this play.
@@ -94,6 +106,9 @@ pub struct Ended<B> {
     pub ended_at: Time,
     /// How often the body was started, as the driver counted.
     pub runs: u32,
+    /// How many of those runs ended by asking to wait.
+    pub waits: u32,
+    pub is_cancelled: bool,
     pub trace: Trace,
 }
 
@@ -106,6 +121,8 @@ pub(crate) struct Open<B> {
     submitted_at: Time,
     pub taken_at: Time,
     runs: u32,
+    pub waits: u32,
+    pub is_cancelled: bool,
     run: Option<Run>,
     has_result: bool,
 }
@@ -149,6 +166,8 @@ impl<B: Body> Open<B> {
             submitted_at,
             taken_at: submitted_at,
             runs: 0,
+            waits: 0,
+            is_cancelled: false,
             run: None,
             has_result: false,
         }
@@ -192,21 +211,37 @@ impl<B: Body> Open<B> {
 
     /// The body's time is up. The node hears even of an abandoned run, as it may from a real thread.
     pub fn report(open: Option<&mut Open<B>>, played: Played) -> (RunId, Step) {
-        if let Some(run) = open.and_then(|open| open.run_with(played.run)) {
+        if let Some(open) = open
+            && let Some(run) = open.run_with(played.run)
+        {
             run.state = played.next;
+            open.waits += u32::from(matches!(played.step, Step::Wait { .. }));
         }
         (played.run, played.step)
     }
 
     pub fn end(self, node: NodeId, now: Time, outcome: Outcome, trace: Trace) -> Ended<B> {
-        let Open { ticket, body, real, submitted_at, taken_at, runs, run, has_result } = self;
+        let Open { ticket, body, real, submitted_at, taken_at, runs, waits, is_cancelled, run, has_result } =
+            self;
         let finished = has_result || matches!(run, Some(Run { state: RunState::Finished, .. }));
         assert!(
             finished || outcome != Outcome::Committed,
             "{ticket:?} committed, but its last run did not finish"
         );
         real.into_iter().for_each(|real| real.end(outcome, trace));
-        Ended { ticket, node, body, outcome, submitted_at, taken_at, ended_at: now, runs, trace }
+        Ended {
+            ticket,
+            node,
+            body,
+            outcome,
+            submitted_at,
+            taken_at,
+            ended_at: now,
+            runs,
+            waits,
+            is_cancelled,
+            trace,
+        }
     }
 
     /// What is left of that time.
@@ -239,7 +274,9 @@ impl<B: Body> Open<B> {
         read.dedup();
         let (next, step) = match result {
             Ok(()) => (RunState::Finished, Step::Finished { read, writes }),
-            Err(Missing(want)) => {
+            Err(Missing(Lack::Change(at_most))) => (RunState::Working, Step::Wait { read, at_most }),
+            Err(Missing(lack)) => {
+                let want = if let Lack::Object(want) = lack { Some(want) } else { None };
                 let seen = objects.iter().filter(|(object, _)| read.binary_search(object).is_ok()).cloned();
                 let waiting = RunState::Waiting(seen.collect(), want.map(|want| want.object));
                 match want {

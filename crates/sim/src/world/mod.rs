@@ -131,6 +131,7 @@ enum Input<B> {
     Woken(RunId),
     Submit(Open<B>),
     Command(Command),
+    Cancel(Ticket),
 }
 
 impl<B: Body> World<B> {
@@ -225,6 +226,11 @@ impl<B: Body> World<B> {
         id
     }
 
+    /// Stops a transaction from waiting, as the library does for a `Cancel`. It then fails with `DeadlineMissed`.
+    pub fn cancel(&mut self, node: NodeId, ticket: Ticket) {
+        self.give(node, Input::Cancel(ticket));
+    }
+
     pub fn end_snapshot(&mut self, node: NodeId, cursor: u64) {
         let clock = self.clock(node);
         self.process_mut(node).expect("the node is up").node.end_snapshot(clock, cursor);
@@ -302,14 +308,26 @@ impl<B: Body> World<B> {
             Input::Broken(peer, lane) => node.link_broken(clock, peer, lane),
             Input::Disk(op, file, result) => node.disk_done(clock, op, file, result),
             Input::Command(command) => node.command(clock, command),
+            Input::Cancel(ticket) => {
+                if let Some((&txn, open)) = txns.iter_mut().find(|(_, open)| open.ticket() == ticket) {
+                    open.is_cancelled = true;
+                    if open.waits > 0 {
+                        node.cancel(clock, &[txn]);
+                    }
+                }
+            }
             Input::Played(played) if played.run.is_hosted() => self.end_hosted(id, clock, played),
             Input::Played(played) => {
                 let (run, step) = Open::report(txns.get_mut(&played.run.txn), played);
                 threads.release(run);
-                if matches!(step, Step::Finished { .. }) {
+                if matches!(step, Step::Finished { .. } | Step::Wait { .. }) {
                     threads.forget(run);
                 }
+                let waits = matches!(step, Step::Wait { .. });
                 node.body_stepped(clock, run, step);
+                if waits && txns.get(&run.txn).is_some_and(|open| open.is_cancelled && open.waits > 0) {
+                    node.cancel(clock, &[run.txn]);
+                }
             }
             Input::Woken(run) => {
                 if txns
@@ -567,6 +585,7 @@ impl<B: Body> fmt::Debug for Input<B> {
             Input::Played(played) => write!(f, "{:?} {:?}", played.run, played.step),
             Input::Woken(run) => write!(f, "{run:?} is woken"),
             Input::Submit(open) => write!(f, "submit {:?} {:?}", open.ticket(), open.body.declared()),
+            Input::Cancel(ticket) => write!(f, "cancel {ticket:?}"),
             Input::Command(command) => write!(f, "{command:?}"),
         }
     }

@@ -9,6 +9,7 @@
 //! with that.
 
 mod remote;
+mod watched;
 
 use super::collected::Collected;
 use super::flow_control::FlowControl;
@@ -47,6 +48,8 @@ pub(super) struct ObjectTable {
     pre_grants: Map<(ObjectId, u64), CancelCount>,
     /// Wait queues that may be able to move.
     ready: VecDeque<ObjectId>,
+    /// Watched objects that have been written, or have left.
+    disturbed: VecDeque<ObjectId>,
     value_bytes: usize,
 }
 
@@ -60,6 +63,8 @@ struct Slot {
     cached: Option<(Mode, u32)>,
     /// Whether it has had a turn since eviction last came by.
     used: bool,
+    /// Whether a waiter has read it. Then it is not evicted.
+    watched: bool,
 }
 
 struct WaitQueue {
@@ -108,6 +113,7 @@ impl ObjectTable {
             arrivals: Map::default(),
             pre_grants: Map::default(),
             ready: VecDeque::new(),
+            disturbed: VecDeque::new(),
             value_bytes: 0,
         }
     }
@@ -146,6 +152,7 @@ impl ObjectTable {
                 QueueEntry::Give(Delivery { hot: delivery.hot || has_wait_queue, ..delivery }),
             );
         } else {
+            self.disturbed.extend(slot.watched.then_some(object));
             let transfer = self.slots.remove(object).and_then(|slot| slot.transfer);
             self.send_away(cx, object, transfer, delivery);
         }
@@ -292,6 +299,7 @@ impl ObjectTable {
             }
             (QueueEntry::Give(delivery), transfer) => {
                 let transfer = transfer.take();
+                self.disturbed.extend(slot.watched.then_some(object));
                 slot.last_user = None;
                 slot.cached = None;
                 if !self.wait_queues.contains(object) {
@@ -370,8 +378,12 @@ impl ObjectTable {
 
     /// Returns the new version.
     pub fn write(&mut self, object: ObjectId, value: Value) -> u64 {
-        let slot = self.slots.get_mut(object);
-        let transfer = slot.and_then(|slot| slot.transfer.as_mut()).expect("a written object is here");
+        let Some(Slot { transfer: Some(transfer), watched, .. }) = self.slots.get_mut(object) else {
+            unreachable!("a written object is here");
+        };
+        if *watched {
+            self.disturbed.push_back(object);
+        }
         assert!(is_sole(transfer), "{object:?} is written while a shared copy of it exists");
         self.value_bytes = self.value_bytes + value.len() - transfer.value.len();
         transfer.value = value;
@@ -441,7 +453,8 @@ impl ObjectTable {
     pub fn take_idle(&mut self, part: usize, sessions: &SessionTable) -> Vec<ObjectId> {
         let slots = self.slots.part_mut(part).iter_mut();
         let idle = slots.filter_map(|(object, slot)| {
-            (!std::mem::take(&mut slot.used) && slot.cached_by(sessions).is_none()).then_some(object)
+            let is_used = std::mem::take(&mut slot.used) || slot.watched;
+            (!is_used && slot.cached_by(sessions).is_none()).then_some(object)
         });
         idle.collect()
     }

@@ -82,7 +82,8 @@ impl Turns {
         }
     }
 
-    pub(super) fn drop_turn(&mut self, cx: &mut Context, number: u64, sessions: &mut SessionTable) {
+    /// Lets it run empty.
+    pub fn drop_turn(&mut self, cx: &mut Context, number: u64, sessions: &mut SessionTable) {
         let was_pre_granted = self.void(cx, number, sessions);
         self.get(number).stage = TurnStage::Dropped;
         self.ready.push_back(number);

@@ -29,6 +29,12 @@ pub(crate) enum ToHub {
     },
     /// Ends a turn, or with no turn, reports a run on cached objects.
     Report(Box<Report>),
+    /// Goes before a report with no record: keep the turn's request, and grant it again once any of these is different.
+    Wait {
+        grant: GrantId,
+        read: Vec<ObjectId>,
+    },
+    StopWaiting(TxnId),
     /// Gives back a cached object. It follows every record that used the object.
     Return(ObjectId),
     /// An empty record, to see whether the cluster commits anything. It waits behind no other.
@@ -86,7 +92,7 @@ pub(crate) enum ToMember {
     },
     /// The session is over. The member's cache and requests are void.
     Fenced,
-    /// A second grant for one request voids the first, and any record made under it.
+    /// A second grant for one request voids the first, and any record made under it. It also wakes a waiter.
     Grant(Box<Grant>),
     /// In place of a grant: the request's values, in its order. They are durable, and were current at some moment
     /// after it was made. If they are counted against the member's window, it must say when it has dropped them.
@@ -142,6 +148,15 @@ impl ToHub {
 }
 
 impl ToMember {
+    /// The request for a turn that it answers, if any.
+    pub fn ask(&self) -> Option<Ask> {
+        match self {
+            ToMember::Grant(grant) => Some(grant.ask),
+            ToMember::Revoked(ask) | ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => Some(*ask),
+            _ => None,
+        }
+    }
+
     pub(super) fn is_handoff(&self) -> bool {
         matches!(self, ToMember::OrderHandoff { .. } | ToMember::Handoff { .. })
     }
@@ -193,6 +208,22 @@ pub(crate) struct CallOffer {
 }
 
 impl TurnRequest {
+    /// As for a first try, with no deadline.
+    pub fn plain(ask: Ask, wants: Vec<Want>) -> TurnRequest {
+        TurnRequest {
+            ask,
+            wants,
+            takes_snapshot: false,
+            retries: 0,
+            allowance: Allowance::Short,
+            uses_token: false,
+            reserved: false,
+            age_us: 0,
+            deadline_ms: None,
+            offer: None,
+        }
+    }
+
     /// If it is not, it asks for the member's logged list of accepted records, and all of the member's transactions wait for
     /// it.
     pub fn is_for_client(&self) -> bool {

@@ -162,7 +162,11 @@ impl<B: Body> World<B> {
                     open.taken_at = now;
                     price::SUBMIT
                 }
-                Input::Broken(..) | Input::Played(_) | Input::Woken(_) | Input::Command(_) => 0.0,
+                Input::Broken(..)
+                | Input::Played(_)
+                | Input::Woken(_)
+                | Input::Command(_)
+                | Input::Cancel(_) => 0.0,
             };
             self.feed(id, input);
         }

@@ -1,0 +1,112 @@
+//! Waiters: transactions whose body has called `retry`, until something that it read is different.
+//!
+//! A waiter is a request that the hub keeps, with the values that its last turn saw. To wake it, the hub lets the request
+//! in again. When that turn has its objects, they are compared with those values. If any differs, the member gets a
+//! grant. If none does, the turn runs empty, and the member hears nothing. So of many who wait for one item, the first
+//! takes it, and the rest find the queue as they left it.
+//!
+//! Invariant: for each object that a sleeping waiter has read, either the hub has a copy, and [`ObjectTable::watch`] will
+//! report its change or its loss, or the hub will look at that object again when a turn that is under way has ended.
+//! Nobody can write an object without taking every copy, so no change goes unseen.
+//!
+//! A lost copy is fetched again *for reading*. If hubs fetched it for writing, they would wake each other for ever.
+//!
+//! Waiters end with their member's session, and the member then runs them again. `journal/waiting.md` has the alternatives.
+//!
+//! [`ObjectTable::watch`]: super::object_table::ObjectTable::watch
+
+mod table;
+
+pub(super) use table::Waiters;
+
+use super::Hub;
+use super::turns::Turn;
+use crate::context::Context;
+use crate::types::client::{Mode, Want};
+use crate::types::messages::{Ask, GrantId, OWN_BUSINESS, TurnRequest};
+use crate::types::planted::Bug;
+use crate::types::{MemberIndex, ObjectId, Rare};
+use table::{Look, Stage};
+
+/// Marks the hub's own request for a copy. A member numbers its requests from 1.
+const FETCH: Ask = Ask { txn: OWN_BUSINESS, number: 0 };
+
+impl Hub {
+    /// The report that follows will end this turn with no record.
+    pub(super) fn take_wait(
+        &mut self,
+        cx: &mut Context,
+        member_index: MemberIndex,
+        grant: GrantId,
+        read: Vec<ObjectId>,
+    ) {
+        // Otherwise the member will be told that its grant is void, and that wakes it.
+        let Some(turn) = self.turns.granted(grant, member_index) else { return };
+        if read.iter().all(|&object| turn.mode_of(object).is_some()) {
+            let request = TurnRequest::plain(turn.request.ask, turn.request.wants.clone());
+            self.waiters.add(member_index, request, read);
+        } else {
+            self.fence(cx, member_index);
+        }
+    }
+
+    /// Called for a turn that could be granted. Returns false if it should be.
+    pub(super) fn keeps_waiting(&mut self, cx: &mut Context, number: u64) -> bool {
+        let turn = self.turns.turn(number);
+        let waiter = (turn.member_index, turn.request.ask.txn);
+        match self.waiters.stage(turn.member_index, turn.request.ask) {
+            None => return false,
+            // The writers ahead may yet put back what it saw.
+            Some(Stage::LetIn) if !turn.is_first() => return true,
+            Some(Stage::LetIn) if !self.waiters.sees_change(waiter, &self.table) => {
+                cx.reached(Rare::WaiterFindsNothingChanged);
+                self.waiters.put_to_sleep(waiter, &mut self.table);
+                self.turns.drop_turn(cx, number, &mut self.sessions);
+                return true;
+            }
+            Some(_) => self.waiters.remove(waiter),
+        }
+        false
+    }
+
+    /// Called while the turn's objects are still at hand.
+    pub(super) fn tell_waiters_of_end(&mut self, turn: &Turn, was_reported: bool, committed: bool) {
+        let (ask, waiter) = (turn.request.ask, (turn.member_index, turn.request.ask.txn));
+        match self.waiters.stage(turn.member_index, ask) {
+            Some(Stage::Reporting) if was_reported => self.waiters.put_to_sleep(waiter, &mut self.table),
+            Some(Stage::Reporting) => self.waiters.remove(waiter),
+            _ if ask == FETCH => turn.request.wants.iter().for_each(|want| self.waiters.fetched(want.object)),
+            _ if committed => self.waiters.leave_round(waiter),
+            _ => {}
+        }
+    }
+
+    /// Looks at one object that may have changed. Returns false if there is none.
+    pub(super) fn wake_waiters(&mut self, cx: &mut Context) -> bool {
+        let Some(object) = self.table.next_disturbed().or_else(|| self.waiters.next_due()) else {
+            return false;
+        };
+        match self.waiters.look(cx, object, self.table.watch(object)) {
+            Look::Wake(requests) => {
+                for (member_index, request) in requests {
+                    self.take_request(cx, self.waiting(cx, member_index, request));
+                }
+            }
+            Look::Fetch if cx.planted(Bug::LoseWatchedCopy) => {}
+            Look::Fetch => {
+                cx.reached(Rare::WatchedObjectFetchedAgain);
+                let own = self.sessions.member_index_of(cx.me).expect("a hub is in its cell");
+                let request = TurnRequest::plain(FETCH, vec![Want { object, mode: Mode::Read }]);
+                let number = self.let_in(cx, self.waiting(cx, own, request));
+                self.turns.drop_turn(cx, number, &mut self.sessions);
+            }
+            Look::NobodyWaits => {
+                self.table.unwatch(object);
+                if self.table.is_absent(object) {
+                    self.eviction.note_absent(cx.now, object);
+                }
+            }
+        }
+        true
+    }
+}

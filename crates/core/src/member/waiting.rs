@@ -1,0 +1,150 @@
+//! Transactions whose body has called `retry`. `hub/waiters/` is the other half.
+//!
+//! A transaction is suspended only in a turn, so that the hub knows what it saw. It then gives up its run and its place, and
+//! is not open: no timeout looks at it. But its request stands, and whatever the hub next says of that wakes it. So do its
+//! own alarm, and the end of the session. It begins afresh each time, with no retries to its name.
+
+use super::LocalMember;
+use super::session::SessionStage;
+use super::txn::{Hold, Run, RunState, Txn};
+use crate::context::Context;
+use crate::table::Map;
+use crate::types::client::{Call, Failure, Trace, TxnId};
+use crate::types::messages::{Ask, ToHub};
+use crate::types::{Effect, Rare, Time};
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub(super) struct Suspended {
+    /// Each with its alarm.
+    txns: Map<TxnId, (Box<Txn>, Time)>,
+    alarms: BTreeSet<(Time, TxnId)>,
+}
+
+impl Suspended {
+    pub fn len(&self) -> usize {
+        self.txns.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.txns.is_empty()
+    }
+
+    /// For when the hub has forgotten them.
+    pub fn ring_all_alarms(&mut self) {
+        self.txns.values_mut().for_each(|(_, alarm)| *alarm = Time(0));
+        self.alarms = self.txns.keys().map(|&id| (Time(0), id)).collect();
+    }
+
+    pub fn next_alarm(&self) -> Time {
+        self.alarms.first().map_or(Time::NEVER, |&(alarm, _)| alarm)
+    }
+
+    fn take(&mut self, id: TxnId) -> Option<Box<Txn>> {
+        let (txn, alarm) = self.txns.remove(&id)?;
+        self.alarms.remove(&(alarm, id));
+        Some(txn)
+    }
+}
+
+impl LocalMember {
+    /// Its body has asked to wait, and what it read still holds.
+    pub(super) fn suspend(&mut self, cx: &mut Context, id: TxnId, until: Time) {
+        let txn = self.txn(id);
+        let (Hold::Turn(turn), Some(run)) = (&txn.hold, &mut txn.run) else {
+            cx.reached(Rare::WaiterTakesTurn);
+            self.let_go(cx, id);
+            self.txn(id).place.takes_snapshot = false;
+            return self.proceed(cx, id);
+        };
+        let wait = ToHub::Wait { grant: turn.id, read: std::mem::take(&mut run.read) };
+        self.session.send(cx, false, wait);
+        self.let_go(cx, id);
+        self.release_token(cx, id);
+        self.budget.release(id);
+        let mut txn = self.txns.remove(&id).expect("a transaction that proceeds is open");
+        self.places.leave(&txn.place);
+        txn.abandon_run(cx);
+        txn.hold = Hold::Asked;
+        let alarm = until.min(txn.bounds.deadline);
+        self.suspended.alarms.insert((alarm, id));
+        self.suspended.txns.insert(id, (txn, alarm));
+    }
+
+    /// The hub has something to say of this request. If there is a place for its transaction, that can act on it.
+    pub(super) fn wake_for(&mut self, cx: &mut Context, ask: Ask) {
+        if self.suspended.txns.get(&ask.txn).is_some_and(|(txn, _)| txn.has_asked(ask)) {
+            cx.counters.wakeups += 1;
+            self.reopen(cx, ask.txn);
+        }
+    }
+
+    pub(super) fn wake_those_due(&mut self, cx: &mut Context) {
+        while let Some(&(_, id)) = self.suspended.alarms.first().filter(|(alarm, _)| *alarm <= cx.now) {
+            self.stop_waiting(cx, id);
+            self.reopen(cx, id);
+            let Some(txn) = self.txns.get_mut(&id) else { continue };
+            txn.hold = Hold::Nothing;
+            self.start(cx, id);
+        }
+    }
+
+    fn reopen(&mut self, cx: &mut Context, id: TxnId) {
+        let mut txn = self.suspended.take(id).expect("it is suspended");
+        txn.begin_afresh(cx.now);
+        match self.places.arrive(cx, id, txn.bounds, txn.place.declared.clone(), false) {
+            Some(place) => {
+                txn.place = place;
+                self.txns.insert(id, txn);
+            }
+            None => {
+                txn.hold = Hold::Nothing;
+                self.stepped_back.insert(id, txn);
+            }
+        }
+    }
+
+    fn stop_waiting(&self, cx: &mut Context, id: TxnId) {
+        if self.session.stage() == SessionStage::Serving {
+            self.session.send(cx, false, ToHub::StopWaiting(id));
+        }
+    }
+
+    /// Ends these transactions as if their deadlines had passed, but for any that may have committed.
+    pub fn cancel(&mut self, cx: &mut Context, unwanted: &[TxnId]) {
+        for &id in unwanted {
+            match self.txns.get(&id) {
+                Some(txn) if txn.record.is_some() || txn.is_offered => {}
+                Some(_) => self.fail(cx, id, Failure::DeadlineMissed),
+                None => self.fail_suspended(cx, id, Failure::DeadlineMissed),
+            }
+        }
+        if unwanted.iter().any(|id| self.stepped_back.contains_key(id)) {
+            self.withdraw(cx, unwanted);
+        }
+    }
+
+    /// The node is cut off.
+    pub(super) fn give_up_on_suspended(&mut self, cx: &mut Context) {
+        let is_old = |txn: &Txn| cx.now - txn.bounds.submitted >= cx.settings.timing.give_up_after;
+        let old = self.suspended.txns.values().filter(|(txn, _)| is_old(txn)).map(|(txn, _)| txn.id);
+        for id in BTreeSet::from_iter(old) {
+            self.fail_suspended(cx, id, Failure::Unavailable);
+        }
+    }
+
+    fn fail_suspended(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
+        if self.suspended.take(id).is_some() {
+            self.stop_waiting(cx, id);
+            cx.counters.failed += 1;
+            cx.effects.push(Effect::Client(Call::Done(id, Err(failure), Trace::default())));
+        }
+    }
+}
+
+impl Txn {
+    /// Whether its run has ended by asking to wait.
+    pub fn would_wait(&self) -> bool {
+        matches!(self.run, Some(Run { state: RunState::Waits { .. }, .. }))
+    }
+}

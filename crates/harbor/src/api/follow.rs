@@ -1,0 +1,146 @@
+//! Following a key: a series of transactions, each of which waits until the key differs from what the last one found.
+
+use super::handle::Harbor;
+use super::local_node::LocalNode;
+use super::pending::Pending;
+use super::transaction::Transaction;
+use crate::body::{Object, Tx, nesting};
+use crate::encoding::bytes::Bytes;
+use crate::encoding::envelope::Kind;
+use crate::encoding::keys::Key;
+use crate::error::Result;
+use serde::{Serialize, de::DeserializeOwned};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+/// The values of one key, from [`Harbor::follow`]: first the present one, and then each that differs from the last. `None`
+/// means that the key does not exist.
+///
+/// It is a blocking [`Iterator`], and an async [`Stream`](futures_core::Stream). Each value is durable, and none is older
+/// than the one before. Changes that come faster than they are asked for are merged, so a slow follower delays nobody, and
+/// still ends up with the last value. For every change, use a queue.
+///
+/// An error does not end it, and the next call carries on. It ends once its node stops.
+///
+/// ```
+/// # let dir = tempfile::tempdir().unwrap();
+/// # let harbor = harbor::Harbor::open(dir.path())?;
+/// let tide = harbor::Object::<u32>::new("tide");
+/// let mut tides = harbor.follow(&tide);
+/// assert_eq!(tides.next().unwrap()?, None);
+/// harbor.atomically(move |tx| tx.set(&tide, &410))?;
+/// assert_eq!(tides.next().unwrap()?, Some(410));
+/// # Ok::<(), harbor::Error>(())
+/// ```
+#[must_use = "nothing happens until it is asked for a value"]
+pub struct Follow<T> {
+    node: Arc<LocalNode>,
+    key: Arc<[u8]>,
+    read: fn(&mut Tx, &[u8]) -> Result<Option<T>>,
+    /// `None` before the first.
+    last: Option<Stored>,
+    pending: Option<Pending<Change<T>>>,
+    has_ended: bool,
+}
+
+type Stored = Option<(Kind, Bytes)>;
+/// A value that does not fit its type is a change too.
+type Change<T> = (Stored, Result<Option<T>>);
+
+impl Harbor {
+    /// Follows an object's changes.
+    pub fn follow<T: Serialize + DeserializeOwned + Send + 'static>(&self, object: &Object<T>) -> Follow<T> {
+        Follow::new(self, object.key(), |tx, key| tx.get(&Object::new(key)))
+    }
+
+    /// Follows what [`Tx::get_raw`] would find.
+    pub fn follow_raw(&self, key: impl AsRef<[u8]>) -> Follow<Bytes> {
+        Follow::new(self, key.as_ref(), |tx, key| tx.get_raw(key))
+    }
+
+    /// Follows a key of any [`Kind`]. Each time that it changes, `read` is called in the transaction that found so.
+    pub fn follow_with<T: Send + 'static>(
+        &self,
+        key: impl AsRef<[u8]>,
+        read: fn(&mut Tx, &[u8]) -> Result<Option<T>>,
+    ) -> Follow<T> {
+        Follow::new(self, key.as_ref(), read)
+    }
+}
+
+impl<T: Send + 'static> Follow<T> {
+    fn new(harbor: &Harbor, key: &[u8], read: fn(&mut Tx, &[u8]) -> Result<Option<T>>) -> Follow<T> {
+        let node = harbor.node().clone();
+        Follow { node, key: key.into(), read, last: None, pending: None, has_ended: false }
+    }
+
+    /// The next value, for any executor. No value is lost if the future is dropped.
+    pub async fn next_async(&mut self) -> Option<Result<Option<T>>> {
+        std::future::poll_fn(|context| self.poll(context)).await
+    }
+
+    /// Blocks for the next value, but fails with [`Error::TimedOut`](crate::Error::TimedOut) if the key is still the
+    /// same after `timeout`.
+    pub fn next_within(&mut self, timeout: Duration) -> Option<Result<Option<T>>> {
+        self.wait(Some(timeout))
+    }
+
+    fn wait(&mut self, timeout: Option<Duration>) -> Option<Result<Option<T>>> {
+        if self.has_ended {
+            return None;
+        }
+        self.pending = None;
+        let change = nesting::may_block().and_then(|()| self.ask(timeout).wait());
+        Some(self.take(change))
+    }
+
+    fn poll(&mut self, context: &mut Context) -> Poll<Option<Result<Option<T>>>> {
+        if self.has_ended {
+            return Poll::Ready(None);
+        }
+        let pending = self.pending.take().unwrap_or_else(|| self.ask(None));
+        let change = ready!(Pin::new(self.pending.insert(pending)).poll(context));
+        self.pending = None;
+        Poll::Ready(Some(self.take(change)))
+    }
+
+    fn ask(&self, timeout: Option<Duration>) -> Pending<Change<T>> {
+        let (key, read, last) = (self.key.clone(), self.read, self.last.clone());
+        let transaction = Transaction::new(&self.node).reads([&key]);
+        timeout.into_iter().fold(transaction, Transaction::timeout).run_async(move |tx| {
+            let stored = tx.live_value(Key::plain(&key))?;
+            if last.as_ref() == Some(&stored) { tx.retry() } else { Ok((stored, read(tx, &key))) }
+        })
+    }
+
+    fn take(&mut self, change: Result<Change<T>>) -> Result<Option<T>> {
+        self.has_ended = change.is_err() && self.node.runtime.inbox.is_draining();
+        let (stored, value) = change?;
+        self.last = Some(stored);
+        value
+    }
+}
+
+impl<T: Send + 'static> Iterator for Follow<T> {
+    type Item = Result<Option<T>>;
+
+    fn next(&mut self) -> Option<Result<Option<T>>> {
+        self.wait(None)
+    }
+}
+
+impl<T: Send + 'static> futures_core::Stream for Follow<T> {
+    type Item = Result<Option<T>>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Option<T>>>> {
+        self.poll(context)
+    }
+}
+
+impl<T> std::fmt::Debug for Follow<T> {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "Follow(\"{}\")", self.key.escape_ascii())
+    }
+}

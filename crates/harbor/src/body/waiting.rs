@@ -1,0 +1,94 @@
+//! Waiting for a change, as in Haskell's software transactional memory.
+
+use super::tx::{Patience, Tx};
+use crate::error::{Error, Result};
+use std::time::Duration;
+
+impl Tx {
+    /// Gives this run up, and waits until something that it has read is different. The body then runs again.
+    ///
+    /// This only makes an [`Error::Retry`], which the body must return. Its writes are dropped. While the transaction
+    /// waits it holds no thread and no object, sends nothing, and does not count against any limit. It waits for ever,
+    /// unless it has a [timeout](crate::Transaction::timeout) or is [cancelled](crate::Cancel).
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir().unwrap();
+    /// # let harbor = harbor::Harbor::open(dir.path())?;
+    /// let ship = harbor::Object::<String>::new("berth/7");
+    /// let crane = harbor.transaction().run_async(move |tx| match tx.get_for_update(&ship)? {
+    ///     Some(name) => tx.delete(&ship).map(|_| name),
+    ///     None => tx.retry(),
+    /// });
+    /// harbor.atomically(|tx| tx.set_raw("berth/7", "Ever Given"))?;
+    /// assert_eq!(crane.wait()?, "Ever Given");
+    /// # Ok::<(), harbor::Error>(())
+    /// ```
+    ///
+    /// # Many waiters
+    /// Waiters are woken in turn, the oldest of each cell first, and one runs only if the objects that it read then hold
+    /// other bytes than it saw. So if the first takes an item and *leaves the objects exactly as the others saw them*, as
+    /// above, the others sleep on. Fetch such objects for writing, so that the waiters do take turns. If the first leaves
+    /// anything else, such as a counter that has moved, they all run.
+    ///
+    /// After a failure in the cluster, a body may run again though nothing has changed.
+    pub fn retry<T>(&mut self) -> Result<T> {
+        Err(Error::Retry)
+    }
+
+    /// Runs `first`. If that [retries](Tx::retry), undoes its writes, and runs `second` instead. If both retry, the
+    /// transaction waits for a change in what either has read.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir().unwrap();
+    /// # let harbor = harbor::Harbor::open(dir.path())?;
+    /// fn take(tx: &mut harbor::Tx, berth: &'static str) -> harbor::Result<&'static str> {
+    ///     if tx.delete_raw(berth)? { Ok(berth) } else { tx.retry() }
+    /// }
+    /// harbor.atomically(|tx| tx.set_raw("south", "free"))?;
+    /// let berth = harbor.atomically(|tx| tx.or_else(|tx| take(tx, "north"), |tx| take(tx, "south")))?;
+    /// assert_eq!(berth, "south");
+    /// # Ok::<(), harbor::Error>(())
+    /// ```
+    pub fn or_else<T>(
+        &mut self,
+        first: impl FnOnce(&mut Tx) -> Result<T>,
+        second: impl FnOnce(&mut Tx) -> Result<T>,
+    ) -> Result<T> {
+        let savepoint = self.savepoint();
+        match first(self) {
+            Err(Error::Retry) => {
+                self.rollback_to(savepoint);
+                second(self)
+            }
+            result => result,
+        }
+    }
+
+    /// If this run [retries](Tx::retry), the body runs again after `span` though nothing has changed. That is for a
+    /// condition that depends on the time. Of several calls, the shortest counts.
+    pub fn wake_after(&mut self, span: Duration) {
+        self.patience.at_most = Some(self.patience.at_most.map_or(span, |other| other.min(span)));
+    }
+
+    /// False once the transaction's [timeout](crate::Transaction::timeout) is up. To retry then is to fail.
+    pub fn may_wait(&self) -> bool {
+        !self.patience.is_over
+    }
+
+    /// Runs a whole body, which may wait for so much longer. `own` of the objects that it has read are the library's.
+    pub(crate) fn with_patience<T>(
+        &mut self,
+        left: Option<Duration>,
+        own: usize,
+        body: impl FnOnce(&mut Tx) -> Result<T>,
+    ) -> Result<T> {
+        self.patience = Patience { is_over: left == Some(Duration::ZERO), at_most: left };
+        match body(self) {
+            Err(Error::Retry) if self.patience.is_over => Err(Error::TimedOut),
+            Err(Error::Retry) if self.patience.at_most.is_none() && !self.has_read_more_than(own) => {
+                Err(Error::abort("the body retried before it had read anything, so nothing could wake it"))
+            }
+            result => result,
+        }
+    }
+}

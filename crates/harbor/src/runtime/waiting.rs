@@ -1,0 +1,47 @@
+//! The driver's part in waiting: the node decides when a transaction runs again, and the driver when it may stop.
+
+use super::driver::Driver;
+use super::inbox::Input;
+use super::runs::{Open, WaitState};
+use harbor_core::Time;
+use harbor_core::client::TxnId;
+
+impl Driver {
+    /// Call it once the node has had the body's `Step::Wait`.
+    pub(super) fn note_wait(&mut self, now: Time, txn: TxnId) {
+        let Some(open) = self.runs.open.get_mut(&txn) else { return };
+        let Open { submission, waiter, .. } = &mut **open;
+        // Or enough waiters would keep out the very transactions that they wait for.
+        submission.permit = None;
+        // It has run here, so the hub has not committed it.
+        submission.call = None;
+        let subscribe = || {
+            let cancels = submission.cancels.iter_mut().filter_map(Option::take);
+            let subscriptions = cancels.map(|cancel| {
+                let inbox = self.inbox.clone();
+                cancel.subscribe(move || inbox.post(Input::Cancel(txn)))
+            });
+            Box::new(WaitState { _subscriptions: subscriptions.collect(), is_cancelled: false })
+        };
+        if waiter.get_or_insert_with(subscribe).is_cancelled || self.inbox.is_draining() {
+            self.guarded(|driver| driver.node_mut().cancel(now, &[txn]));
+        }
+    }
+
+    pub(super) fn cancel(&mut self, now: Time, txns: &[TxnId]) {
+        for txn in txns {
+            if let Some(waiter) = self.runs.open.get_mut(txn).and_then(|open| open.waiter.as_mut()) {
+                waiter.is_cancelled = true;
+            }
+        }
+        self.node_mut().cancel(now, txns);
+    }
+
+    /// Refuses new transactions from now on, and ends those that wait.
+    pub fn drain(&mut self, now: Time) {
+        self.inbox.drain();
+        let waiters = self.runs.open.iter().filter(|(_, open)| open.waiter.is_some());
+        let waiters = Vec::from_iter(waiters.map(|(&txn, _)| txn));
+        self.node_mut().cancel(now, &waiters);
+    }
+}

@@ -1,0 +1,306 @@
+//! Transactions that wait for a change.
+
+#[allow(dead_code)]
+mod cast;
+
+use cast::{cell, port};
+use harbor_core::client::Failure;
+use harbor_core::planted::Bug;
+use harbor_core::{Lane, MessageKind, NodeId, Rare, Settings};
+use harbor_sim::{Outcome, Story, Ticket, Txn, ms, named, reader, txn};
+use std::time::Duration;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn waiting(story: &Story) -> usize {
+    story.nodes().into_iter().filter_map(|id| story.node(id)).map(|node| node.status().waiting_txns).sum()
+}
+
+/// Returns once they are all suspended, and the cluster is quiet.
+fn suspend(story: &mut Story, bodies: impl IntoIterator<Item = (NodeId, Txn)>) -> Vec<Ticket> {
+    let before = waiting(story);
+    let tickets = Vec::from_iter(bodies.into_iter().map(|(node, body)| story.submit(node, body)));
+    for _ in 0..100 {
+        story.run_for(ms(200));
+        if waiting(story) == before + tickets.len() {
+            return tickets;
+        }
+    }
+    panic!("they do not all wait\n{}", story.describe());
+}
+
+fn suspend_one(story: &mut Story, node: NodeId, body: Txn) -> Ticket {
+    suspend(story, [(node, body)])[0]
+}
+
+/// One on each node in turn.
+fn everywhere(story: &Story, count: usize, body: impl Fn(usize) -> Txn) -> Vec<(NodeId, Txn)> {
+    story.nodes().into_iter().cycle().zip((0..count).map(body)).collect()
+}
+
+fn planted(bug: Option<Bug>) -> Story {
+    Story::with(port().with(|settings: &mut Settings| settings.planted = bug))
+}
+
+#[test]
+fn a_waiter_runs_again_within_two_commits_of_the_change_and_has_no_retry() {
+    let mut story = Story::with(port());
+    let ((_, [crane, neighbour]), (_, [in_site]), (_, [far])) =
+        (cell(&story, 0), cell(&story, 1), cell(&story, 4));
+    for ship in [crane, neighbour, in_site, far] {
+        let job = suspend_one(&mut story, crane, txn().take("jobs"));
+        let push = story.commit(ship, txn().add("jobs", 1));
+        let (pushed, commit) = (push.ended_at, push.ended_at - push.submitted_at);
+        let job = story.expect_commit(job);
+        assert_eq!((job.runs, job.waits, job.trace.retries), (2, 1, 0));
+        assert!(job.ended_at - pushed <= 2 * commit, "{:?} after {commit:?}", job.ended_at - pushed);
+    }
+}
+
+#[test]
+fn ten_thousand_idle_waiters_send_nothing_and_outlast_the_lease_and_eviction() {
+    let mut story = Story::with(port().with(|settings| settings.limits.resting_bytes = 1));
+    let root = story.view().root;
+    story.commit(root, (0..50).fold(txn(), |load, number| load.set(&format!("berth {number}"), 1)));
+    // Every hub has a copy of some that exist, and of some that do not.
+    let bodies = everywhere(&story, 10_000, |number| {
+        txn().await_value(&format!("berth {}", number % 101), 2..=2).read(&format!("unread {number}"))
+    });
+    let tickets = suspend(&mut story, bodies);
+    story.run_for(ms(5000));
+    let before = story.counters();
+    story.run_for(MINUTE / 2);
+    let after = story.counters();
+    assert_eq!((after.packets_sent, after.messages_handled), (before.packets_sent, before.messages_handled));
+    assert_eq!((waiting(&story), after.wakeups), (10_000, 0));
+    story.commit(root, (0..101).fold(txn(), |load, number| load.set(&format!("berth {number}"), 2)));
+    tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    // Now that nobody waits for them, they are evicted.
+    story.run_for(MINUTE / 4);
+    for cell in &story.view().cells {
+        let hub = story.node(cell.hub).unwrap();
+        let sightings = (0..101).map(|number| hub.sighting(named(&format!("berth {number}"))));
+        assert_eq!(sightings.filter(|seen| (seen.exclusive || seen.shared) && !seen.cached).count(), 0);
+    }
+}
+
+#[test]
+fn one_item_runs_one_body_of_a_thousand_on_sixty_nodes() {
+    let mut story = Story::with(port());
+    let bodies = everywhere(&story, 1000, |_| txn().take("jobs"));
+    let tickets = suspend(&mut story, bodies);
+    for (pushed, ship) in (1..=20).zip(story.nodes().into_iter().step_by(3)) {
+        story.commit(ship, txn().add("jobs", 1));
+        story.run_for(ms(200));
+        assert_eq!((story.counters().wakeups, waiting(&story)), (pushed, 1000 - pushed as usize));
+    }
+    story.commit(story.view().root, txn().add("jobs", 980));
+    assert!(tickets.into_iter().all(|ticket| story.expect_commit(ticket).runs == 2));
+    story.expect("jobs", 0);
+}
+
+#[test]
+fn a_waiter_that_goes_on_to_discover_wakes_one_more_in_each_cell_at_most() {
+    let mut story = Story::with(port());
+    let bodies =
+        everywhere(&story, 1000, |number| txn().take("jobs").discover().add(&format!("crane {number}"), 1));
+    suspend(&mut story, bodies);
+    story.commit(story.view().root, txn().add("jobs", 1));
+    story.run_for(ms(500));
+    assert_eq!(waiting(&story), 999);
+    assert!(story.counters().wakeups <= story.view().cells.len() as u64, "{:?}", story.counters());
+}
+
+#[test]
+fn a_flag_wakes_all_its_waiters_and_a_level_those_below_it() {
+    let mut story = Story::with(port());
+    let bodies =
+        everywhere(&story, 1000, |number| reader().await_value("tide", number as i64 + 1..=i64::MAX));
+    let tickets = suspend(&mut story, bodies);
+    for tide in [1, 500, 1000] {
+        story.commit(story.view().root, txn().set("tide", tide));
+        story.run_for(ms(100));
+        assert!(
+            tickets[..tide as usize].iter().all(|&ticket| story.outcome(ticket) == Some(Outcome::Committed))
+        );
+        assert_eq!(waiting(&story), 1000 - tide as usize);
+    }
+}
+
+#[test]
+fn a_cell_serves_its_oldest_waiter_first() {
+    let mut story = Story::with(port());
+    let ((_, cranes), (_, [ship])) = (cell::<4>(&story, 0), cell(&story, 3));
+    let tickets = cranes.map(|crane| suspend_one(&mut story, crane, txn().take("jobs")));
+    for ticket in tickets {
+        story.commit(ship, txn().add("jobs", 1));
+        story.expect_commit(ticket);
+    }
+}
+
+#[test]
+fn a_timeout_a_deadline_and_a_cancelling_leave_nothing_at_the_hub() {
+    let mut story = Story::with(port());
+    let ((_, [crane]), end) = (cell(&story, 0), story.now() + MINUTE / 4);
+    let bodies =
+        [txn().take("jobs").timeout_at(end), txn().take("jobs").deadline_in(MINUTE / 4), txn().take("jobs")];
+    let [timed, late, cancelled] = suspend(&mut story, bodies.map(|body| (crane, body)))[..] else {
+        unreachable!()
+    };
+    story.cancel(crane, cancelled);
+    let timed = story.expect_commit(timed);
+    assert!(timed.runs == 2 && timed.ended_at >= end && timed.ended_at < end + ms(50));
+    for ticket in [late, cancelled] {
+        assert_eq!(story.wait_for(ticket).outcome, Outcome::Failed(Failure::DeadlineMissed));
+    }
+    story.commit(crane, txn().add("jobs", 1));
+    story.expect("jobs", 1);
+    assert_eq!(
+        story.reached(Rare::WatchedObjectFetchedAgain) + story.reached(Rare::RoundOfWaitersTakesLong),
+        0
+    );
+}
+
+#[test]
+fn trap_56_the_change_comes_before_the_waiter_is_known_to_its_hub() {
+    let mut story = Story::with(port());
+    let ((hub, [crane]), (_, [ship])) = (cell(&story, 0), cell(&story, 3));
+    // The first runs on a snapshot, which locks nothing, and the second in a turn that is taken away.
+    for (name, start) in [("tide", reader()), ("shift", txn())] {
+        let waiter = story.submit(crane, start.await_value(name, 1..=1).work(ms(1)).read(name));
+        story.run_until("it has asked", |story| story.node(crane).unwrap().status().open_txns == 1);
+        story.run_for(Duration::from_micros(300));
+        story.hold(crane, hub, Lane::Data);
+        story.run_for(ms(50));
+        story.commit(ship, txn().set(name, 1));
+        story.release(crane, hub);
+        assert_eq!(story.expect_commit(waiter).waits, 1);
+    }
+}
+
+#[test]
+fn trap_57_what_a_waiter_read_is_cached_by_its_member_or_by_a_writer() {
+    let mut story = Story::with(port());
+    let (_, [crane, ship]) = cell(&story, 0);
+    for writer in [crane, ship] {
+        (0..3).for_each(|_| _ = story.commit(crane, txn().set("tide", 1)));
+        let took_turn = story.reached(Rare::WaiterTakesTurn);
+        let waiter = suspend_one(&mut story, crane, txn().await_value("tide", 9..=9));
+        assert_eq!(story.reached(Rare::WaiterTakesTurn), took_turn + 1);
+        // A write of the same value wakes nobody, so the writer comes to cache the object.
+        (0..3).for_each(|_| _ = story.commit(writer, txn().set("tide", 1)));
+        let local_commits = story.counters().local_commits;
+        story.commit(writer, txn().set("tide", 9));
+        assert_eq!(story.counters().local_commits, local_commits + 1);
+        assert_eq!(story.expect_commit(waiter).runs, 2);
+    }
+}
+
+#[test]
+fn trap_58_the_hub_loses_its_copy_to_a_writer_that_changes_nothing() {
+    for bug in [None, Some(Bug::LoseWatchedCopy)] {
+        let mut story = planted(bug);
+        let ((_, [crane]), (_, [other]), (_, [ship])) = (cell(&story, 0), cell(&story, 2), cell(&story, 4));
+        let jobs = suspend(&mut story, [crane, other].map(|node| (node, txn().take("jobs"))));
+        story.commit(ship, txn().set("jobs", 0));
+        story.run_for(ms(3000));
+        // Nor do two hubs take it from each other for ever.
+        let packets = story.counters().packets_sent;
+        story.run_for(ms(3000));
+        assert_eq!((story.counters().packets_sent, story.counters().wakeups), (packets, 0));
+        story.commit(ship, txn().add("jobs", 2));
+        let wake =
+            story.happens_within(ms(5000), |story| jobs.iter().all(|&job| story.outcome(job).is_some()));
+        assert_eq!(wake, bug.is_none());
+    }
+}
+
+#[test]
+fn trap_59_the_one_waiter_that_is_woken_does_not_take_the_item() {
+    let mishaps: [fn(&mut Story, NodeId, Ticket); 3] = [
+        |story, node, _| story.cut_power(node),
+        |story, node, _| story.pause(node),
+        |story, node, ticket| story.cancel(node, ticket),
+    ];
+    for mishap in mishaps {
+        let mut story = Story::with(port());
+        let ((hub, [first, picky, last]), (_, [ship])) = (cell(&story, 0), cell(&story, 3));
+        let woken = suspend_one(&mut story, first, txn().take("jobs"));
+        suspend_one(&mut story, picky, txn().await_value("jobs", 5..=5));
+        let job = suspend_one(&mut story, last, txn().take("jobs"));
+        story.hold(hub, first, Lane::Data);
+        story.submit(ship, txn().add("jobs", 1));
+        story.run_until("it is woken", |story| {
+            let queue = story.node(hub).unwrap().sighting(named("jobs")).wait_queue;
+            queue.iter().any(|turn| turn.node == first && turn.running)
+        });
+        mishap(&mut story, first, woken);
+        story.release(hub, first);
+        story.expect_commit(job);
+    }
+}
+
+#[test]
+fn trap_60_a_waiter_is_fenced_and_the_news_is_lost() {
+    for bug in [None, Some(Bug::TellFencedOnce)] {
+        let mut story = planted(bug);
+        let (hub, [crane, ship]) = cell(&story, 0);
+        let job = suspend_one(&mut story, crane, txn().take("jobs"));
+        story.run_for(ms(3000));
+        // It hears the leader all along, has nothing to send, and nothing is committed once the cut has healed.
+        story.partition(&[crane], &[hub]);
+        story.commit(ship, txn().add("jobs", 1));
+        story.run_for(MINUTE);
+        story.heal();
+        assert_eq!(story.happens_within(MINUTE, |story| story.outcome(job).is_some()), bug.is_none());
+    }
+}
+
+#[test]
+fn trap_61_the_hub_or_the_home_dies_with_the_change_or_before_it() {
+    for (kills_home, has_committed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut story = Story::with(port());
+        let ((hub, [crane]), (home, []), (_, [ship])) = (cell(&story, 0), cell(&story, 2), cell(&story, 4));
+        let jobs = story.name_at(home, "jobs");
+        let job = suspend_one(&mut story, crane, txn().take(&jobs));
+        if has_committed {
+            story.hold(hub, crane, Lane::Data);
+            story.commit(ship, txn().add(&jobs, 1));
+        }
+        story.restart(if kills_home { home } else { hub });
+        story.heal();
+        if !has_committed {
+            story.run_for(MINUTE / 4);
+            story.commit(ship, txn().add(&jobs, 1));
+        }
+        assert_eq!(story.expect_commit(job).trace.retries, 0);
+        story.expect(&jobs, 0);
+    }
+}
+
+#[test]
+fn trap_62_a_waiter_has_seen_a_write_that_is_then_lost() {
+    let mut story = Story::with(port());
+    let (hub, [crane, ship]) = cell(&story, 0);
+    story.commit(ship, txn().set("berth free", 1));
+    story.nodes().into_iter().for_each(|node| story.hold_from(hub, node, MessageKind::Closed));
+    story.submit(ship, txn().set("berth free", 0));
+    story.run_for(ms(5));
+    let waiter = story.submit(crane, txn().take("berth free"));
+    story.run_until("it waits", |story| waiting(story) == 1);
+    story.cut_power(ship);
+    story.cut_power(hub);
+    story.expect_commit(waiter);
+}
+
+#[test]
+fn trap_63_waiters_fill_every_place_and_a_cut_off_node_keeps_them_for_ever() {
+    let mut story = Story::with(port().with(|settings| settings.limits.open_txns = 4));
+    let (_, [crane, alone]) = cell(&story, 0);
+    let jobs = suspend(&mut story, (0..100).map(|_| (crane, txn().take("jobs"))));
+    let stranded = suspend_one(&mut story, alone, txn().take("jobs"));
+    story.isolate(&[alone]);
+    assert_eq!(story.wait_for(stranded).outcome, Outcome::Failed(Failure::Unavailable));
+    story.commit(crane, txn().add("jobs", 100));
+    jobs.into_iter().for_each(|job| _ = story.expect_commit(job));
+}
