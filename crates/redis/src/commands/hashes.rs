@@ -1,38 +1,81 @@
-//! Commands for hashes. Fields keep the order in which they were added, and each command makes one pass.
+//! Commands for hashes.
+//!
+//! A hash is a map. Each value follows a number, by which a small hash lists its fields in the order in which they were
+//! added, as Redis does.
 
 use super::args::{add, integer, is, symmetric};
 use super::filter::{Filter, page, parse_cursor};
 use super::float::{Float, NOT_A_FLOAT};
 use super::strings::pairs;
 use crate::error::{Outcome, REPLY_TOO_LARGE, SYNTAX};
-use crate::keyspace::{Keyspace, Kind::Hash, Packed};
+use crate::keyspace::fields::{self, Entries, name_of, scan_key};
+use crate::keyspace::{Keyspace, Kind::Hash, check_item_size};
 use crate::limits;
 use crate::resp::{Arg, Reply, parse_integer};
-use std::collections::{BTreeMap, BTreeSet};
+use harbor::Mode;
+use harbor::collections::raw::{Parts, RawMap};
+
+/// A field's place in the order, and its value.
+fn unpack(stored: &[u8]) -> (u64, &[u8]) {
+    postcard::take_from_bytes(stored).unwrap_or_default()
+}
+
+/// The hash, and the map's keys for these fields, whose leaves it fetches.
+fn open<'a>(
+    keyspace: &mut Keyspace,
+    key: &[u8],
+    names: impl IntoIterator<Item = &'a [u8]>,
+    mode: Mode,
+) -> Outcome<(RawMap, Vec<Vec<u8>>)> {
+    let (hash, keys) = (keyspace.map(Hash, key)?, Vec::from_iter(names.into_iter().map(scan_key)));
+    hash.prefetch(keyspace, &keys, mode)?;
+    Ok((hash, keys))
+}
 
 /// The value of the field `args[2]`.
-fn value(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome<Option<Vec<u8>>> {
-    let hash = keyspace.get_packed(Hash, &args[1])?;
-    Ok(hash.pairs().find(|(field, _)| *field == args[2]).map(|(_, value)| value.to_vec()))
+fn value(keyspace: &mut Keyspace, args: &[Arg], mode: Mode) -> Outcome<Option<Vec<u8>>> {
+    let stored = keyspace.map(Hash, &args[1])?.get_in_mode(keyspace, &scan_key(&args[2]), mode)?;
+    Ok(stored.map(|stored| unpack(&stored).1.to_vec()))
+}
+
+fn in_order(hash: &RawMap, mut entries: Entries) -> Entries {
+    if hash.is_small() {
+        entries.sort_by_cached_key(|(_, stored)| unpack(stored).0);
+    }
+    entries
+}
+
+fn all(keyspace: &mut Keyspace, key: &[u8]) -> Outcome<Entries> {
+    let hash = keyspace.map(Hash, key)?;
+    Ok(in_order(&hash, fields::all(keyspace, &hash)?))
+}
+
+fn pair((key, stored): &(harbor::Bytes, harbor::Bytes)) -> [&[u8]; 2] {
+    [name_of(key), unpack(stored).1]
 }
 
 /// Returns how many of the fields are new.
-fn assign(keyspace: &mut Keyspace, key: &[u8], fields: &[(&[u8], &[u8])]) -> Outcome<usize> {
-    let old = keyspace.get_packed(Hash, key)?;
-    let mut unassigned: BTreeMap<_, _> = fields.iter().copied().collect();
-    let places =
-        old.pairs().take(old.len() / 2).enumerate().filter(|(_, (field, _))| unassigned.contains_key(field));
-    let places: Vec<usize> = places.map(|(place, _)| 2 * place).collect();
-    let added = unassigned.len().saturating_sub(places.len());
-    // Only the stretch from the first change to the last is packed anew.
-    let end = places.last().filter(|_| added == 0).map_or(old.len(), |last| last + 2);
-    let stretch = places.first().map_or(end, |&first| first)..end;
-    let mut items: Vec<&[u8]> = old.range(stretch.clone()).collect();
-    for [field, value] in items.as_chunks_mut().0 {
-        *value = unassigned.remove(field).unwrap_or(value);
+fn assign(keyspace: &mut Keyspace, key: &[u8], values: &[(&[u8], &[u8])]) -> Outcome<usize> {
+    values.iter().try_for_each(|(name, value)| check_item_size(key, name.len() + value.len()))?;
+    let (mut hash, keys) = open(keyspace, key, values.iter().map(|(name, _)| *name), Mode::Write)?;
+    let (mut added, mut last) = (0, None);
+    for (key, (_, value)) in keys.iter().zip(values) {
+        let mut place = 0;
+        if hash.is_small() {
+            place = match (hash.get(keyspace, key)?, last) {
+                (Some(old), _) => unpack(&old).0,
+                (None, Some(place)) => *last.insert(u64::saturating_add(place, 1)),
+                (None, None) => {
+                    let places =
+                        fields::all(keyspace, &hash)?.into_iter().map(|(_, stored)| unpack(&stored).0);
+                    *last.insert(places.max().map_or(0, |place| place.saturating_add(1)))
+                }
+            };
+        }
+        let stored = [&*postcard::to_slice(&place, &mut [0; 10]).expect("a varint fits"), value].concat();
+        added += usize::from(hash.insert(keyspace, key, &stored)?.is_none());
     }
-    items.extend(fields.iter().filter_map(|(field, _)| Some([*field, unassigned.remove(field)?])).flatten());
-    keyspace.update_packed(Hash, key, old.splice(stretch, items)).map(|()| added)
+    keyspace.save(key, hash.root()).map(|()| added)
 }
 
 pub fn hset(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -40,60 +83,57 @@ pub fn hset(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 }
 
 pub fn hsetnx(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    value(keyspace, args)?.map_or_else(|| hset(keyspace, args), |_| Ok(Reply::flag(false)))
+    value(keyspace, args, Mode::Write)?.map_or_else(|| hset(keyspace, args), |_| Ok(Reply::flag(false)))
 }
 
 pub fn hget(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    Ok(value(keyspace, args)?.map_or(Reply::Nil, Reply::Bulk))
+    Ok(value(keyspace, args, Mode::Read)?.map_or(Reply::Nil, Reply::Bulk))
 }
 
 pub fn hexists(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    Ok(Reply::flag(value(keyspace, args)?.is_some()))
+    Ok(Reply::flag(value(keyspace, args, Mode::Read)?.is_some()))
 }
 
 pub fn hstrlen(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    Ok(Reply::count(value(keyspace, args)?.map_or(0, |value| value.len())))
+    Ok(Reply::count(value(keyspace, args, Mode::Read)?.map_or(0, |value| value.len())))
 }
 
 pub fn hmget(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let hash = keyspace.get_packed(Hash, &args[1])?;
-    let wanted: BTreeSet<&[u8]> = args[2..].iter().map(|field| &field[..]).collect();
-    let found: BTreeMap<_, _> = hash.pairs().filter(|(field, _)| wanted.contains(field)).collect();
-    bounded(args[2..].iter().map(|field| Reply::bulk_or_nil(found.get(&field[..])))).map(Reply::Array)
+    let (hash, keys) = open(keyspace, &args[1], args[2..].iter().map(|name| &name[..]), Mode::Read)?;
+    let found = keys.iter().map(|key| hash.get(keyspace, key)).collect::<harbor::Result<Vec<_>>>()?;
+    bounded(found.iter().map(|stored| Reply::bulk_or_nil(stored.as_ref().map(|stored| unpack(stored).1))))
+        .map(Reply::Array)
 }
 
 pub fn hdel(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let old = keyspace.get_packed(Hash, &args[1])?;
-    let doomed: BTreeSet<&[u8]> = args[2..].iter().map(|field| &field[..]).collect();
-    let new: Packed =
-        old.pairs().filter(|(field, _)| !doomed.contains(field)).flat_map(<[_; 2]>::from).collect();
-    let removed = old.len().saturating_sub(new.len()) / 2;
+    let (mut hash, keys) = open(keyspace, &args[1], args[2..].iter().map(|name| &name[..]), Mode::Write)?;
+    let removed = keys.iter().map(|key| hash.remove(keyspace, key).map(|old| usize::from(old.is_some())));
+    let removed = removed.sum::<harbor::Result<usize>>()?;
     if removed > 0 {
-        keyspace.update_packed(Hash, &args[1], new)?;
+        keyspace.save(&args[1], hash.root())?;
     }
     Ok(Reply::count(removed))
 }
 
 pub fn hlen(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    Ok(Reply::count(keyspace.get_packed(Hash, &args[1])?.len() / 2))
+    Ok(Reply::count(keyspace.map(Hash, &args[1])?.len(keyspace)?))
 }
 
 pub fn hgetall(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let hash = keyspace.get_packed(Hash, &args[1])?;
-    Ok(Reply::Map(hash.pairs().flat_map(<[_; 2]>::from).map(Reply::bulk).collect()))
+    bounded(all(keyspace, &args[1])?.iter().flat_map(pair).map(Reply::bulk)).map(Reply::Map)
 }
 
 pub fn hkeys(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    Ok(Reply::bulks(keyspace.get_packed(Hash, &args[1])?.pairs().map(|(field, _)| field)))
+    bounded(all(keyspace, &args[1])?.iter().map(|entry| Reply::bulk(pair(entry)[0]))).map(Reply::Array)
 }
 
 pub fn hvals(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    Ok(Reply::bulks(keyspace.get_packed(Hash, &args[1])?.pairs().map(|(_, value)| value)))
+    bounded(all(keyspace, &args[1])?.iter().map(|entry| Reply::bulk(pair(entry)[1]))).map(Reply::Array)
 }
 
 pub fn hincrby(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let increment = integer(&args[3])?;
-    let old = value(keyspace, args)?.map_or(Some(0), |old| parse_integer(&old));
+    let old = value(keyspace, args, Mode::Write)?.map_or(Some(0), |old| parse_integer(&old));
     let sum = add(old.ok_or("ERR hash value is not an integer")?, increment)?;
     assign(keyspace, &args[1], &[(&args[2], sum.to_string().as_bytes())]).map(|_| Reply::Integer(sum))
 }
@@ -103,7 +143,7 @@ pub fn hincrbyfloat(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     if !increment.is_finite() {
         return Err("ERR value is NaN or Infinity".into());
     }
-    let old = value(keyspace, args)?.map_or(Some(Float::ZERO), |old| Float::parse(&old));
+    let old = value(keyspace, args, Mode::Write)?.map_or(Some(Float::ZERO), |old| Float::parse(&old));
     let sum = old.ok_or("ERR hash value is not a float")?.plus(increment)?;
     assign(keyspace, &args[1], &[(&args[2], sum.as_bytes())]).map(|_| Reply::bulk(sum))
 }
@@ -118,34 +158,44 @@ pub fn hrandfield(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     if with_values && count.is_some_and(|count| count.abs() > i64::MAX / 2) {
         return Err("ERR value is out of range".into());
     }
-    let hash = keyspace.get_packed(Hash, &args[1])?;
-    let mut fields: Vec<_> = hash.pairs().collect();
+    let hash = keyspace.map(Hash, &args[1])?;
     let Some(count) = count else {
-        return Ok(Reply::bulk_or_nil(fastrand::choice(fields).map(|pair| pair.0)));
+        return Ok(Reply::bulk_or_nil(
+            fields::sample(keyspace, &hash, 1)?.first().map(|entry| pair(entry)[0]),
+        ));
     };
-    if (count as usize) < fields.len() {
-        fastrand::shuffle(&mut fields);
-    }
     // A negative count allows repeats.
-    let pick = |turn| if count < 0 { fastrand::choice(&fields) } else { fields.get(turn) };
-    let picked = (0..count.unsigned_abs() as usize).map_while(pick);
-    let items =
-        picked.flat_map(|&(field, value)| [field, value].into_iter().take(1 + usize::from(with_values)));
+    let (repeats, count) = (count < 0, count.unsigned_abs() as usize);
+    let (len, mut entries) = (hash.len(keyspace)?, fields::sample(keyspace, &hash, count)?);
+    if count >= len && !repeats {
+        entries = in_order(&hash, entries);
+    }
+    let (mut dice, mut shown) = (fastrand::Rng::with_seed(keyspace.draw()), 0);
+    // One that has been shown comes again as often as it would in a draw from the whole hash.
+    let picked = (0..count).map_while(|_| {
+        let at = if repeats && len > 0 { dice.usize(..len).min(shown) } else { shown };
+        shown = shown.max(at + 1);
+        entries.get(at)
+    });
+    let items = picked.flat_map(|entry| pair(entry).into_iter().take(1 + usize::from(with_values)));
     bounded(items.map(Reply::bulk)).map(if with_values { Reply::Pairs } else { Reply::Array })
 }
 
-/// A hash is one object, so the first page has all of it.
 pub fn hscan(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    parse_cursor(&args[2])?;
-    let hash = keyspace.get_packed(Hash, &args[1])?;
+    let cursor = parse_cursor(&args[2])?;
+    let hash = keyspace.map(Hash, &args[1])?;
     let filter = Filter::parse(if hash.is_empty() { &[] } else { &args[3..] })?;
     if filter.kind.is_some() {
         return Err(SYNTAX.into());
     }
-    Ok(page(0, hash.pairs().filter(|(field, _)| filter.pattern.matches(field)).flat_map(<[_; 2]>::from)))
+    let (next, entries) = fields::scan(keyspace, &hash, b"", cursor, filter.count)?;
+    Ok(page(
+        next,
+        in_order(&hash, entries).iter().map(pair).filter(|[name, _]| filter.pattern.matches(name)).flatten(),
+    ))
 }
 
-/// For replies that can be far larger than the hash, because they may repeat its fields.
+/// A reply can be far larger than the hash: it may repeat fields, and each takes more room there.
 fn bounded(items: impl Iterator<Item = Reply>) -> Outcome<Vec<Reply>> {
     let mut room = limits::REPLY_BYTES;
     let items = items.map(|item| {

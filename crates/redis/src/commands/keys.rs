@@ -49,7 +49,10 @@ pub fn copy(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         return Err("ERR source and destination objects are the same".into());
     }
     match keyspace.get(&args[1])? {
-        Some(entry) if replace || keyspace.get(&args[2])?.is_none() => keyspace.put(&args[2], entry)?,
+        Some(entry) if replace || keyspace.get(&args[2])?.is_none() => {
+            let copy = keyspace.duplicate(entry)?;
+            keyspace.put(&args[2], copy)?
+        }
         _ => return Ok(Reply::flag(false)),
     }
     Ok(Reply::flag(true))

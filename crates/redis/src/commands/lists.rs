@@ -1,12 +1,17 @@
-//! Commands for lists.
+//! Commands for lists. A list is the library's queue, so an item has a kind: Redis writes strings, and shows any as bytes.
 
 use super::args::{Options, at_least, integer, is, symmetric};
-use crate::error::{Error, NO_SUCH_KEY, Outcome, SYNTAX, quoted};
-use crate::keyspace::{Keyspace, Kind::List, Packed};
+use crate::error::{Error, NO_SUCH_KEY, Outcome, REPLY_TOO_LARGE, SYNTAX, quoted};
+use crate::keyspace::{Keyspace, Kind, check_item_size};
+use crate::limits;
 use crate::resp::{Arg, Reply};
+use harbor::collections::Item;
+use harbor::collections::raw::{self, RawQueue};
+use harbor::{Bytes, Mode};
 use std::ops::Range;
 
-const NOTHING: [&[u8]; 0] = [];
+/// A search reads so many items at first, and four times as many with each further trip.
+const FIRST_PAGE: usize = 32;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum End {
@@ -15,7 +20,7 @@ pub enum End {
 }
 
 impl End {
-    fn parse(arg: &[u8]) -> Outcome<End> {
+    pub fn parse(arg: &[u8]) -> Outcome<End> {
         match &arg.to_ascii_lowercase()[..] {
             b"left" => Ok(End::Left),
             b"right" => Ok(End::Right),
@@ -23,74 +28,86 @@ impl End {
         }
     }
 
-    /// The list with `items` pushed one after another.
-    fn push(self, list: &Packed, items: &[Arg]) -> Packed {
-        match self {
-            End::Left => list.splice(0..0, items.iter().rev()),
-            End::Right => list.splice(list.len()..list.len(), items),
-        }
+    fn raw(self) -> raw::End {
+        if self == End::Left { raw::End::Front } else { raw::End::Back }
     }
+}
 
-    /// Up to `count` items in the order in which they are popped, and the list without them.
-    fn pop(self, list: &Packed, count: usize) -> (Vec<Arg>, Packed) {
-        let count = count.min(list.len());
-        let range = if self == End::Left { 0..count } else { list.len() - count..list.len() };
-        let mut items: Vec<Arg> = list.range(range.clone()).map(Vec::from).collect();
-        if self == End::Right {
-            items.reverse();
-        }
-        (items, list.splice(range, NOTHING))
-    }
+fn stored(key: &[u8], item: &[u8]) -> Outcome<Vec<u8>> {
+    check_item_size(key, item.len()).map(|()| Item::stored(Kind::String, item))
+}
+
+fn text(stored: &Bytes) -> &[u8] {
+    Item::parse(stored).unwrap_or_default().1
 }
 
 /// Negative indexes count from the right.
-fn position(list: &Packed, index: i64) -> i64 {
-    if index < 0 { index + list.len() as i64 } else { index }
+fn position(len: usize, index: i64) -> i64 {
+    if index < 0 { index + len as i64 } else { index }
 }
 
 /// The part of the list from `first` through `last`.
-fn span(list: &Packed, first: i64, last: i64) -> Range<usize> {
-    let end = position(list, last).saturating_add(1).clamp(0, list.len() as i64);
-    position(list, first).clamp(0, end) as usize..end as usize
+fn span(len: usize, first: i64, last: i64) -> Range<usize> {
+    let end = position(len, last).saturating_add(1).clamp(0, len as i64);
+    position(len, first).clamp(0, end) as usize..end as usize
 }
 
 /// The place of one item, if the list has it.
-fn place(list: &Packed, index: i64) -> Option<Range<usize>> {
-    usize::try_from(position(list, index)).ok().filter(|&at| at < list.len()).map(|at| at..at + 1)
+fn place(len: usize, index: i64) -> Option<Range<usize>> {
+    usize::try_from(position(len, index)).ok().filter(|&at| at < len).map(|at| at..at + 1)
 }
 
-/// Where `wanted` is among the first `depth` items, counted from one end, nearest first.
-fn occurrences(list: &Packed, wanted: &[u8], from: End, depth: usize) -> Vec<usize> {
-    let within = match from {
-        End::Left => 0..depth,
-        End::Right => list.len().saturating_sub(depth)..list.len(),
-    };
-    let all = list.iter().enumerate().filter(|(at, item)| within.contains(at) && *item == wanted);
-    let mut found: Vec<usize> = all.map(|(at, _)| at).collect();
-    if from == End::Right {
-        found.reverse();
+/// Where `wanted` is among the first `depth` items, counted from one end, nearest first. It stops once it has `most`.
+fn occurrences(
+    keyspace: &mut Keyspace,
+    list: &RawQueue,
+    wanted: &[u8],
+    from: End,
+    (depth, most): (usize, usize),
+) -> Outcome<Vec<usize>> {
+    let (mut rest, mut found, mut size) =
+        (from.raw().outermost(depth, list.len(keyspace)?), Vec::new(), FIRST_PAGE);
+    while !rest.is_empty() && found.len() < most {
+        let page = from.raw().outermost(size, rest.len());
+        let page = rest.start + page.start..rest.start + page.end;
+        let (items, earlier) = (list.range(keyspace, page.clone())?, found.len());
+        found.extend(page.clone().zip(&items).filter(|(_, item)| text(item) == wanted).map(|(at, _)| at));
+        match from {
+            End::Left => rest.start = page.end,
+            End::Right => {
+                found[earlier..].reverse();
+                rest.end = page.start;
+            }
+        }
+        size = (4 * size).min(1 << 16);
     }
-    found
+    found.truncate(most);
+    Ok(found)
 }
 
 pub fn push(keyspace: &mut Keyspace, args: &[Arg], end: End) -> Outcome {
-    let list = end.push(&keyspace.get_packed(List, &args[1])?, &args[2..]);
-    let length = list.len();
-    keyspace.update_packed(List, &args[1], list).map(|()| Reply::count(length))
+    let mut list = keyspace.list(&args[1])?;
+    let items = args[2..].iter().map(|item| stored(&args[1], item)).collect::<Outcome<Vec<_>>>()?;
+    list.push(keyspace, end.raw(), &items)?;
+    keyspace.save(&args[1], list.root())?;
+    Ok(Reply::count(list.len(keyspace)?))
 }
 
 pub fn pushx(keyspace: &mut Keyspace, args: &[Arg], end: End) -> Outcome {
-    keyspace.get_as(List, &args[1])?.map_or(Ok(Reply::count(0)), |_| push(keyspace, args, end))
+    keyspace.get_as(Kind::List, &args[1])?.map_or(Ok(Reply::count(0)), |_| push(keyspace, args, end))
 }
 
 /// `None` if there is no such list.
-fn take(keyspace: &mut Keyspace, key: &[u8], end: End, count: usize) -> Outcome<Option<Vec<Arg>>> {
-    let list = keyspace.get_packed(List, key)?;
-    let (items, rest) = end.pop(&list, count);
-    if !items.is_empty() {
-        keyspace.update_packed(List, key, rest)?;
+pub fn take(keyspace: &mut Keyspace, key: &[u8], end: End, count: usize) -> Outcome<Option<Vec<Arg>>> {
+    let mut list = keyspace.list(key)?;
+    if list.is_empty() {
+        return Ok(None);
     }
-    Ok((!list.is_empty()).then_some(items))
+    let items = list.pop(keyspace, end.raw(), count)?;
+    if !items.is_empty() {
+        keyspace.save(key, list.root())?;
+    }
+    Ok(Some(items.iter().map(|item| text(item).to_vec()).collect()))
 }
 
 pub fn pop(keyspace: &mut Keyspace, args: &[Arg], end: End) -> Outcome {
@@ -129,71 +146,89 @@ pub fn lmove(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 
 pub fn transfer(keyspace: &mut Keyspace, args: &[Arg], from: End, to: End) -> Outcome {
     let (source, target) = (&args[1], &args[2]);
-    let (items, rest) = from.pop(&keyspace.get_packed(List, source)?, 1);
-    let Some(item) = items.first() else { return Ok(Reply::Nil) };
+    let mut list = keyspace.list(source)?;
+    let Some(item) = list.pop(keyspace, from.raw(), 1)?.pop() else { return Ok(Reply::Nil) };
     // A list that turns on itself is never empty meanwhile, so it keeps its expiry.
-    let list = if source == target {
-        rest
-    } else {
-        keyspace.update_packed(List, source, rest)?;
-        keyspace.get_packed(List, target)?
-    };
-    keyspace.update_packed(List, target, to.push(&list, &items)).map(|()| Reply::bulk(item))
+    if source != target {
+        keyspace.save(source, list.root())?;
+        list = keyspace.list(target)?;
+        check_item_size(target, text(&item).len())?;
+    }
+    list.push(keyspace, to.raw(), &[&item])?;
+    keyspace.save(target, list.root()).map(|()| Reply::bulk(text(&item)))
 }
 
 pub fn llen(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    Ok(Reply::count(keyspace.get_packed(List, &args[1])?.len()))
+    Ok(Reply::count(keyspace.list(&args[1])?.len(keyspace)?))
 }
 
 pub fn lindex(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let list = keyspace.get_packed(List, &args[1])?;
+    let list = keyspace.list(&args[1])?;
     if list.is_empty() {
         return Ok(Reply::Nil);
     }
-    Ok(Reply::bulk_or_nil(place(&list, integer(&args[2])?).and_then(|place| list.range(place).next())))
+    let item = match integer(&args[2])? {
+        -1 => list.peek(keyspace, raw::End::Back, Mode::Read)?,
+        index => {
+            let place = place(list.len(keyspace)?, index).unwrap_or_default();
+            list.range(keyspace, place)?.pop()
+        }
+    };
+    Ok(Reply::bulk_or_nil(item.as_ref().map(text)))
 }
 
 pub fn lset(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let list =
-        Some(keyspace.get_packed(List, &args[1])?).filter(|list| !list.is_empty()).ok_or(NO_SUCH_KEY)?;
-    let place = place(&list, integer(&args[2])?).ok_or("ERR index out of range")?;
-    keyspace.update_packed(List, &args[1], list.splice(place, [&args[3]])).map(|()| Reply::OK)
+    let mut list = Some(keyspace.list(&args[1])?).filter(|list| !list.is_empty()).ok_or(NO_SUCH_KEY)?;
+    let place = place(list.len(keyspace)?, integer(&args[2])?).ok_or("ERR index out of range")?;
+    list.splice(keyspace, place, Some(&stored(&args[1], &args[3])?))?;
+    keyspace.save(&args[1], list.root()).map(|()| Reply::OK)
 }
 
 pub fn lrange(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (first, last) = (integer(&args[2])?, integer(&args[3])?);
-    let list = keyspace.get_packed(List, &args[1])?;
-    Ok(Reply::bulks(list.range(span(&list, first, last))))
+    let list = keyspace.list(&args[1])?;
+    let span = Some(span(list.len(keyspace)?, first, last));
+    let span =
+        span.filter(|span| span.len() <= limits::REPLY_BYTES / Reply::OVERHEAD).ok_or(REPLY_TOO_LARGE)?;
+    Ok(Reply::bulks(list.range(keyspace, span)?.iter().map(text)))
 }
 
 pub fn ltrim(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (first, last) = (integer(&args[2])?, integer(&args[3])?);
-    let list = keyspace.get_packed(List, &args[1])?;
-    if !list.is_empty() {
-        keyspace.update_packed(List, &args[1], list.range(span(&list, first, last)).collect())?;
+    let mut list = keyspace.list(&args[1])?;
+    let len = list.len(keyspace)?;
+    let kept = span(len, first, last);
+    for doomed in [kept.end..len, 0..kept.start].into_iter().filter(|doomed| !doomed.is_empty()) {
+        list.splice(keyspace, doomed, None)?;
+    }
+    if len > 0 {
+        keyspace.save(&args[1], list.root())?;
     }
     Ok(Reply::OK)
 }
 
 pub fn linsert(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let beyond = ["before", "after"].iter().position(|word| is(&args[2], word)).ok_or(SYNTAX)?;
-    let list = keyspace.get_packed(List, &args[1])?;
-    let Some(pivot) = list.iter().take(list.len()).position(|item| item == args[3]) else {
+    let mut list = keyspace.list(&args[1])?;
+    let Some(pivot) = occurrences(keyspace, &list, &args[3], End::Left, (usize::MAX, 1))?.pop() else {
         return Ok(Reply::Integer(if list.is_empty() { 0 } else { -1 }));
     };
-    keyspace.update_packed(List, &args[1], list.splice(pivot + beyond..pivot + beyond, [&args[4]]))?;
-    Ok(Reply::count(list.len() + 1))
+    list.splice(keyspace, pivot + beyond..pivot + beyond, Some(&stored(&args[1], &args[4])?))?;
+    keyspace.save(&args[1], list.root())?;
+    Ok(Reply::count(list.len(keyspace)?))
 }
 
 pub fn lrem(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let count = integer(&args[2])?;
-    let list = keyspace.get_packed(List, &args[1])?;
-    let mut doomed = occurrences(&list, &args[3], if count < 0 { End::Right } else { End::Left }, usize::MAX);
-    doomed.truncate(all_if_zero(count.unsigned_abs() as usize));
+    let (mut list, from) = (keyspace.list(&args[1])?, if count < 0 { End::Right } else { End::Left });
+    let most = all_if_zero(count.unsigned_abs() as usize);
+    let mut doomed = occurrences(keyspace, &list, &args[3], from, (usize::MAX, most))?;
     doomed.sort_unstable();
+    for run in doomed.chunk_by(|a, b| a + 1 == *b).rev() {
+        list.splice(keyspace, run[0]..run[0] + run.len(), None)?;
+    }
     if !doomed.is_empty() {
-        let kept = list.iter().enumerate().filter(|(at, _)| doomed.binary_search(at).is_err());
-        keyspace.update_packed(List, &args[1], kept.map(|(_, item)| item).collect())?;
+        keyspace.save(&args[1], list.root())?;
     }
     Ok(Reply::count(doomed.len()))
 }
@@ -212,14 +247,12 @@ pub fn lpos(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
             _ => return Err(SYNTAX.into()),
         }
     }
-    let list = keyspace.get_packed(List, &args[1])?;
-    let found =
-        occurrences(&list, &args[2], if rank < 0 { End::Right } else { End::Left }, all_if_zero(depth));
-    let mut found = found.into_iter().skip(rank.unsigned_abs() as usize - 1).map(Reply::count);
-    Ok(match count {
-        Some(count) => Reply::Array(found.take(all_if_zero(count)).collect()),
-        None => found.next().unwrap_or(Reply::Nil),
-    })
+    let (list, from) = (keyspace.list(&args[1])?, if rank < 0 { End::Right } else { End::Left });
+    let skipped = rank.unsigned_abs() as usize - 1;
+    let most = skipped.saturating_add(count.map_or(1, all_if_zero));
+    let found = occurrences(keyspace, &list, &args[2], from, (all_if_zero(depth), most))?;
+    let mut found = found.into_iter().skip(skipped).map(Reply::count);
+    Ok(if count.is_some() { Reply::Array(found.collect()) } else { found.next().unwrap_or(Reply::Nil) })
 }
 
 fn all_if_zero(count: usize) -> usize {

@@ -8,6 +8,7 @@ pub mod args;
 mod expiry;
 pub mod filter;
 mod float;
+mod foresight;
 mod hashes;
 mod keys;
 mod lcs;
@@ -23,6 +24,7 @@ pub use table::COMMANDS;
 use crate::error::{Error, Outcome, quoted};
 use crate::keyspace::{KeySet, Keyspace, check_key};
 use crate::resp::{Arg, parse_integer};
+use harbor::collections::raw::Hints;
 use harbor::{Harbor, Mode, config::Role};
 use std::collections::HashMap;
 use std::sync::LazyLock;
@@ -182,10 +184,15 @@ impl Request {
         if writes { Mode::Write } else { Mode::Read }
     }
 
-    /// Adds all the keys that it is known to need, in no stronger mode than `most`.
-    pub fn declare(&self, keys: &mut KeySet, most: Mode) {
+    /// Adds all the keys that it is known to need, in no stronger mode than `most`. With `hints`, also the parts
+    /// that it is likely to.
+    pub fn declare(&self, keys: &mut KeySet, most: Mode, hints: Option<&Hints>) {
         let mode = self.mode().min(most);
-        self.keys().for_each(|key| keys.add(key, mode));
+        for key in self.keys() {
+            let only_parts =
+                hints.is_some_and(|hints| foresight::foresee(self, key, hints, mode, &mut keys.parts));
+            keys.add(key, if only_parts { Mode::Read } else { mode });
+        }
         script::declare(self, keys);
     }
 

@@ -26,7 +26,7 @@ pub enum Data {
 pub struct Mark(Option<[u8; 8]>);
 
 impl Mark {
-    /// What a write by the Rust library leaves. `WATCH` replaces it, and so never expects it.
+    /// What a write by the Rust library leaves, or one within a large collection. `WATCH` replaces it, and so never expects it.
     pub const NONE: Mark = Mark(None);
 
     pub fn draw(tx: &mut harbor::Tx) -> Mark {
@@ -59,6 +59,8 @@ pub fn type_name(kind: Kind) -> &'static str {
         Kind::String | Kind::Integer => "string",
         Kind::List => "list",
         Kind::Hash => "hash",
+        Kind::Set => "set",
+        Kind::SortedSet => "zset",
         Kind::Placeholder => "none",
         // Redis has no commands for the rest, but can delete, rename and expire them.
         _ => "object",

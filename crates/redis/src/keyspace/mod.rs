@@ -4,19 +4,21 @@
 //! one command at a time. An expired key is deleted by whichever transaction first meets it, so that once a
 //! client has seen it gone, no node with a slower clock can bring it back.
 
+mod collections;
 mod entry;
+pub mod fields;
 mod key_set;
-mod packed;
 
+pub use collections::check_item_size;
 pub use entry::{Data, Entry, Mark, type_name};
 pub use harbor::Kind;
-pub use key_set::KeySet;
-pub use packed::Packed;
+pub use key_set::{Declared, KeySet};
 
 use crate::budget::Budget;
 use crate::error::{Outcome, WRONG_TYPE};
 use crate::limits;
-use harbor::{MAX_OBJECT_BYTES, Mode, Tx};
+use harbor::collections::raw::{Hints, PartId, Parts};
+use harbor::{Bytes, MAX_OBJECT_BYTES, Mode, Tx};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -36,6 +38,8 @@ pub struct Keyspace<'a> {
     pub allows_dry_runs: bool,
     /// What its scripts' memory is charged to.
     pub budget: Option<Arc<Budget>>,
+    /// What its node remembers of large collections.
+    pub hints: Option<Arc<Hints>>,
     /// Writes that the library has not been given yet: one layer, and one more for each open `attempt`.
     layers: Vec<Layer>,
 }
@@ -43,6 +47,7 @@ pub struct Keyspace<'a> {
 #[derive(Default)]
 struct Layer {
     writes: BTreeMap<Vec<u8>, Option<Entry>>,
+    parts: BTreeMap<PartId, Option<Bytes>>,
     bytes: usize,
     /// Whether any of them is more than a mark or a placeholder.
     noticeable: bool,
@@ -56,6 +61,7 @@ impl<'a> Keyspace<'a> {
             read_only: false,
             allows_dry_runs: false,
             budget: None,
+            hints: None,
             layers: vec![Layer::default()],
         }
     }
@@ -72,11 +78,6 @@ impl<'a> Keyspace<'a> {
         }
     }
 
-    /// A list or a hash. One that is missing is empty.
-    pub fn get_packed(&mut self, kind: Kind, key: &[u8]) -> Outcome<Packed> {
-        Ok(self.get_as(kind, key)?.map(|entry| Packed(entry.data)).unwrap_or_default())
-    }
-
     /// Writes an entry under a new mark, even if nothing else about it changed.
     pub fn put(&mut self, key: &[u8], entry: Entry) -> Outcome<()> {
         check_size(key.len() + entry.data.len())?;
@@ -88,14 +89,6 @@ impl<'a> Keyspace<'a> {
     pub fn update(&mut self, kind: Kind, key: &[u8], data: impl Into<Data>) -> Outcome<()> {
         let expires = self.get(key)?.and_then(|entry| entry.expires);
         self.put(key, Entry::new(kind, data, expires))
-    }
-
-    /// The same for a list or a hash, which is deleted once it is empty.
-    pub fn update_packed(&mut self, kind: Kind, key: &[u8], packed: Packed) -> Outcome<()> {
-        if packed.is_empty() {
-            return self.write(key, None);
-        }
-        self.update(kind, key, packed.0)
     }
 
     /// Returns whether the key existed.
@@ -175,10 +168,11 @@ impl<'a> Keyspace<'a> {
 
     /// Gives the writes to the library. Returns whether any of them is a command's own, and not just a mark or an expiry.
     pub fn finish(mut self) -> harbor::Result<bool> {
-        let Layer { writes, noticeable, .. } = std::mem::take(self.top());
+        let Layer { writes, parts, noticeable, .. } = std::mem::take(self.top());
         for (key, entry) in writes {
             self.tx.set_stored(key, entry.as_ref().map(|entry| (entry.envelope(), &*entry.data)))?;
         }
+        parts.into_iter().try_for_each(|(id, bytes)| self.tx.set_part(id, bytes))?;
         Ok(noticeable)
     }
 
@@ -198,11 +192,19 @@ impl<'a> Keyspace<'a> {
 
     fn write(&mut self, key: &[u8], entry: Option<Entry>) -> Outcome<()> {
         self.top().insert(key.to_vec(), entry);
+        self.note_write()
+    }
+
+    fn note_write(&mut self) -> Outcome<()> {
         self.top().noticeable = true;
-        if self.written_bytes() > limits::PENDING_WRITE_BYTES {
-            return Err(harbor::Error::from(harbor::Failure::TooLarge).into());
+        Ok(self.check_written_bytes()?)
+    }
+
+    fn check_written_bytes(&self) -> harbor::Result<()> {
+        match self.written_bytes() > limits::PENDING_WRITE_BYTES {
+            true => Err(harbor::Failure::TooLarge.into()),
+            false => Ok(()),
         }
-        Ok(())
     }
 
     fn top(&mut self) -> &mut Layer {
@@ -212,12 +214,20 @@ impl<'a> Keyspace<'a> {
 
 impl Layer {
     fn absorb(&mut self, newer: Layer) {
-        if self.writes.is_empty() {
+        let noticeable = self.noticeable | newer.noticeable;
+        if self.writes.is_empty() && self.parts.is_empty() {
             *self = newer;
         } else {
-            self.noticeable |= newer.noticeable;
             newer.writes.into_iter().for_each(|(key, entry)| self.insert(key, entry));
+            newer.parts.into_iter().for_each(|(id, bytes)| self.insert_part(id, bytes));
         }
+        self.noticeable = noticeable;
+    }
+
+    fn insert_part(&mut self, id: PartId, bytes: Option<Bytes>) {
+        let size = |bytes: &Option<Bytes>| ENTRY_OVERHEAD + bytes.as_deref().map_or(0, <[u8]>::len);
+        self.bytes += size(&bytes);
+        self.bytes -= self.parts.insert(id, bytes).as_ref().map_or(0, size);
     }
 
     fn insert(&mut self, key: Vec<u8>, entry: Option<Entry>) {

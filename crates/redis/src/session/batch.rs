@@ -10,6 +10,7 @@ use crate::error::{Outcome, REPLY_TOO_LARGE, settle};
 use crate::keyspace::{Entry, KeySet, Keyspace, Kind, Mark, reserved_key};
 use crate::limits;
 use crate::resp::{Arg, Reply};
+use harbor::collections::raw::Hints;
 use harbor::internal::Reads;
 use harbor::{Mode, Trace, Tx};
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ pub struct Batch {
     pub allows_dry_runs: bool,
     pub clock: Arc<dyn Clock>,
     pub budget: Arc<Budget>,
+    pub hints: Arc<Hints>,
 }
 
 /// What the client expects to be atomic.
@@ -68,9 +70,9 @@ impl Batch {
         let (mut keys, mut end) = (KeySet::default(), self.range.start);
         let most = if self.read_only { Mode::Read } else { Mode::Write };
         for job in self.jobs().iter().take(most_jobs) {
-            job.declare(&mut keys, most);
+            job.declare(&mut keys, most, Some(&self.hints));
             end += 1;
-            if keys.len() >= enough_keys {
+            if keys.len() >= enough_keys || keys.parts.len() >= 4 * limits::BATCH_SIZE {
                 break;
             }
         }
@@ -96,6 +98,7 @@ impl Batch {
         keyspace.read_only = self.read_only;
         keyspace.allows_dry_runs = self.allows_dry_runs;
         keyspace.budget = Some(self.budget.clone());
+        keyspace.hints = Some(self.hints.clone());
         let (began, mut answers, mut answered_bytes) = (self.clock.now(), Vec::new(), 0);
         for job in self.jobs() {
             let answer = job.run(&mut keyspace).or_else(|error| settle(Err(error)).map(Answer::Reply))?;
@@ -119,12 +122,16 @@ impl Answer {
 }
 
 impl Job {
-    pub fn declare(&self, keys: &mut KeySet, most: Mode) {
+    pub fn declare(&self, keys: &mut KeySet, most: Mode, hints: Option<&Hints>) {
         match self {
-            Job::Command(request, _) => request.declare(keys, most),
+            Job::Command(request, _) => request.declare(keys, most, hints),
             Job::Block { requests, watched, .. } => {
-                requests.iter().for_each(|request| request.declare(keys, most));
+                requests.iter().for_each(|request| request.declare(keys, most, hints));
                 watched.keys().for_each(|key| keys.add(key, Mode::Read));
+                // A write takes the mark from the root of a watched collection, however large.
+                if !watched.is_empty() {
+                    requests.iter().for_each(|request| request.declare(keys, most, None));
+                }
             }
             Job::Watch(watched, mode) => watched.iter().for_each(|key| keys.add(key, most.min(*mode))),
         }

@@ -2,6 +2,7 @@
 //!
 //! A session starts no thread and never blocks. So a few threads can serve many, and the simulator can run them.
 
+pub use crate::keyspace::Declared;
 use crate::keyspace::KeySet;
 use async_lock::Semaphore;
 use futures_channel::oneshot;
@@ -26,7 +27,7 @@ pub type Sleep = Pin<Box<dyn Future<Output = ()> + Send>>;
 /// The node that runs a session's transactions.
 pub trait Host: Send + Sync {
     /// As [`harbor::Transaction::submit`], with these keys declared.
-    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, reads: Reads, body: Body, done: Done);
+    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, body: Body, done: Done);
 
     fn id(&self) -> NodeId;
 
@@ -78,7 +79,7 @@ impl dyn Host {
     ) {
         let typed = |value: Box<dyn Any + Send>| *value.downcast().expect("it came from this body");
         self.submit(
-            &mut keys.iter(),
+            &mut keys.objects(),
             reads,
             Box::new(move |tx| Ok(Box::new(body(tx)?))),
             Box::new(move |returned, trace| done(returned.map(typed), trace)),
@@ -114,10 +115,11 @@ impl dyn Host {
 }
 
 impl Host for Harbor {
-    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, reads: Reads, body: Body, done: Done) {
-        let transaction = keys.fold(self.transaction(), |transaction, (key, mode)| match mode {
-            Mode::Read => transaction.reads([key]),
-            Mode::Write => transaction.writes([key]),
+    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, body: Body, done: Done) {
+        let transaction = keys.fold(self.transaction(), |transaction, object| match object {
+            (Declared::Key(key), Mode::Read) => transaction.reads([key]),
+            (Declared::Key(key), Mode::Write) => transaction.writes([key]),
+            (Declared::Part(part), mode) => transaction.part(part, mode),
         });
         match reads {
             Reads::Snapshot => transaction.submit(body, done),

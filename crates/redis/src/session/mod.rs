@@ -14,6 +14,7 @@ use crate::limits;
 use crate::resp::{Arg, Parser, Protocol, Reply, weight};
 use batch::{Job, Token};
 use batch_width::BatchWidth;
+use harbor::collections::raw::Hints;
 use harbor::{Harbor, config::Role};
 use host::{Clock, Host, Output};
 use pipeline::Pipeline;
@@ -46,6 +47,7 @@ pub struct Service {
     clock: Arc<dyn Clock>,
     contention: Contention,
     budget: Arc<Semaphore>,
+    hints: Arc<Hints>,
     sessions_begun: AtomicUsize,
     /// Those begun since `CONFIG RESETSTAT`.
     sessions_counted: AtomicUsize,
@@ -79,6 +81,7 @@ impl Service {
             host: Box::new(host),
             contention: Contention::default(),
             budget: Semaphore::new(limits::SHARED_BODY_BYTES).into(),
+            hints: Arc::default(),
             sessions_begun: 0.into(),
             sessions_counted: 0.into(),
             sessions_open: 0.into(),

@@ -56,6 +56,7 @@ impl Session {
             allows_dry_runs: true,
             clock: self.service.clock.clone(),
             budget: Budget::new(&self.service.budget).into(),
+            hints: self.service.hints.clone(),
         };
         let mut answers = Vec::new().into_iter();
         for reply in replies {

@@ -191,7 +191,7 @@ impl Watch {
     /// Ends an attempt whose `EXEC` found a key changed. A turn is kept, for the next attempt.
     pub fn failed(&mut self, block: &Job) {
         let mut claim = std::mem::take(&mut self.used);
-        block.declare(&mut claim, Mode::Write);
+        block.declare(&mut claim, Mode::Write, None);
         self.claim = (claim.weight() <= 4 * limits::WATCH_BYTES).then(|| Arc::new(claim));
         if let Some(claim) = &self.claim {
             self.service.contention.note(self.service.clock.now(), self.marks.keys(), claim);

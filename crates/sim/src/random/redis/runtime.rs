@@ -14,7 +14,7 @@ use harbor_core::client::{Reads, Want};
 use harbor_core::planted::Bug;
 use harbor_core::{NodeId, Time};
 use harbor_redis::Service;
-use harbor_redis::host::{Body, Clock, Done, Host, Sleep};
+use harbor_redis::host::{Body, Clock, Declared, Done, Host, Sleep};
 use parking_lot::Mutex;
 use std::any::Any;
 use std::cell::{Cell, RefCell};
@@ -264,8 +264,12 @@ impl Clock for Shared {
 }
 
 impl Host for SimulatedHost {
-    fn submit(&self, keys: &mut dyn Iterator<Item = (&[u8], Mode)>, reads: Reads, body: Body, done: Done) {
-        let wants = keys.map(|(key, mode)| Want { object: self.hasher.id_of(key), mode }).collect();
+    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, body: Body, done: Done) {
+        let id = |declared| match declared {
+            Declared::Key(key) => self.hasher.id_of(key),
+            Declared::Part(part) => self.hasher.id_of_hidden(part),
+        };
+        let wants = keys.map(|(declared, mode)| Want { object: id(declared), mode }).collect();
         let shared = self.shared.clone();
         let body: Body = Box::new(move |tx| {
             let (dice, shared) = (shared.0.lock().dice.fork(), shared.clone());

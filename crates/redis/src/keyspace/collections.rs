@@ -1,0 +1,83 @@
+//! Lists, hashes and sets: the library's raw collections, with their roots in entries and their parts in the layers.
+//!
+//! A write to a large collection leaves its root alone, so that such writes need not take turns. `WATCH` still sees it:
+//! a watcher gives the root a mark, and the next write takes the mark away.
+
+use super::{Data, Entry, Keyspace, Kind, Mark, check_size};
+use crate::error::Outcome;
+use harbor::collections::raw::{self, PartId, Parts, RawMap, RawQueue, Root};
+use harbor::{Bytes, Mode};
+
+/// What a collection needs beside an item and its key.
+const ITEM_OVERHEAD: usize = 256;
+
+impl Keyspace<'_> {
+    /// A missing key is an empty map.
+    pub fn map(&mut self, kind: Kind, key: &[u8]) -> Outcome<RawMap> {
+        self.root(kind, key).map(RawMap::new)
+    }
+
+    pub fn list(&mut self, key: &[u8]) -> Outcome<RawQueue> {
+        self.root(Kind::List, key).map(RawQueue::new)
+    }
+
+    /// After a change. It keeps the key's expiry, or deletes the key if the collection is empty.
+    pub fn save(&mut self, key: &[u8], root: &Root) -> Outcome<()> {
+        match (root.bytes(), self.get(key)?) {
+            (None, _) => self.write(key, None),
+            (Some(_), Some(old)) if !root.has_changed() && !root.is_small() => match old.mark {
+                Mark::NONE => self.note_write(),
+                _ => self.write(key, Some(Entry { mark: Mark::NONE, ..old })),
+            },
+            (Some(bytes), _) => self.update(root.kind(), key, Data::Stored(bytes)),
+        }
+    }
+
+    /// An entry that shares nothing with this one.
+    pub fn duplicate(&mut self, entry: Entry) -> Outcome<Entry> {
+        if !raw::is_large(entry.kind, &entry.data) {
+            return Ok(entry);
+        }
+        Ok(Entry { data: Data::Stored(raw::copy(self, &entry.data)?), ..entry })
+    }
+
+    fn root(&mut self, kind: Kind, key: &[u8]) -> Outcome<Root> {
+        let stored = self.get_as(kind, key)?.map(|entry| match entry.data {
+            Data::Stored(bytes) => bytes,
+            Data::Made(bytes) => Bytes::from(&bytes[..]),
+        });
+        Ok(Root::open(key, kind, stored, self.hints.clone())?)
+    }
+}
+
+/// Whether an item of so many bytes can be in the collection under `key`.
+pub fn check_item_size(key: &[u8], bytes: usize) -> Outcome<()> {
+    check_size(key.len() + bytes + ITEM_OVERHEAD)
+}
+
+impl Parts for Keyspace<'_> {
+    fn part(&mut self, id: PartId, mode: Mode) -> harbor::Result<Option<Bytes>> {
+        self.tx.check()?;
+        match self.layers.iter().rev().find_map(|layer| layer.parts.get(&id)) {
+            Some(written) => Ok(written.clone()),
+            None => self.tx.part(id, mode),
+        }
+    }
+
+    fn set_part(&mut self, id: PartId, bytes: Option<Bytes>) -> harbor::Result<()> {
+        self.top().insert_part(id, bytes);
+        self.check_written_bytes()
+    }
+
+    fn prefetch_parts(&mut self, wanted: &[(PartId, Mode)]) -> harbor::Result<()> {
+        self.tx.prefetch_parts(wanted)
+    }
+
+    fn has_part_at_hand(&self, id: PartId) -> bool {
+        self.tx.has_part_at_hand(id)
+    }
+
+    fn draw(&mut self) -> u64 {
+        self.tx.random()
+    }
+}
