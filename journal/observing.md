@@ -14,7 +14,7 @@ paused. It matters most exactly when the protocol is stuck. And all of observati
 | **The asker contacts every node at once** | Works | Nothing | Built |
 
 The first two fail on paper, so we did not measure them. With the third, a node knows only itself, and the picture is
-a pure function of the answers (`crates/admin/src/monitor`). A paused node still accepts connections, because the
+a pure function of the answers (`crates/harbor/src/http/monitor`). A paused node still accepts connections, because the
 kernel does that, so only a timeout can tell. Asking all at once makes that one timeout, however many are paused.
 The view lists every member, so it is not part of each report: it is fetched afterwards, from two nodes.
 

@@ -65,6 +65,7 @@ fn shift_change(nodes: usize, rate: usize) -> Result<Workload> {
         name = "demo"
         nodes = {nodes}
         objects = {objects}
+        key_prefix = "berth:"
         value_bytes = [64, 192]
         warmup_s = 2
         duration_s = 16
@@ -86,13 +87,13 @@ fn shift_change(nodes: usize, rate: usize) -> Result<Workload> {
         burst = {storm}
         start_s = {STORM_AT_S}
         writes = [2, 8]
-        always = [0]
+        always = [7]
         {picks}
 
         [[fault]]
         at_s = {KILL_AT_S}
         do = "kill"
-        target = "holder:0"
+        target = "holder:7"
         for_s = 3
         "#,
         racks = (nodes.isqrt() / 3).max(1),
@@ -119,7 +120,7 @@ fn introduce(workload: &Workload) {
         "  From second 0   a change of shift: {rate} transactions a second, each writing 2 to 8 objects."
     );
     println!(
-        "  At second {STORM_AT_S:<2}    a storm: {storm} more transactions all want one berth (the key `0`), at once."
+        "  At second {STORM_AT_S:<2}    a storm: {storm} more transactions all want `berth:7`, at once."
     );
     println!(
         "  At second {KILL_AT_S:<2}    the node that last had that berth is killed, and restarted 3 s later."
@@ -132,11 +133,11 @@ fn introduce(workload: &Workload) {
 fn invite(cluster: &LocalCluster) {
     let resp = cluster.config().nodes[0].resp.as_deref().unwrap_or_default();
     let (port, dir) = (resp.rsplit(':').next().unwrap_or_default(), cluster.dir().display());
-    println!("\nThe cluster is yours until Ctrl-C. For an hour, a storm hits berth 0 every 15 s. Try:");
+    println!("\nThe cluster is yours until Ctrl-C. For an hour, a storm hits berth:7 every 15 s. Try:");
     println!("  {}", page(cluster));
     println!("  redis-cli -p {port} INCRBY cranes 1");
     println!("  harbor top --dir {dir}");
-    println!("  harbor why 0 --dir {dir}");
+    println!("  harbor why berth:7 --dir {dir}");
     println!("  harbor cluster fault --dir {dir} isolate site:2");
 }
 

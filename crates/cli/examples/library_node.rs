@@ -52,7 +52,7 @@ fn main() -> Result<()> {
 fn node(file: &Path, id: NodeId) -> Result<()> {
     tracing_subscriber::fmt().with_writer(std::io::stderr).json().flatten_event(true).init();
     harbor_admin::cluster::raise_file_limit();
-    let harbor = Harbor::start(Config::load(file)?, id)?;
+    let harbor = Harbor::start_without_http(Config::load(file)?, id)?;
     harbor.register(RUN, |tx, request| body(tx, &request))?;
     let me = harbor.config().node(id)?;
     let (resp, metrics) = me.resp.as_ref().zip(me.metrics.as_ref()).context("the node lacks an address")?;

@@ -5,14 +5,21 @@ mod operate;
 mod profile;
 
 use clap::{Parser, Subcommand};
+use harbor::Format;
 #[cfg(feature = "bench")]
 use harbor_bench::{benchmark, demo, html, sim};
 use profile::MemoryProfile;
 use std::process::ExitCode;
+use std::sync::LazyLock;
+
+/// The version and the commit, from `build.rs`.
+const BUILD: &str = env!("HARBOR_BUILD");
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{BUILD} (formats {} to {})", Format::OLDEST, Format::NEWEST));
 
 /// A distributed transactional memory: transactions stay put, and objects travel.
 #[derive(Parser)]
-#[command(name = "harbor", version)]
+#[command(name = "harbor", version = VERSION.as_str())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

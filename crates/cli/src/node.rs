@@ -71,7 +71,7 @@ pub fn run(args: NodeArgs) -> Result<()> {
     }
 
     // First the library, which decides whether these addresses may be opened at all.
-    let harbor = Harbor::start(config, me.id)?;
+    let harbor = Harbor::start_without_http(config, me.id)?;
     crate::profile::follow_roles(&harbor);
     let _redis =
         listen(&me.resp, "resp")?.map(|listener| harbor_redis::serve_on(&harbor, listener)).transpose()?;
@@ -134,7 +134,7 @@ fn listen(address: &Option<String>, key: &str) -> Result<Option<TcpListener>> {
 
 /// One thread for the HTTP port and for signals. Both are in place when this returns.
 fn start_admin_thread(harbor: &Harbor, listener: Option<TcpListener>, config_file: &Path) -> Result<()> {
-    let endpoint = Endpoint::new(harbor.clone(), Some(config_file.to_owned()))?;
+    let endpoint = Endpoint::new(harbor.clone(), Some(config_file.to_owned()))?.with_build(crate::BUILD);
     #[cfg(feature = "bench")]
     let endpoint = if harbor.config().test_cluster {
         harbor_bench::add_test_hooks(endpoint, harbor, config_file)?
@@ -170,7 +170,7 @@ async fn stop_on_signal(harbor: Harbor, [mut terminate, mut interrupt]: [tokio::
 
 fn announce(harbor: &Harbor, me: &NodeConfig) {
     tracing::info!(
-        version = env!("CARGO_PKG_VERSION"),
+        version = crate::BUILD,
         cluster = %harbor.config().cluster,
         node = me.id.0,
         data_dir = %me.data_dir.display(),

@@ -16,7 +16,7 @@ use crate::types::recovery_point::RecoveryPoint;
 use crate::types::scan::{Scan, ScanId};
 use crate::types::settings::{Settings, Timing};
 use crate::types::view::View;
-use crate::types::{Effect, Incarnation, NodeId, ObjectId, Time};
+use crate::types::{Effect, Format, Incarnation, NodeId, ObjectId, Time};
 use crate::views::{ViewEvent, Views};
 use std::sync::Arc;
 use std::time::Duration;
@@ -111,6 +111,12 @@ impl Node {
         }
         self.ahead = ahead;
         messages.for_each(|message| self.deliver(from, message));
+    }
+
+    /// The cluster's, once this node has heard of it. A driver that may later be replaced by an older build records it
+    /// before it carries out the effects of a poll.
+    pub fn format(&self) -> Option<Format> {
+        self.views.format()
     }
 
     /// A connection closed, could not be made, or was dropped because its queue overflowed.

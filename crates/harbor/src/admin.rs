@@ -5,8 +5,8 @@ use crate::api::{Harbor, Snapshot};
 use crate::backup::{Contents, Restore, restore, save};
 use crate::config::NodeConfig;
 use crate::error::Result;
-use harbor_core::NodeId;
 use harbor_core::views::Command;
+use harbor_core::{Format, NodeId};
 use std::path::Path;
 
 /// An operator's actions, from [`Harbor::admin`]. Any node may take them for the whole cluster.
@@ -44,6 +44,13 @@ impl<'a> Admin<'a> {
     /// **Acknowledged writes may be lost.**
     pub fn force_start(self) {
         self.0.runtime().command(Command::ForceStart);
+    }
+
+    /// Asks the cluster to use the [newest format](Format::NEWEST) that this build speaks. It does so only if every
+    /// member is up and speaks it too. **No node can go back to an older release afterwards.**
+    /// [`Inspect::format`](crate::Inspect::format) shows the effect.
+    pub fn upgrade(self) {
+        self.0.runtime().command(Command::Upgrade(Format::NEWEST));
     }
 
     /// Takes a [backup](crate::backup) of the running cluster. `file` is replaced only by one that is complete, on

@@ -56,7 +56,7 @@ impl Internal<'_> {
         self.0.runtime().driver.lock().node.counters().clone()
     }
 
-    /// Why the last peer that this node could not greet refused it or was refused, such as another wire version.
+    /// Why the last peer that this node could not greet refused it or was refused, such as another format.
     pub fn refusal(self) -> Option<String> {
         let driver = self.0.runtime().driver.lock();
         driver.resources.as_ref().ok()?.net.refusal.as_ref().map(|(_, reason)| reason.clone())

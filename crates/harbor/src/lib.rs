@@ -50,6 +50,8 @@
 // For those who read the source. The protocol is in `harbor_core`, and touches nothing. Each module here uses only
 // those below it:
 //
+//   embedded           `Harbor::start`
+//   http               the port for metrics, the web page and the `harbor` command
 //   admin, internal    the handles for operators, and for Harbor's other crates
 //   backup             saving and restoring
 //   api                `Harbor`, and submitting transactions
@@ -71,8 +73,11 @@ mod body;
 pub mod collections;
 pub mod config;
 mod disk;
+mod embedded;
 mod encoding;
 mod error;
+#[doc(hidden)]
+pub mod http;
 #[doc(hidden)]
 pub mod internal;
 mod net;
@@ -87,15 +92,14 @@ pub use api::{Entry, Follow, Harbor, Idempotent, Page, Pending, Portable, Proced
 pub use body::{Object, Savepoint, Tx};
 pub use collections::{Map, Queue};
 pub use config::{Config, NodeConfig};
-pub use disk::DISK_VERSION;
 pub use encoding::bytes::Bytes;
 pub use encoding::envelope::{Envelope, Kind};
 pub use error::{Error, Result};
-pub use harbor_core::NodeId;
 pub use harbor_core::client::{
     FREE_CONFIRMATIONS, Failure, MAX_BUSY_BODIES, MAX_MOVED_BYTES, MAX_OBJECT_BYTES, MAX_OBJECTS,
     MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,
 };
 pub use harbor_core::settings::Scheduler;
-pub use net::{WIRE_VERSION, listen};
+pub use harbor_core::{Format, NodeId};
+pub use net::listen;
 pub use runtime::Cancel;

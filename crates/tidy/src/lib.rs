@@ -7,11 +7,12 @@
 //! Code under `#[cfg(test)]` is exempt. Only names are seen: a method call on a value whose type is never
 //! written is not.
 //!
-//! [`documents`] checks the Markdown files.
+//! [`documents`] checks the Markdown files, and [`schema`] lists the shapes of all that is sent or stored.
 
 pub mod documents;
 mod module;
 mod resolve;
+pub mod schema;
 
 use anyhow::Result;
 use module::{ModulePath, Modules};

@@ -5,7 +5,7 @@
 //! cluster alone. So a change is not finished until the file lists the members as they are.
 
 use super::{CONFIG_FILE, Cluster};
-use crate::monitor::{ClusterPoll, ClusterStatus, Health, NodeReport, Role, State};
+use crate::monitor::{ClusterPoll, ClusterStatus, Health, NodeReport, NodeRole, State};
 use crate::words::{self, count};
 use anyhow::{Result, bail, ensure};
 use harbor::NodeId;
@@ -144,7 +144,11 @@ impl Cluster {
     }
 
     /// Gives `command` until the newest view serves, and the command is `done` in it.
-    fn repeat_until(&self, command: &Command, done: impl Fn(&ClusterStatus) -> bool) -> Result<()> {
+    pub(super) fn repeat_until(
+        &self,
+        command: &Command,
+        done: impl Fn(&ClusterStatus) -> bool,
+    ) -> Result<()> {
         let timeout = if matches!(command, Command::ForceStart | Command::WriteOff(_)) {
             START_TIMEOUT
         } else {
@@ -163,7 +167,8 @@ impl Cluster {
 
             let answering =
                 status.nodes.iter().filter(|node| node.member && poll.reports.contains_key(&node.id));
-            let listener = answering.max_by_key(|node| (node.roles.contains(&Role::Leader), node.serving));
+            let listener =
+                answering.max_by_key(|node| (node.roles.contains(&NodeRole::Leader), node.serving));
             if let Some(listener) = listener.filter(|_| given.is_none_or(|at| at.elapsed() > REPEAT_EVERY)) {
                 let body = serde_json::to_vec(command)?.into();
                 let answer = self.block_on(self.client.post(listener.id, "/api/command", body, REPEAT_EVERY));

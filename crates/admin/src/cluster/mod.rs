@@ -4,6 +4,7 @@ pub mod addresses;
 mod joiners;
 mod membership;
 pub mod ports;
+mod upgrade;
 
 use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport};
 use crate::{Client, words};

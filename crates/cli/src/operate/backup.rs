@@ -3,7 +3,7 @@
 use super::Dir;
 use anyhow::{Context, Result};
 use harbor::backup::{Contents, verify};
-use harbor_admin::backup::{self, Progress};
+use harbor_admin::backup::{self, SaveProgress};
 use harbor_admin::progress;
 use harbor_admin::words::count;
 use indicatif::HumanBytes;
@@ -37,9 +37,9 @@ pub struct RestoreArgs {
 pub fn save(args: BackupArgs) -> Result<()> {
     let cluster = super::open(&args.dir)?;
     let bar = progress::bytes("backing up", None);
-    let show = move |progress: Progress| match progress {
-        Progress::Received(bytes) => bar.inc(bytes),
-        Progress::StartingOver(why) => {
+    let show = move |progress: SaveProgress| match progress {
+        SaveProgress::Received(bytes) => bar.inc(bytes),
+        SaveProgress::StartingOver(why) => {
             bar.suspend(|| eprintln!("Starting over: {why}."));
             bar.reset();
         }

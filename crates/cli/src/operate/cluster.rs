@@ -1,4 +1,4 @@
-//! `harbor cluster ...`: changes of membership, and the launcher's commands where it is built in.
+//! `harbor cluster ...`: changes of membership and of format, and the launcher's commands where it is built in.
 
 use super::{Cluster, Dir, open};
 use anyhow::Result;
@@ -36,6 +36,11 @@ enum Action {
         /// The new member's machine, as for `harbor init`; by default, this one
         #[arg(long, required = !cfg!(feature = "bench"))]
         host: Option<String>,
+    },
+    /// End an upgrade: use the newest format that all nodes speak. No node can go back to an older release afterwards
+    Upgrade {
+        #[command(flatten)]
+        dir: Dir,
     },
     /// Start a cluster that waits for a minority of its members, by counting their disks as lost
     WriteOff {
@@ -98,6 +103,10 @@ pub fn run(args: ClusterArgs) -> Result<()> {
             });
             remove(cluster, &[old.id])
         }),
+        Action::Upgrade { dir } => {
+            println!("The cluster uses format {}.", open(&dir)?.upgrade()?);
+            Ok(())
+        }
         Action::WriteOff { dir, node } => {
             open(&dir)?.write_off(&Vec::from_iter(node.into_iter().map(NodeId)))?;
             println!("The cluster serves. Start the missing nodes again, on any disk, or remove them.");

@@ -2,9 +2,11 @@
 
 use super::{Dir, show, show_json, table};
 use anyhow::Result;
-use harbor_admin::monitor::{ClusterStatus, Health, NodeStatus, Role};
-use harbor_admin::words::{count, thousands};
+use harbor::NodeId;
+use harbor_admin::monitor::{ClusterStatus, Health, NodeRole, NodeStatus};
+use harbor_admin::words::{self, count, thousands};
 use indicatif::HumanBytes;
+use std::collections::BTreeMap;
 
 /// In a cluster larger than this, nodes with no role are listed only on request.
 const FITS_A_SCREEN: usize = 30;
@@ -31,6 +33,7 @@ pub fn run(args: StatusArgs) -> Result<()> {
         let ClusterStatus { view, objects, object_bytes, .. } = status;
         show(format_args!("\nView {view}: {} in {}.", count(objects, "object"), HumanBytes(object_bytes)))?;
     }
+    show_builds(&status)?;
     show_preference(&status.nodes)?;
     let everyone = args.nodes || status.nodes.len() <= FITS_A_SCREEN;
     let listed = Vec::from_iter(
@@ -44,10 +47,20 @@ pub fn run(args: StatusArgs) -> Result<()> {
     Ok(())
 }
 
+fn show_builds(status: &ClusterStatus) -> Result<()> {
+    let mut builds = BTreeMap::<&str, Vec<NodeId>>::new();
+    for (build, id) in status.nodes.iter().filter_map(|node| Some((node.build.as_ref()?, node.id))) {
+        builds.entry(build).or_default().push(id);
+    }
+    let builds = builds.into_iter().map(|(build, ids)| format!("Harbor {build} on {}.", words::nodes(ids)));
+    let sentences = Vec::from_iter(builds.chain(status.format.map(|format| format!("Format {format}."))));
+    if sentences.is_empty() { Ok(()) } else { show(sentences.join(" ")) }
+}
+
 fn show_preference(nodes: &[NodeStatus]) -> Result<()> {
     let preferred = nodes.iter().filter(|node| node.prefer_roles).count();
     let stands_in =
-        |node: &&NodeStatus| !node.prefer_roles && node.roles.iter().any(|&role| role != Role::Leader);
+        |node: &&NodeStatus| !node.prefer_roles && node.roles.iter().any(|&role| role != NodeRole::Leader);
     match (preferred, nodes.iter().filter(stands_in).count()) {
         (0, _) => Ok(()),
         (_, 0) => {

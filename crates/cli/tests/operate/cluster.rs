@@ -112,7 +112,7 @@ fn an_isolated_node_stays_so_across_a_restart_until_it_is_healed() {
     assert_eq!(eventually(|| cluster.redis::<String>(2, "GET berth:1")), "Borealis");
 }
 
-/// Another wire version takes the same path as another cluster, but would need another build.
+/// A build that is too old takes the same path as another cluster, but would need another build.
 #[test]
 fn status_says_why_a_node_is_refused_by_its_peers() {
     let cluster = Cluster::up("--nodes 3");

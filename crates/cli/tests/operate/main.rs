@@ -4,6 +4,7 @@
 mod backup;
 mod cluster;
 mod disks;
+mod embedded;
 mod membership;
 mod memory;
 mod observe;
@@ -13,3 +14,4 @@ mod security;
 mod strangers;
 mod support;
 mod twins;
+mod upgrade;

@@ -14,6 +14,7 @@ fn the_page_shows_the_cluster_follows_a_hot_object_and_answers_a_search() {
     let address = format!("http://{}/", cluster.http_address(0));
     let mut browser = Browser::open(&address);
     browser.wait_for_text("#summary", "Healthy: all 9 nodes are up.");
+    browser.wait_for_text("#builds", cluster.nodes()[0]["build"].as_str().unwrap());
     browser.wait_for_count(".site", 3);
     browser.wait_for_count("#sites .node.up", 9);
 

@@ -1,6 +1,7 @@
 //! What a node tells an observer about itself. Nothing here affects the protocol.
 
 use super::client::Mode;
+use super::format::Format;
 use super::ids::{Epoch, NodeId, ObjectId, ViewId};
 use super::rare::Rare;
 use serde::{Deserialize, Serialize};
@@ -151,6 +152,8 @@ pub struct LogStatus {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ViewStatus {
     pub view: ViewId,
+    /// The cluster's, once this node has heard of it.
+    pub format: Option<Format>,
     pub live: bool,
     pub admitted: bool,
     pub leader: Option<NodeId>,

@@ -1,5 +1,6 @@
 //! The members of a cluster, and the commands that change them.
 
+use super::format::Format;
 use super::ids::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,8 @@ pub enum Command {
     ForceStart,
     /// This node is about to stop: give its roles and its leadership to others.
     StepDown,
+    /// Use this format from the next view on. It waits until every member is up, and speaks it.
+    Upgrade(Format),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ pub(crate) mod batch;
 pub mod client;
 pub mod disk;
 pub(crate) mod effect;
+mod format;
 pub mod ids;
 pub mod inspect;
 pub(crate) mod membership;
@@ -20,5 +21,6 @@ pub(crate) mod view;
 pub mod wire;
 
 pub use effect::Effect;
+pub use format::Format;
 pub(crate) use ids::*;
 pub use rare::Rare;

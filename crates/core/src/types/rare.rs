@@ -117,6 +117,7 @@ rare_events! {
     AssignedInFallback: "views: assigned in fallback",
     AssignedOnComplaints: "views: assigned on complaints",
     AssignedToChangeMembership: "views: assigned to change the membership",
+    AssignedToUpgrade: "views: assigned to use a newer format",
     AssignedToImprove: "views: assigned to improve",
     AssignedToLowerK: "views: assigned to lower k",
     Campaign: "views: campaign",

@@ -1,5 +1,6 @@
 //! What a node is told at its start. None of the durations affects safety.
 
+use super::format::Format;
 use super::ids::NodeId;
 use super::membership::Member;
 use super::planted::Bug;
@@ -16,6 +17,8 @@ pub struct Settings {
     pub founder: bool,
     /// Whether this node should be given roles before those that do not say so.
     pub prefers_roles: bool,
+    /// [`Format::NEWEST`], except in a test that plays another build.
+    pub newest_format: Format,
     /// For the log's checksums. It must stay the same for as long as the disk does, and be unknown to
     /// clients.
     pub disk_salt: u32,
@@ -62,6 +65,7 @@ impl Settings {
             members,
             founder: true,
             prefers_roles: false,
+            newest_format: Format::NEWEST,
             disk_salt: 0,
             scheduler: Scheduler::Ring,
             cell_size: None,

@@ -1,5 +1,6 @@
 //! A view: who the members are, and who plays which role.
 
+use super::format::Format;
 use super::ids::{Incarnation, NodeId, ObjectId, ViewId};
 use super::membership::Member;
 use super::quorum;
@@ -12,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub id: ViewId,
+    /// What its nodes send and store in.
+    pub format: Format,
     /// Sorted by id. The new membership, if this view changes it; `previous` then has the old.
     pub members: Vec<Member>,
     /// In tree order: site by site, rack by rack. Every member is in exactly one, up or not.
@@ -54,6 +57,8 @@ pub enum Reason {
     HolderSlow,
     /// Whatever ended the last view, this one is assigned around links that were found dead.
     DeadLinks,
+    /// The cluster has agreed on a newer format.
+    Upgrade,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,6 +135,7 @@ impl Reason {
             Reason::TooFewForK => Rare::AssignedToLowerK,
             Reason::Complaints => Rare::AssignedOnComplaints,
             Reason::Membership => Rare::AssignedToChangeMembership,
+            Reason::Upgrade => Rare::AssignedToUpgrade,
             Reason::Forced => Rare::AssignedByForce,
             Reason::Improvement => Rare::AssignedToImprove,
             Reason::DeadLinks => Rare::AssignedAroundDeadLinks,

@@ -192,7 +192,7 @@ impl Control {
         log: Arc<RaftLog>,
     ) {
         let had_joined = self.joining.has_joined();
-        if !self.joining.install_snapshot(store, from, to, term, log) {
+        if !self.joining.install_snapshot(cx, store, from, to, term, log) {
             return;
         }
         (self.changed, self.coordinator, self.verdict) = (true, None, None);
@@ -347,6 +347,9 @@ impl Control {
 
     /// In plain words, what keeps this node from a leader that has admitted it.
     pub fn trouble(&self, me: NodeId, now: Time) -> Option<String> {
+        if let Some(why) = &self.joining.wrong_format {
+            return Some(format!("the cluster uses {why}"));
+        }
         if let Some(refusal) = self.joining.refusal {
             return Some(refusal.into());
         }

@@ -37,6 +37,8 @@ pub(super) struct Joining {
     knows_of_a_cluster: bool,
     /// Why the leader last heard from will not have this node, or this node not that leader.
     pub refusal: Option<&'static str>,
+    /// Why this build cannot use the cluster's format, as of the last log that it saw.
+    pub wrong_format: Option<String>,
 }
 
 enum GroupPlace {
@@ -69,6 +71,7 @@ impl Joining {
             retiring: false,
             knows_of_a_cluster,
             refusal: None,
+            wrong_format: None,
         }
     }
 
@@ -183,6 +186,7 @@ impl Joining {
                     admitted,
                     retiring,
                     prefers_roles,
+                    newest_format: cx.node.settings.newest_format,
                     heartbeat_sent_us,
                     load,
                 }),
@@ -194,6 +198,7 @@ impl Joining {
     /// on its disk may be one that a cold start will need.
     pub fn install_snapshot(
         &mut self,
+        cx: &ControlContext,
         store: &mut RaftStore,
         from: VoterId,
         to: VoterId,
@@ -207,6 +212,10 @@ impl Joining {
             || log.end() < self.log().end()
             || self.is_foreign(log.state.cluster_id)
         {
+            return false;
+        }
+        self.wrong_format = log.state.format.objection(cx.node.settings.newest_format);
+        if self.wrong_format.is_some() {
             return false;
         }
         match &mut self.place {
@@ -248,6 +257,11 @@ impl Joining {
                 cx.send(pledge.coordinator, ControlMessage::ColdStart(ColdMessage::Confirmed(*voter_id)));
             }
             GroupPlace::Outside { .. } => {}
+            // It was rolled back just as the format rose. It leaves before it can enter a view in that format.
+            GroupPlace::Joined(group) if group.state().format > cx.node.settings.newest_format => {
+                self.wrong_format = group.state().format.objection(cx.node.settings.newest_format);
+                self.leave(cx);
+            }
             GroupPlace::Joined(group) if !group.state().voter_config.contains(group.voter_id()) => {
                 self.refusal = (!group.state().expects(cx.node.me)).then_some(REMOVED);
                 self.leave(cx);

@@ -36,7 +36,7 @@ use crate::types::inspect::ViewStatus;
 use crate::types::messages::{Complaint, ControlMessage, Order, RaftLog};
 use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
-use crate::types::{Effect, Incarnation, NodeId, Time, ViewId};
+use crate::types::{Effect, Format, Incarnation, NodeId, Time, ViewId};
 use consensus::RaftStore;
 use context::{Clock, ControlContext};
 use control::Control;
@@ -70,7 +70,7 @@ impl Views {
         let (store, mut clock) = (RaftStore::open(node_cx, files), Clock::default());
         let has_fragments = files.iter().any(|(file, _)| matches!(file, File::Segment(_)));
         let knows_of_a_cluster = has_fragments || !node_cx.settings.founder;
-        let genesis = RaftLog::genesis(&node_cx.settings.members);
+        let genesis = RaftLog::genesis(&node_cx.settings.members, node_cx.settings.newest_format);
         let mut cx = ControlContext::new(node_cx, &mut clock, genesis.state.members().len());
         Views {
             me: cx.node.me,
@@ -211,6 +211,11 @@ impl Views {
         true
     }
 
+    /// The cluster's, once this node has heard of it.
+    pub fn format(&self) -> Option<Format> {
+        self.control.joining.log().format()
+    }
+
     /// That of this process, once it has been admitted.
     pub fn generation(&self) -> Generation {
         self.control.joining.generation.unwrap_or_default()
@@ -254,6 +259,7 @@ impl Views {
         };
         ViewStatus {
             view: self.view,
+            format: self.format(),
             live,
             admitted,
             leader: self.control.leader(self.me, now),

@@ -12,8 +12,8 @@ use std::time::Duration;
 const INPUTS: usize = 10_000;
 const HEADER: usize = 8;
 // As in `harbor`'s `net/greeting.rs`.
-/// The magic word, the version and the kind of greeting.
-const PREFIX: usize = 8;
+/// The magic word, two formats and the kind of greeting.
+const PREFIX: usize = 9;
 const SIGNATURE: usize = 32;
 const PURPOSE: &str = "hello between nodes";
 

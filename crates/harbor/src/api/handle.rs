@@ -23,7 +23,10 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(3);
 pub struct Harbor(Arc<Owner>);
 
 /// Counts the user's handles alone: the node's own callbacks hold the [`LocalNode`] too.
-struct Owner(Arc<LocalNode>);
+struct Owner {
+    node: Arc<LocalNode>,
+    halts_on_drop: bool,
+}
 
 impl Harbor {
     /// Opens or creates a durable cluster of one node, with no sockets, and returns once it serves.
@@ -50,9 +53,9 @@ impl Harbor {
         }
     }
 
-    /// Starts node `id` of a cluster, and returns without waiting for the others.
-    /// Of the node's addresses, it listens only on `peer`.
-    pub fn start(config: Config, id: NodeId) -> Result<Harbor> {
+    /// Like [`Harbor::start`], for a program that serves the HTTP port itself.
+    #[doc(hidden)]
+    pub fn start_without_http(config: Config, id: NodeId) -> Result<Harbor> {
         config.validate()?;
         config.check_exposure(config.node(id)?)?;
         let directory = Directory::lock(&config.node(id)?.data_dir)?;
@@ -63,7 +66,12 @@ impl Harbor {
         let settings = config.settings_for(id)?;
         let node = Arc::new(LocalNode::new(runtime::start(config, settings, directory)?));
         super::collector::schedule(&node);
-        Ok(Harbor(Arc::new(Owner(node))))
+        Ok(Harbor(Arc::new(Owner { node, halts_on_drop: true })))
+    }
+
+    /// A handle that does not keep the node running.
+    pub(crate) fn without_ownership(&self) -> Harbor {
+        Harbor(Arc::new(Owner { node: self.node().clone(), halts_on_drop: false }))
     }
 
     /// Blocks until this node can run transactions. After `timeout` it fails with [`Error::NotServing`] if the
@@ -152,7 +160,7 @@ impl Harbor {
     }
 
     pub(crate) fn node(&self) -> &Arc<LocalNode> {
-        &self.0.0
+        &self.0.node
     }
 
     pub(crate) fn runtime(&self) -> &Runtime {
@@ -182,8 +190,8 @@ impl Harbor {
 
 impl Owner {
     fn halt(&self) {
-        self.0.runtime.driver.lock().stop(Ok(()));
-        while self.0.runtime.directory.strong_count() > 0 {
+        self.node.runtime.driver.lock().stop(Ok(()));
+        while self.node.runtime.directory.strong_count() > 0 {
             std::thread::sleep(Duration::from_millis(1));
         }
     }
@@ -191,7 +199,9 @@ impl Owner {
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        self.halt();
+        if self.halts_on_drop {
+            self.halt();
+        }
     }
 }
 

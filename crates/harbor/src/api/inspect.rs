@@ -4,10 +4,10 @@
 
 use super::handle::Harbor;
 use crate::runtime::{Resources, Runtime};
-use harbor_core::NodeId;
+use harbor_core::{Format, NodeId};
 use serde::{Deserialize, Serialize};
 
-pub use crate::runtime::stats::{Latencies, SlowTransaction};
+pub use crate::runtime::stats::{Latencies, Second, SlowTransaction};
 
 /// Questions about one node, from [`Harbor::inspect`].
 ///
@@ -75,6 +75,11 @@ impl Inspect<'_> {
         self.0.view().iter().flat_map(|view| &view.members).map(|member| member.id).collect()
     }
 
+    /// The format that this node sends and stores in. `None` until it has joined.
+    pub fn format(self) -> Option<Format> {
+        self.0.view().map(|view| view.format)
+    }
+
     /// How many transactions this node holds, and has answered.
     pub fn transactions(self) -> TransactionCounts {
         let driver = self.0.driver.lock();
@@ -90,6 +95,12 @@ impl Inspect<'_> {
     /// How long this node's commits have taken.
     pub fn latencies(self) -> Latencies {
         self.0.driver.lock().stats.latencies.clone()
+    }
+
+    /// What ended here in each of the last `count` seconds, the latest first. It goes back no further than
+    /// [`Second::KEPT`], or the node's start.
+    pub fn last_seconds(self, count: usize) -> Vec<Second> {
+        self.0.driver.lock().stats.last_seconds(self.0.clock.now(), count)
     }
 
     /// The latest transactions of this node that took longer than `slow_ms`, oldest first.

@@ -3,14 +3,18 @@
 use super::format::Decoder;
 use crate::api::Entry;
 use crate::error::{Error, Result};
+use harbor_core::Format;
+use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 /// What an intact file holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
+    /// That of the cluster that it was taken from.
+    pub format: Format,
     /// Not counting Harbor's own, such as idempotency tokens, which are saved too.
     pub keys: u64,
     /// The [size](Entry::size) of all its entries.
@@ -40,7 +44,8 @@ impl Reader {
         let path = file.as_ref().to_owned();
         let file = File::open(&path).map_err(Error::io(cannot_use(&path)))?;
         let decoder = Decoder::new(BufReader::new(file)).map_err(|error| in_file(&path, error))?;
-        Ok(Reader { path, decoder: Some(decoder), contents: Contents::default() })
+        let contents = Contents { format: decoder.format, ..Contents::default() };
+        Ok(Reader { path, decoder: Some(decoder), contents })
     }
 
     /// Of what has been read so far.

@@ -10,10 +10,12 @@
 
 use crate::api::Entry;
 use crate::error::{Error, Result};
+use harbor_core::Format;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 
-const MAGIC: &[u8] = b"Harbor backup, format 2\n";
+/// The format's number and a line feed follow.
+const MAGIC: &str = "Harbor backup, format ";
 /// Far above any frame that we write; a damaged length must not make us read without bound.
 const MAX_FRAME_BYTES: u32 = 64 << 20;
 
@@ -32,15 +34,17 @@ pub(super) struct Encoder {
 }
 
 impl Encoder {
-    pub fn encode(&mut self, frame: &Frame) -> Vec<u8> {
+    /// `format` is that of the values, and counts only for the first frame.
+    pub fn encode(&mut self, format: Format, frame: &Frame) -> Vec<u8> {
         let payload = postcard::to_stdvec(frame).expect("frames can always be encoded");
-        let magic = if self.checksum.is_none() { MAGIC } else { &[] };
-        let checksum = *self.checksum.insert(run_on(self.checksum.unwrap_or(0), &payload));
-        [magic, &(payload.len() as u32).to_le_bytes(), &checksum.to_le_bytes(), &payload].concat()
+        let line = if self.checksum.is_none() { format!("{MAGIC}{format}\n") } else { String::new() };
+        let checksum = *self.checksum.insert(run_on(self.checksum.unwrap_or(format.0), &payload));
+        [line.as_bytes(), &(payload.len() as u32).to_le_bytes(), &checksum.to_le_bytes(), &payload].concat()
     }
 }
 
 pub(super) struct Decoder<R> {
+    pub format: Format,
     source: R,
     checksum: u32,
     offset: u64,
@@ -48,12 +52,19 @@ pub(super) struct Decoder<R> {
 
 impl<R: Read> Decoder<R> {
     pub fn new(source: R) -> Result<Decoder<R>> {
-        let mut decoder = Decoder { source, checksum: 0, offset: 0 };
-        let known = decoder.take(MAGIC.len() as u32).is_ok_and(|magic| magic == MAGIC);
-        if !known {
-            return Err(unusable("it is not a backup that this version of Harbor can read"));
+        let mut decoder = Decoder { format: Format::FIRST, source, checksum: 0, offset: 0 };
+        let line = Vec::from_iter(
+            (0..MAGIC.len() + 10).map_while(|_| decoder.take(1).ok()?.pop().filter(|&byte| byte != b'\n')),
+        );
+        let number = str::from_utf8(&line).ok().and_then(|line| line.strip_prefix(MAGIC)?.parse().ok());
+        let format = Format(number.ok_or_else(|| unusable("it is not a backup"))?);
+        let (first, newest) = (Format::FIRST, Format::NEWEST);
+        if !(first..=newest).contains(&format) {
+            return Err(unusable(format!(
+                "it is in format {format}, and this release reads {first} to {newest}"
+            )));
         }
-        Ok(decoder)
+        Ok(Decoder { format, checksum: format.0, ..decoder })
     }
 
     /// `None` at the end of a complete file.
@@ -120,7 +131,7 @@ mod tests {
     fn frames() -> Vec<Vec<u8>> {
         let mut encoder = Encoder::default();
         let entries = ["a", "b", "c"].map(|key| Frame::Entries(vec![entry(key)]));
-        entries.iter().chain([&Frame::End]).map(|frame| encoder.encode(frame)).collect()
+        entries.iter().chain([&Frame::End]).map(|frame| encoder.encode(Format::NEWEST, frame)).collect()
     }
 
     fn read(file: &[u8]) -> Result<Vec<Entry>> {
@@ -143,6 +154,12 @@ mod tests {
         for length in 0..file.len() {
             assert!(read(&file[..length]).is_err(), "a cut at {length} went unnoticed");
         }
+    }
+
+    #[test]
+    fn a_newer_format_is_refused() {
+        let file = Encoder::default().encode(Format(Format::NEWEST.0 + 1), &Frame::End);
+        assert!(read(&file).unwrap_err().to_string().contains("this release reads"));
     }
 
     #[test]

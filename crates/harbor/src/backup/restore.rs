@@ -12,6 +12,7 @@ use crate::api::{Entry, Harbor, Transaction};
 use crate::encoding::envelope::Envelope;
 use crate::error::{Error, Result};
 use crate::tree::garbage;
+use harbor_core::Format;
 use harbor_core::client::{Failure, Mode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -29,7 +30,7 @@ use std::sync::Arc;
 /// # old.admin().save_backup(&file)?;
 /// let contents = harbor::backup::verify(&file)?;
 /// let restore = new.admin().restore(contents.id);
-/// assert_eq!(restore.obstacle(contents.bytes, false)?, None);
+/// assert_eq!(restore.obstacle(contents, false)?, None);
 /// restore.begin()?;
 /// // Here, every other running node calls `expect`.
 /// restore.load(&file)?;
@@ -60,6 +61,9 @@ pub enum Obstacle {
         limit_mb * homes
     )]
     MemoryLimit { needed_mb: u64, limit_mb: u64, homes: u64 },
+    /// Some of the cluster's nodes might not be able to read its values.
+    #[error("the backup is in format {0}, which the cluster does not use yet; upgrade the cluster first")]
+    NewerFormat(Format),
 }
 
 /// All the steps, where there is no other node to tell.
@@ -72,7 +76,7 @@ pub(crate) fn restore_alone(harbor: &Harbor, file: &Path, overwrite: bool) -> Re
     // The whole file first: damage at its end must not leave half of it in the cluster.
     let contents = verify(file)?;
     let restore = Restore::new(harbor, contents.id);
-    if let Some(obstacle) = restore.obstacle(contents.bytes, overwrite)? {
+    if let Some(obstacle) = restore.obstacle(contents, overwrite)? {
         return Err(Error::Backup(obstacle.to_string()));
     }
     restore.begin()?;
@@ -89,10 +93,12 @@ impl<'a> Restore<'a> {
         Restore { harbor, id }
     }
 
-    /// What stands in the way of a backup of so many [bytes](Contents::bytes). With `overwrite`, data that the
-    /// cluster already holds does not.
-    pub fn obstacle(&self, bytes: u64, overwrite: bool) -> Result<Option<Obstacle>> {
-        match self.lack_of_memory(bytes) {
+    /// What stands in the way of a backup. With `overwrite`, data that the cluster already holds does not.
+    pub fn obstacle(&self, contents: Contents, overwrite: bool) -> Result<Option<Obstacle>> {
+        if contents.format > self.harbor.inspect().format().ok_or(Failure::Unavailable)? {
+            return Ok(Some(Obstacle::NewerFormat(contents.format)));
+        }
+        match self.lack_of_memory(contents.bytes) {
             None if !overwrite => self.other_data(),
             obstacle => Ok(obstacle),
         }

@@ -27,7 +27,8 @@ pub(crate) fn save(harbor: &Harbor, file: &Path) -> Result<Contents> {
 
 pub(crate) fn write(harbor: &Harbor, mut sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
     let mut encoder = Encoder::default();
-    let mut send = |frame| sink(encoder.encode(&frame));
+    // Asked once the snapshot has begun, so that no value in it has a newer format.
+    let mut send = |frame| sink(encoder.encode(harbor.inspect().format().unwrap_or_default(), &frame));
     let (mut entries, mut bytes) = (Vec::new(), 0);
     for page in Snapshot::new(harbor, Listing::Backup) {
         for entry in page.inspect_err(|error| _ = send(Frame::Failed(error.to_string())))? {

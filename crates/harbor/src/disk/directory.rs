@@ -3,8 +3,8 @@
 use crate::config::{ClusterId, Config};
 use crate::error::{Error, Result};
 use crate::os::write_private;
-use harbor_core::NodeId;
 use harbor_core::disk::File;
+use harbor_core::{Format, NodeId};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, DirBuilder, TryLockError};
 use std::io::{self, ErrorKind};
@@ -12,8 +12,6 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-/// Raise this with any change to what nodes store.
-pub const DISK_VERSION: u32 = 6;
 const IDENTITY: &str = "identity.toml";
 /// Where [`Harbor::open`](crate::Harbor::open) keeps the configuration that it makes up.
 pub(crate) const OWN_CONFIG: &str = "harbor.toml";
@@ -37,7 +35,8 @@ struct DirectoryOwner {
 
 #[derive(Serialize, Deserialize)]
 struct Version {
-    disk_version: u32,
+    /// No file in the directory has a newer one.
+    disk_version: Format,
 }
 
 impl Directory {
@@ -63,23 +62,29 @@ impl Directory {
         }
     }
 
-    /// Checks that it is this node's, or makes it so if it is empty. Returns the protocol's files.
-    pub fn claim(&self, config: &Config, node: NodeId) -> Result<Vec<(File, u64)>> {
-        let mine =
-            DirectoryOwner { cluster: config.cluster, node, secret_fingerprint: config.secret.fingerprint() };
-        match fs::read(self.path.join(IDENTITY)) {
+    /// Checks that it is this node's, or makes it so if it is empty. Returns its format, and the protocol's files.
+    pub fn claim(&self, config: &Config, node: NodeId) -> Result<(Format, Vec<(File, u64)>)> {
+        let mine = DirectoryOwner::new(config, node);
+        let format = match fs::read(self.path.join(IDENTITY)) {
             Ok(bytes) => check(&bytes, &mine).map_err(|why| problem(&self.path, why))?,
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.must_be_empty()?;
-                let parts =
-                    [toml::to_string(&Version { disk_version: DISK_VERSION }), toml::to_string(&mine)];
-                let text = parts.map(|part| part.expect("both are tables")).concat();
-                write_private(&self.path.join(IDENTITY), text.as_bytes())
-                    .map_err(|error| problem(&self.path, error))?;
+                self.set_format(config, node, Format::OLDEST)?;
+                Format::OLDEST
             }
             Err(error) => return Err(problem(&self.path, error)),
-        }
-        self.synced_files().map_err(|error| problem(&self.path, error))
+        };
+        Ok((format, self.synced_files().map_err(|error| problem(&self.path, error))?))
+    }
+
+    /// Durably. From then on, a build that does not speak `format` leaves the directory alone.
+    pub fn set_format(&self, config: &Config, node: NodeId, format: Format) -> Result<()> {
+        let parts = [
+            toml::to_string(&Version { disk_version: format }),
+            toml::to_string(&DirectoryOwner::new(config, node)),
+        ];
+        let text = parts.map(|part| part.expect("both are tables")).concat();
+        write_private(&self.path.join(IDENTITY), text.as_bytes()).map_err(|error| problem(&self.path, error))
     }
 
     /// Empty, that is, of all but what an interrupted first start or a fresh file system leaves.
@@ -132,15 +137,18 @@ impl Directory {
     }
 }
 
-fn check(bytes: &[u8], mine: &DirectoryOwner) -> Result<(), String> {
+impl DirectoryOwner {
+    fn new(config: &Config, node: NodeId) -> DirectoryOwner {
+        DirectoryOwner { cluster: config.cluster, node, secret_fingerprint: config.secret.fingerprint() }
+    }
+}
+
+fn check(bytes: &[u8], mine: &DirectoryOwner) -> Result<Format, String> {
     let damaged =
         |_| format!("its {IDENTITY} is damaged; restore it, or empty the directory to let the node catch up");
     let Version { disk_version } = toml::from_slice(bytes).map_err(damaged)?;
-    if disk_version != DISK_VERSION {
-        return Err(format!(
-            "it has disk version {disk_version}, and this release reads only {DISK_VERSION}; \
-             run the release that wrote it, or restore a backup into a new cluster"
-        ));
+    if let Some(why) = disk_version.objection(Format::NEWEST) {
+        return Err(format!("it is in {why}, or run the release that wrote it"));
     }
     let found: DirectoryOwner = toml::from_slice(bytes).map_err(damaged)?;
     if (found.cluster, found.node) != (mine.cluster, mine.node) {
@@ -154,7 +162,7 @@ fn check(bytes: &[u8], mine: &DirectoryOwner) -> Result<(), String> {
             "it was written under another `secret`, without which no key can be found; put that back".into(),
         );
     }
-    Ok(())
+    Ok(disk_version)
 }
 
 /// Durably, parents included.

@@ -7,7 +7,6 @@ mod file;
 #[cfg(test)]
 mod tests;
 
-pub use directory::DISK_VERSION;
 pub(crate) use directory::{Directory, OWN_CONFIG};
 
 use crate::os::{BlockingPool, EACH_SIGNAL, Epoll};
@@ -29,7 +28,7 @@ const THREADS: usize = 4;
 pub(crate) type DiskTask = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Disk {
-    directory: Arc<Directory>,
+    pub directory: Arc<Directory>,
     /// `None` where the kernel refuses it. Threads then do everything.
     aio: Option<Arc<Aio>>,
     /// `None` unless this node shares flushes with its neighbours.

@@ -120,7 +120,8 @@ fn a_failed_write_is_reported_with_its_file() {
 fn a_directory_that_is_in_use_foreign_or_damaged_is_refused_and_left_alone() {
     let dir = tempfile::tempdir().unwrap();
     let (path, config) = (dir.path().join("deep/node"), Config::new(vec![NodeConfig::new(NodeId(0), "")]));
-    let claim = |config: &Config, id| Directory::lock(&path)?.claim(config, NodeId(id));
+    let claim =
+        |config: &Config, id| Directory::lock(&path)?.claim(config, NodeId(id)).map(|(_, files)| files);
     let refusal = |config: &Config, id| claim(config, id).unwrap_err().to_string();
     assert_eq!(claim(&config, 0).unwrap(), []);
     std::fs::write(path.join("segment-3"), "12345").unwrap();
@@ -136,8 +137,11 @@ fn a_directory_that_is_in_use_foreign_or_damaged_is_refused_and_left_alone() {
 
     let identity = path.join("identity.toml");
     let intact = std::fs::read(&identity).unwrap();
-    std::fs::write(&identity, format!("disk_version = {}\nnovelty = 1", DISK_VERSION + 1)).unwrap();
-    assert!(refusal(&config, 0).contains("disk version"));
+    let (oldest, newest) = (crate::Format::OLDEST.0, crate::Format::NEWEST.0);
+    for (format, advice) in [(newest + 1, "a newer release"), (oldest - 1, "the release in between")] {
+        std::fs::write(&identity, format!("disk_version = {format}\nnovelty = 1")).unwrap();
+        assert!(refusal(&config, 0).contains(advice));
+    }
     std::fs::write(&identity, [0xff; 40]).unwrap();
     assert!(refusal(&config, 0).contains("damaged"));
     std::fs::remove_file(&identity).unwrap();

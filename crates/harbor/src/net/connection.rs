@@ -83,7 +83,7 @@ impl Net {
         self.epoll.add(&socket, token, READABLE)?;
         let our_challenge = (!socket.is_authenticated()).then(random_bytes);
         let preamble = match (dialled, our_challenge) {
-            (Some(_), Some(challenge)) => Greeting::Challenge(challenge).encode(),
+            (Some(_), Some(challenge)) => Greeting::Challenge(challenge).encode(self.format),
             (Some(id), None) => self.hello(id, true, None),
             (None, _) => Vec::new(),
         };
@@ -105,7 +105,7 @@ impl Net {
     fn hello(&mut self, (to, lane): LinkId, sending: bool, challenge: Option<Challenge>) -> Vec<u8> {
         self.last_token += 1;
         let hello = Hello { speaker: self.me, to, lane, stream: sending.then_some(self.last_token) };
-        Greeting::signed(hello, &self.config.secret, challenge).encode()
+        Greeting::signed(hello, &self.config.secret, challenge).encode(self.format)
     }
 
     pub(super) fn write(&mut self, now: Time, token: Token) {
@@ -213,7 +213,8 @@ impl Net {
 
     fn take_greeting(&mut self, now: Time, token: Token, payload: &[u8]) -> Result<(), Hangup> {
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
-        let greeting = Greeting::decode(payload, &self.me, &self.config.secret, connection.our_challenge);
+        let greeting =
+            Greeting::decode(payload, &self.me, self.format, &self.config.secret, connection.our_challenge);
         let mut reason = match greeting {
             Ok(Greeting::Challenge(theirs)) if connection.awaits_challenge() => {
                 return self.take_challenge(token, theirs);
@@ -234,7 +235,7 @@ impl Net {
         reason.retain(|letter| letter == ' ' || letter.is_ascii_graphic());
         reason.truncate(400);
         if connection.link.is_none() {
-            let _ = connection.socket.write(&Greeting::Refusal(reason.clone()).encode());
+            let _ = connection.socket.write(&Greeting::Refusal(reason.clone()).encode(self.format));
         }
         Err(Hangup::Because(reason))
     }
@@ -243,7 +244,7 @@ impl Net {
         let connection = self.connections.get(&token).ok_or(Hangup::Quietly)?;
         let answer = match connection.link {
             Some(dialled) => self.hello(dialled, true, Some(theirs)),
-            None => Greeting::Challenge(connection.our_challenge.ok_or(Hangup::Quietly)?).encode(),
+            None => Greeting::Challenge(connection.our_challenge.ok_or(Hangup::Quietly)?).encode(self.format),
         };
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
         connection.their_challenge = Some(theirs);

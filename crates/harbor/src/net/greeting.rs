@@ -8,14 +8,15 @@
 //! caller: challenge             hello, packets...
 //! called:            challenge                     hello, packets...
 //! ```
+//!
+//! Every greeting begins with the newest format that its sender speaks, and the oldest that it may still use. That much
+//! never changes, so that any two builds can tell whether they have a format in common.
 
 use super::frame;
 use crate::config::{ClusterId, Secret};
-use harbor_core::{Incarnation, Lane, NodeId};
+use harbor_core::{Format, Incarnation, Lane, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// Raise this with any change to what nodes send each other.
-pub const WIRE_VERSION: u32 = 26;
 pub(super) const MAX_GREETING: usize = 1024;
 const MAGIC: [u8; 6] = *b"harbor";
 const PURPOSE: &str = "hello between nodes";
@@ -63,9 +64,11 @@ impl Greeting {
         Greeting::Hello(hello, signature)
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    /// `format` is the cluster's, as far as this node knows.
+    pub fn encode(&self, format: Format) -> Vec<u8> {
         let mut bytes = Vec::new();
-        frame::encode(&mut bytes, &(MAGIC, WIRE_VERSION, self), MAX_GREETING).expect("greetings are short");
+        frame::encode(&mut bytes, &(MAGIC, Format::NEWEST, format, self), MAX_GREETING)
+            .expect("greetings are short");
         bytes
     }
 
@@ -74,16 +77,21 @@ impl Greeting {
     pub fn decode(
         payload: &[u8],
         me: &Identity,
+        format: Format,
         secret: &Secret,
         challenge: Option<Challenge>,
     ) -> Result<Greeting, String> {
-        let Ok(((MAGIC, version), rest)) = postcard::take_from_bytes::<([u8; 6], u32)>(payload) else {
+        let Ok(((MAGIC, newest, oldest), rest)) =
+            postcard::take_from_bytes::<([u8; 6], Format, Format)>(payload)
+        else {
             return Err("one end does not speak Harbor's protocol for nodes".into());
         };
-        if version != WIRE_VERSION {
+        if newest < format || Format::NEWEST < oldest {
+            let me = me.id;
             return Err(format!(
-                "node {} speaks wire version {WIRE_VERSION} and its peer speaks {version}; run one release on all nodes",
-                me.id
+                "node {me} can use formats {format} to {}, and its peer {oldest} to {newest}; the one with the lower \
+                 numbers needs a newer release",
+                Format::NEWEST
             ));
         }
         let greeting = postcard::from_bytes(rest).map_err(|_| "a greeting is malformed")?;
@@ -135,7 +143,7 @@ mod tests {
             Greeting::Refusal("no".into()),
             Greeting::Challenge([4; 16]),
         ];
-        let seeds = seeds.map(|greeting| greeting.encode());
+        let seeds = seeds.map(|greeting| greeting.encode(Format::OLDEST));
         let inputs = std::env::var("HARBOR_FUZZ_INPUTS").map_or(200_000, |count| count.parse().unwrap());
         let (mut rng, mut accepted) = (fastrand::Rng::with_seed(1), 0);
         for input in 0..inputs {
@@ -151,7 +159,7 @@ mod tests {
             let _ = frame::decode(&bytes, MAX_GREETING);
             // An attacker would get the checksum right.
             if let Ok(Greeting::Hello(heard, _)) =
-                Greeting::decode(&bytes[frame::HEADER..], &identity(1), &secret, challenge)
+                Greeting::decode(&bytes[frame::HEADER..], &identity(1), Format::OLDEST, &secret, challenge)
             {
                 assert_eq!(heard.with(None), hello.with(None));
                 accepted += 1;

@@ -432,19 +432,22 @@ fn a_stranger_cannot_pile_up_a_long_handshake() {
 }
 
 #[test]
-fn another_wire_version_is_told_so() {
+fn a_peer_with_no_format_in_common_is_told_so() {
     let config = cluster();
     let mut b = End::new(&config, 1);
-    let mut caller = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
-    let mut greeting = Vec::new();
-    frame::encode(&mut greeting, &(*b"harbor", WIRE_VERSION + 1, "whatever it may say"), 99).unwrap();
-    caller.write_all(&greeting).unwrap();
-    while b.net.callers_refused == 0 {
-        b.step();
+    b.net.format = Format::NEWEST;
+    for (refused, format) in [(1, Format::NEWEST.0 - 1), (2, Format::NEWEST.0 + 1)] {
+        let mut caller = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
+        let mut greeting = Vec::new();
+        frame::encode(&mut greeting, &(*b"harbor", format, format, "whatever it may say"), 99).unwrap();
+        caller.write_all(&greeting).unwrap();
+        while b.net.callers_refused < refused {
+            b.step();
+        }
+        let mut answer = Vec::new();
+        caller.read_to_end(&mut answer).unwrap();
+        assert!(String::from_utf8_lossy(&answer).contains("needs a newer release"));
     }
-    let mut answer = Vec::new();
-    caller.read_to_end(&mut answer).unwrap();
-    assert!(String::from_utf8_lossy(&answer).contains("run one release on all nodes"));
 }
 
 #[test]
@@ -456,7 +459,7 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
     for stream in 1..=200 {
         let hello =
             greeting::Hello { speaker: a.net.me, to: NodeId(1), lane: Lane::Data, stream: Some(stream) };
-        let mut bytes = greeting::Greeting::signed(hello, &config.secret, None).encode();
+        let mut bytes = greeting::Greeting::signed(hello, &config.secret, None).encode(Format::OLDEST);
         frame::encode(&mut bytes, &(None::<u64>, packet(stream)), 99).unwrap();
         let damaged = rng.usize(..bytes.len());
         bytes[damaged] ^= rng.u8(1..);

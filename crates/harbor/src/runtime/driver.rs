@@ -13,10 +13,11 @@ use crate::disk::{self, Directory, Disk};
 use crate::error::{Result, panic_message};
 use crate::net::{self, Net};
 use crate::os::{BlockingPool, Clock, CpuLoad, Epoll, Events};
+use futures_channel::oneshot;
 use harbor_core::client::Failure;
 use harbor_core::pacer::Pacer;
 use harbor_core::scan::{Page, ScanFailure, ScanId};
-use harbor_core::{Boot, Effect, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
+use harbor_core::{Boot, Effect, Format, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
 use rustc_hash::FxHashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -32,6 +33,7 @@ pub(crate) struct Driver {
     pub stats: TransactionStats,
     /// Who waits for each page of a scan.
     pub scans: FxHashMap<ScanId, SyncSender<Result<Page, ScanFailure>>>,
+    config: Arc<Config>,
     clock: Clock,
     pub(super) inbox: Arc<Inbox>,
     pub(super) procedures: Arc<Procedures>,
@@ -40,6 +42,8 @@ pub(crate) struct Driver {
     view_noted: (ViewId, bool),
     pub watchers: Watchers,
     state_log: StateLog,
+    /// Dropped when the node stops.
+    on_stop: Vec<oneshot::Sender<()>>,
     /// When the node wants its next `poll`. Every input makes that now.
     poll_at: Time,
     pacer: Pacer,
@@ -67,7 +71,7 @@ impl Driver {
         clock: Clock,
     ) -> Result<Driver> {
         let (id, timing) = (settings.id, settings.timing.clone());
-        let files = directory.claim(config, id)?;
+        let (format, files) = directory.claim(config, id)?;
         let [incarnation, seed] = [random_bytes(), random_bytes()].map(u64::from_le_bytes);
         let incarnation = Incarnation(incarnation);
         let (for_net, for_disk) = (inbox.clone(), inbox.clone());
@@ -77,7 +81,7 @@ impl Driver {
         if disk.device_id().is_some() {
             node.shares_device(id, incarnation);
         }
-        let resources = Resources {
+        let mut resources = Resources {
             net: Net::new(
                 config.clone(),
                 config.node(id)?,
@@ -92,8 +96,10 @@ impl Driver {
             disk,
             drop_thread: BlockingPool::new("harbor-free", 1),
         };
+        resources.net.format = format;
         Ok(Driver {
             node,
+            config: config.clone(),
             resources: Ok(resources),
             runs: Runs::default(),
             workers: WorkerPool::default(),
@@ -106,6 +112,7 @@ impl Driver {
             view_noted: (ViewId(0), false),
             watchers: Watchers::default(),
             state_log: StateLog::default(),
+            on_stop: Vec::new(),
             poll_at: Time(0),
             pacer: Pacer::new(&timing, config.settings.fixes_intervals()),
             cpu_load: CpuLoad::new(),
@@ -209,6 +216,7 @@ impl Driver {
         }
         let mut effects = std::mem::take(&mut self.effects);
         self.poll_at = self.node.poll(now, &mut effects);
+        self.note_format();
         self.note_view();
         self.state_log.note(&self.node);
         for effect in effects.drain(..) {
@@ -228,6 +236,21 @@ impl Driver {
     fn send(&mut self, now: Time, to: NodeId, packet: &Packet) {
         if let Ok(resources) = &mut self.resources {
             resources.net.send(now, to, packet, || self.node.member(to));
+        }
+    }
+
+    /// Marks the data directory, before anything in a newer format can reach it.
+    fn note_format(&mut self) {
+        let (Ok(Resources { net, disk, .. }), Some(format)) = (&mut self.resources, self.node.format())
+        else {
+            return;
+        };
+        if net.format < format && format <= Format::NEWEST {
+            net.format = format;
+            match disk.directory.set_format(&self.config, self.node.status().id, format) {
+                Ok(()) => tracing::info!(format = format.0, "the cluster uses a newer format"),
+                Err(error) => self.stop(Err(error.to_string())),
+            }
         }
     }
 
@@ -283,6 +306,13 @@ impl Driver {
         }
     }
 
+    /// A future that ends when the node has stopped.
+    pub fn on_stop(&mut self) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.on_stop.extend(self.resources.is_ok().then_some(sender));
+        receiver
+    }
+
     /// Lets go of sockets and disk, and fails all that is open. The poller then runs the callbacks, and leaves.
     pub fn stop(&mut self, why: Result<(), String>) {
         if self.resources.is_err() {
@@ -293,6 +323,7 @@ impl Driver {
         }
         self.resources = Err(why);
         self.scans.clear();
+        self.on_stop.clear();
         self.fail_open_transactions();
         for input in self.inbox.close() {
             match input {

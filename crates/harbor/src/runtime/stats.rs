@@ -1,6 +1,7 @@
-//! What is remembered of transactions that have ended: a histogram of their latencies, and the slow log.
+//! What is remembered of transactions that have ended: histograms of their latencies, and the slow log.
 
 use crate::encoding::keys::Names;
+use harbor_core::Time;
 use harbor_core::client::{Failure, Trace};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -52,8 +53,24 @@ impl Latencies {
     };
 }
 
+/// The transactions that ended on this node in one second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    /// Commits, by how long they took, as in [`Latencies::counts`].
+    pub counts: [u32; Latencies::BOUNDS.len() + 1],
+    pub failed: u32,
+}
+
+impl Second {
+    /// How many a node remembers.
+    pub const KEPT: usize = 300;
+}
+
 pub(crate) struct TransactionStats {
     pub latencies: Latencies,
+    /// The latest first. That one is not over, and is number `second` of the node's life.
+    seconds: VecDeque<Second>,
+    second: u64,
     slow_after: Duration,
     pub slow: VecDeque<SlowTransaction>,
     last_warning: Option<Instant>,
@@ -63,16 +80,45 @@ impl TransactionStats {
     pub fn new(slow_after: Duration) -> TransactionStats {
         TransactionStats {
             latencies: Latencies::default(),
+            seconds: VecDeque::from([Second::default()]),
+            second: 0,
             slow_after,
             slow: VecDeque::new(),
             last_warning: None,
         }
     }
 
-    pub fn record(&mut self, total: Duration, trace: Trace, failure: Option<Failure>, names: &Names) {
+    /// The last `count` seconds that are over, the latest first.
+    pub fn last_seconds(&mut self, now: Time, count: usize) -> Vec<Second> {
+        self.advance(now);
+        self.seconds.iter().skip(1).take(count).cloned().collect()
+    }
+
+    /// No timer does this, so an idle node pays nothing for its history.
+    fn advance(&mut self, now: Time) {
+        let passed = (now.0 / 1_000_000).saturating_sub(self.second);
+        self.second += passed;
+        for _ in 0..passed.min(Second::KEPT as u64 + 1) {
+            self.seconds.truncate(Second::KEPT);
+            self.seconds.push_front(Second::default());
+        }
+    }
+
+    pub fn record(
+        &mut self,
+        now: Time,
+        total: Duration,
+        trace: Trace,
+        failure: Option<Failure>,
+        names: &Names,
+    ) {
+        self.advance(now);
+        self.seconds[0].failed += u32::from(failure.is_some());
         if failure.is_none() {
             let Latencies { counts, sum, stages } = &mut self.latencies;
-            counts[Latencies::BOUNDS.partition_point(|&bound| bound < total)] += 1;
+            let bucket = Latencies::BOUNDS.partition_point(|&bound| bound < total);
+            counts[bucket] += 1;
+            self.seconds[0].counts[bucket] += 1;
             *sum += total;
             stages.directory += trace.directory;
             stages.wait_queue += trace.wait_queue;

@@ -61,7 +61,7 @@ impl Driver {
             Call::Done(txn, result, trace) => {
                 let open = self.runs.open.remove(&txn).expect("a transaction ends once");
                 let took = if open.waiter.is_some() { trace.total() } else { now - open.since };
-                self.stats.record(took, trace, result.err(), &open.submission.names);
+                self.stats.record(now, took, trace, result.err(), &open.submission.names);
                 let result = result.map_err(|failure| match (failure, &open.waiter) {
                     (Failure::DeadlineMissed, Some(waiter)) if waiter.is_cancelled => Error::Cancelled,
                     (Failure::DeadlineMissed, Some(_)) if self.inbox.is_draining() => {

@@ -60,6 +60,7 @@ impl Traffic {
             name: "random".into(),
             nodes: setup.settings.members.len().min(objects as usize / 4),
             objects,
+            key_prefix: String::new(),
             value_bytes: [8, rng.scale(largest / 12..=largest) as usize],
             warmup_s: 0.0,
             duration_s: 0.0,

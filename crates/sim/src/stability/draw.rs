@@ -102,6 +102,7 @@ fn cluster(rng: &mut Rng, seed: u64) -> Workload {
         name: format!("draw-{seed}"),
         nodes,
         objects: COLD_OBJECTS[1],
+        key_prefix: String::new(),
         value_bytes: rng.pick(&[[64, 192], [64, 192], [8, 16], [200, 800]]),
         warmup_s: 1.5,
         duration_s: 0.0,

@@ -14,6 +14,9 @@ pub struct Workload {
     pub name: String,
     pub nodes: usize,
     pub objects: u32,
+    /// An object's key is this and then its number.
+    #[serde(default)]
+    pub key_prefix: String,
     /// Inclusive.
     pub value_bytes: [usize; 2],
     #[serde(default)]

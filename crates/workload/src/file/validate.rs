@@ -55,6 +55,7 @@ impl Workload {
         let top = Table(String::new());
         top.between("nodes", self.nodes as f64, 1.0, MAX_NODES as f64)?;
         top.require(self.objects > 0, "objects", "must be at least 1")?;
+        top.require(self.key_prefix.len() <= 12, "key_prefix", "must be at most 12 bytes")?;
         top.bounds("value_bytes", self.value_bytes, MAX_VALUE_BYTES)?;
         top.between("warmup_s", self.warmup_s, 0.0, MAX_SECONDS)?;
         top.between("duration_s", self.duration_s, 0.001, MAX_SECONDS)?;

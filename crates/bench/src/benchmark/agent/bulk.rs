@@ -1,6 +1,6 @@
 //! Loading and the census: many objects, in large transactions that are all in flight together.
 
-use super::client::{Client, Key};
+use super::client::Client;
 use crate::benchmark::clock::Clock;
 use anyhow::Result;
 use harbor_workload::Workload;
@@ -18,12 +18,12 @@ pub fn batch(workload: &Workload) -> u32 {
 /// Objects that exist are left alone, so a repeat, or a transaction that commits late, does no harm.
 pub fn load(client: &Arc<Client>, objects: Range<u32>) -> Result<()> {
     in_batches(&client.workload, objects, |batch, answers| {
-        let generator = client.generator.clone();
-        client.harbor.transaction().writes(batch.clone().map(Key::of)).submit(
+        let loader = client.clone();
+        client.harbor.transaction().writes(batch.clone().map(|object| client.key(object))).submit(
             move |tx| {
                 for object in batch.clone() {
-                    if tx.get_raw_for_update(Key::of(object))?.is_none() {
-                        tx.set_raw(Key::of(object), generator.initial_value(object))?;
+                    if tx.get_raw_for_update(loader.key(object))?.is_none() {
+                        tx.set_raw(loader.key(object), loader.generator.initial_value(object))?;
                     }
                 }
                 Ok(())

@@ -7,7 +7,6 @@ use harbor::{Harbor, Procedure, Trace, Tx};
 use harbor_workload::{
     Access, AccessKind, Arrival, Generator, Micros, Outcome, Run, Seen, Tag, Target, Transaction, Workload,
 };
-use std::io::Write;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -66,6 +65,15 @@ impl Client {
         })
     }
 
+    pub fn key(&self, object: u32) -> Key {
+        let mut key = Key { bytes: [0; 22], length: 0 };
+        for part in [&self.workload.key_prefix, itoa::Buffer::new().format(object)] {
+            key.bytes[key.length..][..part.len()].copy_from_slice(part.as_bytes());
+            key.length += part.len();
+        }
+        key
+    }
+
     pub fn unfinished(&self) -> u64 {
         self.unfinished.load(Relaxed)
     }
@@ -86,7 +94,7 @@ impl Client {
             transaction
                 .declared()
                 .filter(move |access| access.write == write)
-                .map(|access| Key::of(access.object))
+                .map(|access| self.key(access.object))
         };
         let mut declared = self.harbor.transaction().writes(keys(true)).reads(keys(false));
         // Only a turn shows that the directory has lost no object.
@@ -135,7 +143,7 @@ impl Client {
         let mut run = generator.run(transaction);
         while let Some(Access { object, write }) = run.next_access() {
             let value =
-                if write { tx.get_raw_for_update(Key::of(object))? } else { tx.get_raw(Key::of(object))? };
+                if write { tx.get_raw_for_update(self.key(object))? } else { tx.get_raw(self.key(object))? };
             run.read(value.as_deref().unwrap_or_default());
             for &(_, fault) in self.watched.iter().filter(|(watched, _)| *watched == object) {
                 self.gauges.get(Gauge::LastRan { fault }).store(clock::uptime(), Relaxed);
@@ -143,7 +151,7 @@ impl Client {
         }
         burn(transaction.work, tx)?;
         for (object, value) in run.writes() {
-            tx.set_raw(Key::of(object), value)?;
+            tx.set_raw(self.key(object), value)?;
         }
         Ok(run)
     }
@@ -218,22 +226,14 @@ impl Drop for Unfinished {
     }
 }
 
-/// An object's key is its number, in decimal.
+/// The workload's prefix, and an object's number in decimal.
 pub struct Key {
-    digits: [u8; 10],
+    bytes: [u8; 22],
     length: usize,
-}
-
-impl Key {
-    pub fn of(object: u32) -> Key {
-        let mut digits = [0; 10];
-        let length = (&mut digits[..]).write(itoa::Buffer::new().format(object).as_bytes());
-        Key { digits, length: length.expect("writing to memory cannot fail") }
-    }
 }
 
 impl AsRef<[u8]> for Key {
     fn as_ref(&self) -> &[u8] {
-        &self.digits[..self.length]
+        &self.bytes[..self.length]
     }
 }

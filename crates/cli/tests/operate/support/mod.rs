@@ -2,14 +2,17 @@
 
 mod bank;
 mod browser;
+mod samples;
 mod volatile;
 
 pub use bank::{Bank, Storm};
 pub use browser::Browser;
+pub use samples::Samples;
 pub use volatile::{Flushes, VolatileDisks};
 
 use harbor::config::Tuning;
 use harbor::{Config, NodeId};
+use harbor_admin::cluster::addresses::on_free_ports;
 use rustix::process::{Pid, Signal};
 use serde_json::Value;
 use std::io::{Read, Write};
@@ -51,6 +54,15 @@ impl Cluster {
 
     pub fn not_yet() -> Cluster {
         Cluster { scratch: tempfile::tempdir().unwrap() }
+    }
+
+    /// For a test that starts the nodes itself.
+    pub fn only_a_file(nodes: u16) -> Cluster {
+        let cluster = Cluster::not_yet();
+        std::fs::create_dir_all(cluster.dir().join("logs")).unwrap();
+        let nodes = on_free_ports(&cluster.dir(), &Vec::from_iter((0..nodes).map(NodeId))).unwrap();
+        Config::new(nodes).save(cluster.dir().join("cluster.toml")).unwrap();
+        cluster
     }
 
     pub fn dir(&self) -> PathBuf {

@@ -1,5 +1,6 @@
 //! Raft's messages, and the log and state that they carry. Their rules are in `views::consensus`.
 
+use crate::types::format::Format;
 use crate::types::ids::{Incarnation, NodeId, Value, ViewId};
 use crate::types::membership::{Generation, Member};
 use crate::types::recovery_point::RecoveryPoint;
@@ -61,6 +62,8 @@ pub(crate) struct VoterConfig {
 pub(crate) struct ClusterState {
     /// Drawn with the first view. It tells this cluster from another founded on the same addresses.
     pub cluster_id: Option<Incarnation>,
+    /// That of all views that are assigned from now on.
+    pub format: Format,
     pub voter_config: VoterConfig,
     pub generations: Generations,
     /// The voters are other nodes than they were, and a majority of them may not yet know that this is
@@ -85,6 +88,7 @@ pub(crate) struct ClusterState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Newest {
     pub placement: Placement,
+    pub format: Format,
     /// If the view changes them.
     pub members: Option<Vec<Member>>,
     pub recovery_point: Option<RecoveryPoint>,

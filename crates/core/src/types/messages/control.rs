@@ -1,6 +1,7 @@
 //! What nodes say to each other on the control lane. Any of it may be lost, and is then said again.
 
 use super::consensus::{Position, RaftLog, RaftMessage, VoterId};
+use crate::types::format::Format;
 use crate::types::ids::{Incarnation, NodeId, ViewId};
 use crate::types::membership::{Command, Generation, Member};
 use crate::types::recovery_point::RecoveryPoint;
@@ -128,6 +129,7 @@ pub(crate) struct Ack {
     pub retiring: bool,
     /// Its operator would like it to hold roles.
     pub prefers_roles: bool,
+    pub newest_format: Format,
     /// Of the heartbeat that this answers, if it answers one.
     pub heartbeat_sent_us: Option<u64>,
     pub load: Load,

@@ -21,9 +21,9 @@ pub(crate) use turns::*;
 use serde::{Deserialize, Serialize};
 
 macro_rules! messages {
-    ($($part:ident($message:ty),)*) => {
-        #[derive(Clone, Debug, Serialize, Deserialize)]
-        pub(crate) enum Message { $($part($message),)* }
+    (#[$derive:meta] $vis:vis enum Message { $($part:ident($message:ty),)* }) => {
+        #[$derive]
+        $vis enum Message { $($part($message),)* }
         $(impl From<$message> for Message {
             fn from(message: $message) -> Message { Message::$part(message) }
         })*
@@ -31,12 +31,15 @@ macro_rules! messages {
 }
 
 messages! {
-    Directory(DirectoryMessage),
-    Hub(ToHub),
-    Member(ToMember),
-    Log(LogMessage),
-    Probe(ProbeMessage),
-    Part(MessagePart),
+    #[derive(Clone, Debug, Serialize, Deserialize)]
+    pub(crate) enum Message {
+        Directory(DirectoryMessage),
+        Hub(ToHub),
+        Member(ToMember),
+        Log(LogMessage),
+        Probe(ProbeMessage),
+        Part(MessagePart),
+    }
 }
 
 impl Message {

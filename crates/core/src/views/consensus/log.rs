@@ -1,6 +1,7 @@
 //! The Raft log with its snapshot, as one small value: what a node saves, and what it is sent when it joins.
 
 use super::state::ClusterEntry;
+use crate::types::Format;
 use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Position, RaftLog, RaftRecord};
 use std::collections::VecDeque;
@@ -11,12 +12,17 @@ const KEPT_RECORDS: u64 = 8;
 pub(crate) const LARGEST: u64 = 1 << 60;
 
 impl RaftLog {
-    pub fn genesis(members: &[Member]) -> RaftLog {
-        RaftLog::begin(0, ClusterState::genesis(members))
+    pub fn genesis(members: &[Member], format: Format) -> RaftLog {
+        RaftLog::begin(0, ClusterState::genesis(members, format))
     }
 
     pub fn begin(group_number: u64, state: ClusterState) -> RaftLog {
         RaftLog { group_number, base_term: 1, base_index: 1, records: VecDeque::new(), applied: 1, state }
+    }
+
+    /// The cluster's. A log from before the founding has only a proposal.
+    pub fn format(&self) -> Option<Format> {
+        (self.group_number > 0).then_some(self.state.format)
     }
 
     pub fn end(&self) -> Position {

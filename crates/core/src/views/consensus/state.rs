@@ -5,7 +5,7 @@ use crate::types::membership::{Command, Member};
 use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::{Placement, View};
-use crate::types::{Incarnation, NodeId, ViewId};
+use crate::types::{Format, Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -30,10 +30,10 @@ pub(crate) enum ClusterEntry {
 }
 
 impl ClusterState {
-    pub fn genesis(members: &[Member]) -> ClusterState {
+    pub fn genesis(members: &[Member], format: Format) -> ClusterState {
         let mut members_before = members.to_vec();
         members_before.sort_by_key(|member| member.id);
-        ClusterState { members_before, ..ClusterState::default() }
+        ClusterState { members_before, format, ..ClusterState::default() }
     }
 
     /// The membership of the last recovery point.
@@ -91,7 +91,16 @@ impl ClusterState {
             .recovery_point_before
             .as_ref()
             .map(|recovery_point| with_members(recovery_point, &self.members_before));
-        Some(self.placement()?.clone().into_view(self.view_members().to_vec(), previous))
+        Some(self.placement()?.clone().into_view(
+            self.view_members().to_vec(),
+            previous,
+            self.newest.as_ref()?.format,
+        ))
+    }
+
+    /// Whether the view that serves is in an older format than has been agreed.
+    pub fn awaits_upgrade(&self) -> bool {
+        self.is_live() && self.newest.as_ref().is_some_and(|newest| newest.format < self.format)
     }
 
     pub fn has_recovery_point(&self) -> bool {
@@ -127,7 +136,7 @@ impl ClusterState {
         match &order.command {
             Command::Add(members) => members.iter().map(|member| &member.id).any(is_newer),
             Command::Remove(nodes) | Command::WriteOff(nodes) => nodes.iter().any(is_newer),
-            Command::ForceStart | Command::StepDown => false,
+            Command::ForceStart | Command::StepDown | Command::Upgrade(_) => false,
         }
     }
 
@@ -145,6 +154,7 @@ impl ClusterState {
             }
             Command::ForceStart => self.forced || self.is_live(),
             Command::StepDown => true,
+            Command::Upgrade(format) => self.format >= *format,
         }
     }
 
@@ -178,6 +188,7 @@ impl ClusterState {
             ClusterEntry::Command(Command::WriteOff(nodes)) => self.write_off(&nodes),
             ClusterEntry::Command(Command::ForceStart) => self.forced |= !self.is_live(),
             ClusterEntry::Command(Command::StepDown) => {}
+            ClusterEntry::Command(Command::Upgrade(format)) => self.format = self.format.max(format),
         }
     }
 
@@ -199,7 +210,8 @@ impl ClusterState {
         }
         self.cluster_id.get_or_insert(assigner);
         self.last_view = placement.id;
-        self.newest = Some(Newest { placement, members, recovery_point: None, void: false });
+        self.newest =
+            Some(Newest { placement, format: self.format, members, recovery_point: None, void: false });
     }
 
     /// Only the newest view takes a recovery point, and only one: a later view's recovery may already rely on

@@ -174,7 +174,7 @@ mod tests {
 
     fn file() -> Vec<u8> {
         let member = Member { id: NodeId(3), site: 0, rack: 0, address: "here".into() };
-        encode(NodeId(3), 7, 0, &RaftLog::genesis(&[member]))
+        encode(NodeId(3), 7, 0, &RaftLog::genesis(&[member], Default::default()))
     }
 
     #[test]

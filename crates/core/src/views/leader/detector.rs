@@ -15,7 +15,7 @@ use crate::types::messages::{
     Ack, ClusterState, ControlMessage, Heartbeat, IndirectHeartbeat, Load, SuccessionRank, VoterId,
 };
 use crate::types::packet::Lane;
-use crate::types::{Incarnation, NodeId, Time};
+use crate::types::{Format, Incarnation, NodeId, Time};
 use crate::views::consensus::Group;
 use crate::views::context::{ControlContext, Timeouts};
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,6 +66,8 @@ pub(super) struct Peer {
     pub rank: SuccessionRank,
     /// As it last said.
     pub prefers_roles: bool,
+    /// As its last answer said, if that said so.
+    pub newest_format: Option<Format>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

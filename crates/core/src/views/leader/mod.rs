@@ -84,6 +84,7 @@ impl Leader {
             ControlMessage::Ack(ack) if ack.term == group.term() && ack.voter_id.node() == from => {
                 self.news |= peer.hear(cx.now, (sender, ack.voter_id), Standing::of(&ack));
                 peer.prefers_roles = ack.prefers_roles;
+                peer.newest_format = Some(ack.newest_format);
                 if let Some(sent) = ack.heartbeat_sent_us {
                     self.detector.note_speed(cx, from, Time(sent), ack.load);
                 }
@@ -173,6 +174,7 @@ impl Leader {
             let standing = if retiring { Standing::Retiring } else { Standing::Admitted };
             me.hear(cx.now, (cx.node.incarnation, group.voter_id()), standing);
             me.prefers_roles = cx.node.settings.prefers_roles;
+            me.newest_format = Some(cx.node.settings.newest_format);
         }
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
         // Where links are known to be dead, silence is more likely another partition than a backlog.
@@ -288,7 +290,12 @@ impl Leader {
             let joined = joined.collect();
             return Some(ClusterEntry::ChangeVoters(change, joined));
         }
-        self.orders.retain(|order| !state.heeds(&order.command) && !state.overrules(order));
+        let detector = &self.detector;
+        self.orders.retain(|order| {
+            !state.heeds(&order.command)
+                && !state.overrules(order)
+                && all_can_follow(&order.command, detector)
+        });
         self.orders
             .pop_front()
             .map(|order| order.command)
@@ -336,6 +343,12 @@ impl Leader {
             Command::Remove(nodes)
         })
     }
+}
+
+/// This only spares the operator a mistake. A node that does not speak the agreed format stays out, which is safe.
+fn all_can_follow(command: &Command, detector: &FailureDetector) -> bool {
+    let &Command::Upgrade(format) = command else { return true };
+    detector.peers.values().all(|peer| !peer.is_down() && peer.newest_format >= Some(format))
 }
 
 fn install_snapshot(cx: &mut ControlContext, group: &Group, voter_ids: impl IntoIterator<Item = VoterId>) {

@@ -221,6 +221,8 @@ impl ViewChanger {
             Some(Reason::TooFewForK)
         } else if self.membership_is_due(cx, state, detector) {
             Some(Reason::Membership)
+        } else if state.awaits_upgrade() {
+            Some(Reason::Upgrade)
         } else {
             self.improvable_since
                 .filter(|&since| cx.now - since >= cx.timeouts.calm)
@@ -269,7 +271,7 @@ impl ViewChanger {
         let (wait, joined_too) = match reason {
             // After a cold start everybody is about to answer, and a view without them would be a poor one.
             Reason::ColdStart => (4 * timeout, true),
-            Reason::Improvement | Reason::Membership => (timeout, false),
+            Reason::Improvement | Reason::Membership | Reason::Upgrade => (timeout, false),
             _ => (self.backed_off(cx.timeouts.grace), false),
         };
         let settled = |peer: &Peer| known(peer) && !(joined_too && peer.standing == Standing::Joined);

@@ -12,7 +12,7 @@ mod preference;
 use crate::types::membership::Member;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::{Cell, Placement, Reason, Shard, View};
-use crate::types::{Incarnation, NodeId, ViewId};
+use crate::types::{Format, Incarnation, NodeId, ViewId};
 use layout::{groups, lacks_hubs, split_evenly};
 use loads::Loads;
 use preference::homes_after;
@@ -404,7 +404,7 @@ impl Placement {
             && (1..=members.len() / 2 + 1).contains(&self.k)
     }
 
-    pub fn into_view(self, members: Vec<Member>, previous: Option<RecoveryPoint>) -> View {
+    pub fn into_view(self, members: Vec<Member>, previous: Option<RecoveryPoint>, format: Format) -> View {
         let Placement {
             id,
             cells,
@@ -418,6 +418,20 @@ impl Placement {
             reason,
             lopsided: _,
         } = self;
-        View { id, members, cells, sites, root, shards, holders, k, previous, written_off, forced, reason }
+        View {
+            id,
+            format,
+            members,
+            cells,
+            sites,
+            root,
+            shards,
+            holders,
+            k,
+            previous,
+            written_off,
+            forced,
+            reason,
+        }
     }
 }

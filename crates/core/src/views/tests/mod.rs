@@ -7,3 +7,4 @@ mod harness;
 mod membership;
 mod placement;
 mod preference;
+mod upgrades;

@@ -1,0 +1,90 @@
+//! A value of every kind that Harbor stores, small and large.
+//!
+//! The backups in `formats/` hold these, so what is here must stay. A new kind is checked only from its format on.
+
+use super::{connect, eventually};
+use harbor::{Harbor, Map, Object, Queue};
+use redis::cmd;
+use std::collections::BTreeMap;
+
+/// The start of their keys.
+pub struct Samples(pub &'static str);
+
+/// Large enough for a collection to be split.
+const SIZES: [usize; 2] = [3, 400];
+const EXPIRES_MS: i64 = 99_000_000_000_000;
+
+type Ship = (String, Option<f64>, BTreeMap<u8, Vec<i64>>);
+type Schedule = Map<(i64, String), Ship>;
+
+fn ship() -> Ship {
+    ("Aurora".into(), Some(12.5), BTreeMap::from([(7, vec![-1, 1 << 40])]))
+}
+
+fn items(count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("container {number:030}")).collect()
+}
+
+fn numbered(count: usize) -> BTreeMap<String, usize> {
+    items(count).into_iter().zip(0..).collect()
+}
+
+impl Samples {
+    fn key(&self, name: impl std::fmt::Display) -> String {
+        format!("{}:{name}", self.0)
+    }
+
+    pub fn write(address: &str, prefix: &'static str) -> Samples {
+        let (samples, mut all) = (Samples(prefix), redis::pipe());
+        all.cmd("SET").arg(samples.key("text")).arg("Aurora").arg("PXAT").arg(EXPIRES_MS);
+        all.incr(samples.key("number"), -42);
+        for size in SIZES {
+            all.rpush(samples.key(format!("list {size}")), items(size));
+            all.cmd("HSET").arg(samples.key(format!("hash {size}"))).arg(numbered(size));
+        }
+        all.exec(&mut connect(address).unwrap()).unwrap();
+        samples
+    }
+
+    #[track_caller]
+    pub fn check(&self, address: &str) {
+        fn ask<T: redis::FromRedisValue>(address: &str, command: &redis::Cmd) -> T {
+            eventually(|| command.query(&mut connect(address)?))
+        }
+        assert_eq!(ask::<String>(address, cmd("GET").arg(self.key("text"))), "Aurora");
+        assert_eq!(ask::<i64>(address, cmd("PEXPIRETIME").arg(self.key("text"))), EXPIRES_MS);
+        assert_eq!(ask::<i64>(address, cmd("GET").arg(self.key("number"))), -42);
+        for size in SIZES {
+            let key = |kind| self.key(format!("{kind} {size}"));
+            assert_eq!(
+                ask::<Vec<String>>(address, cmd("LRANGE").arg(key("list")).arg(0).arg(-1)),
+                items(size)
+            );
+            assert_eq!(ask::<BTreeMap<_, _>>(address, cmd("HGETALL").arg(key("hash"))), numbered(size));
+        }
+    }
+
+    fn typed(&self) -> (Object<Ship>, Queue<Ship>, Schedule) {
+        (Object::new(self.key("ship")), Queue::new(self.key("queue")), Map::new(self.key("map")))
+    }
+
+    pub fn write_typed(&self, harbor: &Harbor) {
+        let (object, queue, map) = self.typed();
+        let written = harbor.atomically(move |tx| {
+            for key in (-200..).zip(items(SIZES[1])) {
+                queue.push_back(tx, &ship())?;
+                map.insert(tx, &key, &ship())?;
+            }
+            tx.set(&object, &ship())
+        });
+        written.unwrap();
+    }
+
+    pub fn check_typed(&self, harbor: &Harbor) {
+        let (object, queue, map) = self.typed();
+        let found = harbor
+            .atomically(move |tx| Ok((tx.get(&object)?, queue.range(tx, ..)?, map.range(tx, .., 1000)?)));
+        let entries = (-200..).zip(items(SIZES[1])).map(|key| (key, ship()));
+        assert_eq!(found.unwrap(), (Some(ship()), vec![ship(); SIZES[1]], entries.collect()));
+    }
+}

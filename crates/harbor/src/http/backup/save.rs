@@ -1,0 +1,72 @@
+//! Taking a backup: the command's end, and the node's.
+//!
+//! A snapshot lives in the homes' memory, and ends with the view. So when one breaks off, or its node dies, the
+//! backup starts over with a new snapshot, through any node.
+
+use super::{TIMEOUT, await_serving_node};
+use crate::backup::{Contents, Draft, MAX_ATTEMPTS};
+use crate::http::Client;
+use crate::{Error, Harbor, NodeId};
+use anyhow::{Result, anyhow};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Channel};
+use std::path::Path;
+use tokio::time::timeout;
+
+pub enum SaveProgress<'a> {
+    /// So many more bytes have come.
+    Received(u64),
+    /// For this reason.
+    StartingOver(&'a str),
+}
+
+/// Takes a backup. `file` is replaced only by one that is complete, on the disk, and has been read back.
+pub async fn save(client: &Client, file: &Path, progress: impl Fn(SaveProgress)) -> Result<Contents> {
+    // A shorter wait at first: more likely than not, the cluster is simply down.
+    let (mut node, mut attempts) = (await_serving_node(client, TIMEOUT / 6).await?, 1);
+    loop {
+        // Only the cluster's failures are worth another attempt, and not those of the disk here.
+        match download(client, node, file, &progress).await {
+            Err(Error::BackupInterrupted(why)) if attempts < MAX_ATTEMPTS => {
+                progress(SaveProgress::StartingOver(&why))
+            }
+            saved => return Ok(saved?),
+        }
+        (node, attempts) = (await_serving_node(client, TIMEOUT).await?, attempts + 1);
+    }
+}
+
+async fn download(
+    client: &Client,
+    node: NodeId,
+    file: &Path,
+    progress: &impl Fn(SaveProgress),
+) -> crate::Result<Contents> {
+    let mut draft = Draft::create(file)?;
+    let mut body = from_node(node, client.open(node, "/api/backup", Bytes::new())).await?;
+    while let Some(frame) = from_node(node, async { Ok(body.frame().await.transpose()?) }).await? {
+        let data = frame.into_data().unwrap_or_default();
+        draft.append(&data)?;
+        progress(SaveProgress::Received(data.len() as u64));
+    }
+    draft.commit()
+}
+
+async fn from_node<T>(node: NodeId, answer: impl Future<Output = Result<T>>) -> crate::Result<T> {
+    let answer = timeout(TIMEOUT, answer).await.unwrap_or_else(|_| Err(anyhow!("it fell silent")));
+    answer.map_err(|error| Error::BackupInterrupted(format!("node {node}: {error:#}")))
+}
+
+/// The node's end of [`save`]. It goes at the reader's pace, and lets the snapshot go if the reader leaves.
+pub(crate) fn stream(harbor: Harbor) -> Channel<Bytes> {
+    let (mut sender, body) = Channel::new(2);
+    let runtime = tokio::runtime::Handle::current();
+    tokio::task::spawn_blocking(move || {
+        harbor.admin().write_backup(|bytes| {
+            let sent =
+                runtime.block_on(async { timeout(TIMEOUT, sender.send_data(bytes.into())).await.ok()?.ok() });
+            sent.ok_or_else(|| Error::BackupInterrupted("the reader has left".into()))
+        })
+    });
+    body
+}

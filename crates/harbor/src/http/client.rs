@@ -1,0 +1,167 @@
+//! The asking end of the admin channel.
+
+use crate::http::access::{CHALLENGE_PATH, HOOKS_PATH, signature_for, token_for};
+use crate::{Config, NodeId};
+use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
+use futures_util::future::{join_all, select_ok};
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::client::conn::http1::SendRequest;
+use hyper::{Method, Request, header};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+/// Reaches any node of one cluster, with the authority of whoever can read that cluster's file.
+#[derive(Clone)]
+pub struct Client {
+    config: Arc<Config>,
+    tls: Option<TlsConnector>,
+    /// At most one idle connection to each node, if it keeps any. The node closes one that stays idle for long.
+    idle: Option<Arc<Mutex<BTreeMap<NodeId, HttpConnection>>>>,
+}
+
+type HttpConnection = SendRequest<Full<Bytes>>;
+
+impl Client {
+    pub fn new(config: Config) -> Result<Client> {
+        let tls = if config.tls.is_some() { crate::tls::connector(&config)? } else { None };
+        Ok(Client { config: Arc::new(config), tls: tls.map(TlsConnector::from), idle: None })
+    }
+
+    /// For one that asks the same nodes again and again: a connection costs both ends more than a question.
+    pub(crate) fn keeping_connections(self) -> Client {
+        Client { idle: Some(Arc::default()), ..self }
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.config.nodes.iter().map(|node| node.id).collect()
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, node: NodeId, path: &str, timeout: Duration) -> Result<T> {
+        let body = within(timeout, self.get_bytes(node, path)).await?;
+        serde_json::from_slice(&body).map_err(|error| anyhow!("is it another version of Harbor? {error}"))
+    }
+
+    /// Asks all of `nodes` at once, so that any number of silent ones cost one `timeout`.
+    pub async fn get_each<T: DeserializeOwned>(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        path: &str,
+        timeout: Duration,
+    ) -> Vec<(NodeId, Result<T>)> {
+        join_all(nodes.into_iter().map(|node| async move { (node, self.get(node, path, timeout).await) }))
+            .await
+    }
+
+    pub async fn post(&self, node: NodeId, path: &str, body: Bytes, timeout: Duration) -> Result<Bytes> {
+        within(timeout, async { read_all(self.open(node, path, body).await?).await }).await
+    }
+
+    /// Any node that can run transactions now. Tries one more each millisecond, so usually only one is asked.
+    pub async fn serving_node(&self) -> Result<NodeId> {
+        let mut nodes = self.nodes();
+        fastrand::shuffle(&mut nodes);
+        let attempts = nodes.into_iter().zip(0..).map(|(node, place)| {
+            Box::pin(async move {
+                tokio::time::sleep(Duration::from_millis(place)).await;
+                match self.get(node, "/api/serving", Duration::from_secs(1)).await {
+                    Ok(true) => Ok(node),
+                    _ => Err(anyhow!("no node is serving; `harbor status` says why")),
+                }
+            })
+        });
+        Ok(select_ok(attempts).await?.0)
+    }
+
+    /// Posts, and returns the body of a successful answer as it arrives.
+    pub(crate) async fn open(&self, node: NodeId, path: &str, body: Bytes) -> Result<Incoming> {
+        let mut connection = self.connect(node).await?;
+        let mut request = self.request(node, Method::POST, path, body.clone())?;
+        if !path.starts_with(HOOKS_PATH) {
+            let mut ask = self.request(node, Method::GET, CHALLENGE_PATH, Bytes::new())?;
+            ask.headers_mut().remove(header::CONNECTION);
+            let challenge = read_all(send(&mut connection, ask).await?).await?;
+            let signature = signature_for(&self.config, node, str::from_utf8(&challenge)?, path, &body);
+            request.headers_mut().insert(header::AUTHORIZATION, signature.try_into()?);
+        }
+        send(&mut connection, request).await
+    }
+
+    /// A GET is safe to repeat, so if a kept connection turns out dead, a new one is tried.
+    async fn get_bytes(&self, node: NodeId, path: &str) -> Result<Bytes> {
+        let kept = self.idle.as_ref().and_then(|idle| idle.lock().remove(&node));
+        if let Some(connection) = kept
+            && let Ok(body) = self.get_over(connection, node, path).await
+        {
+            return Ok(body);
+        }
+        self.get_over(self.connect(node).await?, node, path).await
+    }
+
+    async fn get_over(&self, mut connection: HttpConnection, node: NodeId, path: &str) -> Result<Bytes> {
+        let request = self.request(node, Method::GET, path, Bytes::new())?;
+        let body = read_all(send(&mut connection, request).await?).await?;
+        if let Some(idle) = &self.idle {
+            idle.lock().insert(node, connection);
+        }
+        Ok(body)
+    }
+
+    async fn connect(&self, node: NodeId) -> Result<HttpConnection> {
+        let stream = TcpStream::connect(self.address_of(node)?).await?;
+        stream.set_nodelay(true)?;
+        match &self.tls {
+            Some(tls) => start_http(tls.connect(crate::tls::server_name(node), stream).await?).await,
+            None => start_http(stream).await,
+        }
+    }
+
+    fn request(&self, node: NodeId, method: Method, path: &str, body: Bytes) -> Result<Request<Full<Bytes>>> {
+        let request = Request::builder()
+            .method(method)
+            .uri(path)
+            .header(header::HOST, self.address_of(node)?)
+            .header(header::CONNECTION, if self.idle.is_some() { "keep-alive" } else { "close" })
+            .header(header::AUTHORIZATION, format!("Bearer {}", token_for(&self.config, node)));
+        Ok(request.body(Full::new(body))?)
+    }
+
+    fn address_of(&self, node: NodeId) -> Result<&str> {
+        self.config.node(node)?.metrics.as_deref().context("it has no `metrics` address")
+    }
+}
+
+async fn start_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<HttpConnection> {
+    let (connection, pump) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(pump);
+    Ok(connection)
+}
+
+async fn send(connection: &mut HttpConnection, request: Request<Full<Bytes>>) -> Result<Incoming> {
+    connection.ready().await?;
+    let response = connection.send_request(request).await?;
+    if !response.status().is_success() {
+        bail!("{}", String::from_utf8_lossy(&read_all(response.into_body()).await?).trim_end());
+    }
+    Ok(response.into_body())
+}
+
+async fn read_all(body: Incoming) -> Result<Bytes> {
+    Ok(body.collect().await?.to_bytes())
+}
+
+async fn within<T>(timeout: Duration, asking: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(timeout, asking).await.map_err(|_| anyhow!("no answer in {timeout:?}"))?
+}

@@ -1,0 +1,266 @@
+//! In plain words: what is wrong, how much more the cluster can take, and what to do.
+
+use super::{ClusterPoll, NodeStatus, State};
+use crate::http::words::{self, count};
+use crate::{Config, NodeId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Of the different things that nodes say, how many are worth showing.
+const MOST_QUOTED: usize = 4;
+/// How the protocol, which knows nothing of the command line, speaks of `harbor cluster force-start`.
+const FORCE: &str = "force a start";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Diagnosis {
+    pub health: Health,
+    pub summary: String,
+    /// How many more nodes may fail, disks and all, while the rest keep serving.
+    pub can_lose: usize,
+    /// The nodes may work, but they refuse clients.
+    pub half_restored: bool,
+    pub problems: Vec<Problem>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Health {
+    Healthy,
+    Degraded,
+    Unavailable,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Problem {
+    pub what: String,
+    pub advice: Option<String>,
+}
+
+/// How many members there are, and how many are in which state.
+struct MemberCounts {
+    members: usize,
+    up: usize,
+    /// Up, or catching up.
+    answering: usize,
+}
+
+impl std::fmt::Display for Diagnosis {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(&self.summary)?;
+        for problem in &self.problems {
+            write!(out, "\n  - {}", problem.what)?;
+            problem.advice.iter().try_for_each(|advice| write!(out, "\n    {advice}"))?;
+        }
+        Ok(())
+    }
+}
+
+impl Diagnosis {
+    pub(super) fn new(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) -> Diagnosis {
+        let counts = MemberCounts::of(nodes);
+        // A node that has lost the majority takes a moment to notice.
+        let serving = counts.answering >= counts.majority() && nodes.iter().any(|node| node.serving);
+        let can_lose = if serving { counts.up.saturating_sub(counts.majority()) } else { 0 };
+        let half_restored = poll.reports.values().any(|report| report.restore_is_unfinished == Some(true));
+
+        let mut problems = missing_nodes(poll, nodes, serving);
+        problems.extend(half_restored.then(unfinished_restore));
+        problems.extend(quoted_troubles(poll, nodes, serving));
+        problems.extend(damaged_disks(poll));
+        problems.extend(file_mismatches(poll, config, nodes));
+        problems.extend(unfinished_upgrade(poll, nodes));
+        problems.extend(fragile_site(nodes, can_lose));
+
+        let (health, summary) = match serving {
+            true if half_restored => (Health::Unavailable, "Not serving: a restore has not ended.".into()),
+            true => counts.describe_service(can_lose),
+            false if poll.reports.is_empty() => (Health::Unavailable, "Not serving: no node answers.".into()),
+            false => (Health::Unavailable, counts.describe_outage()),
+        };
+        Diagnosis { health, summary, can_lose, half_restored, problems }
+    }
+}
+
+impl MemberCounts {
+    fn of(nodes: &[NodeStatus]) -> MemberCounts {
+        let states = nodes.iter().filter(|node| node.member).map(|node| node.state);
+        MemberCounts {
+            members: states.clone().count(),
+            up: states.clone().filter(|&state| state == State::Up).count(),
+            answering: states.filter(|&state| state != State::Down).count(),
+        }
+    }
+
+    fn majority(&self) -> usize {
+        self.members - self.members.saturating_sub(1) / 2
+    }
+
+    fn describe_service(&self, can_lose: usize) -> (Health, String) {
+        let MemberCounts { members, up, .. } = *self;
+        let margin = |noun| match can_lose {
+            0 => "The next failure will stop it.".to_owned(),
+            _ => format!("It can lose {} and carry on.", count(can_lose, noun)),
+        };
+        if up == members {
+            let all =
+                if members == 1 { "its one node is".into() } else { format!("all {members} nodes are") };
+            return (Health::Healthy, format!("Healthy: {all} up. {}", margin("node")));
+        }
+        let are = if up == 1 { "is" } else { "are" };
+        (
+            Health::Degraded,
+            format!("Serving, but only {up} of {members} nodes {are} up. {}", margin("more node")),
+        )
+    }
+
+    fn describe_outage(&self) -> String {
+        let (MemberCounts { members, answering, .. }, needed) = (self, self.majority());
+        if *answering >= needed {
+            return format!("Not serving yet: {answering} of {members} nodes answer.");
+        }
+        format!(
+            "Not serving: it takes {needed} of the {members} nodes, and only {answering} can be counted on."
+        )
+    }
+}
+
+fn unfinished_restore() -> Problem {
+    Problem {
+        what: "The cluster holds only part of a backup, so it refuses every transaction.".to_owned(),
+        advice: Some("Unless `harbor restore` is still running, run it again with the same file, or give it up with `harbor restore --abort`.".to_owned()),
+    }
+}
+
+fn unfinished_upgrade(poll: &ClusterPoll, nodes: &[NodeStatus]) -> Option<Problem> {
+    let (format, newest) =
+        (poll.view.as_ref()?.format, nodes.iter().filter_map(|node| node.newest_format).max()?);
+    let behind =
+        Vec::from_iter(nodes.iter().filter(|node| node.newest_format != Some(newest)).map(|node| node.id));
+    (format < newest).then(|| Problem {
+        what: format!("An upgrade is under way: the cluster still uses format {format}, so any node can go back."),
+        advice: Some(if behind.is_empty() {
+            format!("Every node speaks format {newest}. Once you trust the new release, run `harbor cluster upgrade`.")
+        } else {
+            format!("Yet to run a release that speaks format {newest}: {}.", words::nodes(behind))
+        }),
+    })
+}
+
+fn damaged_disks(poll: &ClusterPoll) -> Option<Problem> {
+    let damaged = poll.reports.iter().filter(|(_, report)| report.status.log.damaged_batches > 0);
+    let ids = Vec::from_iter(damaged.map(|(&id, _)| id));
+    (!ids.is_empty()).then(|| Problem {
+        what: format!("Found damage on disk: {}.", words::nodes(ids)),
+        advice: Some(
+            "The cluster repairs it. But a disk that has damaged data once may do so again, so replace it."
+                .to_owned(),
+        ),
+    })
+}
+
+fn missing_nodes(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
+    let mut groups = BTreeMap::<(String, &str), Vec<NodeId>>::new();
+    for node in nodes.iter().filter(|node| node.member && node.state != State::Up) {
+        let group = explain_absence(poll, node, serving);
+        groups.entry(group).or_default().push(node.id);
+    }
+    let problem = |((what, advice), ids): ((String, &str), Vec<NodeId>)| Problem {
+        what: format!("{what}: {}.", words::nodes(ids)),
+        advice: Some(advice.to_owned()),
+    };
+    groups.into_iter().map(problem).collect()
+}
+
+/// What is the matter with a node that is not up, and what to do about it.
+fn explain_absence(poll: &ClusterPoll, node: &NodeStatus, serving: bool) -> (String, &'static str) {
+    let refusal = poll.reports.get(&node.id).and_then(|report| report.refusal.as_ref());
+    match (node.state, poll.silent.get(&node.id), refusal) {
+        (State::CatchingUp, ..) if !serving => {
+            ("Running, and waiting for the cluster".into(), "Leave them running.")
+        }
+        (State::CatchingUp, ..) => {
+            ("Catching up".into(), "This ends by itself. Until it does, avoid stopping another node.")
+        }
+        (_, None, Some(refusal)) => (
+            format!("Running, but cut off from the majority ({refusal})"),
+            "Check its release, its cluster file and its certificates, and then the network.",
+        ),
+        (_, None, None) => (
+            "Running, but cut off from the majority".into(),
+            "Check the network between the `peer` addresses. Nothing needs restarting once it is back.",
+        ),
+        (_, Some(reason), _) if reason.starts_with("no answer") => (
+            "Not answering (paused, overloaded, or behind a broken network)".into(),
+            "Look at the machine. It is safe to kill the process and start it again.",
+        ),
+        (_, Some(reason), _) if reason.starts_with("Connection refused") => (
+            "Not running".into(),
+            "Read the end of the log, and start the node again, on an empty disk if need be. \
+             If a machine is gone for good: `harbor cluster replace` or `harbor cluster remove`.",
+        ),
+        (_, Some(reason), _) => (
+            format!("Out of reach ({reason})"),
+            "Check the machine, and that this cluster file is the one that the node runs on.",
+        ),
+    }
+}
+
+/// The protocol knows best why it is stuck, and its words include the remedy.
+fn quoted_troubles(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
+    let mut reporters = BTreeMap::<&str, Vec<NodeId>>::new();
+    // Nodes that are cut off believe the rest to be dead, and following their advice would split the cluster.
+    let credible = nodes.iter().filter(|node| !serving || node.state != State::Down);
+    for status in credible.filter_map(|node| Some(&poll.reports.get(&node.id)?.status)) {
+        for trouble in [&status.views.trouble, &status.log.trouble].into_iter().flatten() {
+            reporters.entry(trouble).or_default().push(status.id);
+        }
+    }
+    let leader = poll.leader();
+    let mut troubles = Vec::from_iter(reporters);
+    troubles
+        .sort_by_key(|(_, ids)| std::cmp::Reverse((leader.is_some_and(|id| ids.contains(&id)), ids.len())));
+    troubles.retain(|(trouble, _)| !(serving && trouble.contains(FORCE)));
+    let problem = |(trouble, ids): (&str, _)| Problem {
+        what: format!("From {}: {trouble}.", words::nodes(ids)),
+        advice: trouble
+            .contains(FORCE)
+            .then(|| "See `harbor cluster write-off` and `harbor cluster force-start`.".to_owned()),
+    };
+    troubles.into_iter().take(MOST_QUOTED).map(problem).collect()
+}
+
+/// Where the cluster file and the membership disagree.
+fn file_mismatches(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) -> Vec<Problem> {
+    let is_member = |id| nodes.binary_search_by_key(&id, |node| node.id).is_ok_and(|at| nodes[at].member);
+    let outside =
+        |joiner| config.nodes.iter().filter(move |node| node.joiner == joiner && !is_member(node.id));
+    let unlisted = nodes.iter().filter(|node| node.data_dir.is_none()).map(|node| node.id).collect();
+    let groups: [(Vec<NodeId>, &str, &str); 3] = [
+        (outside(true).map(|node| node.id).collect(), "Waiting to join", "Finish with `harbor cluster add`."),
+        (
+            outside(false).map(|node| node.id).collect(),
+            "In the cluster file, but evicted or removed",
+            "`harbor cluster remove` takes a node out of the file.",
+        ),
+        (unlisted, "Missing from this cluster file", "Copy the newest file here."),
+    ];
+    let found = groups.into_iter().filter(|(ids, ..)| poll.view.is_some() && !ids.is_empty());
+    let problem = |(ids, what, advice): (Vec<NodeId>, &str, &str)| Problem {
+        what: format!("{what}: {}.", words::nodes(ids)),
+        advice: Some(advice.to_owned()),
+    };
+    found.map(problem).collect()
+}
+
+/// Someone who spreads a cluster over three sites or more means it to outlive any one of them.
+fn fragile_site(nodes: &[NodeStatus], can_lose: usize) -> Option<Problem> {
+    let mut up = BTreeMap::<u16, usize>::new();
+    for node in nodes.iter().filter(|node| node.member) {
+        *up.entry(node.site).or_default() += usize::from(node.state == State::Up);
+    }
+    let (site, &largest) = up.iter().max_by_key(|&(_, up)| up)?;
+    (up.len() >= 3 && largest > can_lose && can_lose > 0).then(|| Problem {
+        what: format!("Losing site {site}, with {} up, would stop the cluster.", count(largest, "node")),
+        advice: Some("Bring back or add nodes in the other sites.".to_owned()),
+    })
+}

@@ -1,0 +1,21 @@
+//! The whole cluster, put together from what each node says of itself.
+//!
+//! Nodes are asked at once but answer at slightly different moments, so their answers to one poll may
+//! disagree a little. Nothing in the protocol depends on one.
+
+mod diagnosis;
+mod hot;
+mod poll;
+mod report;
+mod sampler;
+mod status;
+mod why;
+
+pub use diagnosis::{Diagnosis, Health, Problem};
+pub use hot::Hot;
+pub use poll::{ClusterPoll, NodeRole, NodeStatus, State};
+pub use report::{NodeReport, Slow};
+pub(crate) use sampler::Sampler;
+pub use sampler::{Overview, Sample};
+pub use status::ClusterStatus;
+pub use why::{Waiting, Whereabouts, Why};

@@ -1,0 +1,129 @@
+//! A node's HTTP port. `routes.rs` lists all that it serves.
+//!
+//! It runs on the caller's single-threaded runtime, and wakes only for a request. Calls into the node block,
+//! so they run on threads that end when they have been idle for a moment.
+
+mod page;
+mod routes;
+
+use crate::Harbor;
+use crate::http::access::{Access, access_of};
+use crate::http::monitor::Sampler;
+use anyhow::Result;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+use tokio_rustls::TlsAcceptor;
+
+/// How long a connection may take over its handshake, or sit between requests.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Endpoint {
+    harbor: Harbor,
+    build: &'static str,
+    tls: Option<TlsAcceptor>,
+    sampler: Sampler,
+    hooks: BTreeMap<&'static str, Hook>,
+}
+
+/// Answers `POST /api/test/NAME`. It may block.
+pub type Hook = Arc<dyn Fn(&[u8]) -> Result<Vec<u8>, String> + Send + Sync>;
+
+struct OpenConnection {
+    task: JoinHandle<Result<()>>,
+    auth: Arc<Mutex<AuthState>>,
+}
+
+/// The access of a connection's last request, and the challenge that it may sign next.
+struct AuthState {
+    access: Access,
+    challenge: Option<String>,
+}
+
+impl Endpoint {
+    /// `config_file` is read again when it changes, to learn the addresses of nodes that joined later.
+    pub fn new(harbor: Harbor, config_file: Option<PathBuf>) -> Result<Endpoint> {
+        let tls = crate::tls::acceptor(harbor.config(), harbor.id())?.map(TlsAcceptor::from);
+        let build = concat!(env!("CARGO_PKG_VERSION"), " embedded");
+        Ok(Endpoint { sampler: Sampler::new(config_file), tls, hooks: BTreeMap::new(), build, harbor })
+    }
+
+    /// Names the program that runs the node, for `harbor status`.
+    pub fn with_build(self, build: &'static str) -> Endpoint {
+        Endpoint { build, ..self }
+    }
+
+    /// Only the nodes of a test cluster run hooks.
+    pub fn with_hook(mut self, name: &'static str, hook: Hook) -> Endpoint {
+        self.hooks.insert(name, hook);
+        self
+    }
+
+    pub async fn serve(self, listener: std::net::TcpListener) -> Result<Infallible> {
+        listener.set_nonblocking(true)?;
+        let (listener, endpoint) = (TcpListener::from_std(listener)?, Arc::new(self));
+        let (mut open, room) =
+            (Vec::<OpenConnection>::new(), endpoint.harbor.config().connection_limits().http);
+        loop {
+            let accepted = listener.accept().await;
+            let Ok((stream, _)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept HTTP"))
+            else {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                continue;
+            };
+            // A new connection always gets in, or idle connections could make a healthy node look dead.
+            open.retain(|connection| !connection.task.is_finished());
+            if open.len() == room {
+                let oldest_least_trusted = (0..room).min_by_key(|&at| open[at].auth.lock().access);
+                open.remove(oldest_least_trusted.unwrap_or(0)).task.abort();
+            }
+            let auth = Arc::new(Mutex::new(AuthState { access: Access::Stranger, challenge: None }));
+            open.push(OpenConnection {
+                task: tokio::spawn(endpoint.clone().serve_connection(stream, auth.clone())),
+                auth,
+            });
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream, auth: Arc<Mutex<AuthState>>) -> Result<()> {
+        stream.set_nodelay(true)?;
+        match &self.tls {
+            Some(tls) => {
+                self.serve_requests(tokio::time::timeout(TIMEOUT, tls.accept(stream)).await??, &auth).await
+            }
+            None => self.serve_requests(stream, &auth).await,
+        }
+    }
+
+    async fn serve_requests(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        auth: &Mutex<AuthState>,
+    ) -> Result<()> {
+        let service = service_fn(|request| async {
+            let challenge = auth.lock().challenge.take();
+            let access = access_of(&request, self.harbor.config(), self.harbor.id(), challenge);
+            auth.lock().access = access;
+            Ok::<_, Infallible>(self.answer(request, auth).await)
+        });
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(TIMEOUT)
+            .max_buf_size(64 << 10)
+            // A node that was paused must still act on what it was told meanwhile, though the client has gone.
+            .half_close(true)
+            .serve_connection(TokioIo::new(stream), service)
+            .await?;
+        Ok(())
+    }
+}

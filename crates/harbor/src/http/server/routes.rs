@@ -1,0 +1,179 @@
+//! Everything that the HTTP port serves, and to whom.
+
+use super::{AuthState, Endpoint, page};
+use crate::Harbor;
+use crate::http::access::{Access, CHALLENGE_PATH, HOOKS_PATH, digest_of, new_challenge};
+use crate::http::monitor::{NodeReport, Slow};
+use crate::http::runtime::with_node;
+use crate::http::{backup, metrics, words};
+use crate::internal::{Command, ObjectId};
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use http_body_util::combinators::BoxBody;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::header::{self, HeaderValue};
+use hyper::{Method, Request, StatusCode};
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::convert::Infallible;
+
+const MAX_BODY_BYTES: usize = 64 << 20;
+const TEXT: &str = "text/plain; charset=utf-8";
+const BINARY: &str = "application/octet-stream";
+
+type Response = hyper::Response<BoxBody<Bytes, Infallible>>;
+
+impl Endpoint {
+    pub(super) async fn answer(&self, request: Request<Incoming>, auth: &Mutex<AuthState>) -> Response {
+        let access = auth.lock().access;
+        let answer = match (request.method(), request.uri().path(), access) {
+            (&Method::GET, "/health", _) => self.health().await,
+            (&Method::GET, "/ready", _) => self.readiness().await,
+            (_, _, Access::Stranger) => Ok(unauthorized()),
+            (&Method::GET, CHALLENGE_PATH, _) => {
+                Ok(reply(TEXT, auth.lock().challenge.insert(new_challenge()).clone()))
+            }
+            (&Method::GET, path, _) => self.look(path, request.uri().query().unwrap_or("")).await,
+            (&Method::POST, _, Access::Operator(digest)) => self.act(request, digest).await,
+            (&Method::POST, path, Access::TokenHolder) if path.starts_with(HOOKS_PATH) => {
+                self.call_hook(request).await
+            }
+            _ => Ok(plain(StatusCode::FORBIDDEN, "this port is read-only, except to the `harbor` command")),
+        };
+        answer.unwrap_or_else(|error| plain(StatusCode::SERVICE_UNAVAILABLE, &format!("{error:#}")))
+    }
+
+    /// The node's loop turns. A node that fails this is worth restarting; one that is only unready is not.
+    async fn health(&self) -> Result<Response> {
+        with_node(&self.harbor, |harbor| harbor.internal().status()).await?;
+        Ok(plain(StatusCode::OK, "alive"))
+    }
+
+    /// It runs transactions, and counts toward the majority: the next node of a rolling restart may go.
+    async fn readiness(&self) -> Result<Response> {
+        let status = with_node(&self.harbor, |harbor| harbor.internal().status()).await?;
+        ensure!(status.serving, "not serving");
+        ensure!(status.log.caught_up, "catching up");
+        let unfinished = with_node(&self.harbor, |harbor| harbor.internal().restore_is_unfinished()).await?;
+        ensure!(!unfinished.context("starting")?, "a restore has not ended");
+        Ok(plain(StatusCode::OK, "ready"))
+    }
+
+    async fn look(&self, path: &str, query: &str) -> Result<Response> {
+        let (harbor, build) = (&self.harbor, self.build);
+        match path {
+            "/metrics" => Ok(reply(
+                metrics::CONTENT_TYPE,
+                with_node(harbor, |harbor| metrics::render(harbor, build)).await?,
+            )),
+
+            // This node alone.
+            "/api/node" => {
+                let seconds = parameter(query, "seconds").map_or(Ok(0), |seconds| seconds.parse())?;
+                self.report(move |harbor| NodeReport::of(harbor, build, seconds)).await
+            }
+            "/api/serving" => self.report(|harbor| harbor.internal().status().serving).await,
+            "/api/view" => self.report(|harbor| harbor.internal().view()).await,
+            "/api/hot" => self.report(|harbor| harbor.internal().hot_objects(20)).await,
+            "/api/slow" => self.report(Slow::all_of).await,
+            "/api/sighting" => {
+                let object = ObjectId(parameter(query, "object")?.parse()?);
+                self.report(move |harbor| harbor.internal().sighting_of(object)).await
+            }
+            "/api/key" => {
+                let object = ObjectId(parameter(query, "object")?.parse()?);
+                self.report(move |harbor| harbor.internal().key_of(object)).await
+            }
+
+            // The whole cluster, as this node finds it by asking the others.
+            "/api/overview" => json(&self.sampler.overview(harbor).await?),
+            "/api/why" => json(&self.sampler.why(harbor, words::parse_key(&parameter(query, "key")?)).await?),
+
+            _ => Ok(page::file(path).map_or_else(not_found, |(kind, contents)| reply(kind, contents))),
+        }
+    }
+
+    async fn act(&self, request: Request<Incoming>, signed_digest: [u8; 32]) -> Result<Response> {
+        let (head, body) = request.into_parts();
+        let body = read(body).await?;
+        ensure!(digest_of(&body) == signed_digest, "the request was changed on its way");
+        match head.uri.path() {
+            "/api/command" => {
+                let command: Command = serde_json::from_slice(&body)?;
+                tracing::info!(?command, "the operator gave a command");
+                self.report(|harbor| harbor.internal().command(command)).await
+            }
+            "/api/backup" => Ok(respond(BINARY, backup::stream(self.harbor.clone()).boxed())),
+            "/api/restore" => Ok(reply(
+                BINARY,
+                with_node(&self.harbor, move |harbor| backup::take_step(harbor, &body)).await??,
+            )),
+            _ => Ok(not_found()),
+        }
+    }
+
+    async fn call_hook(&self, request: Request<Incoming>) -> Result<Response> {
+        let name = &request.uri().path()[HOOKS_PATH.len()..];
+        let Some(hook) = self.hooks.get(name).cloned() else { return Ok(not_found()) };
+        ensure!(self.harbor.config().test_cluster, "only a test cluster obeys this");
+        let body = read(request.into_body()).await?;
+        let answer = tokio::task::spawn_blocking(move || hook(&body)).await?;
+        Ok(reply(BINARY, answer.map_err(|problem| anyhow!(problem))?))
+    }
+
+    async fn report<T: Serialize + Send + 'static>(
+        &self,
+        call: impl FnOnce(&Harbor) -> T + Send + 'static,
+    ) -> Result<Response> {
+        json(&with_node(&self.harbor, call).await?)
+    }
+}
+
+async fn read(body: Incoming) -> Result<Bytes> {
+    Ok(Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(|error| anyhow!(error))?.to_bytes())
+}
+
+fn parameter(query: &str, name: &str) -> Result<String> {
+    let found = form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == name);
+    Ok(found.with_context(|| format!("the parameter `{name}` is missing"))?.1.into_owned())
+}
+
+fn unauthorized() -> Response {
+    let mut response = plain(StatusCode::UNAUTHORIZED, "this needs the credentials of this node's cluster");
+    response
+        .headers_mut()
+        .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"Harbor\""));
+    response
+}
+
+fn not_found() -> Response {
+    plain(StatusCode::NOT_FOUND, "there is no such page")
+}
+
+fn json(value: &impl Serialize) -> Result<Response> {
+    Ok(reply("application/json", serde_json::to_vec(value)?))
+}
+
+fn plain(status: StatusCode, line: &str) -> Response {
+    let mut response = reply(TEXT, format!("{line}\n"));
+    *response.status_mut() = status;
+    response
+}
+
+fn reply(content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    respond(content_type, Full::new(body.into()).boxed())
+}
+
+fn respond(content_type: &'static str, body: BoxBody<Bytes, Infallible>) -> Response {
+    let mut response = Response::new(body);
+    for (name, value) in [
+        (header::CONTENT_TYPE, content_type),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}
