@@ -58,7 +58,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Running bodies](running-bodies.md) | A stack for each run, and few threads |
 | [Syncing](syncing.md), [shared flushes](shared-flushes.md), [the process profile](process-profile.md) | What a sync and an allocation cost |
 | [Processor time](processor-time.md) | A member's cost is its cold wake-ups, and not its copies |
-| [Crates](crates.md) | What a production build leaves out, and the test against cycles of modules |
+| [Crates](crates.md) | What a production build leaves out, the packages' names, and the test against cycles of modules |
 | [The library's front](library.md) | Three handles, faults behind a feature, and which libraries replaced our own code |
 | [TLS](tls.md), [injected delay](injected-delay.md) | The links between nodes |
 
@@ -67,6 +67,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [The Redis protocol](redis.md), [WATCH](watch.md) | An unmodified client's retry loop, with a bound |
 | [The envelope](envelope.md), [typed values](typed-values.md) | Keys that Rust and Redis share, and types that change |
 | [Strangers](strangers.md), [Lua's advisories](lua-advisories.md) | What a hostile caller can take from a node |
+| [Upgrades](upgrades.md) | One format number, raised by the operator; and how to change a format |
 | [Observing](observing.md), [backups](backups.md), [local clusters](local-clusters.md) | The operator's side |
 
 | How we know | |

@@ -17,6 +17,10 @@ was all that kept injected faults from it. The review also found cycles of modul
 
 Adding and removing members is the operator's work, so it went to `crates/admin`. The launcher wraps it, to start and stop the processes on its own machine.
 
+## Packages
+`harbor`, `harbor-core` and `harbor-cli` belong to other published crates, so ours are `harbor-stm`, `harbor-stm-core` and `harbor-stm-cli`. Their libraries and the program keep their names, and the other six packages were free.
+`cargo package` verifies each package by building it alone. `scripts/test-packages.sh` unpacks all nine side by side and checks them once, with a program made from the README's dependency line and its first example.
+
 ## What the structure test does not see
 It reads names with `syn`, and follows re-exports. It misses a method call on a value whose type is never written. It lets a parent and its children use each other, since
 that is how Rust spreads one type over several files: so the Redis command table, its handlers and the scripts that call them all meet in `commands/mod.rs`.

@@ -57,6 +57,21 @@ Under load `hot_objects` also walks a role holder's waiting
 transactions, once a poll. What a transaction itself pays is a few additions to plain integers. A node that has
 served the page keeps about 12 MB more than its neighbours. Any number of viewers on one node share one poll.
 
+## Embedded nodes
+`Harbor::start` listened only for peers, so `status` called three working nodes down. The server was in another crate, which no guide mentioned.
+
+| Option | |
+|---|---|
+| Document a call that starts the server | Whoever forgets it has the same trouble |
+| Take the leader's word | Says only up or down, and nothing at all if every node is embedded. Kept for nodes with no `metrics` address |
+| Pass questions on over the peers' links | A second way to ask, which fails with the links that it is to diagnose |
+| **The library serves the port** | No new mechanism: the code moved. The library now depends on `hyper` and `tokio`, and has one more idle thread |
+
+## History that nobody watched
+The charts were differences between polls, so they were empty just when somebody came to see what had happened. Polling for ever would wake every node for ever.
+Each node now counts its transactions into one small histogram for each second, and keeps 300: 24 kB, and no timer. A poll asks for the seconds that it lacks, by age, so clocks need not agree.
+That replaced the differences. A node that has died takes its share of the unwatched past with it.
+
 ## Smaller choices
 
 - **One HTTP port** for metrics, page and admin channel, on `hyper` and a single-threaded `tokio` runtime that also

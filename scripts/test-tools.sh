@@ -36,6 +36,7 @@ command -v javac >/dev/null || missing+=(default-jdk-headless)
 command -v promtool >/dev/null || missing+=(prometheus)
 command -v chromium >/dev/null || missing+=(chromium fonts-dejavu-core)
 command -v pg_lsclusters >/dev/null || missing+=(postgresql)
+command -v curl >/dev/null || missing+=(curl)
 command -v mvn >/dev/null || missing+=(maven)
 python3 -m pip --version >/dev/null 2>&1 || missing+=(python3-pip)
 

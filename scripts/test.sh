@@ -24,6 +24,7 @@ esac
 
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- --deny warnings
+scripts/test-packages.sh
 # The production program: it must work, and hold nothing that is only for tests.
 cargo clippy --package harbor-stm-cli --no-default-features --all-targets --locked -- --deny warnings
 production=$(cargo tree --package harbor-stm-cli --no-default-features --locked --edges normal --format '{p} [{f}]')

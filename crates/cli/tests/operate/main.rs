@@ -3,6 +3,7 @@
 
 mod backup;
 mod cluster;
+mod compose;
 mod disks;
 mod embedded;
 mod membership;

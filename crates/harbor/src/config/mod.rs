@@ -75,7 +75,7 @@ pub struct NodeConfig {
     pub peer: Option<String>,
     /// Where `harbor node` serves the Redis protocol.
     pub resp: Option<String>,
-    /// Where `harbor node` serves metrics, its web page and the command line.
+    /// Where it serves metrics, its web page and the `harbor` command.
     pub metrics: Option<String>,
     /// In a file, a relative path starts from the file's folder.
     pub data_dir: PathBuf,

@@ -228,6 +228,18 @@ pub fn is_installed(program: &str, debian_package: &str) -> bool {
     found
 }
 
+pub fn python_with_redis() -> Option<Command> {
+    let packages = in_repository("target/test-tools/python");
+    if !packages.join("redis").exists() {
+        assert_ne!(std::env::var("CI").as_deref(), Ok("true"), "CI must run scripts/test-tools.sh");
+        say_skipped("redis-py (scripts/test-tools.sh)");
+        return None;
+    }
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", packages);
+    Some(python)
+}
+
 /// Straight to the terminal: the test harness hides what a passing test prints.
 pub fn say_skipped(needs: &str) {
     let test = std::thread::current().name().unwrap_or("a test").to_owned();
