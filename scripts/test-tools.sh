@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs the outside programs that some tests use: Redis, PostgreSQL, promtool and Chromium, from Debian's
-# packages, and redis-py and Jedis, under target/test-tools. Without them those tests say that they skip.
+# packages, and under target/test-tools redis-py, Jedis, and what builds and tests the Python package.
+# Without them those tests say that they skip.
 #
 # It asks for no password, starts no service, installs what it can, and fails if anything is still missing.
 set -uo pipefail
@@ -44,6 +45,9 @@ failed=()
 ((${#missing[@]} == 0)) || install_packages "${missing[@]}" || failed+=("${missing[@]}")
 [ -d "$tools/python/redis" ] || python3 -m pip install --quiet --target "$tools/python" 'redis>=5,<9' ||
     failed+=(redis-py)
+[ -x "$tools/python-package/bin/maturin" ] ||
+    python3 -m pip install --quiet --target "$tools/python-package" --requirement python/requirements-test.txt ||
+    failed+=(maturin)
 compgen -G "$tools/java/jedis-*.jar" >/dev/null ||
     mvn --quiet --batch-mode --file examples/java/pom.xml dependency:copy-dependencies -DoutputDirectory="$tools/java" ||
     failed+=(Jedis)

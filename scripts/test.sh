@@ -2,7 +2,8 @@
 # Formatting, lints and every test. It needs a Rust toolchain and a C compiler.
 #
 # Some tests compare Harbor with outside programs, or drive it with them: Redis, redis-py, Jedis, Chromium and
-# promtool. Where one is missing, its tests say that they were skipped. Nothing is installed unless you ask:
+# promtool; and the Python package needs maturin and pytest.
+# Where one is missing, its tests say that they were skipped. Nothing is installed unless you ask:
 #
 #   scripts/test.sh --install-tools    first installs those programs (as root), and rustfmt and clippy
 set -euo pipefail
@@ -35,3 +36,4 @@ fi
 cargo test --package harbor-stm-cli --no-default-features --locked
 
 cargo test --workspace --locked --no-fail-fast
+scripts/test-python.sh

@@ -1,102 +1,139 @@
-//! Four planners share one port. Each berths ships, queues their containers on the berth's crane, and has the
-//! crane stack them in the yard. No planner takes a lock, and no container is ever lost or in two places.
+//! A port, planned by several processes at once. Ships wait for a berth, cranes wait for containers, and a ship sails
+//! when its last one is in the yard. Nobody polls or takes a lock, and no container is ever lost or in two places.
 //!
-//! Run it with `cargo run --example port_planning`.
+//! ```sh
+//! cargo run --example port_planning                                         # alone, in a temporary folder
+//! cargo run --example port_planning -- cluster.toml ID [SHIPS [CRANES]]     # as node ID of a cluster
+//! ```
+//!
+//! `python/examples/port_planning.py` is the same program, and the two can plan one port together.
 
-use harbor::{Error, Harbor, Object, Result, Tx};
+use harbor::{Cancel, Config, Error, Harbor, Map, NodeId, Object, Queue, Result, Tx};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::sync::LazyLock;
+use std::time::Duration;
 
-const PLANNERS: u32 = 4;
-const SHIPS_EACH: u32 = 3;
+const BERTHS: std::ops::Range<u32> = 7..9;
 const CONTAINERS_A_SHIP: u32 = 10;
-const BERTHS: u32 = 2;
-const STACKS: u32 = 30;
-const STACK_HEIGHT: usize = 5;
 
-#[derive(Clone, Serialize, Deserialize)]
+/// What lies at a berth. A free berth is a missing object.
+#[derive(Serialize, Deserialize)]
+struct Ship {
+    name: String,
+    aboard: u32,
+}
+
+#[derive(Serialize, Deserialize)]
 struct Container {
-    ship: u32,
+    ship: String,
     number: u32,
+    berth: u32,
+    /// The hour at which a lorry comes for it.
+    due: u32,
 }
 
-/// The ship that lies there. An absent object is a free berth.
-fn berth(number: u32) -> Object<u32> {
-    Object::new(format!("berth/{number}"))
+static CHILLED: LazyLock<Queue<Container>> = LazyLock::new(|| Queue::new("lifts:chilled"));
+static DRY: LazyLock<Queue<Container>> = LazyLock::new(|| Queue::new("lifts:dry"));
+/// From a container's hour, ship and number, to the crane that lifted it.
+static YARD: LazyLock<Map<(u32, String, u32), String>> = LazyLock::new(|| Map::new("yard"));
+
+fn berth(number: u32) -> Object<Ship> {
+    Object::new(format!("berth:{number}"))
 }
 
-fn crane_queue(berth: u32) -> Object<VecDeque<Container>> {
-    Object::new(format!("crane/{berth}"))
-}
-
-fn stack(number: u32) -> Object<Vec<Container>> {
-    Object::new(format!("stack/{number}"))
-}
-
-/// The keys are known ahead, so they are declared, and the body runs once however many planners compete.
-fn moor(port: &Harbor, ship: u32, at: u32) -> Result<bool> {
-    let (berth, crane) = (berth(at), crane_queue(at));
-    port.transaction().writes([berth.key(), crane.key()]).run(move |tx| {
-        if tx.get(&berth)?.is_some() {
-            return Ok(false);
-        }
-        tx.set(&berth, &ship)?;
-        tx.set(&crane, &(0..CONTAINERS_A_SHIP).map(|number| Container { ship, number }).collect())?;
-        Ok(true)
-    })
-}
-
-/// Which stack has room depends on what the body reads, so it discovers them. Returns whether any work is left.
-fn lift_one(tx: &mut Tx, at: u32) -> Result<bool> {
-    let mut queue = tx.get_for_update(&crane_queue(at))?.unwrap_or_default();
-    let Some(container) = queue.pop_front() else {
-        tx.delete(&berth(at))?;
-        return Ok(false);
-    };
-    tx.set(&crane_queue(at), &queue)?;
-    for place in (0..STACKS).map(|step| stack((container.ship * 7 + step) % STACKS)) {
-        let mut pile = tx.get(&place)?.unwrap_or_default();
-        if pile.len() < STACK_HEIGHT {
-            pile.push(container);
-            tx.set(&place, &pile)?;
-            return Ok(true);
+/// Takes the first free berth, and gives the cranes their work. With none free, it waits.
+fn moor(tx: &mut Tx, name: &str) -> Result<u32> {
+    for at in BERTHS {
+        if tx.get(&berth(at))?.is_none() {
+            tx.set(&berth(at), &Ship { name: name.into(), aboard: CONTAINERS_A_SHIP })?;
+            for number in 0..CONTAINERS_A_SHIP {
+                let lifts = if number % 3 == 0 { &CHILLED } else { &DRY };
+                lifts.push_back(tx, &Container { ship: name.into(), number, berth: at, due: 8 + number })?;
+            }
+            return Ok(at);
         }
     }
-    // The write to the queue is undone with the rest: the container stays on the crane.
-    Err(Error::abort("the yard is full"))
+    tx.retry()
 }
 
-fn plan(port: &Harbor, planner: u32) -> Result<()> {
-    for ship in planner * SHIPS_EACH..(planner + 1) * SHIPS_EACH {
-        let mut at = ship % BERTHS;
-        while !moor(port, ship, at)? {
-            at = (at + 1) % BERTHS;
-        }
-        while port.atomically(move |tx| lift_one(tx, at))? {}
-        println!("planner {planner} has unloaded ship {ship} at berth {at}");
+/// Frees the berth, once the ship is empty.
+fn sail(tx: &mut Tx, at: u32) -> Result<()> {
+    match tx.get(&berth(at))? {
+        Some(ship) if ship.aboard > 0 => tx.retry(),
+        _ => tx.delete(&berth(at)).map(drop),
     }
+}
+
+/// Moves one container from its ship to the yard, a chilled one if there is any. With none at all, it waits.
+fn lift(tx: &mut Tx, crane: &str) -> Result<()> {
+    let take = |tx: &mut Tx, lifts: &Queue<Container>| lifts.pop_front(tx)?.map_or_else(|| tx.retry(), Ok);
+    let container = tx.or_else(|tx| take(tx, &CHILLED), |tx| take(tx, &DRY))?;
+    // An error undoes the pop with the rest.
+    let ship = tx.get(&berth(container.berth))?.filter(|ship| ship.name == container.ship);
+    let ship = ship.ok_or_else(|| Error::abort("the container's ship has gone"))?;
+    tx.set(&berth(container.berth), &Ship { aboard: ship.aboard - 1, ..ship })?;
+    YARD.insert(tx, &(container.due, container.ship, container.number), &crane.into()).map(drop)
+}
+
+fn run_ship(port: &Harbor, name: String) -> Result<()> {
+    // The keys that are known ahead are declared, so they come in one trip. A body may use others too.
+    let mooring = port.transaction().writes(BERTHS.map(berth)).writes([&*CHILLED, &*DRY]);
+    let ship = name.clone();
+    let at = mooring.run(move |tx| moor(tx, &ship))?;
+    port.transaction().writes([berth(at)]).run(move |tx| sail(tx, at))?;
+    println!("{name} was unloaded at berth:{at}");
+    Ok(())
+}
+
+fn run_crane(port: &Harbor, name: String, closing: &Cancel) -> Result<()> {
+    loop {
+        let name = name.clone();
+        match port
+            .transaction()
+            .writes([&*CHILLED, &*DRY])
+            .cancel_with(closing)
+            .run(move |tx| lift(tx, &name))
+        {
+            Err(Error::Cancelled) => return Ok(()),
+            lifted => lifted?,
+        }
+    }
+}
+
+fn run_ships(port: &Harbor, count: u32) -> Result<()> {
+    std::thread::scope(|scope| {
+        let names = (0..count).map(|number| format!("ship:{}.{number}", port.id()));
+        let ships: Vec<_> = names.map(|name| scope.spawn(move || run_ship(port, name))).collect();
+        ships.into_iter().try_for_each(|ship| ship.join().expect("a ship panicked"))
+    })?;
+    let due =
+        port.atomically(|tx| YARD.range(tx, (14, String::new(), 0)..(16, String::new(), 0), usize::MAX))?;
+    println!("done: {} containers in the yard are due from 14:00 to 16:00", due.len());
     Ok(())
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let dir = tempfile::tempdir()?;
-    let port = Harbor::open(dir.path())?;
-    std::thread::scope(|scope| {
-        let port = &port;
-        let planners: Vec<_> =
-            (0..PLANNERS).map(|planner| scope.spawn(move || plan(port, planner))).collect();
-        planners.into_iter().try_for_each(|planner| planner.join().expect("a planner panicked"))
-    })?;
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let count = |index: usize, default: u32| arguments.get(index).map_or(Ok(default), |count| count.parse());
+    let (ships, cranes, dir) = (count(2, 6)?, count(3, 2)?, tempfile::tempdir()?);
+    let port = match &arguments[..] {
+        [] => Harbor::open(dir.path())?,
+        [file, id, ..] => Harbor::start(Config::load(file)?, NodeId(id.parse()?))?,
+        _ => return Err("usage: port_planning [CLUSTER_FILE ID [SHIPS [CRANES]]]".into()),
+    };
+    port.wait_until_serving(Duration::from_secs(600))?;
 
-    // All that was acknowledged is on the disk.
-    drop(port);
-    let port = Harbor::open(dir.path())?;
-    let stacked = port.transaction().reads((0..STACKS).map(stack)).run(|tx| {
-        (0..STACKS)
-            .map(|number| Ok(tx.get(&stack(number))?.map_or(0, |pile| pile.len())))
-            .sum::<Result<usize>>()
+    let (port, closing) = (&port, &Cancel::new());
+    std::thread::scope(|scope| {
+        let names = (0..cranes).map(|number| format!("crane:{}.{number}", port.id()));
+        let cranes: Vec<_> = names.map(|name| scope.spawn(move || run_crane(port, name, closing))).collect();
+        let planned = run_ships(port, ships);
+        if planned.is_ok() && !arguments.is_empty() {
+            eprintln!("The other planners may still need this node and its cranes. Enter stops it.");
+            std::io::stdin().lines().next();
+        }
+        closing.cancel();
+        cranes.into_iter().try_for_each(|crane| crane.join().expect("a crane panicked")).and(planned)
     })?;
-    assert_eq!(stacked as u32, PLANNERS * SHIPS_EACH * CONTAINERS_A_SHIP);
-    println!("after a restart, all {stacked} containers are in the yard");
-    Ok(())
+    Ok(port.shutdown()?)
 }

@@ -6,6 +6,7 @@ use crate::api::{Harbor, Page, Snapshot};
 use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
 use crate::runtime::Input;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -148,6 +149,14 @@ impl Internal<'_> {
         self.0.runtime().with_driver(|driver, _| {
             driver.watchers.add_for_views(watcher.clone(), &driver.node, &mut driver.workers);
         });
+    }
+}
+
+/// For a process that forks.
+impl Internal<'_> {
+    /// The `epoll` descriptor that watches all of this node's sockets, which a child must close.
+    pub fn epoll_descriptor(self) -> RawFd {
+        self.0.runtime().epoll.as_raw_fd()
     }
 }
 

@@ -8,7 +8,7 @@
 
 use harbor_core::client::Mode;
 use std::any::TypeId;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::panic::Location;
 use std::sync::atomic::{AtomicI8, Ordering::Relaxed};
 
@@ -22,8 +22,11 @@ pub(super) struct Habit(u16);
 impl Habit {
     #[track_caller]
     pub fn of_caller(body: TypeId) -> Habit {
-        let hash = rustc_hash::FxBuildHasher.hash_one((body, std::ptr::from_ref(Location::caller())));
-        Habit((hash % COUNTERS.len() as u64) as u16)
+        Habit::of((body, std::ptr::from_ref(Location::caller())))
+    }
+
+    pub fn of(call: impl Hash) -> Habit {
+        Habit((rustc_hash::FxBuildHasher.hash_one(call) % COUNTERS.len() as u64) as u16)
     }
 
     /// At first it is `Write`, which one run that only reads puts right.

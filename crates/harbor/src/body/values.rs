@@ -25,6 +25,16 @@ impl Tx {
         self.typed(Key::plain(object), Intent::Guessed(Habit::of_caller(self.body_type)))
     }
 
+    /// [`Tx::get`] for an interpreter, whose calls all come from one line. `call` tells them apart.
+    #[doc(hidden)]
+    pub fn get_at<T: Serialize + DeserializeOwned>(
+        &mut self,
+        call: i64,
+        object: &Object<T>,
+    ) -> Result<Option<T>> {
+        self.typed(Key::plain(object), Intent::Guessed(Habit::of(call)))
+    }
+
     /// Like [`Tx::get`], for an object that the body will go on to write. Where it was not declared, this
     /// always fetches the writable version.
     pub fn get_for_update<T: Serialize + DeserializeOwned>(

@@ -7,7 +7,7 @@ use super::clock::timespec;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 /// What a source is watched for, or is ready for.
@@ -56,6 +56,12 @@ impl Epoll {
             // Linux before 5.11 counts only whole milliseconds.
             _ = epoll::wait(&self.0, spare_capacity(events), timeout.as_ref());
         }
+    }
+}
+
+impl AsRawFd for Epoll {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_raw_fd()
     }
 }
 

@@ -33,7 +33,7 @@ pub(crate) struct Runtime {
     pub procedures: Arc<Procedures>,
     /// Alive for as long as anything may still touch the disk.
     pub directory: Weak<Directory>,
-    pub(super) epoll: Arc<Epoll>,
+    pub epoll: Arc<Epoll>,
     pub(super) watchdog: Watchdog,
 }
 

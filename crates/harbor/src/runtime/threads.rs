@@ -32,8 +32,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const RESOURCE_BACKOFF: Duration = Duration::from_millis(50);
 /// A worker keeps as many spare stacks as it has in use, and so many more.
 const SPARE_STACKS: usize = 16;
-/// For callbacks. Bodies have stacks of their own.
-const STACK_BYTES: usize = 4 << 20;
+/// For callbacks, and for Python, whose limits on recursion assume this much. Rust bodies have stacks of their own.
+const STACK_BYTES: usize = 8 << 20;
 const EVENTS_AT_ONCE: usize = 256;
 
 type Locked<'a> = MutexGuard<'a, Driver>;

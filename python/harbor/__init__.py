@@ -1,0 +1,58 @@
+"""Harbor is a transactional memory that spans machines and survives them.
+
+A transaction is a function. It runs in the process that submits it, and the objects that it needs travel there.
+
+    with Harbor.open("data") as node:
+        visits = Object("visits", int)
+        node.atomically(lambda tx: tx.set(visits, tx.get(visits, 0) + 1))
+
+Start with `Harbor`, which is a running node, and `Tx`, which is what a body sees.
+"""
+
+from ._collections import Map, Queue
+from ._errors import (
+    Abandoned,
+    Cancelled,
+    ConfigError,
+    DeadlineMissed,
+    EncodingError,
+    Error,
+    OutOfMemory,
+    Retry,
+    TimedOut,
+    TimeLimit,
+    TooLarge,
+    Unavailable,
+    Unknown,
+    UsageError,
+)
+from ._native import log_to_stderr
+from ._node import Harbor
+from ._results import Follow, Pending
+from ._tx import Tx
+from ._values import Object
+
+__all__ = [
+    "Abandoned",
+    "Cancelled",
+    "ConfigError",
+    "DeadlineMissed",
+    "EncodingError",
+    "Error",
+    "Follow",
+    "Harbor",
+    "Map",
+    "Object",
+    "OutOfMemory",
+    "Pending",
+    "Queue",
+    "Retry",
+    "TimeLimit",
+    "TimedOut",
+    "TooLarge",
+    "Tx",
+    "Unavailable",
+    "Unknown",
+    "UsageError",
+    "log_to_stderr",
+]

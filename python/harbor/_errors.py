@@ -1,0 +1,57 @@
+"""All that can go wrong. `src/errors.rs` finds these classes by name."""
+
+
+class Error(Exception):
+    """After any of these but `Unknown`, the transaction certainly changed nothing."""
+
+
+class Unavailable(Error):
+    """The node is stopping, or cannot reach a working majority. Try again, or try another node."""
+
+
+class Unknown(Error):
+    """The transaction may have committed. Send it again with its token to find out."""
+
+
+class DeadlineMissed(Error, TimeoutError):
+    """It still waited for objects at its `deadline`."""
+
+
+class TimedOut(Error, TimeoutError):
+    """What it waited for had not come at its `timeout`."""
+
+
+class Cancelled(Error):
+    """It was cancelled before it could commit."""
+
+
+class TimeLimit(Error):
+    """The body ran for more than five seconds."""
+
+
+class TooLarge(Error):
+    """An object, or the transaction, is over a size limit."""
+
+
+class OutOfMemory(Error):
+    """The cluster is at its memory limit."""
+
+
+class EncodingError(Error, ValueError):
+    """A value cannot be stored, or does not fit the type through which it was used."""
+
+
+class ConfigError(Error):
+    """The cluster file is invalid, or the data directory is foreign, damaged or in use."""
+
+
+class UsageError(Error, RuntimeError):
+    """Something was called where it cannot work, such as `atomically` within a body."""
+
+
+class Retry(BaseException):
+    """Leaves a body that has called `Tx.retry`. Catching it changes nothing: use `Tx.or_else`."""
+
+
+class Abandoned(BaseException):
+    """Leaves a run of a body whose result will not be used. Catching it changes nothing."""

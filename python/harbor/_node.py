@@ -1,0 +1,148 @@
+"""Starting a node, using it, and stopping it."""
+
+import math
+import os
+import time
+from collections.abc import Callable, Iterable
+from typing import Any, TypeVar, overload
+
+from . import _native, _process
+from ._errors import Unavailable
+from ._results import SIGNAL_CHECK_SECONDS, Follow, Pending
+from ._tx import Body, Tx
+from ._values import Codec, Key, Object, as_object, key_bytes, key_list
+
+T = TypeVar("T")
+
+
+class Harbor:
+    """A node of a cluster, running in this process. Any thread may use it.
+
+    It runs until `close`, the end of its `with` block, or the end of the program.
+    """
+
+    def __init__(self, node: _native.Node) -> None:
+        """Use `Harbor.open` or `Harbor.start`."""
+        if not isinstance(node, _native.Node):
+            raise TypeError("use Harbor.open(directory) or Harbor.start(cluster_file, id)")
+        self._node = node
+        _process.add(node)
+
+    @classmethod
+    def open(cls, directory: str | os.PathLike[str]) -> "Harbor":
+        """Opens or creates a durable cluster of one node, with no sockets, and returns once it serves."""
+        return cls(_native.Node.open(directory))
+
+    @classmethod
+    def start(cls, cluster_file: str | os.PathLike[str], id: int) -> "Harbor":
+        """Starts node `id` of a cluster, and returns without waiting for the others."""
+        return cls(_native.Node.start(cluster_file, id))
+
+    @property
+    def id(self) -> int:
+        """Which node of the cluster this is."""
+        return self._node.id()
+
+    def wait_until_serving(self, timeout: float | None = None) -> None:
+        """Blocks until this node can run transactions. After `timeout` seconds it raises `Unavailable`."""
+        end = time.monotonic() + (math.inf if timeout is None else timeout)
+        while True:
+            try:
+                return self._node.wait_until_serving(SIGNAL_CHECK_SECONDS)
+            except Unavailable:
+                if time.monotonic() >= end:
+                    raise
+
+    def atomically(
+        self,
+        body: Callable[[Tx], T],
+        *,
+        reads: Iterable[Key] = (),
+        writes: Iterable[Key] = (),
+        deadline: float | None = None,
+        timeout: float | None = None,
+        token: str | bytes | None = None,
+        returns: object = Any,
+    ) -> T:
+        """Runs `body` as one transaction, blocks until that is durable, and returns what the body returned.
+
+        The body runs on one of the node's threads, perhaps more than once. So it should affect the world only through
+        its `Tx` and its result. If it raises an exception, nothing is written, and the exception is raised here.
+
+        reads, writes: Keys to fetch in one trip. A body may use others too, but one that keeps to these is not run
+            again however many others want them. One that declares only reads runs on a snapshot.
+        deadline: Raises `DeadlineMissed` if it still waits for objects after so many seconds.
+        timeout: Raises `TimedOut` if the body still calls `Tx.retry` after so many seconds.
+        token: Makes it safe to send again, to any node, for ten minutes. A repeat of one that has committed is not
+            run, and returns the first result, which is therefore stored.
+        returns: With a token, the type of that result, if it is not plain data.
+        """
+        return self._submit(body, reads, writes, deadline, timeout, token, returns).wait()
+
+    async def atomically_async(
+        self,
+        body: Callable[[Tx], T],
+        *,
+        reads: Iterable[Key] = (),
+        writes: Iterable[Key] = (),
+        deadline: float | None = None,
+        timeout: float | None = None,
+        token: str | bytes | None = None,
+        returns: object = Any,
+    ) -> T:
+        """`atomically` for asyncio. The body is still a plain function, and does not run in the event loop."""
+        return await self._submit(body, reads, writes, deadline, timeout, token, returns)
+
+    def submit(
+        self,
+        body: Callable[[Tx], T],
+        *,
+        reads: Iterable[Key] = (),
+        writes: Iterable[Key] = (),
+        deadline: float | None = None,
+        timeout: float | None = None,
+        token: str | bytes | None = None,
+        returns: object = Any,
+    ) -> Pending[T]:
+        """Like `atomically`, but returns at once, so that one thread can keep many transactions in flight."""
+        return self._submit(body, reads, writes, deadline, timeout, token, returns)
+
+    @overload
+    def follow(self, object: Object[T]) -> Follow[T]: ...
+    @overload
+    def follow(self, object: str | bytes) -> Follow[Any]: ...
+    def follow(self, object: Any) -> Follow[Any]:
+        """The object's present value, and then each different one. Iterate with `for`, or with `async for`."""
+        object = as_object(object)
+        return Follow(self._node.follow(object.key), object._codec)
+
+    def close(self) -> None:
+        """Refuses new transactions, finishes the open ones, gives this node's roles to others, and stops."""
+        _process.stop(self._node, gracefully=True)
+
+    def halt(self) -> None:
+        """Stops at once, as in a crash: all that was acknowledged is safe, and open transactions fail."""
+        _process.stop(self._node, gracefully=False)
+
+    def __enter__(self) -> "Harbor":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _submit(
+        self,
+        function: Callable[[Tx], T],
+        reads: Iterable[Key],
+        writes: Iterable[Key],
+        deadline: float | None,
+        timeout: float | None,
+        token: str | bytes | None,
+        returns: object,
+    ) -> Pending[T]:
+        codec: Codec[T] | None = None
+        if token is not None:
+            token, codec = key_bytes(token), Codec("the token's result", returns)
+        body = Body(function, codec)
+        answers = self._node.submit(body.run, key_list(reads), key_list(writes), deadline, timeout, token)
+        return Pending(answers, body, codec)

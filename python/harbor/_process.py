@@ -1,0 +1,80 @@
+"""What becomes of this process's nodes when it exits or forks."""
+
+import atexit
+import contextlib
+import os
+import re
+from dataclasses import dataclass
+
+from . import _native
+from ._errors import UsageError
+
+
+@dataclass(frozen=True)
+class _Holdings:
+    """Where to find a node's descriptors."""
+
+    epoll: int
+    http_port: int | None
+    directory: str
+
+    def close(self) -> None:
+        """Closes the sockets, and the directory, which is what is locked."""
+        with open(f"/proc/self/fdinfo/{self.epoll}") as info:
+            inodes = [int(inode, 16) for inode in re.findall(r"^tfd:.* ino:(\w+)", info.read(), re.MULTILINE)]
+        ours = {self.directory, *(f"socket:[{inode}]" for inode in inodes)}
+        for descriptor in map(int, os.listdir("/proc/self/fd")):
+            with contextlib.suppress(OSError):
+                is_ours = os.readlink(f"/proc/self/fd/{descriptor}") in ours
+                if is_ours or (self.http_port and _native.local_port(descriptor) == self.http_port):
+                    os.close(descriptor)
+
+
+# A node runs until it is closed, whether or not anything else refers to it.
+_running: dict[_native.Node, _Holdings] = {}
+_has_started_node = False
+
+
+def add(node: _native.Node) -> None:
+    global _has_started_node
+    _has_started_node = True
+    epoll, http, directory = node.holdings()
+    http_port = int(http.rpartition(":")[2]) if http else None
+    _running[node] = _Holdings(epoll, http_port, os.path.realpath(directory))
+
+
+def stop(node: _native.Node, *, gracefully: bool) -> None:
+    """Does nothing to a node that has stopped, or that belongs to this process's parent."""
+    if _native.is_in_body():
+        raise UsageError("a transaction's body cannot stop a node")
+    try:
+        if gracefully and node in _running:
+            node.shutdown()
+    finally:
+        if _running.pop(node, None):
+            node.halt()
+
+
+@atexit.register
+def _close_all() -> None:
+    with contextlib.ExitStack() as steps:
+        steps.callback(_native.prepare_for_exit)
+        for node in list(_running):
+            steps.callback(stop, node, gracefully=True)
+
+
+def _disown_all() -> None:
+    """Closes the nodes' sockets and files in a forked child.
+
+    Left open, they would keep a dead parent's port and data directory from the process that is to replace it, and a
+    live parent's connections from ever closing.
+    """
+    if not _has_started_node:
+        return
+    _native.disown_nodes()
+    for holdings in _running.values():
+        holdings.close()
+    _running.clear()
+
+
+os.register_at_fork(after_in_child=_disown_all)

@@ -1,0 +1,180 @@
+"""What a body sees, and the greenlet in which it runs. The other end is `src/body.rs`."""
+
+import contextvars
+import sys
+from collections.abc import Callable, Iterable
+from types import CoroutineType
+from typing import Any, NoReturn, TypeVar, overload
+
+from greenlet import getcurrent
+
+from ._errors import Abandoned, Cancelled, Retry, UsageError
+from ._values import Codec, Key, Object, as_object, key_list
+
+T = TypeVar("T")
+U = TypeVar("U")
+
+# A run that has ignored so many requests to end is never resumed.
+_MOST_IGNORED = 100
+
+
+class Tx:
+    """One run of a body: a consistent state, with the body's own writes on top.
+
+    Using a key that was not declared suspends the body until the object is here, and its thread runs other bodies
+    meanwhile. So hold no lock across a call on a `Tx`, just as across an `await`.
+    """
+
+    __slots__ = ("_body", "_greenlet", "_ending", "_ignored")
+
+    def __init__(self, body: object) -> None:
+        self._body = id(getattr(body, "__code__", None))
+        self._greenlet: Any = getcurrent()
+        # Once it is set, the run can do nothing more, whatever the body catches.
+        self._ending: type[Retry | Abandoned] | None = None
+        self._ignored = 0
+
+    @overload
+    def get(self, object: Object[T]) -> T | None: ...
+    @overload
+    def get(self, object: Object[T], default: T) -> T: ...
+    @overload
+    def get(self, object: Object[T], default: U) -> T | U: ...
+    @overload
+    def get(self, object: str | bytes, default: object = None) -> Any: ...
+    def get(self, object: Any, default: Any = None) -> Any:
+        """A copy of the object's value, or `default` if it does not exist.
+
+        If it was not declared, it is fetched for writing when this very call is usually followed by a write.
+        """
+        object, caller = as_object(object), sys._getframe(1)
+        found = self._ask("get", object.key, hash((self._body, id(caller.f_code), caller.f_lasti)))
+        return object._codec.decode(found[0]) if found else default
+
+    @overload
+    def get_for_update(self, object: Object[T]) -> T | None: ...
+    @overload
+    def get_for_update(self, object: Object[T], default: T) -> T: ...
+    @overload
+    def get_for_update(self, object: Object[T], default: U) -> T | U: ...
+    @overload
+    def get_for_update(self, object: str | bytes, default: object = None) -> Any: ...
+    def get_for_update(self, object: Any, default: Any = None) -> Any:
+        """Like `get`, for an object that the body will go on to write."""
+        object = as_object(object)
+        found = self._ask("get_for_update", object.key)
+        return object._codec.decode(found[0]) if found else default
+
+    @overload
+    def set(self, object: Object[T], value: T) -> None: ...
+    @overload
+    def set(self, object: str | bytes, value: object) -> None: ...
+    def set(self, object: Any, value: Any) -> None:
+        """Stores a copy of the value. Raises `EncodingError` if it could not be read back."""
+        object = as_object(object)
+        self._ask("set", object.key, object._codec.encode(value))
+
+    def delete(self, object: Object[Any] | str | bytes) -> bool:
+        """Returns whether it existed."""
+        return bool(self._ask("delete", as_object(object).key))
+
+    def prefetch(self, *, reads: Iterable[Key] = (), writes: Iterable[Key] = ()) -> None:
+        """Fetches several undeclared keys in one trip. They count as read."""
+        self._ask("prefetch", key_list(reads), key_list(writes))
+
+    def check(self) -> None:
+        """Ends the run if its result will go unused. A long body should call this now and then."""
+        self._ask("check")
+
+    def retry(self) -> NoReturn:
+        """Drops this run's writes, and runs the body again once something that it has read has changed."""
+        self._must_go_on()
+        self._ending = Retry
+        raise Retry
+
+    def wake_after(self, seconds: float) -> None:
+        """If this run retries, the body runs again after so long though nothing has changed."""
+        self._ask("wake_after", seconds)
+
+    def or_else(self, first: "Callable[[Tx], T]", *others: "Callable[[Tx], T]") -> T:
+        """The result of the first alternative that does not retry. The writes of those that did are undone.
+
+        If all retry, so does this, and it waits for what any of them has read.
+        """
+        *earlier, last = first, *others
+        for alternative in earlier:
+            self._ask("begin_alternative")
+            try:
+                result = alternative(self)
+                if self._ending is not Retry:
+                    return result
+            except BaseException:
+                if self._ending is not Retry:
+                    raise
+            finally:
+                if self._ending is None:
+                    self._ask("end_alternative", False)
+            self._ending, self._ignored = None, 0
+            self._ask("end_alternative", True)
+        return last(self)
+
+    def _ask(self, *request: object) -> Any:
+        """Has the Rust body carry out a request, of those in `src/requests.rs`."""
+        self._must_go_on()
+        answer, exception = self._greenlet.parent.switch(request)
+        if exception is None:
+            return answer
+        if isinstance(exception, Abandoned):
+            self._ending = Abandoned
+        raise exception
+
+    def _must_go_on(self) -> None:
+        if self._greenlet is not getcurrent():
+            raise UsageError("a Tx may be used only by its body, on the body's thread, until the body ends")
+        if self._ending is not None:
+            self._ignored += 1
+            if self._ignored > _MOST_IGNORED:
+                problem = f"the body keeps catching harbor.{self._ending.__name__}, and must let it pass"
+                self._greenlet.parent.switch(("stuck", UsageError(problem)))  # type: ignore[union-attr]
+            raise self._ending
+
+
+class Body:
+    """A transaction's function, with all that its runs share."""
+
+    __slots__ = ("_function", "_context", "_result", "is_cancelled")
+
+    def __init__(self, function: Callable[[Tx], Any], result: Codec[Any] | None) -> None:
+        if not callable(function):
+            raise TypeError(f"a body is a function of a Tx, not {type(function).__name__}")
+        self._function, self._context, self._result = function, contextvars.copy_context(), result
+        self.is_cancelled = False
+
+    def run(self) -> tuple[str, object]:
+        """Makes one run, and says how it ended."""
+        if self.is_cancelled:
+            return "raised", Cancelled("the transaction was cancelled")
+        tx = Tx(self._function)
+        try:
+            # Runs may overlap, and each must begin alike.
+            result = self._context.copy().run(self._function, tx)
+            if isinstance(result, CoroutineType):
+                result.close()
+                raise TypeError(
+                    "a body is a plain function, not `async def`: calls on its Tx need no `await`"
+                )
+            if tx._ending is None:
+                return "returned", result if self._result is None else self._result.encode(result)
+        except BaseException as exception:
+            if tx._ending is None:
+                return "raised", exception
+        finally:
+            tx._greenlet = None
+        return "retry" if tx._ending is Retry else "abandoned", None
+
+
+def serve() -> NoReturn:
+    """A greenlet's life: it is given a `Body.run`, says how that ended, and is resumed to wait for the next."""
+    switch = getcurrent().parent.switch  # type: ignore[union-attr]
+    while True:
+        switch(switch()())

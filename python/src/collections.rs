@@ -1,0 +1,132 @@
+//! [Requests](crate::requests) of a queue or a map: `("collection", handle, name, arguments...)`.
+
+use crate::requests::{Request, list, none, unknown, with};
+use crate::values::{EncodingError, from_python};
+use ciborium::Value;
+use harbor::collections::AnyKey;
+use harbor::{Map, Queue};
+use pyo3::prelude::*;
+use pyo3::types::{PyString, PyTuple};
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+#[pyclass(frozen, module = "harbor._native")]
+pub struct QueueHandle(Queue<Value>);
+
+#[pyclass(frozen, module = "harbor._native")]
+pub struct MapHandle(Map<AnyKey, Value>);
+
+#[pymethods]
+impl QueueHandle {
+    #[new]
+    fn new(key: &[u8]) -> QueueHandle {
+        QueueHandle(Queue::new(key))
+    }
+}
+
+#[pymethods]
+impl MapHandle {
+    #[new]
+    fn new(key: &[u8]) -> MapHandle {
+        MapHandle(Map::new(key))
+    }
+}
+
+pub fn parse(words: &Bound<PyTuple>) -> PyResult<Request> {
+    let (handle, name) = (words.get_item(1)?, words.get_item(2)?);
+    let (name, argument) = (name.cast::<PyString>()?.to_str()?, |index| words.get_item(3 + index));
+    match handle.cast::<QueueHandle>() {
+        Ok(queue) => of_queue(queue.get().0.clone(), name, argument),
+        Err(_) => of_map(handle.cast::<MapHandle>()?.get().0.clone(), name, argument),
+    }
+}
+
+fn of_queue<'py>(
+    queue: Queue<Value>,
+    name: &str,
+    argument: impl Fn(usize) -> PyResult<Bound<'py, PyAny>>,
+) -> PyResult<Request> {
+    let item = || from_python(&argument(0)?);
+    match name {
+        "push_back" => with(item()?, move |tx, item| queue.push_back(tx, &item).map(none)),
+        "push_front" => with(item()?, move |tx, item| queue.push_front(tx, &item).map(none)),
+        "pop_front" => with((), move |tx, ()| queue.pop_front(tx).map(list)),
+        "pop_back" => with((), move |tx, ()| queue.pop_back(tx).map(list)),
+        "front" => with((), move |tx, ()| queue.front(tx).map(list)),
+        "back" => with((), move |tx, ()| queue.back(tx).map(list)),
+        "range" => with(argument(0)?.extract()?..at_most(argument(1)?)?, move |tx, indexes| {
+            queue.range(tx, indexes).map(list)
+        }),
+        "len" => with((), move |tx, ()| queue.len(tx).map(count)),
+        "is_empty" => with((), move |tx, ()| queue.is_empty(tx).map(Value::Bool)),
+        "clear" => with((), move |tx, ()| queue.clear(tx).map(none)),
+        _ => unknown(name),
+    }
+}
+
+fn of_map<'py>(
+    map: Map<AnyKey, Value>,
+    name: &str,
+    argument: impl Fn(usize) -> PyResult<Bound<'py, PyAny>>,
+) -> PyResult<Request> {
+    let key = |index| to_key(from_python(&argument(index)?)?);
+    let bound = |index| if argument(index)?.is_none() { Ok(None) } else { key(index).map(Some) };
+    let range = || {
+        let start = bound(0)?.map(Included).or(bound(1)?.map(Excluded)).unwrap_or(Unbounded);
+        PyResult::Ok(((start, bound(2)?.map_or(Unbounded, Excluded)), at_most(argument(3)?)?))
+    };
+    match name {
+        "get" => with(key(0)?, move |tx, key| map.get(tx, &key).map(list)),
+        "get_for_update" => with(key(0)?, move |tx, key| map.get_for_update(tx, &key).map(list)),
+        "contains" => with(key(0)?, move |tx, key| map.contains_key(tx, &key).map(Value::Bool)),
+        "insert" => with((key(0)?, from_python(&argument(1)?)?), move |tx, (key, value)| {
+            map.insert(tx, &key, &value).map(Value::Bool)
+        }),
+        "remove" => with(key(0)?, move |tx, key| map.remove(tx, &key).map(list)),
+        "range" => with(range()?, move |tx, (bounds, limit)| map.range(tx, bounds, limit).map(entries)),
+        "range_rev" => {
+            with(range()?, move |tx, (bounds, limit)| map.range_rev(tx, bounds, limit).map(entries))
+        }
+        "pop_first" => with((), move |tx, ()| map.pop_first(tx).map(entries)),
+        "pop_last" => with((), move |tx, ()| map.pop_last(tx).map(entries)),
+        "len" => with((), move |tx, ()| map.len(tx).map(count)),
+        "is_empty" => with((), move |tx, ()| map.is_empty(tx).map(Value::Bool)),
+        "clear" => with((), move |tx, ()| map.clear(tx).map(none)),
+        _ => unknown(name),
+    }
+}
+
+fn at_most(limit: Bound<PyAny>) -> PyResult<usize> {
+    Ok(limit.extract::<Option<usize>>()?.unwrap_or(usize::MAX))
+}
+
+fn count(count: usize) -> Value {
+    Value::from(count as u64)
+}
+
+fn entries(entries: impl IntoIterator<Item = (AnyKey, Value)>) -> Value {
+    list(entries.into_iter().map(|(key, value)| list([from_key(key), value])))
+}
+
+fn to_key(value: Value) -> PyResult<AnyKey> {
+    Ok(match value {
+        Value::Bool(truth) => AnyKey::Bool(truth),
+        Value::Float(float) => AnyKey::Float(float),
+        Value::Bytes(bytes) => AnyKey::Bytes(bytes),
+        Value::Text(text) => AnyKey::Text(text),
+        Value::Array(fields) => AnyKey::Tuple(fields.into_iter().map(to_key).collect::<PyResult<_>>()?),
+        other => AnyKey::Int(other.deserialized().map_err(|_| {
+            EncodingError::new_err("a map's key is an int, float, bool, str or bytes, or a tuple of those")
+        })?),
+    })
+}
+
+fn from_key(key: AnyKey) -> Value {
+    match key {
+        AnyKey::Bool(truth) => truth.into(),
+        AnyKey::Int(integer) => integer.into(),
+        AnyKey::Float(float) => float.into(),
+        AnyKey::Bytes(bytes) => bytes.into(),
+        AnyKey::Text(text) => text.into(),
+        AnyKey::Tuple(fields) => list(fields.into_iter().map(from_key)),
+    }
+}

@@ -1,0 +1,30 @@
+//! The native half of the Python package, `harbor._native`. Users see only the half in `harbor/`.
+//!
+//! A Python body runs on the node's own thread, as a Rust one does, but in a greenlet. Each call on its `Tx` leaves the
+//! greenlet with a request, which an ordinary Rust body carries out ([`body`]). So while Harbor has that body
+//! suspended, the thread has no Python frame and no GIL ([`interpreter`]). Results go back to callers with no need
+//! for the GIL ([`answers`]). See `journal/python.md`.
+
+mod answers;
+mod body;
+mod collections;
+mod errors;
+mod fork;
+mod interpreter;
+mod node;
+mod requests;
+mod values;
+
+#[pyo3::pymodule(name = "_native", gil_used = true)]
+mod native {
+    #[pymodule_export]
+    use crate::answers::{Answers, Mailbox};
+    #[pymodule_export]
+    use crate::collections::{MapHandle, QueueHandle};
+    #[pymodule_export]
+    use crate::fork::{disown_nodes, local_port};
+    #[pymodule_export]
+    use crate::interpreter::{is_in_body, prepare_for_exit};
+    #[pymodule_export]
+    use crate::node::{Node, log_to_stderr};
+}

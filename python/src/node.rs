@@ -1,0 +1,115 @@
+//! A node, and submitting transactions to it.
+
+use crate::answers::{Answers, Source};
+use crate::body;
+use crate::errors::to_exception;
+use crate::fork::{ParentOnly, refuse_in_child};
+use crate::interpreter::is_in_body;
+use crate::values::{duration, from_python};
+use harbor::{Config, Error, Harbor, NodeId, Object, Result};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use std::os::fd::RawFd;
+use std::path::PathBuf;
+use std::time::Instant;
+use tracing_subscriber::filter::LevelFilter;
+
+#[pyclass(frozen, module = "harbor._native")]
+pub struct Node(ParentOnly<Harbor>);
+
+#[pymethods]
+impl Node {
+    #[staticmethod]
+    fn open(py: Python, directory: PathBuf) -> PyResult<Node> {
+        refuse_in_child()?;
+        blocking(py, || Ok(Node(ParentOnly::new(Harbor::open(directory)?))))
+    }
+
+    #[staticmethod]
+    fn start(py: Python, file: PathBuf, id: u16) -> PyResult<Node> {
+        refuse_in_child()?;
+        blocking(py, || Ok(Node(ParentOnly::new(Harbor::start(Config::load(file)?, NodeId(id))?))))
+    }
+
+    fn id(&self) -> PyResult<u16> {
+        Ok(self.0.get()?.id().0)
+    }
+
+    /// How a forked child can find this node's descriptors: its `epoll`, its HTTP address and its data directory.
+    fn holdings(&self) -> PyResult<(RawFd, Option<String>, PathBuf)> {
+        let harbor = self.0.get()?;
+        let own = harbor.config().node(harbor.id()).expect("it was started from this file");
+        Ok((harbor.internal().epoll_descriptor(), own.metrics.clone(), own.data_dir.clone()))
+    }
+
+    fn wait_until_serving(&self, py: Python, timeout: f64) -> PyResult<()> {
+        let timeout = duration(timeout)?;
+        let harbor = self.0.get()?;
+        blocking(py, || harbor.wait_until_serving(timeout))
+    }
+
+    fn shutdown(&self, py: Python) -> PyResult<()> {
+        let harbor = self.0.get()?;
+        blocking(py, || harbor.shutdown())
+    }
+
+    fn halt(&self, py: Python) -> PyResult<()> {
+        let harbor = self.0.get()?;
+        py.detach(|| harbor.halt());
+        Ok(())
+    }
+
+    /// `function` makes one run of the body, and says how it ended: see [`body`].
+    fn submit(
+        &self,
+        function: Bound<PyAny>,
+        reads: Vec<PyBackedBytes>,
+        writes: Vec<PyBackedBytes>,
+        deadline: Option<f64>,
+        timeout: Option<f64>,
+        token: Option<&[u8]>,
+    ) -> PyResult<Answers> {
+        if is_in_body() {
+            return Err(to_exception(function.py(), Error::Nested));
+        }
+        let function = function.unbind();
+        let mut transaction = self.0.get()?.transaction().reads(reads).writes(writes);
+        if let Some(within) = deadline {
+            transaction = transaction.deadline(Instant::now() + duration(within)?);
+        }
+        if let Some(timeout) = timeout {
+            transaction = transaction.timeout(duration(timeout)?);
+        }
+        Ok(Answers::new(match token {
+            None => Source::Transaction(
+                transaction
+                    .run_async(move |tx| body::run(tx, &function, |result| Ok(result.clone().unbind()))),
+            ),
+            Some(token) => Source::Idempotent(
+                transaction.token(token).run_async(move |tx| body::run(tx, &function, from_python)),
+            ),
+        }))
+    }
+
+    fn follow(&self, key: &[u8]) -> PyResult<Answers> {
+        Ok(Answers::new(Source::Follow(self.0.get()?.follow(&Object::new(key)))))
+    }
+}
+
+/// Writes the nodes' messages of this level and above to stderr. Only the first call counts.
+#[pyfunction]
+#[pyo3(signature = (level = "info"))]
+pub fn log_to_stderr(level: &str) -> PyResult<()> {
+    let level: LevelFilter = level.parse().map_err(|error| PyValueError::new_err(format!("{error}")))?;
+    _ = tracing_subscriber::fmt()
+        .with_max_level(level)
+        .with_target(false)
+        .with_writer(std::io::stderr)
+        .try_init();
+    Ok(())
+}
+
+fn blocking<T: Send>(py: Python, work: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
+    py.detach(work).map_err(|error| to_exception(py, error))
+}

@@ -1,0 +1,83 @@
+//! What a Python body can ask of its [`Tx`].
+//!
+//! A request is read with the GIL, on the thread's stack. It is carried out on the run's stack, where it may be
+//! suspended, and so holds no Python object.
+
+use crate::values::{duration, from_python};
+use ciborium::Value;
+use harbor::{Mode, Object, Result, Savepoint, Tx};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyTuple};
+
+pub type Request = Box<dyn FnOnce(&mut Tx, &mut RunState) -> Result<Value> + Send>;
+
+/// What one run keeps between requests.
+#[derive(Default)]
+pub struct RunState {
+    /// One for each alternative of `or_else` that is under way, the innermost last.
+    savepoints: Vec<Savepoint>,
+}
+
+/// `words` is the name, and then its arguments.
+pub fn parse(name: &str, words: &Bound<PyTuple>) -> PyResult<Request> {
+    let word = |index| words.get_item(index);
+    let object = || PyResult::Ok(Object::<Value>::new(word(1)?.cast::<PyBytes>()?.as_bytes()));
+    match name {
+        "get" => {
+            with((object()?, word(2)?.extract()?), |tx, (object, call)| tx.get_at(call, &object).map(list))
+        }
+        "get_for_update" => with(object()?, |tx, object| tx.get_for_update(&object).map(list)),
+        "set" => with((object()?, from_python(&word(2)?)?), |tx, (object, value)| {
+            tx.set(&object, &value).map(none)
+        }),
+        "delete" => with(object()?, |tx, object| tx.delete(&object).map(Value::Bool)),
+        "prefetch" => {
+            with((word(1)?.extract()?, word(2)?.extract()?), |tx, (reads, writes): (Keys, Keys)| {
+                let reads = reads.into_iter().map(|key| (key, Mode::Read));
+                tx.prefetch_each(writes.into_iter().map(|key| (key, Mode::Write)).chain(reads)).map(none)
+            })
+        }
+        "check" => with((), |tx, ()| tx.check().map(none)),
+        "wake_after" => with(duration(word(1)?.extract()?)?, |tx, span| {
+            tx.wake_after(span);
+            Ok(Value::Null)
+        }),
+        "begin_alternative" => Ok(Box::new(|tx, state| {
+            state.savepoints.push(tx.savepoint());
+            Ok(Value::Null)
+        })),
+        "end_alternative" => {
+            let has_retried: bool = word(1)?.extract()?;
+            Ok(Box::new(move |tx, state| {
+                if let Some(savepoint) = state.savepoints.pop().filter(|_| has_retried) {
+                    tx.rollback_to(savepoint);
+                }
+                Ok(Value::Null)
+            }))
+        }
+        _ => unknown(name),
+    }
+}
+
+type Keys = Vec<Vec<u8>>;
+
+pub fn with<A: Send + 'static>(
+    arguments: A,
+    work: impl FnOnce(&mut Tx, A) -> Result<Value> + Send + 'static,
+) -> PyResult<Request> {
+    Ok(Box::new(move |tx, _| work(tx, arguments)))
+}
+
+pub fn unknown(name: &str) -> PyResult<Request> {
+    Err(PyValueError::new_err(format!("no such request: {name}")))
+}
+
+/// A value that may be missing is a list of one or none, since `None` is a value too.
+pub fn list(values: impl IntoIterator<Item = Value>) -> Value {
+    Value::Array(values.into_iter().collect())
+}
+
+pub fn none((): ()) -> Value {
+    Value::Null
+}

@@ -1,0 +1,68 @@
+import os
+import subprocess
+import sys
+import textwrap
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from local_cluster import write_cluster_file
+
+from harbor import Harbor
+
+Spawn = Callable[..., "subprocess.Popen[str]"]
+
+
+@pytest.fixture
+def node(tmp_path: Path) -> Iterator[Harbor]:
+    with Harbor.open(tmp_path / "data") as node:
+        yield node
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[list[Harbor]]:
+    """Three nodes, all in this process."""
+    file = write_cluster_file(tmp_path, 3)
+    with ExitStack() as stack:
+        nodes = [Harbor.start(file, id) for id in range(3)]
+        for node in nodes:
+            stack.callback(node.halt)
+        for node in nodes:
+            node.wait_until_serving(60)
+        yield nodes
+
+
+@pytest.fixture
+def spawn(tmp_path: Path) -> Iterator[Spawn]:
+    """Starts a program in the test's folder, with pipes for its input and output. It is killed when the test ends."""
+    with ExitStack() as stack:
+
+        def spawn(*command: object) -> "subprocess.Popen[str]":
+            pipe, words = subprocess.PIPE, [str(word) for word in command]
+            process = stack.enter_context(
+                subprocess.Popen(words, cwd=tmp_path, stdin=pipe, stdout=pipe, text=True)
+            )
+            stack.callback(process.kill)
+            return process
+
+        yield spawn
+
+
+@pytest.fixture
+def script(spawn: Spawn) -> Spawn:
+    """Starts another interpreter on some source."""
+    prelude = "import asyncio, os, sys, threading, time\nfrom harbor import *\n"
+    return lambda source, *args: spawn(sys.executable, "-u", "-c", prelude + textwrap.dedent(source), *args)
+
+
+def read_line(process: "subprocess.Popen[str]") -> str:
+    assert process.stdout
+    return str(process.stdout.readline().strip())
+
+
+def rust_example(name: str) -> Path:
+    target = Path(__file__).parents[2] / os.environ.get("CARGO_TARGET_DIR", "target")
+    program = target / "debug" / "examples" / name
+    assert program.exists(), f"{program} is missing; scripts/test-python.sh builds it"
+    return program

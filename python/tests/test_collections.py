@@ -1,0 +1,103 @@
+"""Queues and maps, beside Python's own, at sizes at which they are split."""
+
+import collections
+import random
+from datetime import datetime
+from typing import Any
+
+import pytest
+
+from harbor import EncodingError, Harbor, Map, Queue, Tx
+
+
+def test_a_queue_agrees_with_a_deque(cluster: list[Harbor]) -> None:
+    queue, rng = Queue("queue", str), random.Random(1)
+    model: collections.deque[str] = collections.deque()
+    for round in range(40):
+        pushes = 0.8 if round < 15 else 0.25
+        steps = [(rng.random() < pushes, rng.random() < 0.5, f"{rng.random()} " * 4) for _ in range(100)]
+
+        def body(tx: Tx) -> collections.deque[str]:
+            after = model.copy()
+            for is_push, at_front, item in steps:
+                if is_push:
+                    (queue.push_front if at_front else queue.push_back)(tx, item)
+                    (after.appendleft if at_front else after.append)(item)
+                else:
+                    expected = (after.popleft if at_front else after.pop)() if after else None
+                    assert (queue.pop_front if at_front else queue.pop_back)(tx) == expected
+            assert (queue.len(tx), queue.is_empty(tx)) == (len(after), not after)
+            assert (queue.front(tx), queue.back(tx)) == ((after[0], after[-1]) if after else (None, None))
+            assert queue.range(tx) == list(after) and queue.range(tx, 3, 70) == list(after)[3:70]
+            return after
+
+        model = rng.choice(cluster).atomically(body)
+
+
+def test_a_map_agrees_with_a_sorted_dict(cluster: list[Harbor]) -> None:
+    slots, rng = Map("slots", tuple[int, str], str), random.Random(1)
+    model: dict[tuple[int, str], str] = {}
+    for _ in range(25):
+        keys = [(rng.randrange(-500, 500), rng.choice(["", "a", "ø"])) for _ in range(100)]
+
+        def body(tx: Tx) -> dict[tuple[int, str], str]:
+            after = model.copy()
+            for key in keys[:80]:
+                assert slots.get(tx, key, for_update=True) == after.get(key)
+                assert slots.insert(tx, key, str(keys[0]) * 4) == (key not in after)
+                after[key] = str(keys[0]) * 4
+            for key in keys[80:]:
+                assert slots.contains(tx, key) == (key in after) and slots.get(tx, key, "") == after.get(
+                    key, ""
+                )
+                assert slots.remove(tx, key) == after.pop(key, None)
+            entries, (start, end) = sorted(after.items()), sorted(keys[:2])
+            within = [entry for entry in entries if start <= entry[0] < end]
+            assert slots.range(tx) == entries and slots.range(tx, start, end) == within
+            assert slots.range(tx, start, end, limit=5, reverse=True) == within[::-1][:5]
+            assert (
+                slots.range(tx, after=entries[3][0], limit=2) == entries[4:6]
+                and slots.range(tx, end, start) == []
+            )
+            assert (slots.first(tx), slots.last(tx), slots.len(tx)) == (entries[0], entries[-1], len(entries))
+            assert (slots.pop_first(tx), slots.pop_last(tx)) == (entries[0], entries[-1])
+            return dict(entries[1:-1])
+
+        model = rng.choice(cluster).atomically(body)
+    cluster[0].atomically(slots.clear)
+    assert cluster[1].atomically(slots.is_empty)
+
+
+def test_keys_of_each_kind_come_back(node: Harbor) -> None:
+    keys = [False, -(2**100), 2**64, 0.5, b"\xff", "text", (1, ("a", b"b"))]
+    anything, floats = Map("anything"), Map("floats", float, int)
+
+    def body(tx: Tx) -> Any:
+        for key in reversed(keys):
+            anything.insert(tx, key, None)
+        for number in 2, 1.5, 1:
+            floats.insert(tx, number, 0)
+        return [key for key, _ in anything.range(tx) + floats.range(tx)]
+
+    assert repr(node.atomically(body)) == repr([*keys, 1.0, 1.5, 2.0])
+
+
+def test_what_does_not_fit_is_refused_and_stays(node: Harbor) -> None:
+    def body(tx: Tx) -> None:
+        Queue("queue").push_back(tx, "text")
+        Map("map").insert(tx, 1, "text")
+        for misuse in [
+            lambda: Queue("queue", int).pop_front(tx),
+            lambda: Map("map", int, int).remove(tx, 1),
+            lambda: Map("map", str, str).pop_first(tx),
+            lambda: Map("map").insert(tx, None, 1),
+            lambda: Map("map").insert(tx, float("nan"), 1),
+            lambda: Map("map", datetime, int).insert(tx, datetime.now(), 1),
+            lambda: Map("queue").len(tx),
+            lambda: tx.get("queue"),
+        ]:
+            with pytest.raises(EncodingError):
+                misuse()  # type: ignore[no-untyped-call]
+        assert Queue("queue").range(tx) == ["text"] and Map("map").range(tx) == [(1, "text")]
+
+    node.atomically(body)

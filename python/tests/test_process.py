@@ -1,0 +1,121 @@
+"""Ctrl-C, fork and exit, each in an interpreter of its own."""
+
+import signal
+from pathlib import Path
+
+import pytest
+from conftest import Spawn, read_line
+from local_cluster import write_cluster_file
+
+from harbor import Harbor
+
+
+@pytest.mark.parametrize("call", ["node.atomically(take)", "asyncio.run(node.atomically_async(take))"])
+def test_ctrl_c_ends_a_wait_and_leaves_the_node_working(script: Spawn, call: str) -> None:
+    process = script(f"""
+        node = Harbor.open("data")
+        def take(tx):
+            if not tx.delete("ticket"):
+                print("waiting")
+                tx.retry()
+        try:
+            {call}
+        except KeyboardInterrupt:
+            node.atomically(lambda tx: tx.set("ticket", "unused"))
+            time.sleep(0.2)
+            print(node.atomically(lambda tx: tx.get("ticket")))
+    """)
+    assert read_line(process) == "waiting"
+    process.send_signal(signal.SIGINT)
+    assert process.communicate()[0].split()[-1] == "unused" and process.returncode == 0
+
+
+def test_ctrl_c_ends_a_wait_for_the_cluster(script: Spawn, tmp_path: Path) -> None:
+    source = "node = Harbor.start(sys.argv[1], 0); print('started'); node.wait_until_serving()"
+    process = script(source, write_cluster_file(tmp_path, 3))
+    assert read_line(process) == "started"
+    process.send_signal(signal.SIGINT)
+    assert process.wait() == -signal.SIGINT
+
+
+@pytest.mark.parametrize(
+    "rest",
+    ["tx.get(str(time.time()))", "tx.retry()", "while True: pass", "while True: time.sleep(0.0001)"],
+)
+@pytest.mark.parametrize("ending", ["", "node.halt()"])
+def test_the_interpreter_exits_while_bodies_run(script: Spawn, rest: str, ending: str) -> None:
+    process = script(f"""
+        node, running = Harbor.open("data"), threading.Event()
+        def body(tx):
+            tx.get("key")
+            running.set()
+            {rest}
+        def load():
+            try:
+                while True:
+                    for pending in [node.submit(body) for _ in range(3)]:
+                        pending.wait()
+            except Error:
+                pass
+        class SlowToGo:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.05)  # The others now want the GIL of an interpreter that is half gone.
+        sys.slow_to_go = SlowToGo()
+        threading.Thread(target=load, daemon=True).start()
+        running.wait()
+        {ending}
+        sys.exit(7)
+    """)
+    assert process.wait() == 7
+
+
+def test_exit_finishes_what_was_submitted(script: Spawn, tmp_path: Path) -> None:
+    source = """
+        node = Harbor.open("data")
+        for _ in range(1000):
+            node.submit(lambda tx: tx.set("n", tx.get("n", 0) + 1), writes=["n"])
+    """
+    assert script(source).wait() == 0
+    with Harbor.open(tmp_path / "data") as node:
+        assert node.atomically(lambda tx: tx.get("n")) == 1000
+
+
+def test_a_forked_child_cannot_use_the_node_and_does_not_harm_it(script: Spawn) -> None:
+    process = script("""
+        import multiprocessing, warnings
+        warnings.simplefilter("ignore", DeprecationWarning)
+        add_one = lambda tx: tx.set("n", tx.get("n", 0) + 1)
+        with Harbor.open("data") as node:
+            for _ in range(20):
+                pending = [node.submit(add_one) for _ in range(50)]
+                if os.fork() == 0:
+                    for misuse in pending[0].wait, lambda: node.atomically(add_one), lambda: Harbor.open("other"):
+                        try:
+                            misuse()
+                            os._exit(1)
+                        except UsageError:
+                            pass
+                    sys.exit(0)
+                assert os.wait()[1] == 0
+                [each.wait() for each in pending]
+            with multiprocessing.get_context("fork").Pool(2) as pool:
+                print(pool.map(abs, [-1, -2]), node.atomically(lambda tx: tx.get("n")))
+    """)
+    assert process.communicate()[0] == "[1, 2] 1000\n" and process.returncode == 0
+
+
+def test_an_orphan_does_not_keep_its_parents_ports_or_data(script: Spawn, tmp_path: Path) -> None:
+    file = write_cluster_file(tmp_path, 1)
+    source = """
+        node = Harbor.start(sys.argv[1], 0)
+        node.atomically(lambda tx: tx.set("key", "value"))
+        if os.fork() == 0:
+            print("forked")
+        sys.stdin.read()
+    """
+    parent = script(source, file)
+    assert read_line(parent) == "forked"
+    parent.kill()
+    parent.wait()
+    with Harbor.start(file, 0) as node:
+        assert node.atomically(lambda tx: tx.get("key")) == "value"

@@ -1,0 +1,132 @@
+"""What can be stored, and that Rust reads the same."""
+
+import enum
+import subprocess
+from dataclasses import dataclass, field
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import rust_example
+
+from harbor import EncodingError, Harbor, Map, Object, Queue, Tx
+
+
+class Cargo(enum.Enum):
+    DRY = "Dry"
+    CHILLED = "Chilled"
+
+
+@dataclass
+class Ship:
+    name: str
+    draught: float
+    cargo: Cargo
+    calls: list[tuple[int, str]] = field(default_factory=list)
+    pilot: str | None = None
+
+
+AURORA = Ship("Aurora", 11.3, Cargo.CHILLED, [(14, "Bergen")])
+
+
+def round_trip(node: Harbor, value: object, written_as: object = Any, read_as: object = Any) -> object:
+    node.atomically(lambda tx: tx.set(Object("key", written_as), value))
+    return node.atomically(lambda tx: tx.get(Object("key", read_as), "missing"))
+
+
+def test_plain_data_comes_back_as_it_was(node: Harbor) -> None:
+    integers = [0, -1, 2**63, 2**64, -(2**63) - 1, -(2**64) - 1, 2**128 - 1, -(2**127)]
+    scalars = [
+        None,
+        True,
+        *integers,
+        0.1,
+        1.0,
+        -0.0,
+        float("inf"),
+        float("nan"),
+        "",
+        "7",
+        "ø",
+        b"",
+        b"7",
+        b"\xff",
+    ]
+    values: list[object] = [*scalars, scalars, [], [1, 2], {}, {"a": {(1, "b"): [None]}, 2: 3}]
+    for value in values:
+        assert repr(round_trip(node, value)) == repr(value)
+
+
+def test_typed_values_come_back_as_they_were(node: Harbor) -> None:
+    cases: list[tuple[object, object]] = [
+        (AURORA, Ship),
+        (Cargo.DRY, Cargo),
+        ({"a": AURORA}, dict[str, Ship]),
+        ({1, 2}, set[int]),
+        ((1, b"x"), tuple[int, bytes]),
+        (None, int | None),
+        (b"7", bytes),
+        (b"\xff", bytes),
+        (datetime(2030, 1, 2, 14, tzinfo=timezone.utc), datetime),
+    ]
+    for value, type in cases:
+        assert repr(round_trip(node, value, type, type)) == repr(value)
+
+
+def test_a_value_that_does_not_fit_is_refused(node: Harbor) -> None:
+    endless: list[object] = []
+    endless.append(endless)
+    unwritable: list[tuple[object, object]] = [
+        *((value, Any) for value in [AURORA, {1}, object(), 2**128, "\ud800", endless]),
+        *((value, int) for value in ["7", 1.5, True, None]),
+        (endless, list),
+        (Ship("Aurora", "deep", Cargo.DRY), Ship),  # type: ignore[arg-type]
+    ]
+    for value, type in unwritable:
+        with pytest.raises(EncodingError):
+            round_trip(node, value, written_as=type)
+    assert node.atomically(lambda tx: tx.get("key", "missing")) == "missing"
+    for value, type in [("07", int), (1.5, int), (b"\xff", str), ({"name": "Aurora"}, Ship), ("Wet", Cargo)]:
+        with pytest.raises(EncodingError, match="'key' does not fit"):
+            round_trip(node, value, read_as=type)
+    assert round_trip(node, "-7", read_as=int) == -7
+
+
+def test_rust_reads_what_python_stores_and_python_what_rust_does(tmp_path: Path) -> None:
+    """The other half is `rust_peer.rs`."""
+    values: dict[str, tuple[object, object]] = {
+        "ship": (AURORA, Ship),
+        "cargo": (Cargo.DRY, Cargo),
+        "int": (-7, int),
+        "huge": (2**128 - 1, int),
+        "float": (2, float),
+        "bool": (True, bool),
+        "none": (None, Any),
+        "text": ("Tromsø", Any),
+        "digits": ("7", str),
+        "bytes": (b"abc", bytes),
+        "binary": (b"\x00\xff", bytes),
+        "list": ([1, 2], Any),
+        "set": ({300}, set[int]),
+        "dict": ({1: (0.5, -(2**127))}, dict[int, tuple[float, int]]),
+    }
+    map = Map("map", tuple[int, str, bytes, bool], int)
+
+    def store(tx: Tx) -> None:
+        for name, (value, type) in values.items():
+            tx.set(Object(f"python:{name}", type), value)
+            Queue(f"python:{name}:queue", type).push_back(tx, value)
+        map.insert(tx, (-1, "a", b"\x00", True), 1)
+
+    def compare(tx: Tx) -> None:
+        for name, (value, type) in values.items():
+            assert tx.get(Object(f"rust:{name}", type), "missing") == value
+            assert Queue(f"rust:{name}:queue", type).range(tx) == [value]
+        assert map.range(tx) == [((1, "b", b"\xff", False), 2)]
+
+    with Harbor.open(tmp_path) as node:
+        node.atomically(store)
+    subprocess.run([rust_example("rust_peer"), tmp_path], check=True)
+    with Harbor.open(tmp_path) as node:
+        node.atomically(compare)

@@ -1,0 +1,129 @@
+"""`retry`, `or_else`, timeouts, cancelling, and following a key."""
+
+import asyncio
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import harbor
+from harbor import Harbor, Object, Queue, Tx
+
+JOBS, URGENT = Queue("jobs", int), Queue("urgent", int)
+TIDE = Object("tide", int)
+
+
+def test_many_waiters_hold_no_thread_and_each_gets_one_item(cluster: list[Harbor]) -> None:
+    runs = threading.Semaphore(0)
+
+    def take(tx: Tx) -> int:
+        runs.release()
+        return JOBS.take(tx)
+
+    async def main() -> None:
+        waiters = [
+            asyncio.ensure_future(node.atomically_async(take, writes=[JOBS])) for node in cluster * 200
+        ]
+        await asyncio.to_thread(lambda: [runs.acquire() for _ in waiters])
+        assert not any(waiter.done() for waiter in waiters)
+        await cluster[0].atomically_async(lambda tx: JOBS.push_back(tx, 0))
+        done, _ = await asyncio.wait(waiters, return_when=asyncio.FIRST_COMPLETED)
+        assert [waiter.result() for waiter in done] == [0]
+
+        def push_the_rest(tx: Tx) -> None:
+            for job in range(1, 600):
+                JOBS.push_back(tx, job)
+
+        await cluster[1].submit(push_the_rest)
+        assert sorted(await asyncio.gather(*waiters)) == list(range(600))
+
+    asyncio.run(main())
+
+
+def test_or_else_undoes_the_first_and_waits_for_either(node: Harbor) -> None:
+    waits = threading.Event()
+
+    def urgent(tx: Tx) -> tuple[str, int]:
+        tx.set("alarm", True)
+        return "urgent", URGENT.take(tx)
+
+    def ordinary(tx: Tx) -> tuple[str, int]:
+        waits.set()
+        return "ordinary", JOBS.take(tx)
+
+    for queue, kind, alarm in (JOBS, "ordinary", None), (URGENT, "urgent", True):
+        waits.clear()
+        pending = node.submit(lambda tx: tx.or_else(lambda tx: tx.or_else(urgent, urgent), ordinary))
+        waits.wait()
+        node.atomically(lambda tx: queue.push_back(tx, 7))
+        assert pending.wait() == (kind, 7)
+        assert node.atomically(lambda tx: tx.get("alarm")) is alarm
+    with pytest.raises(ZeroDivisionError):
+        node.atomically(lambda tx: tx.or_else(lambda tx: 1 // 0, lambda tx: 2))
+
+
+def test_a_swallowed_retry_still_waits(node: Harbor) -> None:
+    def careless(tx: Tx) -> str:
+        tx.set("mess", True)
+        with contextlib.suppress(BaseException):
+            JOBS.take(tx)
+        return "careless"
+
+    def stubborn(tx: Tx) -> int:
+        while True:
+            with contextlib.suppress(BaseException):
+                return JOBS.take(tx)
+
+    with pytest.raises(harbor.TimedOut):
+        node.atomically(careless, timeout=0.05)
+    assert node.atomically(lambda tx: tx.or_else(careless, lambda tx: "second")) == "second"
+    with pytest.raises(harbor.UsageError, match="keeps catching harbor.Retry"):
+        node.atomically(stubborn)
+    assert node.atomically(lambda tx: tx.get("mess")) is None
+
+
+def test_a_cancelled_waiter_takes_nothing(node: Harbor) -> None:
+    pending = node.submit(JOBS.take)
+    pending.cancel()
+    with pytest.raises(harbor.Cancelled):
+        pending.wait()
+
+    async def main() -> None:
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(node.atomically_async(JOBS.take), 0.05)
+        patient = node.submit(JOBS.take)
+        await node.atomically_async(lambda tx: JOBS.push_back(tx, 1))
+        assert await patient == 1
+
+    asyncio.run(main())
+
+
+def test_closing_the_node_ends_its_waiters(node: Harbor) -> None:
+    tides = node.follow(TIDE)
+    assert next(tides) is None
+    with ThreadPoolExecutor() as pool:
+        waiters = pool.submit(node.atomically, JOBS.take), pool.submit(tides.next)
+        node.close()
+        assert all(isinstance(waiter.exception(), harbor.Unavailable) for waiter in waiters)
+
+
+def test_following_a_key_from_another_node(cluster: list[Harbor]) -> None:
+    tides = cluster[0].follow(TIDE)
+    assert next(tides) is None
+    for tide in range(3):
+        with pytest.raises(harbor.TimedOut):
+            tides.next(timeout=0.02)
+        cluster[1].atomically(lambda tx: tx.set(TIDE, tide))
+        assert tides.next() == tide
+
+    async def main() -> list[int]:
+        seen = []
+        async for tide in cluster[2].follow(TIDE):
+            if tide is None:
+                break
+            seen.append(tide)
+            await cluster[1].atomically_async(lambda tx: tx.set(TIDE, 3) if tide == 2 else tx.delete(TIDE))
+        return seen
+
+    assert asyncio.run(main()) == [2, 3]
