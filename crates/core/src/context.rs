@@ -11,6 +11,9 @@ use crate::types::settings::Settings;
 use crate::types::{Effect, Incarnation, NodeId, Time};
 use std::time::Duration;
 
+/// How long a sound machine may take over one message: about twice what a hub needs on a slow one.
+const MESSAGE_US: u64 = 20;
+
 /// An effect that the node carries out itself, by passing it on to the views.
 pub(crate) enum Notice {
     /// The current view cannot go on.
@@ -39,6 +42,10 @@ pub(crate) struct Context {
     copied: usize,
     /// When a poll last put off bulk work.
     put_off_at: Time,
+    /// The count of messages when the last poll ended.
+    handled_before: u64,
+    /// The most messages that one poll has lately handled, and until when that counts.
+    longest_poll: (u64, Time),
     pub sync_timer: SyncTimer,
 }
 
@@ -81,6 +88,8 @@ impl Context {
             next_op: 0,
             copied: 0,
             put_off_at: Time(0),
+            handled_before: 0,
+            longest_poll: (0, Time(0)),
             sync_timer: SyncTimer::default(),
             settings,
         }
@@ -107,6 +116,11 @@ impl Context {
 
     /// Returns when the work that was put off should go on, if there can be any.
     pub fn end_poll(&mut self) -> Time {
+        let before = std::mem::replace(&mut self.handled_before, self.counters.messages_handled);
+        if self.handled_before - before >= self.longest_recent_poll() {
+            self.longest_poll =
+                (self.handled_before - before, self.now + self.settings.timing.suspect_after / 4);
+        }
         let is_done = self.may_copy();
         self.copied = 0;
         if is_done {
@@ -116,12 +130,18 @@ impl Context {
         self.now + Duration::from_micros(1)
     }
 
+    fn longest_recent_poll(&self) -> u64 {
+        if self.now < self.longest_poll.1 { self.longest_poll.0 } else { 0 }
+    }
+
     /// For the answer to a heartbeat.
     pub fn load(&self) -> Load {
         let is_recent = |at: Time| at > Time(0) && self.now - at < self.settings.timing.suspect_after;
+        let is_in_bulk = is_recent(self.put_off_at.max(self.outbox.own_busy_at()));
+        let work_us = if is_in_bulk { u64::MAX } else { self.longest_recent_poll() * MESSAGE_US };
         Load {
             sync_us: self.sync_timer.read(self.now, is_recent).as_micros().try_into().unwrap_or(u32::MAX),
-            is_in_bulk: is_recent(self.put_off_at.max(self.outbox.own_busy_at())),
+            work_us: work_us.try_into().unwrap_or(u32::MAX),
         }
     }
 

@@ -93,6 +93,25 @@ fn stalls_of_a_node_or_its_disk_end_no_view() {
     assert_eq!(story.view().id, view);
 }
 
+/// It is as late as one that seldom gets a core. But it does a whole core's work, and any other would be as late.
+#[test]
+fn a_root_that_takes_thousands_of_requests_at_a_time_keeps_its_role() {
+    let mut story = Story::with(six_racks());
+    let (view, mut nodes) = (story.view(), story.nodes());
+    nodes.retain(|&node| node != view.root);
+    story.run_for(ms(1000));
+    for step in 0..60_000 {
+        match step % 4000 {
+            0 => story.pause(view.root),
+            3900 => story.resume(view.root),
+            _ => {}
+        }
+        story.submit(nodes[step % nodes.len()], txn().add(&format!("berth {step}"), 1));
+        story.run_for(Duration::from_micros(20));
+    }
+    assert_eq!(story.view().id, view.id);
+}
+
 #[test]
 fn a_role_that_makes_each_holder_slow_changes_hands_ever_more_seldom() {
     let mut story = Story::with(six_racks());

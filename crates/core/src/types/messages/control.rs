@@ -140,8 +140,8 @@ pub(crate) struct Ack {
 pub(crate) struct Load {
     /// How long its disk takes to store fragments. 0 if it is idle.
     pub sync_us: u32,
-    /// It is moving large values or whole tables, which delays its answers.
-    pub is_in_bulk: bool,
+    /// How late its own work may have made this answer, on any machine.
+    pub work_us: u32,
 }
 
 /// Between nodes without a leader and the bootstrap coordinator, which leads a cold start.

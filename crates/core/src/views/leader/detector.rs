@@ -230,10 +230,9 @@ impl FailureDetector {
     pub fn note_speed(&mut self, cx: &ControlContext, node: NodeId, sent: Time, load: Load) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         (peer.round_trip, peer.sync) = (cx.now - sent, Duration::from_micros(load.sync_us.into()));
-        // Whoever took over its bulk work would be as late.
-        let late = |took: Duration, usual| {
-            if load.is_in_bulk { Duration::ZERO } else { took.saturating_sub(2 * usual) }
-        };
+        // Whoever took over its work would be as late.
+        let work = Duration::from_micros(load.work_us.into());
+        let late = |took: Duration, usual| took.saturating_sub(usual + work.max(usual));
         peer.lag.note(cx.now, late(peer.round_trip, self.usual_delay), cx.timeouts.lag_period);
         // Good disks stall for a second, and no commit waits for any one.
         peer.disk_lag.note(cx.now, late(peer.sync, self.usual_sync), 5 * cx.timeouts.lag_period);
