@@ -1,9 +1,9 @@
 //! Nodes that have been asked to end. Each takes the steps of the real driver's graceful shutdown: it
-//! finishes its open transactions, hands over its roles, and exits.
+//! says that it is stopping, waits for its open transactions and then for its roles to move, and exits.
 
 use crate::{Body, World};
 use harbor_core::views::Command;
-use harbor_core::{NodeId, Time};
+use harbor_core::{Node, NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,7 +22,10 @@ struct Leaver {
 }
 
 impl Stopping {
-    pub fn begin(&mut self, world: &World<impl Body>, id: NodeId) {
+    pub fn begin(&mut self, world: &mut World<impl Body>, id: NodeId) {
+        if world.node(id).is_some_and(hands_over) {
+            world.command(id, Command::StepDown);
+        }
         let leaver = Leaver { has_drained: false, deadline: world.now() + DRAIN_LIMIT, restarts: false };
         self.0.entry(id).or_insert(leaver).restarts = false;
     }
@@ -55,7 +58,7 @@ impl Stopping {
 }
 
 impl Leaver {
-    fn may_exit(&mut self, world: &mut World<impl Body>, id: NodeId) -> bool {
+    fn may_exit(&mut self, world: &World<impl Body>, id: NodeId) -> bool {
         let Some(node) = world.node(id) else { return true };
         let (is_live, is_late) = (node.status().views.live, world.now() >= self.deadline);
         if self.has_drained {
@@ -65,12 +68,15 @@ impl Leaver {
         if !is_late && !world.open_txns(id).is_empty() {
             return false;
         }
-        // With fewer than three members, the rest are no majority.
-        let can_hand_over = is_live && node.view().is_some_and(|view| view.members.len() >= 3);
+        let can_hand_over = is_live && hands_over(node);
         if can_hand_over {
-            world.command(id, Command::StepDown);
             (self.has_drained, self.deadline) = (true, world.now() + HANDOVER_LIMIT);
         }
         !can_hand_over
     }
+}
+
+/// With fewer than three members, the rest are no majority.
+fn hands_over(node: &Node) -> bool {
+    node.view().is_some_and(|view| view.members.len() >= 3)
 }

@@ -122,15 +122,17 @@ impl Harbor {
         nesting::may_block()?;
         let runtime = self.runtime();
         runtime.with_driver(|driver, now| driver.drain(now));
+        // With fewer than three members, the rest are no majority.
+        let hands_over = runtime.view().is_some_and(|view| view.members.len() >= 3);
+        // Before its transactions end, or it might be given the roles of a neighbour that stops with it.
+        if hands_over {
+            runtime.command(Command::StepDown);
+        }
         let limit = runtime.timing.body_limit + runtime.timing.give_up_after;
         self.await_condition(limit, || {
             runtime.with_driver(|driver, _| driver.has_answered_all()).unwrap_or(true)
         });
-        // With fewer than three members, the rest are no majority.
-        if self.runtime().status().views.live
-            && self.runtime().view().is_some_and(|view| view.members.len() >= 3)
-        {
-            self.runtime().command(Command::StepDown);
+        if hands_over && runtime.status().views.live {
             self.await_condition(HANDOVER_LIMIT, || {
                 let views = self.runtime().status().views;
                 let is_needed = self.runtime().view().is_some_and(|view| view.needs(runtime.id));
