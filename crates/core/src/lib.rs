@@ -17,6 +17,7 @@ mod table;
 mod types;
 pub mod views;
 
+pub use log::prepare_coding;
 pub use node::{Boot, Node};
 pub use types::ids::{Epoch, Incarnation, NodeId, ObjectId, Time, Value, ViewId};
 pub use types::packet::{Lane, MessageKind, Packet};

@@ -35,6 +35,29 @@ fn every_acknowledged_write_was_flushed() {
     }
 }
 
+/// Role holders sync in another way. Here only the plain member's disk is left to show the writes.
+#[test]
+fn every_acknowledged_write_was_flushed_by_a_member_with_no_role() {
+    let Some(mut disks) = VolatileDisks::new(3) else { return };
+    let cluster = cluster_on(&disks, 3);
+    let nodes = cluster.nodes();
+    let holder_of = |role: &str| {
+        nodes.iter().position(|node| node["roles"].as_array().unwrap().contains(&role.into())).unwrap()
+    };
+    let (hub, standby) = (holder_of("hub"), holder_of("deputy"));
+    cluster.run(&format!("cluster fault pause nodes:{standby}-{}", standby + 1));
+    let mut bank = Bank::open(&cluster, [hub as u16]);
+    disks.cut_power();
+    cluster.run("cluster down");
+    disks.power_on().unwrap();
+    for entry in fs::read_dir(disks.mount_point(hub)).unwrap() {
+        // All but `lost+found`.
+        let _ = fs::remove_file(entry.unwrap().path());
+    }
+    cluster.run("cluster up");
+    bank.close_and_audit(&cluster, 0);
+}
+
 #[test]
 fn every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members() {
     let Some(mut disks) = VolatileDisks::new(1) else { return };

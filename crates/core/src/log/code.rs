@@ -1,7 +1,7 @@
 //! Erasure coding: a block becomes one fragment for each member, any k of which rebuild it.
 //!
 //! The code is systematic: the first k fragments are the block itself. The library's tables take 8 MiB, and
-//! are built on first use, so only hubs pay for them.
+//! are built on first use, so only role holders pay for them.
 
 use reed_solomon_simd::engine::{DefaultEngine, Engine, tables, utils};
 use reed_solomon_simd::{Error, ReedSolomonDecoder, ReedSolomonEncoder};
@@ -24,6 +24,12 @@ pub(super) struct Coder {
 pub(super) struct Row {
     pub index: usize,
     pub bytes: Vec<u8>,
+}
+
+/// Builds the erasure code's tables, which otherwise stalls a hub for some 30 ms at its first epoch. Any thread may.
+pub fn prepare_coding() {
+    DefaultEngine::new();
+    tables::get_log_walsh();
 }
 
 /// Whether every fragment is the whole block.

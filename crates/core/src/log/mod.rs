@@ -27,6 +27,7 @@ mod standby;
 mod store;
 mod writer;
 
+pub use code::prepare_coding;
 pub(crate) use epochs::Epochs;
 
 use crate::context::Context;

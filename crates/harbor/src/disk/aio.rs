@@ -65,6 +65,10 @@ impl Aio {
         if taken == 1 { None } else { self.in_flight.lock().remove(&address).map(|(batch, _)| batch) }
     }
 
+    pub fn is_idle(&mut self) -> bool {
+        self.in_flight.get_mut().is_empty()
+    }
+
     /// Never waits.
     pub fn reap(&self, mut finished: impl FnMut(Batch, io::Result<Vec<u8>>)) {
         loop {

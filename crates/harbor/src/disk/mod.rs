@@ -29,8 +29,10 @@ pub(crate) type DiskTask = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Disk {
     pub directory: Arc<Directory>,
-    /// `None` where the kernel refuses it. Threads then do everything.
+    /// `None` where the kernel refuses it, and on a role holder. Threads then do everything.
     aio: Option<Arc<Aio>>,
+    wants_aio: bool,
+    epoll: Arc<Epoll>,
     /// `None` unless this node shares flushes with its neighbours.
     device: Option<Arc<Device>>,
     pool: BlockingPool,
@@ -66,17 +68,15 @@ impl Disk {
     pub fn new(
         directory: Arc<Directory>,
         shares_flushes: bool,
-        epoll: &Epoll,
+        epoll: &Arc<Epoll>,
         on_finished: impl Fn(Finished) + Send + Sync + 'static,
     ) -> Disk {
-        let aio = Aio::new(directory.clone())
-            .and_then(|aio| epoll.add(&aio.completed, COMPLETIONS, EACH_SIGNAL).map(|()| aio));
-        let aio =
-            aio.inspect_err(|error| tracing::info!("no asynchronous I/O ({error}); syncing on threads"));
         Disk {
             device: shares_flushes.then(|| Device::of(&directory)).flatten().map(Arc::new),
+            aio: open_aio(&directory, epoll),
+            wants_aio: true,
+            epoll: epoll.clone(),
             directory,
-            aio: aio.ok().map(Arc::new),
             pool: BlockingPool::new("harbor-disk", THREADS),
             on_finished: Arc::new(on_finished),
             files: FxHashMap::default(),
@@ -102,16 +102,28 @@ impl Disk {
         queue.waiting.push_back((id, op));
     }
 
+    /// A role holder does without asynchronous I/O. It could not risk submitting on its loop, so it would save little.
+    /// And when a process that uses it dies, the kernel takes some 60 ms more to close its sockets, and so tell its peers.
+    pub fn set_holds_role(&mut self, holds_role: bool) {
+        self.wants_aio = !holds_role;
+        if self.wants_aio && self.aio.is_none() {
+            self.aio = open_aio(&self.directory, &self.epoll);
+        }
+    }
+
     /// Starts what can be started. Handing a write to the kernel is quick unless the disk's queue is full, so
-    /// such tasks are first offered to `brief`, which may run them without waking a thread, or give them back.
-    pub fn start(&mut self, mut brief: impl FnMut(DiskTask) -> Option<DiskTask>) {
+    /// such tasks go to `brief`, which may run them without waking a thread.
+    pub fn start(&mut self, mut brief: impl FnMut(DiskTask)) {
+        // Only an idle context has no write to report, and no task that may yet submit one. Closing it blocks.
+        let is_idle = |aio: &mut Arc<Aio>| Arc::get_mut(aio).is_some_and(Aio::is_idle);
+        if let Some(aio) = self.aio.take_if(|aio| !self.wants_aio && is_idle(aio)) {
+            self.pool.run(|| drop(aio));
+        }
         while let Some(file) = self.startable.pop() {
             let queue = self.files.get_mut(&file).expect("it has work");
             let (ids, op) = queue.next_batch();
-            let aio = self
-                .aio
-                .clone()
-                .filter(|_| queue.handle.as_ref().is_some_and(|handle| is_overwrite(handle, &op)));
+            let is_overwrite = queue.handle.as_ref().is_some_and(|handle| is_overwrite(handle, &op));
+            let aio = self.aio.clone().filter(|_| self.wants_aio && is_overwrite);
             let batch = Batch { file, ids, handle: queue.handle.take() };
             if let Op::Write { data, .. } | Op::Stage { data, .. } = &op {
                 self.bytes_written += data.len() as u64;
@@ -137,9 +149,7 @@ impl Disk {
                     on_finished(Finished(batch, result));
                 }
             });
-            if let Some(task) = if is_brief { brief(task) } else { Some(task) } {
-                self.pool.run(task);
-            }
+            if is_brief { brief(task) } else { self.pool.run(task) }
         }
     }
 
@@ -186,6 +196,12 @@ impl DiskQueue {
         self.busy = true;
         (ids, op)
     }
+}
+
+fn open_aio(directory: &Arc<Directory>, epoll: &Epoll) -> Option<Arc<Aio>> {
+    let aio = Aio::new(directory.clone())
+        .and_then(|aio| epoll.add(&aio.completed, COMPLETIONS, EACH_SIGNAL).map(|()| Arc::new(aio)));
+    aio.inspect_err(|error| tracing::info!("no asynchronous I/O ({error}); syncing on threads")).ok()
 }
 
 /// Whether the operation asks no more than to write over some bytes, and perhaps to sync just those.

@@ -11,17 +11,17 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 /// Runs operations, a few at a time, and returns their results in the order given.
-fn run(path: &Path, with_aio: bool, ops: Vec<(File, Op)>) -> Vec<OpResult> {
-    let (epoll, (sender, finished)) = (Epoll::new().unwrap(), mpsc::channel());
+fn run(path: &Path, holds_role: fn(usize) -> bool, ops: Vec<(File, Op)>) -> Vec<OpResult> {
+    let (epoll, (sender, finished)) = (Arc::new(Epoll::new().unwrap()), mpsc::channel());
     let mut disk = Disk::new(Arc::new(Directory::lock(path).unwrap()), true, &epoll, move |batch| {
         drop(sender.send(batch))
     });
-    disk.aio = disk.aio.filter(|_| with_aio);
     let count = ops.len();
     let mut ops = (0..).map(OpId).zip(ops);
     while disk.done.len() < count {
         ops.by_ref().take(3).for_each(|(id, (file, op))| disk.push(id, file, op));
-        disk.start(Some);
+        disk.set_holds_role(holds_role(disk.done.len()));
+        disk.start(|task| task());
         epoll.wait(&mut Events::with_capacity(1), Some(Duration::from_micros(200)));
         disk.reap();
         finished.try_iter().for_each(|batch| disk.finish(batch));
@@ -34,7 +34,7 @@ fn run(path: &Path, with_aio: bool, ops: Vec<(File, Op)>) -> Vec<OpResult> {
 
 #[test]
 fn random_operations_match_a_model_with_and_without_asynchronous_io() {
-    for with_aio in [true, false] {
+    for holds_role in [|_| false, |_| true, |done| done / 100 % 2 == 1] {
         let (mut rng, mut model) = (fastrand::Rng::with_seed(3), BTreeMap::<File, Vec<u8>>::new());
         let (mut ops, mut expected) = (Vec::new(), Vec::new());
         for _ in 0..1500 {
@@ -69,7 +69,7 @@ fn random_operations_match_a_model_with_and_without_asynchronous_io() {
             ops.push((file, op));
             expected.push(Ok(read));
         }
-        assert!(run(tempfile::tempdir().unwrap().path(), with_aio, ops) == expected);
+        assert!(run(tempfile::tempdir().unwrap().path(), holds_role, ops) == expected);
     }
 }
 
@@ -111,8 +111,11 @@ fn trap_73_a_write_that_changes_metadata_is_synced_and_not_staged() {
 fn a_failed_write_is_reported_with_its_file() {
     let dir = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink("/dev/full", dir.path().join("views-0")).unwrap();
-    let results =
-        run(dir.path(), true, vec![(File::Views(0), Op::Write { offset: 0, data: vec![1], sync: true })]);
+    let results = run(
+        dir.path(),
+        |_| false,
+        vec![(File::Views(0), Op::Write { offset: 0, data: vec![1], sync: true })],
+    );
     assert!(results[0].as_ref().is_err_and(|error| error.contains("views-0") && error.contains("No space")));
 }
 

@@ -56,8 +56,8 @@ pub(crate) struct Driver {
 pub(crate) struct Resources {
     pub net: Net,
     pub disk: Disk,
-    /// Frees large values, which would stall the event loop.
-    drop_thread: BlockingPool,
+    /// For chores that would stall the event loop, such as freeing large values.
+    chore_thread: BlockingPool,
 }
 
 impl Driver {
@@ -94,7 +94,7 @@ impl Driver {
                 },
             )?,
             disk,
-            drop_thread: BlockingPool::new("harbor-free", 1),
+            chore_thread: BlockingPool::new("harbor-free", 1),
         };
         resources.net.format = format;
         Ok(Driver {
@@ -226,7 +226,7 @@ impl Driver {
                 Effect::Disk(id, file, op) => resources.disk.push(id, file, op),
                 Effect::Client(call) => self.handle_call(now, call),
                 Effect::Page(id, page) => drop(self.scans.remove(&id).map(|asker| asker.try_send(page))),
-                Effect::Discard(garbage) => resources.drop_thread.run(|| drop(garbage)),
+                Effect::Discard(garbage) => resources.chore_thread.run(|| drop(garbage)),
                 Effect::Stop(reason) => self.stop(Err(reason)),
             }
         }
@@ -262,6 +262,11 @@ impl Driver {
         self.view_noted = (view.id, is_leader);
         if let Ok(resources) = &mut self.resources {
             resources.net.set_role_holders(view.holders.keys().copied().collect());
+            resources.disk.set_holds_role(resources.net.holds_role);
+            // A standby is a failover's next hub, and a new hub has until its view is live.
+            if resources.net.holds_role && view.k > 1 {
+                resources.chore_thread.run(harbor_core::prepare_coding);
+            }
         }
         self.watchers.view_changed(&self.node, &mut self.workers);
     }
@@ -270,15 +275,8 @@ impl Driver {
     pub(super) fn flush(&mut self) {
         let Ok(Resources { net, disk, .. }) = &mut self.resources else { return };
         net.flush(self.clock.now());
-        // Submitting a write seldom blocks, so a plain member does it on this thread, and saves waking another. A role
-        // holder does not take the risk: its stalls show in everyone's latency.
-        disk.start(|task| {
-            if net.holds_role {
-                return Some(task);
-            }
-            self.workers.call(task);
-            None
-        });
+        // Submitting a write seldom blocks, so a plain member does it on this thread, and saves waking another.
+        disk.start(|task| self.workers.call(task));
     }
 
     /// Adapts the batch intervals to the load on the machine.
