@@ -37,6 +37,9 @@ pub struct SimArgs {
     /// Add transactions that wait for a change to the random traffic
     #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins"])]
     waiting: bool,
+    /// Add Redis clients of large collections to the random traffic
+    #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins", "waiting"])]
+    collections: bool,
     /// Also write the report here. Several seeds of a file give a list of reports
     #[arg(long, value_name = "OUT")]
     json: Option<PathBuf>,
@@ -135,6 +138,7 @@ fn run_random(args: &SimArgs) -> anyhow::Result<()> {
         (true, _) => Skew::Partitions,
         (_, true) => Skew::StandIns,
         _ if args.waiting => Skew::Waiting,
+        _ if args.collections => Skew::Collections,
         _ => Skew::None,
     };
     let campaign = Campaign::run(seeds.clone(), skew, |setup| args.adjust(setup), watch);

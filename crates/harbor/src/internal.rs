@@ -26,6 +26,18 @@ pub mod simulation {
     pub use crate::body::run::{Progress, Run};
     pub use crate::body::stack::Stack;
     pub use crate::encoding::keys::{Hasher, Names};
+
+    /// One step of the garbage collector. Returns whether it found anything.
+    pub fn collect_garbage(tx: &mut crate::Tx) -> crate::Result<bool> {
+        crate::tree::garbage::collect_some(tx)
+    }
+
+    /// Whether an object's value holds a part of a collection.
+    pub fn holds_part(bucket: &[u8]) -> bool {
+        crate::encoding::keys::entries(bucket)
+            .flatten()
+            .any(|(key, ..)| crate::tree::PartId::of(key).is_some())
+    }
 }
 
 /// Short enough for `harbor status`, which must answer in two seconds.

@@ -38,6 +38,11 @@ fn no_wake_up_is_lost_under_random_faults() {
 }
 
 #[test]
+fn collections_stay_whole_and_leave_nothing_under_random_faults() {
+    all_pass(200, Skew::Collections);
+}
+
+#[test]
 fn every_promise_holds_without_the_optimizations() {
     let run = |optimizations| {
         Campaign::run(0..150, Skew::None, |setup| setup.settings.optimizations = optimizations, |_| {})

@@ -176,6 +176,7 @@ impl fmt::Display for Failed {
             Skew::Partitions => " --long-partitions",
             Skew::StandIns => " --stand-ins",
             Skew::Waiting => " --waiting",
+            Skew::Collections => " --collections",
         };
         write!(f, "To see every step: harbor sim --seeds {seed}..{}{flag} --trace", seed + 1)
     }

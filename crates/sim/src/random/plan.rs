@@ -34,6 +34,8 @@ pub enum Skew {
     StandIns,
     /// The usual faults, with transactions that wait for a change among the traffic.
     Waiting,
+    /// The usual faults, with Redis clients of large collections among the traffic.
+    Collections,
 }
 
 pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
@@ -52,7 +54,7 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
         _ if skew == Skew::StandIns => rng.pick(&[Severity::Minority, Severity::Rough, Severity::Rough]),
         0..10 => Severity::Calm,
         10..50 => Severity::Minority,
-        50..54 if nodes > 1 && skew != Skew::Waiting => Severity::Beyond,
+        50..54 if nodes > 1 && !matches!(skew, Skew::Waiting | Skew::Collections) => Severity::Beyond,
         _ => Severity::Rough,
     };
     let mut setup = Setup::new(nodes).seed(seed).spread(rng.usize(1..=3), rng.usize(1..=3));
@@ -74,7 +76,10 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
         settings.scheduler =
             rng.pick(&[Scheduler::Fifo, Scheduler::Naive, Scheduler::Backoff, Scheduler::Window]);
     }
-    if severity == Severity::Minority && matches!(skew, Skew::None | Skew::Waiting) && rng.one_in(12) {
+    if severity == Severity::Minority
+        && matches!(skew, Skew::None | Skew::Waiting | Skew::Collections)
+        && rng.one_in(12)
+    {
         settings.evict_after = Some(settings.timing.suspect_after * rng.u32(3..10));
     }
     if seed.is_multiple_of(3) {

@@ -7,6 +7,7 @@ use super::judge::Judge;
 use crate::World;
 use crate::clients::{Clients, Job, ballast, check_shadow, id_of, shadow_of};
 use fastrand::Rng;
+use harbor::internal::simulation::holds_part;
 use harbor_core::scan::{Page, Scan, ScanFailure, ScanId};
 use harbor_core::{NodeId, ObjectId, Time, Value};
 use harbor_workload::{Micros, Seen};
@@ -19,6 +20,8 @@ pub(super) struct Snapshots {
     shadowed: u32,
     walks: Vec<Walk>,
     pub completed: u64,
+    /// Parts of collections, on any page.
+    pub parts_seen: usize,
 }
 
 struct Walk {
@@ -35,7 +38,7 @@ struct Walk {
 
 impl Snapshots {
     pub fn new(rng: Rng, objects: u32, shadowed: u32) -> Snapshots {
-        Snapshots { rng, objects, shadowed, walks: Vec::new(), completed: 0 }
+        Snapshots { rng, objects, shadowed, walks: Vec::new(), completed: 0, parts_seen: 0 }
     }
 
     pub fn is_walking(&self) -> bool {
@@ -91,6 +94,8 @@ impl Snapshots {
 
     fn take(&mut self, mut walk: Walk, page: Page, world: &mut World<Job>, clients: &mut Clients) {
         let now = clients.micros(world.now());
+        let is_part = |(id, value): &&(_, Value)| world.was_written_by_real(*id) && holds_part(value);
+        self.parts_seen += page.objects.iter().filter(is_part).count();
         for (object, value) in page.objects.into_iter().filter(|(id, _)| !world.was_written_by_real(*id)) {
             assert!(walk.found.insert(object, value).is_none(), "a walk lists {object:?} twice");
         }

@@ -7,6 +7,7 @@ use super::judge::Judge;
 use super::memory::Memory;
 use super::plan::{self, Severity, Skew};
 use super::redis::Redis;
+use super::redis::large::LARGEST_PART;
 use super::redundancy;
 use super::snapshots::Snapshots;
 use super::traffic::Traffic;
@@ -52,8 +53,15 @@ impl Trial {
         let (mut setup, severity) = plan::draw(seed, skew, &mut rng);
         adjust(&mut setup);
         let mut traffic = Traffic::draw(&setup, rng.fork());
-        let memory =
-            plan::fit_to(&mut traffic, &mut setup, severity != Severity::Beyond && skew != Skew::Waiting);
+        let memory = plan::fit_to(
+            &mut traffic,
+            &mut setup,
+            severity != Severity::Beyond && !matches!(skew, Skew::Waiting | Skew::Collections),
+        );
+        if skew == Skew::Collections {
+            let window = &mut setup.settings.limits.window_bytes;
+            *window = (*window).max(16 * LARGEST_PART);
+        }
         plan::draw_machines(&traffic, &mut setup);
         let chaos = Chaos::new(&setup, severity, skew, rng.fork());
         if setup.trace {
@@ -65,7 +73,7 @@ impl Trial {
             clients: Clients::new(&traffic.workload, seed),
             snapshots: Snapshots::new(rng.fork(), traffic.workload.objects, traffic.shadowed),
             // What the Redis clients write would blur the point at which the memory is full.
-            redis: Redis::draw(&setup).filter(|_| memory.is_none()),
+            redis: Redis::draw(&setup, skew == Skew::Collections).filter(|_| memory.is_none()),
             waiting: (skew == Skew::Waiting)
                 .then(|| Waiting::new(rng.fork(), traffic.workload.value_bytes[1])),
             world: World::new(setup),
@@ -358,6 +366,7 @@ impl Trial {
         }
         assert!(self.take_census(), "stuck: the census got no answer\n{}", self.world.describe());
         self.finish_scans();
+        self.snapshots.parts_seen = 0;
         let (before, node) = (self.snapshots.completed, self.rng.pick(&self.chaos.living()));
         let (scan, end) = (self.rng.pick(&[Scan::Snapshot, Scan::Live { cursor: 0 }]), self.deadline());
         while self.snapshots.completed == before {
@@ -366,6 +375,7 @@ impl Trial {
             self.run_for(ms(2));
             self.finish_scans();
         }
+        assert_eq!(self.snapshots.parts_seen, 0, "parts of collections are left, though all were deleted");
     }
 
     fn finish_scans(&mut self) {

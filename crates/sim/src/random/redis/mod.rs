@@ -5,6 +5,7 @@
 //! | `runtime` | Runs futures in the world's time, and is the sessions' host and clock |
 //! | `connection` | Carries requests and replies, breaks with its node, and times out |
 //! | `client` | Pipelines, blocks, `WATCH` loops and tokens, as an application would send them |
+//! | `large` | Other clients, of large collections, with a check of their own |
 //! | `model` | What one Redis server would answer |
 //! | `history` | What the clients saw, and the search for an order that explains it |
 //!
@@ -13,6 +14,7 @@
 mod client;
 mod connection;
 mod history;
+pub mod large;
 mod model;
 mod runtime;
 
@@ -24,6 +26,7 @@ use fastrand::Rng;
 use harbor_core::settings::Scheduler;
 use harbor_core::{NodeId, Time};
 use history::History;
+use large::Large;
 use runtime::Runtime;
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -40,6 +43,7 @@ pub(super) struct Redis {
     clients: usize,
     /// The rival schedulers promise no bound on retries.
     bounds_retries: bool,
+    large: Option<Rc<Large>>,
 }
 
 /// Two seeds in seven do, unless they draw a memory limit.
@@ -48,8 +52,8 @@ pub fn has_redis_clients(seed: u64) -> bool {
 }
 
 impl Redis {
-    pub fn draw(setup: &Setup) -> Option<Redis> {
-        if !has_redis_clients(setup.seed) {
+    pub fn draw(setup: &Setup, has_large: bool) -> Option<Redis> {
+        if !has_redis_clients(setup.seed) && !has_large {
             return None;
         }
         let mut rng = Rng::with_seed(crate::object_id(!setup.seed).0);
@@ -62,7 +66,8 @@ impl Redis {
             |_| Client::new(rng.fork(), habits, runtime.handle(), Rc::clone(&orders), history.clone());
         let idle = Rc::new(RefCell::new((0..clients).map(client).collect()));
         let bounds_retries = matches!(setup.settings.scheduler, Scheduler::Ring | Scheduler::Fifo);
-        Some(Redis { rng, runtime, habits, orders, history, idle, clients, bounds_retries })
+        let large = has_large.then(|| Large::new(runtime.handle(), rng.fork()));
+        Some(Redis { large, rng, runtime, habits, orders, history, idle, clients, bounds_retries })
     }
 
     /// Gives the clients up to `most` more actions.
@@ -71,6 +76,7 @@ impl Redis {
         orders.actions = orders.actions.max(self.rng.u32(most / 2..=most));
         self.runtime.set_mishaps(!is_calm && self.rng.one_in(4));
         orders.loops_are_bounded = is_calm && self.bounds_retries;
+        self.large.iter().for_each(|large| large.add_actions(most));
         for mut client in self.idle.take() {
             let idle = self.idle.clone();
             self.runtime.handle().spawn(async move {
@@ -87,6 +93,7 @@ impl Redis {
 
     /// Has every key read. Call it while all are idle.
     pub fn begin_census(&mut self) {
+        self.large.iter().for_each(Large::begin_census);
         let (mut client, idle) = (self.idle.borrow_mut().pop().expect("all are idle"), self.idle.clone());
         self.runtime.handle().spawn(async move {
             client.read_everything().await;
@@ -95,7 +102,7 @@ impl Redis {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.idle.borrow().len() == self.clients
+        self.idle.borrow().len() == self.clients && self.large.as_deref().is_none_or(Large::is_idle)
     }
 
     /// The nodes to which clients may connect.
@@ -114,7 +121,8 @@ impl Redis {
     /// case.
     pub fn check(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
         assert!(self.is_idle(), "a Redis client is still at work");
-        let history = self.history.borrow();
+        let mut history = self.history.borrow_mut();
+        self.large.iter().flat_map(|large| large.check()).for_each(|case| history.reached(case));
         history.check();
         history.rare.clone().into_iter()
     }

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use futures_channel::oneshot;
 use futures_lite::FutureExt;
 use harbor::internal::simulation::Hasher;
-use harbor::{Config, Failure, Harbor, Mode, Trace};
+use harbor::{Config, Failure, Harbor, Mode, Trace, Tx};
 use harbor_core::client::{Reads, Want};
 use harbor_core::planted::Bug;
 use harbor_core::{NodeId, Time};
@@ -209,6 +209,16 @@ impl Handle {
         self.spawned.borrow_mut().push(Box::pin(task));
     }
 
+    /// Runs a body of the library's own, which declares nothing. `None` if it fails.
+    pub async fn run_body(&self, server: &Server, body: fn(&mut Tx) -> harbor::Result<bool>) -> Option<bool> {
+        let (done, outcome) = oneshot::channel();
+        let body = self.shared.simulated(Box::new(move |tx| Ok(Box::new(body(tx)?))));
+        let done: Done = Box::new(move |returned, _| drop(done.send(returned)));
+        let job = Job::Real(Default::default(), Reads::Locked);
+        self.shared.0.lock().submitted.push((server.node, server.started_at, job, body, done));
+        outcome.await.ok()?.ok()?.downcast().ok().map(|found| *found)
+    }
+
     /// `None` if all are down.
     pub fn any_server(&self, rng: &mut Rng) -> Option<Rc<Server>> {
         rng.choice(self.servers.borrow().iter()).cloned()
@@ -243,6 +253,16 @@ impl Shared {
         }
     }
 
+    /// The body, with the world's clock and dice.
+    fn simulated(self: &Arc<Shared>, body: Body) -> Body {
+        let shared = self.clone();
+        Box::new(move |tx| {
+            let (dice, shared) = (shared.0.lock().dice.fork(), shared.clone());
+            tx.simulate(move || shared.wall_clock(), dice);
+            body(tx)
+        })
+    }
+
     fn wall_clock(&self) -> i64 {
         let mut state = self.0.lock();
         let skew = state.skew.as_millis() as i64;
@@ -270,12 +290,7 @@ impl Host for SimulatedHost {
             Declared::Part(part) => self.hasher.id_of_hidden(part),
         };
         let wants = keys.map(|(declared, mode)| Want { object: id(declared), mode }).collect();
-        let shared = self.shared.clone();
-        let body: Body = Box::new(move |tx| {
-            let (dice, shared) = (shared.0.lock().dice.fork(), shared.clone());
-            tx.simulate(move || shared.wall_clock(), dice);
-            body(tx)
-        });
+        let body = self.shared.simulated(body);
         self.shared.0.lock().submitted.push((
             self.node,
             self.started_at,
