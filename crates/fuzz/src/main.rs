@@ -47,6 +47,8 @@ enum Target {
     Disk,
     /// Stored values and their envelopes.
     Values,
+    /// The roots and parts of collections, and the keys of maps.
+    Collections,
     /// Fails on purpose, to show that failures are noticed.
     Canary,
 }
@@ -59,6 +61,7 @@ fn main() -> ExitCode {
         Target::Packets => targets::packets::episode,
         Target::Disk => targets::disk::episode,
         Target::Values => targets::values::episode,
+        Target::Collections => targets::collections::episode,
         Target::Canary => targets::canary,
     };
     watchdog::start();

@@ -43,6 +43,11 @@ fn stored_values() {
 }
 
 #[test]
+fn collections() {
+    survives("collections", 10_000);
+}
+
+#[test]
 fn a_planted_panic_is_noticed() {
     let (survived, report) = fuzz("canary", 1000);
     assert!(!survived && report.contains("targets/mod.rs"), "{report}");

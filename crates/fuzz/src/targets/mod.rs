@@ -1,6 +1,7 @@
 //! What is fuzzed. Each target's `episode` sets something up and gives it many inputs.
 
 pub mod client;
+pub mod collections;
 pub mod disk;
 pub mod frames;
 pub mod packets;

@@ -63,6 +63,18 @@ impl<T: Element> Queue<T> {
         self.pop(tx, End::Back)
     }
 
+    /// Removes the first item. If there is none, the transaction [waits](Tx::retry) for one.
+    ///
+    /// An empty queue is one missing object, so waiting costs little, and an item wakes one waiter.
+    pub fn take_front(&self, tx: &mut Tx) -> Result<T> {
+        self.pop_front(tx)?.map_or_else(|| tx.retry(), Ok)
+    }
+
+    /// The same for the last item.
+    pub fn take_back(&self, tx: &mut Tx) -> Result<T> {
+        self.pop_back(tx)?.map_or_else(|| tx.retry(), Ok)
+    }
+
     /// The first item.
     pub fn front(&self, tx: &mut Tx) -> Result<Option<T>> {
         self.peek(tx, End::Front)

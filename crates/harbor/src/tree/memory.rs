@@ -8,7 +8,7 @@ use harbor_core::client::{Failure, MAX_OBJECT_BYTES, Mode};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// It keeps account of what a transaction would have cost.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct MemoryParts {
     /// All that exist.
     pub parts: BTreeMap<PartId, Bytes>,

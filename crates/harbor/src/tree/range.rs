@@ -13,7 +13,8 @@ use std::ops::Range;
 
 /// A guess at the entries in a node, by which to fetch enough nodes and not far too many.
 const FANOUT: usize = 32;
-const MOST_AT_ONCE: usize = 1024;
+/// A guess must not be what puts a transaction over its limits. A read with no limit makes none.
+const MOST_GUESSED: usize = 1024;
 
 /// Which way a range is read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,8 +115,9 @@ impl Tree {
     ) -> Result<()> {
         while !nodes.is_empty() && found.len() < query.limit {
             let enough = (query.limit - found.len()).div_ceil(FANOUT.saturating_pow(u32::from(height) + 1));
+            let enough = if query.limit == usize::MAX { nodes.len() } else { enough.min(MOST_GUESSED) };
             let window;
-            (window, nodes) = nodes.split_at(enough.min(MOST_AT_ONCE).min(nodes.len()));
+            (window, nodes) = nodes.split_at(enough.min(nodes.len()));
             if window.len() > 1 {
                 parts.prefetch_parts(&Vec::from_iter(
                     window.iter().map(|&(number, _)| (self.part(number), Mode::Read)),

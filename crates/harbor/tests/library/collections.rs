@@ -147,6 +147,39 @@ fn items_pass_from_a_queue_to_a_map_once_each_and_in_order() {
 }
 
 #[test]
+fn an_item_wakes_one_of_many_who_wait_and_a_burst_wakes_them_all() {
+    let cluster = Cluster::start(3, |_, _| {});
+    let (queue, runs) = (Queue::<String>::new("work"), Arc::new(AtomicUsize::new(0)));
+    let waiters = Vec::from_iter(cluster.nodes.iter().cycle().take(501).map(|node| {
+        let (queue, runs) = (queue.clone(), runs.clone());
+        node.transaction().run_async(move |tx| {
+            let item = queue.take_front(tx);
+            runs.fetch_add(1, SeqCst);
+            item
+        })
+    }));
+    let waiting = || cluster.nodes.iter().map(|node| node.internal().status().waiting_txns).sum::<usize>();
+    eventually(|| waiting() == 501);
+    let before = runs.load(SeqCst);
+    cluster.nodes[0].atomically(move |tx| queue.push_back(tx, &bulky(500))).unwrap();
+    eventually(|| waiting() == 500 && runs.load(SeqCst) > before);
+    assert!(runs.load(SeqCst) - before < 20);
+    queue_of(&cluster.nodes[1], "work", 500);
+    let taken = BTreeSet::from_iter(waiters.into_iter().map(|waiter| waiter.wait().unwrap()));
+    assert!(taken.into_iter().eq((0..=500).map(bulky)));
+}
+
+#[test]
+fn a_branch_that_is_taken_back_drops_nothing() {
+    let cluster = one_node();
+    let (node, queue) = (&cluster.nodes[0], queue_of(&cluster.nodes[0], "work", 500));
+    let before = parts(node);
+    let first =
+        node.atomically(move |tx| tx.or_else(|tx| queue.clear(tx).and(tx.retry()), |tx| queue.front(tx)));
+    assert_eq!((first.unwrap(), parts(node)), (Some(bulky(0)), before));
+}
+
+#[test]
 fn a_dropped_collection_leaves_no_part_even_if_all_nodes_crash() {
     let mut cluster = Cluster::start(3, |_, _| {});
     let (node, map) = (&cluster.nodes[1], Berths::new("cleared"));

@@ -8,6 +8,7 @@ mod tools;
 mod against_redis;
 mod faults;
 mod hostile;
+mod large;
 mod library;
 mod other_clients;
 mod readers;

@@ -120,7 +120,10 @@ impl Large {
             34 if rng.bool() => ([[assign].as_slice(), &moved("hash")].concat(), HASH_LANES, true),
             34 => (vec!["DEL hash".into(), assign], HASH_LANES, true),
             35..38 => return self.watch(rng, assign).await,
-            _ => return _ = self.collect_garbage(rng).await,
+            _ => {
+                self.collect_garbage(rng).await;
+                return;
+            }
         };
         self.commit(rng, None, commands, lanes, writes).await;
     }

@@ -1,0 +1,228 @@
+//! Lists and hashes that are too large for one object, or for one transaction.
+
+use crate::client::{Client, number, strings};
+use crate::cluster::{Cluster, eventually};
+use crate::security::users;
+use crate::tools::RealRedis;
+use fastrand::Rng;
+use harbor::backup::{Draft, Reader};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// Each item, or field, is its number. It, or its value, is padded to so many bytes.
+fn fill(client: &mut Client, key: &str, numbers: Range<usize>, bytes: usize) {
+    for some in Vec::from_iter(numbers).chunks(1000) {
+        let is_list = key.starts_with("list");
+        let mut words = vec![if is_list { "RPUSH" } else { "HSET" }.to_owned(), key.into()];
+        for number in some {
+            words.extend(
+                (!is_list).then(|| number.to_string()).into_iter().chain([format!("{number:0bytes$}")]),
+            );
+        }
+        assert!(client.call(&words).starts_with(':'));
+    }
+}
+
+/// Only a backup shows them.
+fn parts(cluster: &Cluster) -> usize {
+    let dir = tempfile::tempdir().unwrap();
+    let mut draft = Draft::create(dir.path().join("backup")).unwrap();
+    cluster.nodes[0].admin().write_backup(|bytes| draft.append(&bytes)).unwrap();
+    draft.commit().unwrap();
+    Reader::open(dir.path().join("backup"))
+        .unwrap()
+        .flat_map(Result::unwrap)
+        .filter(|entry| entry.hidden)
+        .count()
+}
+
+#[test]
+fn random_commands_give_what_they_do_in_redis() {
+    let Some(redis) = RealRedis::start() else { return };
+    let cluster = Cluster::start(3);
+    let (mut theirs, mut ours) = (Client::connect(redis.address), [0, 1, 2].map(|node| cluster.client(node)));
+    let mut rng = Rng::with_seed(std::env::var("HARBOR_SEED").map_or(1, |seed| seed.parse().unwrap()));
+    for step in 0..400 {
+        let most = if step / 100 % 2 == 0 { [100, 10] } else { [10, 200] };
+        let mut word = |template: &str| match template {
+            "L" | "H" => format!("{template}{}", rng.u8(..2)),
+            "I" => (rng.i32(-2000..2000) >> rng.u8(..10)).to_string(),
+            "V" => format!("{:0100}", rng.u8(..50)),
+            "F" => rng.u16(..600).to_string(),
+            "VS" => {
+                Vec::from_iter((0..=rng.usize(..most[0])).map(|_| format!("{:0100}", rng.u8(..50)))).join(" ")
+            }
+            "PAIRS" => {
+                Vec::from_iter((0..=rng.usize(..most[0])).map(|_| format!("{} {:050}", rng.u16(..600), step)))
+                    .join(" ")
+            }
+            "FS" => Vec::from_iter((0..=rng.usize(..most[1])).map(|_| rng.u16(..600).to_string())).join(" "),
+            "N" => rng.usize(..most[1]).to_string(),
+            "E" => ["left", "right"][rng.usize(..2)].into(),
+            literal => literal.into(),
+        };
+        let templates = "lpush L VS; rpush L VS; lpop L N; rpop L N; lrange L I I; lindex L I; lset L I V; lrem L I V; \
+            linsert L before V V; linsert L after V x; lmove L L E E; lpos L V rank -2 count N; lpos L V maxlen N; llen L; \
+            ltrim L 3 -4; hset H PAIRS; hdel H FS; hmget H FS; hlen H; hsetnx H F 1; hincrby H F I; hexists H F; \
+            ltrim L I I; copy L L replace; copy H H replace; rename L L; rename H H; lrange L 0 -1";
+        let lines = templates.split("; ").take(if step % 50 == 49 { usize::MAX } else { 22 });
+        let lines =
+            Vec::from_iter(lines.map(|line| Vec::from_iter(line.split(' ').map(&mut word)).join(" ")));
+        let replies = std::iter::zip(ours[step % 3].pipeline(&lines), theirs.pipeline(&lines));
+        for (line, (ours, theirs)) in lines.iter().zip(replies) {
+            assert!(ours == theirs, "step {step}: {line:.80} gave {ours:.200}, and in Redis {theirs:.200}");
+        }
+    }
+    for key in ["H0", "H1"] {
+        let pairs = |client: &mut Client| {
+            BTreeSet::from_iter(strings(&client.call(&["HGETALL", key])).chunks(2).map(Vec::from))
+        };
+        assert_eq!(pairs(&mut ours[0]), pairs(&mut theirs));
+    }
+}
+
+#[test]
+fn one_that_no_transaction_could_read_is_renamed_trimmed_and_deleted() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    fill(&mut client, "list", 0..90_000, 500);
+    assert!(parts(&cluster) > 10_000);
+    client.converse(
+        "LRANGE list 0 -1       -> -ERR...
+         COPY list copy         -> -ERR...
+         RENAME list list2      -> +OK
+         LLEN list2             -> :90000
+         DBSIZE                 -> :1
+         SCAN 0 COUNT 100000    -> *[...
+         KEYS *                 -> *[\"list2\"]",
+    );
+    assert_eq!(number(&client.ask("LINDEX list2 45678")), 45_678);
+    client.converse("LTRIM list2 60000 60999 -> +OK \n LLEN list2 -> :1000");
+    eventually("what was trimmed is gone", || parts(&cluster) < 400);
+    assert!(strings(&client.ask("LRANGE list2 0 -1")).iter().map(|item| number(item)).eq(60_000..61_000));
+    client.converse("DEL list2 -> :1");
+    eventually("all is gone", || parts(&cluster) == 0);
+}
+
+#[test]
+fn every_way_of_losing_a_key_frees_its_parts() {
+    let cluster = Cluster::start(3);
+    let mut client = cluster.client(1);
+    for key in ["set", "renamed-over", "copied-over", "expired", "expired-at-once", "kept"] {
+        fill(&mut client, key, 0..500, 100);
+    }
+    let one = parts(&cluster) / 6;
+    client.converse(
+        "SET set plain                   -> +OK
+         COPY set copied-over REPLACE    -> :1
+         RENAME set renamed-over         -> +OK
+         PEXPIRE expired 1               -> :1
+         PEXPIRE expired-at-once -1      -> :1",
+    );
+    // One that a script makes and takes back, one that it makes and deletes, and a deletion that it takes back.
+    let grow = "for n = 1, 500 do redis.call('rpush', 'brief', string.rep('x', 100)) end ";
+    assert!(
+        client.call(&["EVAL", &format!("{grow} redis.call('del', 'kept') error()"), "0"]).starts_with('-')
+    );
+    assert_eq!(client.call(&["EVAL", &format!("{grow} return redis.call('del', 'brief')"), "0"]), ":1");
+    eventually("one hash is left", || parts(&cluster) < one * 3 / 2);
+    assert_eq!(strings(&client.ask("HGETALL kept")).len(), 1000);
+    client.converse("FLUSHALL -> +OK");
+    eventually("all is gone", || parts(&cluster) == 0);
+}
+
+#[test]
+fn a_watcher_sees_any_write_within_even_if_it_may_only_read() {
+    let cluster = Cluster::start_with(3, |config, _| config.users = users());
+    let [mut writer, mut watcher, mut viewer] = [0, 1, 2].map(|node| cluster.client(node));
+    [&mut writer, &mut watcher].into_iter().for_each(|client| client.converse("AUTH default-secret -> +OK"));
+    viewer.converse("AUTH viewer viewer-secret -> +OK");
+    fill(&mut writer, "hash", 0..2000, 10);
+    fill(&mut writer, "list", 0..2000, 10);
+    let queue = harbor::Queue::<String>::new("list");
+    for client in [&mut watcher, &mut viewer] {
+        for (change, is_write) in [
+            ("HSET hash 7 x", true),
+            ("HSET hash 7 x", true),
+            ("HDEL hash missing", false),
+            ("LSET list 1000 x", true),
+            ("RPUSH list x", true),
+            ("LRANGE list 500 505", false),
+            ("by the library", true),
+        ] {
+            client.converse("WATCH hash list -> +OK");
+            if change == "by the library" {
+                let queue = queue.clone();
+                cluster.nodes[0].atomically(move |tx| queue.push_back(tx, &"Aurora".into())).unwrap();
+            } else {
+                assert!(!writer.ask(change).starts_with('-'));
+            }
+            assert_eq!(client.exec(&["HLEN hash"]), if is_write { "*-1" } else { "*[:2000]" }, "{change}");
+            // After a failure, the next loop holds its keys.
+            client.pipeline(&["WATCH hash list", "MULTI", "EXEC"]);
+        }
+    }
+    viewer.converse("LINDEX list -1 -> \"Aurora\" \n HGET hash 7 -> \"x\" \n HSET hash 7 y -> -NOPERM...");
+}
+
+#[test]
+fn a_block_may_touch_the_same_parts_any_number_of_times() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    fill(&mut client, "list", 0..2000, 10);
+    assert!(client.exec(&["LPUSH list x"; 12_000]).ends_with(":14000]"));
+}
+
+#[test]
+fn a_full_cluster_lets_them_shrink_and_go() {
+    let cluster = Cluster::start_with(1, |config, _| config.settings.memory_limit_mb = Some(2));
+    let mut client = cluster.client(0);
+    fill(&mut client, "list", 0..10_000, 100);
+    fill(&mut client, "hash", 0..5000, 100);
+    let mut ballast = (0..).map(|number| format!("SETRANGE ballast{number} 1000000 x"));
+    eventually("it is full", || client.ask(&ballast.next().unwrap()).starts_with("-OOM"));
+    client.converse("RPUSH list x -> -OOM... \n HSET hash new x -> -OOM...");
+    for number in 0..300 {
+        client.converse(&format!("HDEL hash {number} -> :1 \n LPOP list -> \"{number:0100}\""));
+    }
+    client.converse("LTRIM list 5 3000 -> +OK \n DEL hash -> :1 \n DEL list -> :1");
+    eventually("all is gone", || parts(&cluster) == 0);
+}
+
+#[test]
+fn reads_run_on_snapshots_once_the_node_knows_the_way() {
+    let cluster = Cluster::start(3);
+    let (mut writer, mut reader) = (cluster.client(0), cluster.client(1));
+    fill(&mut writer, "hash", 0..20_000, 10);
+    fill(&mut writer, "list", 0..20_000, 10);
+    let snapshots = || cluster.nodes[1].internal().counters().snapshot_commits;
+    for command in
+        ["HGET hash 7", "HMGET hash 7 8 9", "HLEN hash", "LLEN list", "LRANGE list 0 9", "LINDEX list -1"]
+    {
+        let (first, before) = (reader.ask(command), snapshots());
+        (0..10).for_each(|_| assert_eq!(reader.ask(command), first));
+        assert!(snapshots() >= before + 10, "{command} took turns");
+    }
+}
+
+#[test]
+fn a_scan_finds_each_field_that_stays_and_samples_are_fair() {
+    let cluster = Cluster::start(3);
+    let mut clients = [0, 1, 2].map(|node| cluster.client(node));
+    fill(&mut clients[0], "hash", 0..5000, 10);
+    let (mut cursor, mut found, mut pages) = ("0".to_owned(), Vec::new(), 0);
+    while pages == 0 || cursor != "0" {
+        let page = strings(&clients[pages % 3].ask(&format!("HSCAN hash {cursor} COUNT 100")));
+        found.extend(page[1..].iter().step_by(2).map(|field| number(field)).filter(|&field| field < 5000));
+        (cursor, pages) = (page[0].clone(), pages + 1);
+        fill(&mut clients[0], "hash", 5000 + 50 * pages..5050 + 50 * pages, 10);
+    }
+    found.sort_unstable();
+    assert!(found.into_iter().eq(0..5000) && pages > 50);
+
+    fill(&mut clients[0], "hash2", 0..400, 10);
+    let mut draw = |count: i32| strings(&clients[1].ask(&format!("HRANDFIELD hash2 {count}")));
+    assert_eq!([20, 100, 999].map(|count| BTreeSet::from_iter(draw(count)).len()), [20, 100, 400]);
+    assert_eq!(draw(-999).len(), 999);
+    assert_eq!(BTreeSet::from_iter((0..400).flat_map(|_| draw(25))).len(), 400);
+}
