@@ -83,6 +83,7 @@ impl Gate {
         {
             request.reserved = None;
         }
+        request.is_urgent |= request.reserved.is_some();
         if request.reserved.is_some() && self.climbs_from.is_some_and(|from| request.priority >= from) {
             return Some(self.climb(cx.now, request));
         }
@@ -96,9 +97,7 @@ impl Gate {
         if climbs {
             return Some(self.climb(cx.now, request));
         }
-        // Others wait for a reservation holder, so it must not wait for a tour.
-        let is_urgent = self.reservations.is_reserver(&request);
-        match self.scheduler.offer(cx, request, is_urgent) {
+        match self.scheduler.offer(cx, request) {
             Offer::Admit(request) => Some(self.admit(cx.now, request, Some(self.level))),
             Offer::Uncounted(request) => Some(self.admit(cx.now, request, None)),
             Offer::Parked => None,

@@ -244,6 +244,7 @@ mod tests {
             priority: 0,
             age_us,
             reserved: None,
+            is_urgent: false,
             lag_us: 0,
             token_id: None,
         }

@@ -341,6 +341,7 @@ impl Hub {
             priority: request.retries,
             age_us: request.age_us,
             reserved: request.reserved.then_some(request.ask.txn),
+            is_urgent: false,
             lag_us: self.sessions.lag_us(member_index),
             token_id: request
                 .uses_token

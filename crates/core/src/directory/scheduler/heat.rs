@@ -8,8 +8,8 @@ use crate::types::{ObjectId, Time};
 use std::time::Duration;
 
 const SET_BITS: u32 = 12;
-/// An object is hot while its bucket holds more than this many writes.
-const BURST: u64 = 8;
+/// An object is hot while its bucket holds more than this many writes. With fewer, many that are only lukewarm are hot by chance.
+const BURST: u64 = 12;
 /// What a bucket holds at most. That bounds how long an object stays hot after its last write.
 const CAPACITY: u64 = 32;
 /// The low bits of a slot say when its bucket will be empty, in microseconds. The rest tell objects apart.

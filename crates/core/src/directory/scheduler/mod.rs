@@ -6,7 +6,7 @@
 //! 2. A request is parked, claiming nothing, if it wants a hot object, or any object of a hot request under way. So
 //!    whoever would have spread the wait is sorted into the lap too. All others are admitted at once.
 //! 3. A ring goes round the cells, and admits each one's parked requests as a batch: the writers of hot objects and
-//!    then their readers, each sorted by member. At most one lap of batches is under way.
+//!    then their readers, each sorted by member. Long bodies go in layers. At most one lap of batches is under way.
 //! 4. The ring neither waits for a *full* wait queue nor adds to it. A queue is full if it holds a turn that is late or at
 //!    a slow member, or enough bodies to keep its object busy.
 //!
@@ -15,12 +15,14 @@
 //! | [`heat`] | how often each object is written |
 //! | [`wait_queues`] | the counted turns that are under way, and what each object's wait queue holds |
 //! | [`parking`] | one cell's parked requests, and the choice of its next batch |
+//! | [`layers`] | an order of long bodies in which many run side by side |
 //! | [`ring`] | whose batch is next, and what it waits for |
 //! | [`scales`] | the limits, which grow with the distance between sites |
 //!
 //! Nothing here affects safety: any order of admission is a correct one. `journal/ring.md` has the measurements.
 
 mod heat;
+mod layers;
 mod parking;
 mod ring;
 mod scales;
@@ -39,8 +41,6 @@ use scales::{SHORTEST_LONG_QUEUE, Scales};
 use std::time::Duration;
 use wait_queues::{QueueEstimate, QueueEstimates};
 
-/// A body that has lost this many runs to conflicts no longer parks: each lap would cost it another.
-const URGENT_PRIORITY: u8 = 4;
 /// Counting a turn costs table entries and a message, so most are not counted. Up to this many under way all are,
 /// which finds the objects that have queues though they are seldom written.
 const ALWAYS_COUNTED: usize = 128;
@@ -90,7 +90,7 @@ impl TourScheduler {
     }
 
     /// An urgent request is never parked.
-    pub fn offer(&mut self, cx: &mut Context, mut request: Box<Request>, is_urgent: bool) -> Offer {
+    pub fn offer(&mut self, cx: &mut Context, mut request: Box<Request>) -> Offer {
         if !self.is_on {
             return Offer::Uncounted(request);
         }
@@ -108,8 +108,7 @@ impl TourScheduler {
         if !lags {
             self.ring.note_prompt(cx.now, &request);
         }
-        let may_park =
-            !is_urgent && request.priority < URGENT_PRIORITY && self.ring.has_cell(request.ticket.cell);
+        let may_park = !request.is_urgent && self.ring.has_cell(request.ticket.cell);
         match obstacle {
             Some(Obstacle { object, .. }) if may_park => {
                 cx.counters.parked += 1;

@@ -212,6 +212,7 @@ mod tests {
                 claims: vec![Claim { object, mode: Mode::Write, hot: true }],
                 priority: 0,
                 age_us: 0,
+                is_urgent: false,
                 lag_us: 0,
                 token_id: None,
                 reserved: None,

@@ -4,9 +4,10 @@
 //! makes larger batches, in which the objects' moves are shorter. It waits only so long, since those parked meanwhile
 //! may have nothing to do with what holds the batch up.
 
+use super::layers::Layers;
 use super::parking::{Parked, Parking};
 use super::scales::Scales;
-use super::wait_queues::QueueEstimates;
+use super::wait_queues::{QueueEstimate, QueueEstimates};
 use crate::context::Context;
 use crate::table::Set;
 use crate::types::messages::{Request, Ticket};
@@ -131,6 +132,7 @@ impl Ring {
         batch.sort_by_key(|Parked { request, .. }| {
             (scales.lags(request), request.only_reads_hot_objects(), request.member)
         });
+        put_in_layers(&mut batch, wait_queues, scales);
         for Parked { mut request, under, since, wants_hottest, .. } in batch {
             // An object with a backlog goes as fast as its wait queue has room, and does not set the others' pace.
             let has_backlog = wait_queues.of_parked(under).backlog() >= scales.work;
@@ -144,4 +146,21 @@ impl Ring {
             self.leaving.push_back(request);
         }
     }
+}
+
+/// Short bodies stay in front, in their order: for them the objects' moves matter more. Slow members stay last.
+fn put_in_layers(batch: &mut Vec<Parked>, wait_queues: &QueueEstimates, scales: &Scales) {
+    let is_long = |parked: &Parked| wait_queues.get(parked.under).is_some_and(QueueEstimate::may_be_long);
+    if !batch.iter().any(is_long) {
+        return;
+    }
+    let mut layers = Layers::default();
+    let mut layer = |parked: &Parked| match is_long(parked) {
+        _ if scales.lags(&parked.request) => u32::MAX,
+        true => layers.place(&parked.request.claims),
+        false => 0,
+    };
+    let mut layered = Vec::from_iter(batch.drain(..).map(|parked| (layer(&parked), parked)));
+    layered.sort_by_key(|&(layer, _)| layer);
+    batch.extend(layered.into_iter().map(|(_, parked)| parked));
 }

@@ -10,7 +10,7 @@ const USUAL_TRIP: Duration = Duration::from_millis(10);
 /// objects for longer.
 const LAP: f32 = 4800.0;
 /// So many writers make a long wait queue. Delay lengthens queues, so a low limit feeds itself. But where moves are
-/// slow, an object has a queue before its rate can be told from chance: so the limit falls steeply with distance.
+/// slow, an object has a queue before its rate can be told from chance: so the limit falls with distance.
 const LONG_QUEUE: f32 = 24.0;
 pub(super) const SHORTEST_LONG_QUEUE: u32 = 2;
 
@@ -35,7 +35,7 @@ impl Scales {
         let moves = if level == Level::Root { distance } else { 1.0 };
         Scales {
             hot_gap: USUAL_TRIP.mul_f32(moves) * 2,
-            long_queue: ((LONG_QUEUE / moves.powi(2)) as u32).max(SHORTEST_LONG_QUEUE),
+            long_queue: ((LONG_QUEUE / moves) as u32).max(SHORTEST_LONG_QUEUE),
             batch: (LAP * distance / cells as f32).ceil() as usize,
             work: trip * 2,
             lag: trip * 2 + USUAL_TRIP,

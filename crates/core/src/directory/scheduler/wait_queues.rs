@@ -10,6 +10,8 @@ use std::time::Duration;
 
 /// What a turn takes at the least, apart from its body.
 const LEAST_TURN: Duration = Duration::from_micros(30);
+/// A body of this length costs more than moving its objects within a cell.
+const LONG_BODY_US: u32 = 1000;
 
 #[derive(Default)]
 pub(super) struct QueueEstimates {
@@ -28,7 +30,7 @@ pub(super) struct QueueEstimate {
     pub parked: u32,
     /// The first cell that the ring has passed over for want of room here. It is served before any other.
     pub resume_at: Option<CellId>,
-    /// How long its bodies usually take, and how long the last one did.
+    /// How long its bodies usually take, and how long the last one did: zero until one has.
     body_us: u32,
     last_body_us: u32,
 }
@@ -147,6 +149,11 @@ impl QueueEstimate {
         Duration::from_micros(self.body_us.into()) + LEAST_TURN
     }
 
+    /// Whether its bodies are long, or none has been timed.
+    pub fn may_be_long(&self) -> bool {
+        self.last_body_us == 0 || self.last_body_us.max(self.body_us) >= LONG_BODY_US
+    }
+
     /// How long its writers will take, with those that are parked under it.
     pub fn backlog(&self) -> Duration {
         self.body() * (self.all.writers + self.parked)
@@ -163,7 +170,7 @@ impl QueueEstimate {
     }
 
     fn note_body(&mut self, body: Duration) {
-        let body_us = body.as_micros().try_into().unwrap_or(u32::MAX);
+        let body_us = body.as_micros().try_into().unwrap_or(u32::MAX).max(1);
         // One long body may only have been preempted.
         let confirmed = body_us.min(std::mem::replace(&mut self.last_body_us, body_us));
         self.body_us = self.body_us - self.body_us.div_ceil(4) + confirmed / 4;

@@ -27,6 +27,8 @@ pub(crate) struct Request {
     pub token_id: Option<Ticket>,
     /// Set if its body discovers objects and has lost a run. The vertices that it comes to then reserve its objects.
     pub reserved: Option<TxnId>,
+    /// Others wait for its reservations, here or below. So it must not wait for a tour.
+    pub is_urgent: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
