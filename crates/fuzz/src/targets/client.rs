@@ -6,13 +6,35 @@ use crate::mangle::mangle;
 use fastrand::Rng;
 use futures_lite::future::block_on;
 use harbor::Harbor;
+use harbor_redis::host::{Clock, Output};
 use harbor_redis::{Service, Session};
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
 
 const INPUTS: usize = 5000;
 /// One request a line. A word's spaces are written `·`.
 const REQUESTS: &str = include_str!("requests.txt");
 const EXTREMES: &str = "0 1 -1 2 255 256 70000 2147483648 -2147483649 9223372036854775807 -9223372036854775808 \
                         18446744073709551615 4611686018427387904 1e4900 -1e-4940 0x1p3 inf nan -0 ";
+
+/// Hangs up on a command that makes it wait, as a blocking pop may for ever.
+struct Impatient(Vec<u8>);
+
+impl Write for Impatient {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Output for Impatient {
+    async fn has_hung_up(&mut self) {
+        Instant::now().sleep(Duration::from_millis(2)).await;
+    }
+}
 
 pub fn episode(rng: &mut Rng, counts: &mut Counts) {
     let dir = scratch();
@@ -28,7 +50,7 @@ pub fn episode(rng: &mut Rng, counts: &mut Counts) {
             let other = request(rng, &samples);
             mangle(rng, &mut input, &other);
         }
-        let (mut output, (early, late)) = (Vec::new(), input.split_at(rng.usize(..=input.len())));
+        let (mut output, (early, late)) = (Impatient(Vec::new()), input.split_at(rng.usize(..=input.len())));
         let mut goes_on = |bytes| {
             block_on(session.receive(bytes, &mut output)).expect("a vector takes any write").is_continue()
         };
@@ -36,13 +58,13 @@ pub fn episode(rng: &mut Rng, counts: &mut Counts) {
         if !(goes_on(early) && goes_on(late)) || garbled && rng.bool() {
             session = Session::new(&service);
         }
-        let mut rest = &output[..];
+        let mut rest = &output.0[..];
         while !rest.is_empty() {
             rest =
                 skip_reply(rest).unwrap_or_else(|| panic!("{} got a malformed reply", input.escape_ascii()));
         }
         counts.inputs += 1;
-        counts.accepted += u64::from(output.first().is_some_and(|&kind| kind != b'-'));
+        counts.accepted += u64::from(output.0.first().is_some_and(|&kind| kind != b'-'));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::error::{Outcome, SYNTAX};
 use crate::resp::{Arg, parse_integer};
+use std::ops::Range;
 
 pub const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
 
@@ -45,4 +46,39 @@ impl<'a> Options<'a> {
     pub fn value(&mut self) -> Outcome<&'a [u8]> {
         Ok(self.0.split_off_first().ok_or(SYNTAX)?)
     }
+}
+
+/// What `LMPOP` and `ZMPOP` ask for: up to `count` items from one end of the first key that has any.
+pub struct MultiPop<'a, End> {
+    pub keys: &'a [Arg],
+    pub end: End,
+    pub count: usize,
+}
+
+impl<'a, End> MultiPop<'a, End> {
+    /// `args` begin with the number of keys.
+    pub fn parse(args: &'a [Arg], parse_end: fn(&[u8]) -> Outcome<End>) -> Outcome<Self> {
+        let key_count = at_least(1, &args[0], "ERR numkeys should be greater than 0")?;
+        let (keys, rest) = args[1..].split_at_checked(key_count).ok_or(SYNTAX)?;
+        let (mut options, mut count) = (Options(rest), None);
+        let end = parse_end(options.value()?)?;
+        while let Some(word) = options.word() {
+            if word != b"count" || count.is_some() {
+                return Err(SYNTAX.into());
+            }
+            count = Some(at_least(1, options.value()?, "ERR count should be greater than 0")?);
+        }
+        Ok(MultiPop { keys, end, count: count.unwrap_or(1) })
+    }
+}
+
+/// Negative indexes count from the end.
+pub fn position(len: usize, index: i64) -> i64 {
+    if index < 0 { index + len as i64 } else { index }
+}
+
+/// The places from `first` through `last`, of those that there are.
+pub fn span(len: usize, first: i64, last: i64) -> Range<usize> {
+    let end = position(len, last).saturating_add(1).clamp(0, len as i64);
+    position(len, first).clamp(0, end) as usize..end as usize
 }

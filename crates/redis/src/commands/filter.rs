@@ -1,4 +1,4 @@
-//! Which keys or fields `SCAN`, `HSCAN` and `KEYS` return.
+//! Which keys, fields or members the scans and `KEYS` return.
 
 use super::args::{Options, integer};
 use crate::error::{Outcome, SYNTAX};
@@ -27,6 +27,12 @@ impl<'a> Filter<'a> {
             }
         }
         Ok(filter)
+    }
+
+    /// For a scan of one key. Redis does not look at the options if that is missing.
+    pub fn of_members(options: &'a [Arg], is_missing: bool) -> Outcome<Filter<'a>> {
+        let filter = Filter::parse(if is_missing { &[] } else { options })?;
+        if filter.kind.is_none() { Ok(filter) } else { Err(SYNTAX.into()) }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A command that is not named here, or a wrong guess, costs only trips: the body discovers what it lacks.
 
-use super::Request;
+use super::{Request, sorted_sets};
 use crate::keyspace::fields::scan_key;
 use crate::resp::Arg;
 use harbor::collections::raw::End::{self, Back, Front};
@@ -32,7 +32,8 @@ pub fn foresee(
     };
     let rest = request.args.get(2..).unwrap_or_default();
     let ends: &[(End, Mode)] = match (kind, request.command.name) {
-        (Kind::Hash, "hget" | "hmget" | "hexists" | "hstrlen" | "hdel") => {
+        (Kind::Hash, "hget" | "hmget" | "hexists" | "hstrlen" | "hdel")
+        | (Kind::Set, "sadd" | "srem" | "sismember" | "smismember") => {
             fields(rest, 1);
             &[]
         }
@@ -40,8 +41,13 @@ pub fn foresee(
             fields(rest, 2);
             &[]
         }
-        (_, "hlen" | "llen") => {
+        (_, "hlen" | "llen" | "scard" | "zcard") => {
             touch(Touch::Length);
+            &[]
+        }
+        (Kind::SortedSet, command) => {
+            let Some(places) = sorted_sets::places(command, &request.args) else { return false };
+            places.iter().for_each(|place| touch(Touch::Key(place, mode)));
             &[]
         }
         // A push answers with the length.

@@ -3,17 +3,18 @@
 //! A hash is a map. Each value follows a number, by which a small hash lists its fields in the order in which they were
 //! added, as Redis does.
 
-use super::args::{add, integer, is, symmetric};
+use super::args::{add, integer};
+use super::bounded;
+use super::sample::Sample;
 use super::filter::{Filter, page, parse_cursor};
 use super::float::{Float, NOT_A_FLOAT};
 use super::strings::pairs;
-use crate::error::{Outcome, REPLY_TOO_LARGE, SYNTAX};
+use crate::error::Outcome;
 use crate::keyspace::fields::{self, Entries, name_of, scan_key};
 use crate::keyspace::{Keyspace, Kind::Hash, check_item_size};
-use crate::limits;
 use crate::resp::{Arg, Reply, parse_integer};
 use harbor::Mode;
-use harbor::collections::raw::{Parts, RawMap};
+use harbor::collections::raw::RawMap;
 
 /// A field's place in the order, and its value.
 fn unpack(stored: &[u8]) -> (u64, &[u8]) {
@@ -149,58 +150,22 @@ pub fn hincrbyfloat(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 }
 
 pub fn hrandfield(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let count = args.get(2).map(|count| symmetric(count)).transpose()?;
-    let with_values = match args.get(3..).unwrap_or_default() {
-        [] => false,
-        [word] if is(word, "withvalues") => true,
-        _ => return Err(SYNTAX.into()),
-    };
-    if with_values && count.is_some_and(|count| count.abs() > i64::MAX / 2) {
-        return Err("ERR value is out of range".into());
-    }
+    let sample = Sample::parse(&args[2..], Some("withvalues"))?;
     let hash = keyspace.map(Hash, &args[1])?;
-    let Some(count) = count else {
-        return Ok(Reply::bulk_or_nil(
-            fields::sample(keyspace, &hash, 1)?.first().map(|entry| pair(entry)[0]),
-        ));
-    };
-    // A negative count allows repeats.
-    let (repeats, count) = (count < 0, count.unsigned_abs() as usize);
-    let (len, mut entries) = (hash.len(keyspace)?, fields::sample(keyspace, &hash, count)?);
-    if count >= len && !repeats {
-        entries = in_order(&hash, entries);
+    let mut drawn = fields::sample(keyspace, &hash, b"", sample.size())?;
+    if hash.is_small() && sample.takes_all_of(hash.len(keyspace)?) {
+        drawn = in_order(&hash, drawn);
     }
-    let (mut dice, mut shown) = (fastrand::Rng::with_seed(keyspace.draw()), 0);
-    // One that has been shown comes again as often as it would in a draw from the whole hash.
-    let picked = (0..count).map_while(|_| {
-        let at = if repeats && len > 0 { dice.usize(..len).min(shown) } else { shown };
-        shown = shown.max(at + 1);
-        entries.get(at)
-    });
-    let items = picked.flat_map(|entry| pair(entry).into_iter().take(1 + usize::from(with_values)));
-    bounded(items.map(Reply::bulk)).map(if with_values { Reply::Pairs } else { Reply::Array })
+    sample.reply(keyspace, &drawn, |parts| hash.len(parts), |entry| pair(entry).map(Reply::bulk))
 }
 
 pub fn hscan(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let cursor = parse_cursor(&args[2])?;
     let hash = keyspace.map(Hash, &args[1])?;
-    let filter = Filter::parse(if hash.is_empty() { &[] } else { &args[3..] })?;
-    if filter.kind.is_some() {
-        return Err(SYNTAX.into());
-    }
+    let filter = Filter::of_members(&args[3..], hash.is_empty())?;
     let (next, entries) = fields::scan(keyspace, &hash, b"", cursor, filter.count)?;
     Ok(page(
         next,
         in_order(&hash, entries).iter().map(pair).filter(|[name, _]| filter.pattern.matches(name)).flatten(),
     ))
-}
-
-/// A reply can be far larger than the hash: it may repeat fields, and each takes more room there.
-fn bounded(items: impl Iterator<Item = Reply>) -> Outcome<Vec<Reply>> {
-    let mut room = limits::REPLY_BYTES;
-    let items = items.map(|item| {
-        room = room.checked_sub(item.weight()).ok_or(REPLY_TOO_LARGE)?;
-        Ok(item)
-    });
-    items.collect()
 }

@@ -1,6 +1,6 @@
 //! Commands for lists. A list is the library's queue, so an item has a kind: Redis writes strings, and shows any as bytes.
 
-use super::args::{Options, at_least, integer, is, symmetric};
+use super::args::{MultiPop, Options, at_least, integer, is, position, span, symmetric};
 use crate::error::{Error, NO_SUCH_KEY, Outcome, REPLY_TOO_LARGE, SYNTAX, quoted};
 use crate::keyspace::{Keyspace, Kind, check_item_size};
 use crate::limits;
@@ -39,17 +39,6 @@ fn stored(key: &[u8], item: &[u8]) -> Outcome<Vec<u8>> {
 
 fn text(stored: &Bytes) -> &[u8] {
     Item::parse(stored).unwrap_or_default().1
-}
-
-/// Negative indexes count from the right.
-fn position(len: usize, index: i64) -> i64 {
-    if index < 0 { index + len as i64 } else { index }
-}
-
-/// The part of the list from `first` through `last`.
-fn span(len: usize, first: i64, last: i64) -> Range<usize> {
-    let end = position(len, last).saturating_add(1).clamp(0, len as i64);
-    position(len, first).clamp(0, end) as usize..end as usize
 }
 
 /// The place of one item, if the list has it.
@@ -122,18 +111,9 @@ pub fn pop(keyspace: &mut Keyspace, args: &[Arg], end: End) -> Outcome {
 }
 
 pub fn lmpop(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let key_count = at_least(1, &args[1], "ERR numkeys should be greater than 0")?;
-    let (keys, rest) = args[2..].split_at_checked(key_count).ok_or(SYNTAX)?;
-    let (mut options, mut count) = (Options(rest), None);
-    let end = End::parse(options.value()?)?;
-    while let Some(word) = options.word() {
-        if word != b"count" || count.is_some() {
-            return Err(SYNTAX.into());
-        }
-        count = Some(at_least(1, options.value()?, "ERR count should be greater than 0")?);
-    }
+    let MultiPop { keys, end, count } = MultiPop::parse(&args[1..], End::parse)?;
     for key in keys {
-        if let Some(items) = take(keyspace, key, end, count.unwrap_or(1))? {
+        if let Some(items) = take(keyspace, key, end, count)? {
             return Ok(Reply::Array(vec![Reply::bulk(key), Reply::bulks(items)]));
         }
     }

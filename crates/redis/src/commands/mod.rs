@@ -5,6 +5,7 @@
 
 mod absent;
 pub mod args;
+pub mod blocking;
 mod expiry;
 pub mod filter;
 mod float;
@@ -14,16 +15,20 @@ mod keys;
 mod lcs;
 mod lists;
 mod local;
+mod sample;
 mod script;
+mod sets;
+mod sorted_sets;
 mod strings;
 mod table;
 pub mod walks;
 
 pub use table::COMMANDS;
 
-use crate::error::{Error, Outcome, quoted};
+use crate::error::{Error, Outcome, REPLY_TOO_LARGE, quoted};
 use crate::keyspace::{KeySet, Keyspace, check_key};
-use crate::resp::{Arg, parse_integer};
+use crate::limits;
+use crate::resp::{Arg, Reply, parse_integer};
 use harbor::collections::raw::Hints;
 use harbor::{Harbor, Mode, config::Role};
 use std::collections::HashMap;
@@ -56,13 +61,18 @@ enum Keys {
     Every(usize),
     /// The argument at this index says how many follow it.
     CountedAt(usize),
+    /// The first, and as many as the second says.
+    FirstAndCounted,
+    AllButLast,
 }
 
 #[derive(Clone, Copy)]
 pub enum Handler {
     /// Runs inside a transaction.
     Data(fn(&mut Keyspace, &[Arg]) -> Outcome),
-    /// The same, but no script may call it.
+    /// The same, but outside `MULTI` and scripts the transaction waits for as long as this gives nil.
+    Blocking(fn(&mut Keyspace, &[Arg]) -> Outcome),
+    /// Like `Data`, but no script may call it.
     Script(fn(&mut Keyspace, &[Arg]) -> Outcome),
     /// Needs nothing, and may run anywhere.
     Local(fn(&[Arg]) -> Outcome),
@@ -163,16 +173,24 @@ impl Request {
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        let counted_at = |at: usize| {
+            let count = parse_integer(&self.args[at]).and_then(|count| usize::try_from(count).ok());
+            self.args[at + 1..].get(..count.unwrap_or(0))
+        };
+        let first = self.args.get(1).filter(|_| matches!(self.command.keys, Keys::FirstAndCounted));
         let (keys, step) = match self.command.keys {
             Keys::None => (None, 1),
             Keys::First(count) => (self.args.get(1..=count), 1),
             Keys::Every(step) => (self.args.get(1..), step),
-            Keys::CountedAt(at) => {
-                let count = parse_integer(&self.args[at]).and_then(|count| usize::try_from(count).ok());
-                (self.args[at + 1..].get(..count.unwrap_or(0)), 1)
-            }
+            Keys::CountedAt(at) => (counted_at(at), 1),
+            Keys::FirstAndCounted => (counted_at(2), 1),
+            Keys::AllButLast => (self.args.get(1..self.args.len() - 1), 1),
         };
-        keys.unwrap_or_default().iter().step_by(step).map(|key| &key[..])
+        first.into_iter().chain(keys.unwrap_or_default().iter().step_by(step)).map(|key| &key[..])
+    }
+
+    pub fn blocks(&self) -> bool {
+        matches!(self.command.handler, Handler::Blocking(_))
     }
 
     /// What it may do to its keys.
@@ -199,15 +217,25 @@ impl Request {
     /// Runs it as a part of a transaction. If it fails, it has changed nothing.
     pub fn run(&self, keyspace: &mut Keyspace) -> Outcome {
         match self.command.handler {
-            Handler::Data(run) | Handler::Script(run) => {
+            Handler::Data(run) | Handler::Blocking(run) | Handler::Script(run) => {
                 keyspace.attempt(|keyspace| run(keyspace, &self.args))
             }
             Handler::Local(run) => run(&self.args),
             // Their effect on a block was had when they were queued, or is had by its `EXEC`.
-            Handler::Control(Control::Once | Control::Unwatch) => Ok(crate::resp::Reply::OK),
+            Handler::Control(Control::Once | Control::Unwatch) => Ok(Reply::OK),
             Handler::Session(_) | Handler::Walk(_) | Handler::Control(_) => Err(NOT_IN_A_TRANSACTION.into()),
         }
     }
 }
 
 pub const NOT_IN_A_TRANSACTION: &str = "ERR Command not allowed inside a transaction";
+
+/// A reply can be far larger than its collection: it may repeat members, and each takes more room there.
+fn bounded(items: impl Iterator<Item = Reply>) -> Outcome<Vec<Reply>> {
+    let mut room = limits::REPLY_BYTES;
+    let items = items.map(|item| {
+        room = room.checked_sub(item.weight()).ok_or(REPLY_TOO_LARGE)?;
+        Ok(item)
+    });
+    items.collect()
+}

@@ -5,12 +5,16 @@ use super::SessionCommand::{
 };
 use super::expiry::Unit::{Ex, ExAt, Px, PxAt};
 use super::lists::End::{Left, Right};
+use super::sets::Algebra::{Difference, Intersection, Union};
+use super::sorted_sets::Extreme::{Max, Min};
+use super::sorted_sets::combine::{self, Use};
+use super::sorted_sets::ranges::{self, By};
 use super::{
-    Command, Control, Handler, Keys, Request, expiry, hashes, keys, lcs, lists, local, script, strings, walks,
+    Command, Control, Handler, Keys, Request, blocking, sets, sorted_sets, expiry, hashes, keys, lcs, lists, local, script, strings, walks,
 };
 use crate::error::{Outcome, quoted};
 use crate::resp::{Arg, Reply};
-use Handler::{Data, Local, Script, Session, Walk};
+use Handler::{Blocking, Data, Local, Script, Session, Walk};
 use harbor::config::Role::{self, Admin, ReadOnly, ReadWrite};
 
 const NONE: Keys = Keys::None;
@@ -82,6 +86,66 @@ pub static COMMANDS: &[Command] = &[
     command("hsetnx",        4, ReadWrite, ONE, Data(hashes::hsetnx)),
     command("hstrlen",       3, ReadOnly,  ONE, Data(hashes::hstrlen)),
     command("hvals",         2, ReadOnly,  ONE, Data(hashes::hvals)),
+    // Sets
+    command("sadd",         -3, ReadWrite, ONE, Data(sets::sadd)),
+    command("scard",         2, ReadOnly,  ONE, Data(sets::scard)),
+    command("sdiff",        -2, ReadOnly,  ALL, Data(|space, args| sets::list(space, args, Difference))),
+    command("sdiffstore",   -3, ReadWrite, ALL, Data(|space, args| sets::store(space, args, Difference))),
+    command("sinter",       -2, ReadOnly,  ALL, Data(|space, args| sets::list(space, args, Intersection))),
+    command("sintercard",   -3, ReadOnly,  Keys::CountedAt(1), Data(sets::sintercard)),
+    command("sinterstore",  -3, ReadWrite, ALL, Data(|space, args| sets::store(space, args, Intersection))),
+    command("sismember",     3, ReadOnly,  ONE, Data(sets::sismember)),
+    command("smembers",      2, ReadOnly,  ONE, Data(|space, args| sets::list(space, args, Intersection))),
+    command("smismember",   -3, ReadOnly,  ONE, Data(sets::smismember)),
+    command("smove",         4, ReadWrite, TWO, Data(sets::smove)),
+    command("spop",         -2, ReadWrite, ONE, Data(sets::spop)),
+    command("srandmember",  -2, ReadOnly,  ONE, Data(sets::srandmember)),
+    command("srem",         -3, ReadWrite, ONE, Data(sets::srem)),
+    command("sscan",        -3, ReadOnly,  ONE, Data(sets::sscan)),
+    command("sunion",       -2, ReadOnly,  ALL, Data(|space, args| sets::list(space, args, Union))),
+    command("sunionstore",  -3, ReadWrite, ALL, Data(|space, args| sets::store(space, args, Union))),
+    // Sorted sets
+    command("zadd",         -4, ReadWrite, ONE, Data(|space, args| sorted_sets::zadd(space, args, false))),
+    command("zcard",         2, ReadOnly,  ONE, Data(sorted_sets::zcard)),
+    command("zcount",        4, ReadOnly,  ONE, Data(|space, args| ranges::count(space, args, By::Score))),
+    command("zdiff",        -3, ReadOnly,  Keys::CountedAt(1), Data(|space, args| combine::run(space, args, Difference, Use::List))),
+    command("zdiffstore",   -4, ReadWrite, Keys::FirstAndCounted, Data(|space, args| combine::run(space, args, Difference, Use::Store))),
+    command("zincrby",       4, ReadWrite, ONE, Data(|space, args| sorted_sets::zadd(space, args, true))),
+    command("zinter",       -3, ReadOnly,  Keys::CountedAt(1), Data(|space, args| combine::run(space, args, Intersection, Use::List))),
+    command("zintercard",   -3, ReadOnly,  Keys::CountedAt(1), Data(|space, args| combine::run(space, args, Intersection, Use::Count))),
+    command("zinterstore",  -4, ReadWrite, Keys::FirstAndCounted, Data(|space, args| combine::run(space, args, Intersection, Use::Store))),
+    command("zlexcount",     4, ReadOnly,  ONE, Data(|space, args| ranges::count(space, args, By::Lex))),
+    command("zmpop",        -4, ReadWrite, Keys::CountedAt(1), Data(sorted_sets::zmpop)),
+    command("zmscore",      -3, ReadOnly,  ONE, Data(sorted_sets::zmscore)),
+    command("zpopmax",      -2, ReadWrite, ONE, Data(|space, args| sorted_sets::zpop(space, args, Max))),
+    command("zpopmin",      -2, ReadWrite, ONE, Data(|space, args| sorted_sets::zpop(space, args, Min))),
+    command("zrandmember",  -2, ReadOnly,  ONE, Data(sorted_sets::zrandmember)),
+    command("zrange",       -4, ReadOnly,  ONE, Data(|space, args| ranges::zrange(space, args, None))),
+    command("zrangebylex",  -4, ReadOnly,  ONE, Data(|space, args| ranges::zrange(space, args, Some((By::Lex, false))))),
+    command("zrangebyscore", -4, ReadOnly,  ONE, Data(|space, args| ranges::zrange(space, args, Some((By::Score, false))))),
+    command("zrangestore",  -5, ReadWrite, TWO, Data(ranges::zrangestore)),
+    command("zrank",         3, ReadOnly,  ONE, Data(|space, args| sorted_sets::zrank(space, args, Min))),
+    command("zrem",         -3, ReadWrite, ONE, Data(sorted_sets::zrem)),
+    command("zremrangebylex", 4, ReadWrite, ONE, Data(|space, args| ranges::remove(space, args, By::Lex))),
+    command("zremrangebyrank", 4, ReadWrite, ONE, Data(|space, args| ranges::remove(space, args, By::Rank))),
+    command("zremrangebyscore", 4, ReadWrite, ONE, Data(|space, args| ranges::remove(space, args, By::Score))),
+    command("zrevrange",    -4, ReadOnly,  ONE, Data(|space, args| ranges::zrange(space, args, Some((By::Rank, true))))),
+    command("zrevrangebylex", -4, ReadOnly,  ONE, Data(|space, args| ranges::zrange(space, args, Some((By::Lex, true))))),
+    command("zrevrangebyscore", -4, ReadOnly,  ONE, Data(|space, args| ranges::zrange(space, args, Some((By::Score, true))))),
+    command("zrevrank",      3, ReadOnly,  ONE, Data(|space, args| sorted_sets::zrank(space, args, Max))),
+    command("zscan",        -3, ReadOnly,  ONE, Data(sorted_sets::zscan)),
+    command("zscore",        3, ReadOnly,  ONE, Data(sorted_sets::zscore)),
+    command("zunion",       -3, ReadOnly,  Keys::CountedAt(1), Data(|space, args| combine::run(space, args, Union, Use::List))),
+    command("zunionstore",  -4, ReadWrite, Keys::FirstAndCounted, Data(|space, args| combine::run(space, args, Union, Use::Store))),
+    // Blocking pops
+    command("blmove",        6, ReadWrite, TWO, Blocking(blocking::blmove)),
+    command("blmpop",       -5, ReadWrite, Keys::CountedAt(2), Blocking(blocking::blmpop)),
+    command("blpop",        -3, ReadWrite, Keys::AllButLast, Blocking(|space, args| blocking::bpop(space, args, Left))),
+    command("brpop",        -3, ReadWrite, Keys::AllButLast, Blocking(|space, args| blocking::bpop(space, args, Right))),
+    command("brpoplpush",    4, ReadWrite, TWO, Blocking(|space, args| blocking::transfer(space, args, Right, Left))),
+    command("bzmpop",       -5, ReadWrite, Keys::CountedAt(2), Blocking(blocking::bzmpop)),
+    command("bzpopmax",     -3, ReadWrite, Keys::AllButLast, Blocking(|space, args| blocking::bzpop(space, args, Max))),
+    command("bzpopmin",     -3, ReadWrite, Keys::AllButLast, Blocking(|space, args| blocking::bzpop(space, args, Min))),
     // Keys of any type
     command("copy",         -3, ReadWrite, TWO, Data(keys::copy)),
     command("del",          -2, ReadWrite, ALL, Data(keys::del)),
@@ -186,7 +250,8 @@ fn describe(command: &Command) -> Reply {
         Keys::None => (&[], [0, 0, 0]),
         Keys::First(count) => (&[access], [1, count as i64, 1]),
         Keys::Every(step) => (&[access], [1, -1, step as i64]),
-        Keys::CountedAt(_) => (&["movablekeys"], [0, 0, 0]),
+        Keys::AllButLast => (&[access], [1, -2, 1]),
+        Keys::CountedAt(_) | Keys::FirstAndCounted => (&["movablekeys"], [0, 0, 0]),
     };
     let flags = Reply::Set(flags.iter().map(|&flag| Reply::Status(flag.into())).collect());
     let mut fields = vec![Reply::bulk(command.name), Reply::Integer(command.arity.into()), flags];

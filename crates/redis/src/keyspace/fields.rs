@@ -28,6 +28,11 @@ pub fn all(keyspace: &mut Keyspace, map: &RawMap) -> Outcome<Entries> {
     Ok(map.range(keyspace, (Unbounded, Unbounded), Forward, usize::MAX)?)
 }
 
+/// The first key beyond all that have this prefix, which must not end with the greatest byte.
+fn end_of(prefix: &[u8]) -> Option<Vec<u8>> {
+    prefix.split_last().map(|(last, rest)| [rest, &[last + 1]].concat())
+}
+
 /// A page of the entries whose keys are `prefix` and a [`scan_key`], and the next cursor. As in Redis, the first page of a
 /// small map has all of it.
 pub fn scan(
@@ -40,8 +45,7 @@ pub fn scan(
     let (cursor, count) =
         if map.is_small() { (0, usize::MAX) } else { (cursor, count.clamp(1, LARGEST_PAGE)) };
     let place = |hash: u64| u32::try_from(hash).ok().map(|hash| [prefix, &hash.to_be_bytes()].concat());
-    // No prefix ends with the greatest byte.
-    let end = prefix.split_last().map(|(last, rest)| [rest, &[last + 1]].concat());
+    let end = end_of(prefix);
     let end = end.as_deref().map_or(Unbounded, Excluded);
     let Some(start) = place(cursor) else { return Ok((0, Vec::new())) };
     let mut page = map.range(keyspace, (Included(&start), end), Forward, count)?;
@@ -58,12 +62,14 @@ pub fn scan(
     Ok((next % (1 << 32), page))
 }
 
-/// `count` different entries, or all, of a map whose keys are [`scan_key`]s. Each is about as likely as any other.
-pub fn sample(keyspace: &mut Keyspace, map: &RawMap, count: usize) -> Outcome<Entries> {
+/// `count` different entries, or all, of those whose keys are `prefix` and a [`scan_key`]. Each is about as likely as any other.
+pub fn sample(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize) -> Outcome<Entries> {
     let mut dice = fastrand::Rng::with_seed(keyspace.draw());
     // A large map has two entries at least. Much of one is cheaper to read whole.
     if map.is_small() || count > 1 && count >= map.len(keyspace)? / 8 {
-        let mut entries = all(keyspace, map)?;
+        let end = end_of(prefix);
+        let bounds = (Included(prefix), end.as_deref().map_or(Unbounded, Excluded));
+        let mut entries = map.range(keyspace, bounds, Forward, usize::MAX)?;
         dice.shuffle(&mut entries);
         entries.truncate(count);
         return Ok(entries);
@@ -71,17 +77,17 @@ pub fn sample(keyspace: &mut Keyspace, map: &RawMap, count: usize) -> Outcome<En
     let mut chosen = BTreeMap::new();
     // Names that were made to share a hash are seldom found by chance.
     for _ in 0..16 {
-        let places = Vec::from_iter((chosen.len()..count).map(|_| dice.u32(..).to_be_bytes()));
+        let places = Vec::from_iter((chosen.len()..count).map(|_| [prefix, &dice.u32(..).to_be_bytes()].concat()));
         map.prefetch(keyspace, &places, Mode::Read)?;
         for place in places {
             // A leaf is met about as often as it has entries.
-            chosen.extend(
-                dice.choice(map.neighbours(keyspace, &place)?).map(|entry| (entry.0.to_vec(), entry)),
-            );
+            let mut near = map.neighbours(keyspace, &place)?;
+            near.retain(|(key, _)| key.starts_with(prefix));
+            chosen.extend(dice.choice(near).map(|entry| (entry.0.to_vec(), entry)));
         }
     }
     if chosen.len() < count {
-        return sample(keyspace, map, usize::MAX).map(|entries| entries.into_iter().take(count).collect());
+        return sample(keyspace, map, prefix, usize::MAX).map(|entries| entries.into_iter().take(count).collect());
     }
     let mut entries = Vec::from_iter(chosen.into_values());
     dice.shuffle(&mut entries);

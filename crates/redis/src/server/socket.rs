@@ -77,8 +77,7 @@ impl<'a> Socket<'a> {
             if self.may_have_input {
                 return self.read_some(input);
             }
-            self.wait(if self.owes() { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE })
-                .await?;
+            self.wait(self.interest()).await?;
         }
     }
 
@@ -126,6 +125,10 @@ impl<'a> Socket<'a> {
 
     fn owes(&self) -> bool {
         !self.unsent.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    fn interest(&self) -> Interest {
+        if self.owes() { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE }
     }
 
     /// Sends what the socket will take now.
@@ -180,7 +183,7 @@ impl Output for Socket<'_> {
     }
 
     async fn has_hung_up(&mut self) {
-        while let Ok(false) = self.wait(Interest::READABLE).await {}
+        while self.send_some().is_ok() && matches!(self.wait(self.interest()).await, Ok(false)) {}
     }
 }
 

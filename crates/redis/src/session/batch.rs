@@ -12,7 +12,7 @@ use crate::limits;
 use crate::resp::{Arg, Reply};
 use harbor::collections::raw::Hints;
 use harbor::internal::Reads;
-use harbor::{Mode, Trace, Tx};
+use harbor::{Cancel, Mode, Trace, Tx};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -28,6 +28,15 @@ pub struct Batch {
     pub clock: Arc<dyn Clock>,
     pub budget: Arc<Budget>,
     pub hints: Arc<Hints>,
+    pub wait: Option<Wait>,
+}
+
+/// Of a batch that is one blocking pop.
+#[derive(Clone)]
+pub struct Wait {
+    /// By the batch's clock. `None` is for ever.
+    pub until: Option<Duration>,
+    pub hung_up: Cancel,
 }
 
 /// What the client expects to be atomic.
@@ -88,20 +97,26 @@ impl Batch {
         // A `WATCH` writes a mark for any key that has none, and the `EXEC` that follows wants the keys at hand.
         let watches = self.jobs().iter().any(|job| matches!(job, Job::Watch(..)));
         let reads = if watches && !self.read_only { Reads::Locked } else { Reads::Snapshot };
-        host.commit(keys, reads, move |tx| self.run(tx).map(|(answers, _)| answers)).await
+        let cancel = self.wait.as_ref().map(|wait| wait.hung_up.clone());
+        host.commit(keys, reads, cancel, move |tx| self.run(tx).map(|(answers, _)| answers)).await
     }
 
     /// Answers at least the first job, and leaves the rest once others have waited long enough.
     /// Also says whether it wrote anything but marks and expiries.
     pub fn run(&self, tx: &mut Tx) -> harbor::Result<(Vec<Answer>, bool)> {
+        let began = self.clock.now();
+        let may_wait = self.wait.as_ref().is_some_and(|wait| wait.until.is_none_or(|until| began < until));
+        if let Some(until) = self.wait.as_ref().and_then(|wait| wait.until) {
+            tx.wake_after(until.saturating_sub(began));
+        }
         let mut keyspace = Keyspace::new(tx);
         keyspace.read_only = self.read_only;
         keyspace.allows_dry_runs = self.allows_dry_runs;
         keyspace.budget = Some(self.budget.clone());
         keyspace.hints = Some(self.hints.clone());
-        let (began, mut answers, mut answered_bytes) = (self.clock.now(), Vec::new(), 0);
+        let (mut answers, mut answered_bytes) = (Vec::new(), 0);
         for job in self.jobs() {
-            let answer = job.run(&mut keyspace).or_else(|error| settle(Err(error)).map(Answer::Reply))?;
+            let answer = job.run(&mut keyspace, may_wait).or_else(|error| settle(Err(error)).map(Answer::Reply))?;
             answered_bytes += answer.weight();
             answers.push(answer);
             if answered_bytes + keyspace.written_bytes() > limits::BATCH_BYTES
@@ -109,6 +124,10 @@ impl Batch {
             {
                 break;
             }
+        }
+        // A cancel ends only a wait, and this run may have begun before it.
+        if self.wait.as_ref().is_some_and(|wait| wait.hung_up.is_cancelled()) {
+            return Err(harbor::Error::Cancelled);
         }
         self.budget.grow_to(answered_bytes)?;
         Ok((answers, keyspace.finish()?))
@@ -147,16 +166,21 @@ impl Job {
         }
     }
 
-    fn run(&self, keyspace: &mut Keyspace) -> Outcome<Answer> {
+    fn run(&self, keyspace: &mut Keyspace, may_wait: bool) -> Outcome<Answer> {
         match self.token() {
-            Some(token) => keyspace.attempt(|keyspace| token.once(keyspace, self)),
-            None => self.run_afresh(keyspace),
+            Some(token) => keyspace.attempt(|keyspace| token.once(keyspace, self, may_wait)),
+            None => self.run_afresh(keyspace, may_wait),
         }
     }
 
-    fn run_afresh(&self, keyspace: &mut Keyspace) -> Outcome<Answer> {
+    fn run_afresh(&self, keyspace: &mut Keyspace, may_wait: bool) -> Outcome<Answer> {
         match self {
-            Job::Command(request, _) => request.run(keyspace).map(Answer::Reply),
+            Job::Command(request, _) => match request.run(keyspace)? {
+                Reply::Nil | Reply::NilArray if may_wait => Err(harbor::Error::Retry.into()),
+                // As in Redis, every pop that times out says so alike.
+                Reply::Nil if request.blocks() => Ok(Answer::Reply(Reply::NilArray)),
+                reply => Ok(Answer::Reply(reply)),
+            },
             Job::Watch(keys, _) => {
                 let marks = keys.iter().map(|key| Ok((key.clone(), keyspace.watch(key)?)));
                 marks.collect::<Outcome<_>>().map(Answer::Marks)
@@ -192,14 +216,14 @@ impl Token {
 
     /// The receipt is consulted before any watched key: the first delivery may itself have changed them.
     /// A job that is refused changes nothing, and does not use its token up.
-    fn once(&self, keyspace: &mut Keyspace, job: &Job) -> Outcome<Answer> {
+    fn once(&self, keyspace: &mut Keyspace, job: &Job, may_wait: bool) -> Outcome<Answer> {
         if let Some(receipt) = keyspace.get(&self.key)? {
             let reply = postcard::from_bytes(&receipt.data);
             return Ok(Answer::Reply(
                 reply.map_err(|_| "ERR this token was used, but its receipt is unreadable")?,
             ));
         }
-        let answer = job.run_afresh(keyspace)?;
+        let answer = job.run_afresh(keyspace, may_wait)?;
         if let Answer::Reply(reply) = &answer {
             let receipt = postcard::to_stdvec(reply).expect("any reply can be serialized");
             keyspace

@@ -8,7 +8,7 @@ use async_lock::Semaphore;
 use futures_channel::oneshot;
 use harbor::internal::Reads;
 use harbor::internal::planted::Bug;
-use harbor::{Config, Failure, Harbor, Mode, NodeId, Trace, Tx};
+use harbor::{Cancel, Config, Failure, Harbor, Mode, NodeId, Trace, Tx};
 use std::any::Any;
 use std::io::{self, Write};
 use std::pin::Pin;
@@ -26,8 +26,8 @@ pub type Sleep = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// The node that runs a session's transactions.
 pub trait Host: Send + Sync {
-    /// As [`harbor::Transaction::submit`], with these keys declared.
-    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, body: Body, done: Done);
+    /// As [`harbor::Transaction::submit`], with these keys declared. `cancel` ends its waiting.
+    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, cancel: Option<Cancel>, body: Body, done: Done);
 
     fn id(&self) -> NodeId;
 
@@ -60,7 +60,7 @@ pub trait Output: Write {
         async { Ok(()) }
     }
 
-    /// Waits until the client has closed its end. Its place in the queue then goes to its next connection.
+    /// Waits until the client has closed its end, and sends the buffered replies meanwhile.
     fn has_hung_up(&mut self) -> impl Future<Output = ()> {
         std::future::pending()
     }
@@ -74,6 +74,7 @@ impl dyn Host {
         &self,
         keys: &KeySet,
         reads: Reads,
+        cancel: Option<Cancel>,
         body: impl Fn(&mut Tx) -> harbor::Result<T> + Send + Sync + 'static,
         done: impl FnOnce(harbor::Result<T>, Trace) + Send + 'static,
     ) {
@@ -81,6 +82,7 @@ impl dyn Host {
         self.submit(
             &mut keys.objects(),
             reads,
+            cancel,
             Box::new(move |tx| Ok(Box::new(body(tx)?))),
             Box::new(move |returned, trace| done(returned.map(typed), trace)),
         );
@@ -91,10 +93,11 @@ impl dyn Host {
         &self,
         keys: &KeySet,
         reads: Reads,
+        cancel: Option<Cancel>,
         body: impl Fn(&mut Tx) -> harbor::Result<T> + Send + Sync + 'static,
     ) -> (harbor::Result<T>, Trace) {
         let (done, outcome) = oneshot::channel();
-        self.begin(keys, reads, body, move |result, trace| drop(done.send((result, trace))));
+        self.begin(keys, reads, cancel, body, move |result, trace| drop(done.send((result, trace))));
         outcome.await.unwrap_or_else(|_| (Err(Failure::Unknown.into()), Trace::default()))
     }
 
@@ -115,12 +118,13 @@ impl dyn Host {
 }
 
 impl Host for Harbor {
-    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, body: Body, done: Done) {
+    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, cancel: Option<Cancel>, body: Body, done: Done) {
         let transaction = keys.fold(self.transaction(), |transaction, object| match object {
             (Declared::Key(key), Mode::Read) => transaction.reads([key]),
             (Declared::Key(key), Mode::Write) => transaction.writes([key]),
             (Declared::Part(part), mode) => transaction.part(part, mode),
         });
+        let transaction = cancel.iter().fold(transaction, harbor::Transaction::cancel_with);
         match reads {
             Reads::Snapshot => transaction.submit(body, done),
             Reads::Locked => transaction.lock_reads().submit(body, done),

@@ -2,13 +2,14 @@
 
 mod batch;
 mod batch_width;
+mod blocked;
 mod handshake;
 pub mod host;
 mod pipeline;
 mod watch;
 mod watch_transaction;
 
-use crate::commands::{Control, Handler, NOT_IN_A_TRANSACTION, Request};
+use crate::commands::{Control, Handler, NOT_IN_A_TRANSACTION, Request, blocking};
 use crate::error::{Error, Outcome};
 use crate::limits;
 use crate::resp::{Arg, Parser, Protocol, Reply, weight};
@@ -22,6 +23,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 use tokio::sync::Semaphore;
 use watch::{Contention, Watch};
 
@@ -67,6 +69,8 @@ struct Block {
 enum Step {
     Reply(Reply),
     Job(Job),
+    /// A blocking pop, and its timeout.
+    Wait(Job, Option<Duration>),
     Walk(fn(&Harbor, &[Arg]) -> Outcome, Vec<Arg>),
 }
 
@@ -170,6 +174,10 @@ impl Session {
         }
         match request.and_then(|request| self.step(request)) {
             Ok(Step::Job(job)) => self.pipeline.push_job(job),
+            Ok(Step::Wait(job, timeout)) => {
+                self.flush(out).await?;
+                return self.pop_blocking(job, timeout, out).await;
+            }
             Ok(Step::Reply(reply)) => self.pipeline.push_reply(reply),
             Ok(Step::Walk(walk, args)) => {
                 let walk = move |harbor: &Harbor| walk(harbor, &args).unwrap_or_else(|error| error.reply());
@@ -234,7 +242,7 @@ impl Session {
             }
             (None, Handler::Walk(walk)) => Ok(Step::Walk(walk, request.args)),
             (None, Handler::Local(run)) => run(&request.args).map(Step::Reply),
-            (None, _) => Ok(Step::Job(Job::Command(request, None))),
+            (None, _) => Ok(Step::command(request, None)),
         }
     }
 
@@ -269,8 +277,8 @@ impl Session {
             (Some(_), _) => Err("ERR inside MULTI, give ONCE just a token, and only one".into()),
             (None, inner) if inner.is_empty() => Err(Error::arity("once")),
             (None, inner) => match self.authorize(inner)? {
-                inner if matches!(inner.command.handler, Handler::Data(_) | Handler::Script(_)) => {
-                    Ok(Step::Job(Job::Command(inner, Some(token))))
+                inner if matches!(inner.command.handler, Handler::Data(_) | Handler::Blocking(_) | Handler::Script(_)) => {
+                    Ok(Step::command(inner, Some(token)))
                 }
                 _ => Err("ERR ONCE takes a command on keys, or a script".into()),
             },
@@ -288,6 +296,16 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.service.sessions_open.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Step {
+    fn command(request: Request, token: Option<Token>) -> Step {
+        match request.blocks().then(|| blocking::timeout(&request.args)) {
+            Some(Ok(timeout)) => Step::Wait(Job::Command(request, token), timeout),
+            // A pop with a bad timeout finds that out for itself, but may have an earlier mistake to report.
+            _ => Step::Job(Job::Command(request, token)),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Requests that have arrived and are not yet answered.
 
 use super::Session;
-use super::batch::{Answer, Batch, Job};
+use super::batch::{Answer, Batch, Job, Wait};
 use super::host::Output;
 use crate::budget::{Budget, OverBudget};
 use crate::error::{Error, is_interruption};
@@ -17,6 +17,7 @@ pub struct Pipeline {
     jobs: Vec<Job>,
     /// The jobs' keys, counted with repeats.
     keys: usize,
+    wait: Option<Wait>,
 }
 
 impl Pipeline {
@@ -34,6 +35,12 @@ impl Pipeline {
         self.jobs.push(job);
     }
 
+    /// It must be the only job.
+    pub fn push_waiting(&mut self, job: Job, wait: Wait) {
+        self.push_job(job);
+        self.wait = Some(wait);
+    }
+
     /// Nothing comes before a `WATCH`.
     pub fn has_watch(&self) -> bool {
         matches!(self.jobs.first(), Some(Job::Watch(..)))
@@ -47,13 +54,14 @@ impl Pipeline {
 impl Session {
     /// Runs the jobs in as few transactions as the limits allow, and writes all replies.
     pub(super) async fn flush(&mut self, out: &mut impl Output) -> io::Result<()> {
-        let Pipeline { replies, jobs, .. } = std::mem::take(&mut self.pipeline);
+        let Pipeline { replies, jobs, wait, .. } = std::mem::take(&mut self.pipeline);
         let mut width = jobs.len();
         let mut batch = Batch {
             range: 0..jobs.len(),
             jobs: jobs.into(),
             read_only: self.is_read_only(),
             allows_dry_runs: true,
+            wait,
             clock: self.service.clock.clone(),
             budget: Budget::new(&self.service.budget).into(),
             hints: self.service.hints.clone(),

@@ -215,6 +215,11 @@ impl Watch {
         }
     }
 
+    /// The attempt goes on without it.
+    pub fn end_turn(&mut self) {
+        self.turn = None;
+    }
+
     pub fn is_active(&self) -> bool {
         !self.marks.is_empty()
     }

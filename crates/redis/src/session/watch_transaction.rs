@@ -66,6 +66,7 @@ impl WatchTransaction {
         service.host.begin(
             &keys,
             Reads::Locked,
+            None,
             move |tx| for_body.serve(tx),
             move |result, _| for_end.update(|state| state.ended = Some(result)),
         );

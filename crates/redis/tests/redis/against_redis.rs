@@ -29,6 +29,40 @@ const TEMPLATES: &[&str] = &[
     "expiretime K", "pexpiretime K", "ping V?", "echo V", "select J", "nonsense V V?",
 ];
 
+/// Sets are `U`, and sorted sets `Z`. All members of a `Y` have one score, as ranges of names require. No command
+/// here waits, for outside `MULTI` and scripts a blocking pop has a millisecond.
+#[rustfmt::skip]
+const SET_TEMPLATES: &[&str] = &[
+    "sadd U F F? F? V?", "sadd U F F F", "srem U F F?", "scard U", "sismember U F", "smismember U F F?", "smove U U F",
+    "smembers U", "sinter U U? U?", "sunion U U? U?", "sdiff U U? U?", "sinterstore U U U?", "sunionstore U U U?",
+    "sdiffstore U U U?", "sintercard 2 U U", "sintercard I U U limit I", "spop U 100", "spop U X", "srandmember U 100",
+    "srandmember U 0", "sscan U 0 count 1000", "sscan U 0 match G count 1000",
+    "zadd Z D F", "zadd Z D F D F D V", "zadd Z D F D F D F", "zadd Z A A? A? D F", "zadd Z A A? D F D F", "zincrby Z D F",
+    "zrem Z F F?", "zcard Z", "zscore Z F", "zmscore Z F F?", "zrank Z F", "zrevrank Z F", "zcount Z P P",
+    "zrange Z 0 -1 withscores", "zrange Z I I rev? withscores?", "zrange Z I I limit I I", "zrevrange Z I I withscores? rev?",
+    "zrange Z P P byscore rev? withscores?", "zrange Z P P rev? limit I I byscore", "zrangebyscore Z P P withscores?",
+    "zrangebyscore Z P P limit I I", "zrevrangebyscore Z P P withscores? limit I I", "zrangestore Z Z I I rev? withscores?",
+    "zrangestore Z Z P P byscore rev? limit I I", "zremrangebyrank Z I I", "zremrangebyscore Z P P", "zpopmin Z I?",
+    "zpopmax Z I?", "zmpop 2 Z Z W", "zmpop I Z W count I", "zmpop 1 Z W count I", "zrandmember Z 100 withscores?",
+    "zrandmember Z 0", "zscan Z 0 count 1000", "zscan Z 0 match G count 1000",
+    "zunion 2 Z Z withscores?", "zunion 3 Z U Z weights D D D withscores", "zunion I Z Z aggregate min withscores",
+    "zinter 2 Z Z withscores?", "zinter 2 Z U weights D D aggregate max withscores", "zinter 2 Z Z weights D D withscores",
+    "zdiff 2 Z Z withscores?", "zdiff 2 U Z withscores aggregate? sum?", "zintercard 2 Z U", "zintercard I Z Z limit I",
+    "zunionstore Z 2 Z U weights D D", "zinterstore Z 2 Z Z aggregate min withscores?", "zdiffstore Z 2 Z Z",
+    "zadd Y 3 F 3 F 3 V", "zadd Y 3 F 3 F 3 F", "zlexcount Y Q Q", "zrangebylex Y Q Q withscores?", "zrangebylex Y Q Q limit I I",
+    "zrevrangebylex Y Q Q", "zrange Y Q Q bylex rev? limit I I", "zrangestore Z Y Q Q bylex rev?", "zremrangebylex Y Q Q",
+    "blpop L L? 0.001", "brpop L L? 0.001", "blmove L L E E 0.001", "brpoplpush L L 0.001", "blmpop 0.001 2 L L E",
+    "blmpop 0.001 I L E count I", "bzpopmin Z Z? 0.001", "bzpopmax Z Z? 0.001", "bzmpop 0.001 2 Z Z W count I",
+    "blpop L -1", "brpoplpush L L x", "bzmpop nan I Z W",
+];
+
+/// The order in their replies is not promised. They are kept out of blocks, whose replies are compared whole.
+const UNORDERED: [&str; 8] =
+    ["smembers", "sinter", "sunion", "sdiff", "spop", "srandmember", "sscan", "zrandmember"];
+
+/// Without their last word these are random.
+const SHORT_FORMS: [&str; 4] = ["hrandfield", "spop", "srandmember", "zrandmember"];
+
 /// Whatever the command does, none of these fails after a write: that Redis would keep, and Harbor not.
 const WRAPPERS: &[&str] = &[
     "return redis.call(unpack(ARGV))",
@@ -50,6 +84,20 @@ fn words(line: &str) -> Request {
     line.split(' ').map(Vec::from).collect()
 }
 
+fn is_unordered(request: &Request) -> bool {
+    request.iter().any(|word| UNORDERED.iter().any(|name| word.eq_ignore_ascii_case(name.as_bytes())))
+}
+
+/// Sorts the pieces of a reply, if its order is not promised.
+fn in_order(request: &Request, reply: String) -> String {
+    if !is_unordered(request) {
+        return reply;
+    }
+    let mut pieces = Vec::from_iter(reply.split(", ").flat_map(|piece| piece.split(['[', ']'])));
+    pieces.sort_unstable();
+    pieces.join(" ")
+}
+
 impl Requests {
     fn pick(&mut self, choices: &str) -> String {
         self.rng.choice(choices.split(' ').collect::<Vec<_>>()).unwrap().into()
@@ -62,8 +110,19 @@ impl Requests {
     fn word(&mut self, template: &str) -> Vec<u8> {
         let rarely = self.rng.u8(..8) == 0;
         match template {
-            "S" | "L" | "H" if !rarely => format!("{}:{template}{}", self.episode, self.rng.u8(..2)),
-            "S" | "L" | "H" | "K" => format!("{1}:{0}", self.pick("S0 S1 L0 L1 H0 H1"), self.episode),
+            "Y" => format!("{}:Y", self.episode),
+            "S" | "L" | "H" | "U" | "Z" if !rarely => format!("{}:{template}{}", self.episode, self.rng.u8(..2)),
+            "S" | "L" | "H" | "U" | "Z" | "K" => {
+                format!("{1}:{0}", self.pick("S0 S1 L0 L1 H0 H1 U0 U1 Z0 Z1"), self.episode)
+            }
+            "D" if rarely => self.pick("inf -inf +inf 1e308 1e400 1e-400 5e-324 1e30 1234567890123456789012345678901 4294967297 nan x "),
+            "D" => self.pick("0 1 1 2 3 -1 -2 0.1 0.2 2.5 1e-7"),
+            "P" if rarely => self.pick("( x nan (( 1e400 -0 (-0 [1 "),
+            "P" => self.pick("( ") + &self.pick("-inf -inf +inf inf 0 1 2 3 -1 0.1"),
+            "Q" if rarely => self.pick("a +a -a "),
+            "Q" => self.pick("- - + + [a (a [ab (ab [b (b [c (7 [ ("),
+            "A" => self.pick("nx xx gt lt ch ch incr incr NX"),
+            "W" => self.pick("min max MIN MAX mid"),
             "V" if rarely => {
                 return (0..self.rng.usize(..300))
                     .map(|_| self.rng.u8(128..) ^ self.rng.u8(..2) << 7)
@@ -94,13 +153,15 @@ impl Requests {
 
     fn command(&mut self) -> Request {
         let mut request = Request::new();
-        for template in self.rng.choice(TEMPLATES).unwrap().split(' ') {
+        // Some episodes keep to the sets, which so have time to fill.
+        let templates = if self.rng.usize(..4) < self.episode % 5 { SET_TEMPLATES } else { TEMPLATES };
+        for template in self.rng.choice(templates).unwrap().split(' ') {
             if !template.ends_with('?') || self.rng.bool() {
                 request.push(self.word(template.trim_end_matches('?')));
             }
         }
         match self.rng.u8(..40) {
-            0 if request.len() > 1 && request[0] != b"hrandfield" => drop(request.pop()),
+            0 if request.len() > 1 && !SHORT_FORMS.iter().any(|name| request[0] == name.as_bytes()) => drop(request.pop()),
             1 => request.push("extra".into()),
             2 => request[0].make_ascii_uppercase(),
             _ => {}
@@ -116,19 +177,22 @@ impl Requests {
     }
 
     fn command_or_script(&mut self) -> Request {
-        if self.rng.u8(..5) > 0 {
-            return self.command();
+        let command = self.command();
+        // Redis 7.0 refuses most blocking pops in a script. Harbor runs them, as 7.2 does.
+        if self.rng.u8(..5) > 0 || command[0][0].eq_ignore_ascii_case(&b'b') {
+            return command;
         }
         let script = *self.rng.choice(WRAPPERS).unwrap();
         [
             vec![self.pick("eval eval eval eval_ro").into(), script.into(), "1".into(), self.word("L")],
-            self.command(),
+            command,
         ]
         .concat()
     }
 
     fn block(&mut self) -> Vec<Request> {
-        let commands: Vec<_> = (0..self.rng.usize(..5)).map(|_| self.command_or_script()).collect();
+        let mut commands: Vec<_> = (0..self.rng.usize(..5)).map(|_| self.command_or_script()).collect();
+        commands.retain(|request| !is_unordered(request));
         let end = self.pick("exec exec exec exec exec discard");
         [vec![words("multi")], commands, vec![words(&end)]].concat()
     }
@@ -157,9 +221,9 @@ impl Twins {
         self.harbor.send(&bytes);
         let mut reply = String::new();
         for request in requests {
-            reply = self.redis.reply();
+            reply = in_order(request, self.redis.reply());
             assert_eq!(
-                self.harbor.reply(),
+                in_order(request, self.harbor.reply()),
                 reply,
                 "Harbor (left) and Redis differ on {}",
                 request.join(&b' ').escape_ascii()

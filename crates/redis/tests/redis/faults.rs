@@ -12,11 +12,11 @@ fn cluster() -> Cluster {
     Cluster::start_with(5, |config, _| config.settings.give_up_after_ms = Some(2000.0))
 }
 
-fn isolate(cluster: &Cluster, node: usize) {
+pub fn isolate(cluster: &Cluster, node: usize) {
     cluster.nodes[node].internal().inject(Fault::Isolate { nodes: vec![NodeId(node as u16)] }).unwrap();
 }
 
-fn is_refusal(reply: &str) -> bool {
+pub fn is_refusal(reply: &str) -> bool {
     reply.starts_with("-TRYAGAIN ") || reply.starts_with("-UNKNOWN ")
 }
 

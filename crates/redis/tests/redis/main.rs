@@ -6,6 +6,7 @@ mod cluster;
 mod tools;
 
 mod against_redis;
+mod blocking;
 mod faults;
 mod hostile;
 mod large;

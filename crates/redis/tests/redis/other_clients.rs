@@ -1,7 +1,7 @@
 //! Clients that know nothing of Harbor, and the examples written for them.
 
 use crate::cluster::Cluster;
-use crate::tools::{java_with_jedis, output, program, python_with_redis, repository};
+use crate::tools::{java_with_jedis, output, program, python_with, python_with_redis, repository};
 use crate::{security, watch};
 
 fn port(cluster: &Cluster, node: usize) -> String {
@@ -32,7 +32,7 @@ fn redis_benchmark() {
     let cluster = Cluster::start(3);
     benchmark.args(["-p", &port(&cluster, 0), "-n", "2000", "-c", "20", "-P", "10", "--csv"]);
     let report =
-        output(benchmark.args(["-t", "ping,set,get,incr,lpush,rpush,lpop,rpop,hset,lrange_100,mset"]));
+        output(benchmark.args(["-t", "ping,set,get,incr,lpush,rpush,lpop,rpop,sadd,spop,zadd,zpopmin,hset,lrange_100,mset"]));
     assert!(report.contains("MSET") && !report.contains("WARNING") && !report.contains("ERR"), "{report}");
     assert!(crate::client::number(&cluster.client(1).ask("GET counter:__rand_int__")) >= 2000);
 }
@@ -53,6 +53,25 @@ fn the_jedis_example() {
     let printed = output(java.arg(repository("examples/java/MoveContainers.java")).arg(port(&cluster, 0)));
     assert!(printed.contains("stack A holds 0, stack B holds 40, in 40 moves"), "{printed}");
     assert_eq!(cluster.client(1).ask("LLEN stack:B"), ":40");
+}
+
+/// A job queue whose producer and workers use different nodes. Its script checks every result.
+fn run_application(package: &str, success: &str) {
+    let Some(mut python) = python_with("applications", package) else { return };
+    let cluster = Cluster::start(3);
+    python.arg(repository(&format!("crates/redis/tests/redis/applications/{package}_port.py")));
+    let printed = output(python.args([port(&cluster, 0), port(&cluster, 1)]));
+    assert!(printed.contains(success) && !printed.contains("ResponseError"), "{printed}");
+}
+
+#[test]
+fn huey() {
+    run_application("huey", "huey ran 55 tasks");
+}
+
+#[test]
+fn celery() {
+    run_application("celery", "Celery ran 55 tasks");
 }
 
 #[test]

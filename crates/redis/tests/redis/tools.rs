@@ -27,10 +27,15 @@ pub fn program(name: &str) -> Option<Command> {
 }
 
 pub fn python_with_redis() -> Option<Command> {
-    let packages = repository("target/test-tools/python");
-    available("redis-py", packages.join("redis").exists())?;
+    python_with("python", "redis")
+}
+
+/// The packages in one of the folders of tools, of which it needs this one.
+pub fn python_with(folder: &str, package: &str) -> Option<Command> {
+    let packages = repository("target/test-tools").join(folder);
+    available(&format!("Python's {package}"), packages.join(package).exists())?;
     let mut python = program("python3")?;
-    python.env("PYTHONPATH", packages);
+    python.env("PYTHONPATH", packages).env("PYTHONDONTWRITEBYTECODE", "1");
     Some(python)
 }
 
@@ -63,7 +68,9 @@ impl RealRedis {
         command.args(["--bind", &address.ip().to_string(), "--port", &address.port().to_string()]);
         command.args(["--save", "", "--databases", "1", "--protected-mode", "no"]);
         // Larger hashes would lose the order of their fields, which Redis does not promise anyway.
-        command.args(["--hash-max-listpack-value", "100000"]);
+        command.args(["--hash-max-listpack-value", "100000", "--zset-max-listpack-value", "100000"]);
+        // A blocking pop times out only at one of these ticks.
+        command.args(["--hz", "500"]);
         let redis = RealRedis { address, process: command.stdout(Stdio::null()).spawn().unwrap() };
         eventually("redis-server listens", || TcpStream::connect(address).is_ok());
         Some(redis)

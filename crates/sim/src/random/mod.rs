@@ -34,7 +34,7 @@ mod waiting;
 
 pub use chaos::Kind;
 pub use plan::{Severity, Skew};
-pub use redis::has_redis_clients;
+pub use redis::{has_redis_clients, has_redis_collections};
 pub use traffic::has_procedures;
 
 use crate::Setup;

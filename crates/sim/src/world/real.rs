@@ -5,7 +5,7 @@
 
 use super::bodies::Open;
 use super::threads::Task;
-use super::{Body, Input, Real, World};
+use super::{Body, Input, Real, Ticket, World};
 use harbor::internal::simulation::{Pause, Progress, Run, RunHandle, Stack};
 use harbor_core::client::{Objects, RunId, Step};
 use harbor_core::{NodeId, ObjectId};
@@ -23,8 +23,8 @@ pub(super) struct Reals {
 
 impl<B: Body> World<B> {
     /// `body` only declares the objects, and is not played.
-    pub(crate) fn submit_real(&mut self, node: NodeId, body: B, real: Box<Real>) {
-        self.submit_with(node, body, Some(real));
+    pub(crate) fn submit_real(&mut self, node: NodeId, body: B, real: Box<Real>) -> Ticket {
+        self.submit_with(node, body, Some(real))
     }
 
     /// Tells the nodes of the wakers that have been called. Returns whether there were any.

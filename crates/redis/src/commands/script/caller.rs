@@ -50,7 +50,7 @@ impl Caller<'_, '_> {
         if !command.accepts(&args) {
             return Err("ERR Wrong number of args calling Redis command from script".into());
         }
-        if !matches!(command.handler, Handler::Data(_) | Handler::Local(_)) {
+        if !matches!(command.handler, Handler::Data(_) | Handler::Blocking(_) | Handler::Local(_)) {
             return Err("ERR This Redis command is not allowed from script".into());
         }
         if self.read_only && command.role > Role::ReadOnly {

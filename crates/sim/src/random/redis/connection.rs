@@ -9,6 +9,9 @@ use std::io::{self, Write};
 use std::rc::Rc;
 use std::time::Duration;
 
+/// Each `_` is sent this many times, and none is read back. So a few items make a collection split into parts.
+const PADDING: usize = 5000;
+
 pub(super) struct RedisConnection {
     pub server: Rc<Server>,
     session: Session,
@@ -44,11 +47,12 @@ impl RedisConnection {
         lines: &[String],
         timeout: Option<Duration>,
     ) -> Option<(RedisConnection, Vec<Reply>)> {
-        let (bytes, (client, answered)) = (lines.join("\r\n") + "\r\n", oneshot::channel());
+        let (bytes, (client, answered)) = ((lines.join("\r\n") + "\r\n").replace('_', &"_".repeat(PADDING)), oneshot::channel());
         runtime.spawn(async move {
             let mut socket = Socket { replies: Vec::new(), client };
             let flow = self.session.receive(bytes.as_bytes(), &mut socket).await;
-            assert!(flow.is_ok_and(|flow| flow.is_continue()), "the session hung up on {bytes:?}");
+            let is_in_order = flow.is_ok_and(|flow| flow.is_continue() || socket.client.is_canceled());
+            assert!(is_in_order, "the session hung up on {bytes:?}");
             _ = socket.client.send((self, socket.replies));
         });
         let timed_out = async {
@@ -70,7 +74,7 @@ impl Reply {
         let line = lines.next().expect("each request has its reply");
         match line.split_at(1) {
             ("$" | "*", "-1") => Reply::Nil,
-            ("$", _) => Reply::Text(lines.next().expect("a string follows its length").into()),
+            ("$", _) => Reply::Text(lines.next().expect("a string follows its length").replace('_', "")),
             ("+" | ":", text) => Reply::Text(text.into()),
             ("*", count) => Reply::Array(
                 (0..count.parse().expect("it is a count")).map(|_| Reply::parse(lines)).collect(),

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `TRYAGAIN`, or a failed `EXEC` | Left out. If it was applied, its values come from nowhere |
 //! | `UNKNOWN`, with a token | Sent again until it is answered, and entered once |
-//! | `UNKNOWN`, without | Entered once if anyone saw a value of it. Otherwise it made no difference, for it removes no key |
+//! | `UNKNOWN`, without | Entered once if anyone saw a value of it. Otherwise it made no difference, for it removes no key and pops no item |
 
 use super::connection::Reply;
 use super::model::{Command, Key, Number, Store};
@@ -173,9 +173,9 @@ impl Operation {
         stores.retain_mut(|store| {
             guarded.clone().all(|(key, attempt)| store.unwatch(key, attempt))
                 && self.commands.iter().enumerate().all(|(index, &command)| {
-                    let found = store.apply(command, &clock);
-                    !command.shows_value()
-                        || self.replies.as_ref().is_none_or(|replies| replies[index] == found)
+                    let reply = self.replies.as_ref().map(|replies| &replies[index]);
+                    let expected = store.apply(command, reply, &clock);
+                    !command.is_checked() || reply.is_none_or(|reply| *reply == expected)
                 })
         });
         stores
@@ -188,9 +188,8 @@ impl Operation {
     }
 
     fn values_seen(&self) -> impl Iterator<Item = Number> {
-        let shown =
-            self.commands.iter().zip(self.replies.iter().flatten()).filter_map(|answered| match answered {
-                (command, Reply::Text(text)) if command.shows_value() => Some(text),
+        let shown = self.replies.iter().flatten().filter_map(|reply| match reply {
+                Reply::Text(text) if text.contains(',') => Some(text),
                 _ => None,
             });
         shown.flat_map(|text| text.split(',').filter_map(|value| value.parse().ok()))
@@ -251,6 +250,17 @@ mod tests {
             is_explained(&[&[(at, at + 1, Watch(0, 0), "OK")], &flicker[..]].concat())
         };
         assert!(watched_at(6) && !watched_at(0));
+    }
+
+    #[test]
+    fn an_item_is_popped_once_in_order_and_a_pop_gives_up_only_on_an_empty_list() {
+        let popped = |first, second| {
+            let pushes = [(0, 1, Push(15, 1), "1"), (2, 3, Push(15, 2), "2")];
+            let pops = [(0, 9, Pop(15, Some(ms(8))), first), (4, 9, Pop(15, Some(ms(4))), second)];
+            is_explained(&[pushes, pops].concat())
+        };
+        assert!(popped("1,", "2,") && popped("2,", "1,") && popped("-", "1,"));
+        assert!(!popped("1,", "1,") && !popped("-", "2,") && !popped("1,", "-"));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `runtime` | Runs futures in the world's time, and is the sessions' host and clock |
 //! | `connection` | Carries requests and replies, breaks with its node, and times out |
-//! | `client` | Pipelines, blocks, `WATCH` loops and tokens, as an application would send them |
+//! | `client` | Pipelines, blocks, `WATCH` loops, tokens and blocking pops, as an application would send them |
 //! | `large` | Other clients, of large collections, with a check of their own |
 //! | `model` | What one Redis server would answer |
 //! | `history` | What the clients saw, and the search for an order that explains it |
@@ -21,7 +21,7 @@ mod runtime;
 use super::dice::Dice;
 use crate::clients::Job;
 use crate::{Setup, World, ms};
-use client::{Client, Habits, Orders};
+use client::{Client, Habits, Orders, own_key};
 use fastrand::Rng;
 use harbor_core::settings::Scheduler;
 use harbor_core::{NodeId, Time};
@@ -46,24 +46,30 @@ pub(super) struct Redis {
     large: Option<Rc<Large>>,
 }
 
-/// Two seeds in seven do, unless they draw a memory limit.
+/// Two seeds in seven have clients that use strings, unless they draw a memory limit.
 pub fn has_redis_clients(seed: u64) -> bool {
     seed % 7 >= 5
 }
 
+/// One more has clients that use lists, sets and sorted sets, and wait for them.
+pub fn has_redis_collections(seed: u64) -> bool {
+    seed % 7 == 4
+}
+
 impl Redis {
     pub fn draw(setup: &Setup, has_large: bool) -> Option<Redis> {
-        if !has_redis_clients(setup.seed) && !has_large {
+        if !has_redis_clients(setup.seed) && !has_redis_collections(setup.seed) && !has_large {
             return None;
         }
         let mut rng = Rng::with_seed(crate::object_id(!setup.seed).0);
         let skew = if rng.bool() { rng.span(ms(1)..=ms(100)) } else { Duration::ZERO };
         let runtime = Runtime::new(setup, skew, rng.fork());
-        let habits = Habits::draw(&setup.settings.timing, &mut rng);
+        let habits = Habits::draw(&setup.settings.timing, has_redis_collections(setup.seed), &mut rng);
         let (orders, history) = (Rc::default(), Rc::new(RefCell::new(History::new(skew, setup.trace))));
         let clients = rng.pick(&[2, 2, 3, 6]);
-        let client =
-            |_| Client::new(rng.fork(), habits, runtime.handle(), Rc::clone(&orders), history.clone());
+        let client = |number| {
+            Client::new(rng.fork(), habits, own_key(number), runtime.handle(), Rc::clone(&orders), history.clone())
+        };
         let idle = Rc::new(RefCell::new((0..clients).map(client).collect()));
         let bounds_retries = matches!(setup.settings.scheduler, Scheduler::Ring | Scheduler::Fifo);
         let large = has_large.then(|| Large::new(runtime.handle(), rng.fork()));
@@ -95,8 +101,9 @@ impl Redis {
     pub fn begin_census(&mut self) {
         self.large.iter().for_each(Large::begin_census);
         let (mut client, idle) = (self.idle.borrow_mut().pop().expect("all are idle"), self.idle.clone());
+        let clients = self.clients;
         self.runtime.handle().spawn(async move {
-            client.read_everything().await;
+            client.read_everything(clients).await;
             idle.borrow_mut().push(client);
         });
     }

@@ -13,7 +13,17 @@ pub(super) type Key = u8;
 /// Numbers are given out once: to each value, each token, and each attempt of a `WATCH` loop.
 pub(super) type Number = u32;
 
-/// Each shows what it finds, except `Append`, which leaves it for the next to see.
+/// A key's number says what it holds.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    String,
+    List,
+    Set,
+    SortedSet,
+}
+
+/// Each shows what it finds, except `Append`, which leaves it for the next to see, and `Push`. Values and items end
+/// in a comma. A collection is modelled as the string of its items, in order.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Command {
     Get(Key),
@@ -22,6 +32,12 @@ pub(super) enum Command {
     SetExpiring(Key, Number, Duration),
     Append(Key, Number),
     Delete(Key),
+    /// To a list, whose length is the reply, or to a set or a sorted set.
+    Push(Key, Number),
+    /// Takes the first item, or any member of a set. It may wait, and with a zero for ever.
+    Pop(Key, Option<Duration>),
+    /// From the front of one list to the back of another.
+    Move(Key, Key, Duration),
     /// For this attempt.
     Watch(Key, Number),
 }
@@ -40,11 +56,33 @@ struct Stored {
     expires: Option<RangeInclusive<Time>>,
 }
 
+impl Kind {
+    pub fn of(key: Key) -> Kind {
+        if key < 15 { Kind::String } else { [Kind::List, Kind::Set, Kind::SortedSet][usize::from(key % 3)] }
+    }
+
+    /// Puts a collection's items in its order, and joins them. A set's order is made up.
+    fn arrange<'a>(self, items: impl Iterator<Item = &'a str>) -> String {
+        let mut items = Vec::from_iter(items);
+        match self {
+            Kind::String | Kind::List => {}
+            Kind::Set => items.sort_unstable(),
+            Kind::SortedSet => items.sort_by_key(|item| (item.trim_end_matches(',').parse().ok().map(score), *item)),
+        }
+        items.concat()
+    }
+}
+
+/// Many share one.
+fn score(value: Number) -> i64 {
+    i64::from(value % 11) - 5
+}
+
 impl Command {
     pub fn key(self) -> Key {
         use Command::*;
         match self {
-            Get(key) | Delete(key) | Watch(key, _) => key,
+            Get(key) | Delete(key) | Watch(key, _) | Push(key, _) | Pop(key, _) | Move(key, ..) => key,
             Set(key, _) | SetIfMissing(key, _) | SetExpiring(key, ..) | Append(key, _) => key,
         }
     }
@@ -53,10 +91,10 @@ impl Command {
     pub fn value(self) -> Option<Number> {
         use Command::*;
         match self {
-            Set(_, value) | SetIfMissing(_, value) | SetExpiring(_, value, _) | Append(_, value) => {
+            Set(_, value) | SetIfMissing(_, value) | SetExpiring(_, value, _) | Append(_, value) | Push(_, value) => {
                 Some(value)
             }
-            Get(_) | Delete(_) | Watch(..) => None,
+            Get(_) | Delete(_) | Watch(..) | Pop(..) | Move(..) => None,
         }
     }
 
@@ -65,16 +103,53 @@ impl Command {
         matches!(self, Command::Delete(_) | Command::SetExpiring(..))
     }
 
-    /// Whether the reply holds what the key held before.
-    pub fn shows_value(self) -> bool {
+    /// Whether the model knows its reply.
+    pub fn is_checked(self) -> bool {
         !matches!(self, Command::Append(..) | Command::Watch(..))
+    }
+
+    /// Leaves of an array only the items in it, as one string.
+    pub fn condense(self, reply: Reply) -> Reply {
+        let Reply::Array(parts) = &reply else { return reply };
+        let items = parts.iter().filter_map(|part| match part {
+            Reply::Text(item) if item.ends_with(',') => Some(&item[..]),
+            _ => None,
+        });
+        // Any other order than a set's is part of the answer.
+        let kind = if Kind::of(self.key()) == Kind::Set { Kind::Set } else { Kind::List };
+        Some(kind.arrange(items)).filter(|items| !items.is_empty()).map_or(Reply::Nil, Reply::Text)
     }
 }
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let kind = Kind::of(self.key());
+        // The connection pads an item at its underscore.
+        let item = |value: &Number| if value.is_multiple_of(4) { format!("{value},") } else { format!("{value},_") };
         match self {
-            Command::Get(key) => write!(f, "GET k{key}"),
+            Command::Get(key) => match kind {
+                Kind::String => write!(f, "GET k{key}"),
+                Kind::List => write!(f, "LRANGE k{key} 0 -1"),
+                Kind::Set => write!(f, "SMEMBERS k{key}"),
+                Kind::SortedSet => write!(f, "ZRANGE k{key} 0 -1"),
+            },
+            Command::Push(key, value) => match kind {
+                Kind::Set => write!(f, "SADD k{key} {}", item(value)),
+                Kind::SortedSet => write!(f, "ZADD k{key} {} {}", score(*value), item(value)),
+                _ => write!(f, "RPUSH k{key} {}", item(value)),
+            },
+            Command::Pop(key, wait) => {
+                let name = match kind {
+                    Kind::Set => "SPOP",
+                    Kind::SortedSet => "ZPOPMIN",
+                    _ => "LPOP",
+                };
+                match wait {
+                    Some(wait) => write!(f, "B{name} k{key} {}", wait.as_secs_f64()),
+                    None => write!(f, "{name} k{key}"),
+                }
+            }
+            Command::Move(from, to, wait) => write!(f, "BLMOVE k{from} k{to} LEFT RIGHT {}", wait.as_secs_f64()),
             Command::Set(key, value) => write!(f, "SET k{key} {value}, GET"),
             Command::SetIfMissing(key, value) => write!(f, "SET k{key} {value}, NX GET"),
             Command::SetExpiring(key, value, life) => {
@@ -88,14 +163,20 @@ impl fmt::Display for Command {
 }
 
 impl Store {
-    /// Runs a command at a moment when a clock may show any time in `clock`. Returns what the key held.
-    pub fn apply(&mut self, command: Command, clock: &RangeInclusive<Time>) -> Reply {
+    /// Runs a command at a moment when a clock may show any time in `clock`. Returns its reply.
+    /// `seen` is the one that the client got, which says what member a set gave up.
+    pub fn apply(&mut self, command: Command, seen: Option<&Reply>, clock: &RangeInclusive<Time>) -> Reply {
         let key = command.key();
         let old = self.entries.get(&key).cloned();
         let entry = |before: &str, value, expires| {
             Some(Stored { value: format!("{before}{value},").into(), expires })
         };
         match (command, &old) {
+            (Command::Push(_, value), _) => return Reply::Text(self.push(key, &format!("{value},")).to_string()),
+            (Command::Pop(..), _) => return self.pop(key, seen).map_or(Reply::Nil, Reply::Text),
+            (Command::Move(_, to, _), _) => {
+                return self.pop(key, seen).inspect(|item| _ = self.push(to, item)).map_or(Reply::Nil, Reply::Text);
+            }
             (Command::Get(_), _) | (Command::SetIfMissing(..), Some(_)) | (Command::Delete(_), None) => {}
             (Command::Watch(_, attempt), _) => drop(self.untouched.insert((key, attempt))),
             (Command::Delete(_), Some(_)) => self.write(key, None),
@@ -126,6 +207,27 @@ impl Store {
     /// Ends an attempt's watch on a key, and returns whether the key is untouched.
     pub fn unwatch(&mut self, key: Key, attempt: Number) -> bool {
         self.untouched.remove(&(key, attempt))
+    }
+
+    fn items(&self, key: Key) -> impl Iterator<Item = &str> {
+        self.entries.get(&key).into_iter().flat_map(|entry| entry.value.split_inclusive(','))
+    }
+
+    fn write_items(&mut self, key: Key, items: String) {
+        self.write(key, (!items.is_empty()).then(|| Stored { value: items.into(), expires: None }));
+    }
+
+    fn push(&mut self, key: Key, item: &str) -> usize {
+        self.write_items(key, Kind::of(key).arrange(self.items(key).chain([item])));
+        if Kind::of(key) == Kind::List { self.items(key).count() } else { 1 }
+    }
+
+    fn pop(&mut self, key: Key, seen: Option<&Reply>) -> Option<String> {
+        let is_seen = |item: &&str| matches!(seen, Some(Reply::Text(text)) if text == item);
+        let chosen = self.items(key).find(is_seen).filter(|_| Kind::of(key) == Kind::Set);
+        let taken = chosen.or(self.items(key).next())?.to_owned();
+        self.write_items(key, self.items(key).filter(|&item| item != taken).collect());
+        Some(taken)
     }
 
     fn write(&mut self, key: Key, entry: Option<Stored>) {

@@ -2,14 +2,14 @@
 
 use crate::clients::Job;
 use crate::random::dice::Dice;
-use crate::world::{Agenda, Real};
+use crate::world::{Agenda, Real, Ticket};
 use crate::{Setup, World};
 use async_executor::LocalExecutor;
 use fastrand::Rng;
 use futures_channel::oneshot;
 use futures_lite::FutureExt;
 use harbor::internal::simulation::Hasher;
-use harbor::{Config, Failure, Harbor, Mode, Trace, Tx};
+use harbor::{Cancel, Config, Failure, Harbor, Mode, Trace, Tx};
 use harbor_core::client::{Reads, Want};
 use harbor_core::planted::Bug;
 use harbor_core::{NodeId, Time};
@@ -28,6 +28,8 @@ pub(super) struct Runtime {
     executor: LocalExecutor<'static>,
     /// The executor would swallow a task's panic, and with it a failed check.
     panic: Rc<Cell<Option<Box<dyn Any + Send>>>>,
+    /// Of the blocking pops. A session uses each in the end, if only after its transaction.
+    cancels: RefCell<Vec<(Cancel, NodeId, Ticket)>>,
     hasher: Hasher,
     config: Arc<Config>,
     planted: Option<Bug>,
@@ -67,7 +69,7 @@ struct Shared(Mutex<State>);
 struct State {
     now: Time,
     timers: Agenda<oneshot::Sender<()>>,
-    submitted: Vec<(NodeId, Time, Job, Body, Done)>,
+    submitted: Vec<(NodeId, Time, Job, Option<Cancel>, Body, Done)>,
     dice: Rng,
     /// How far a node's wall clock may be from the world's, either way. Within that it jumps at will.
     skew: Duration,
@@ -106,6 +108,7 @@ impl Runtime {
             },
             executor: LocalExecutor::new(),
             panic: Rc::default(),
+            cancels: RefCell::default(),
             hasher: Hasher::seeded(setup.seed),
             config: Arc::new(config),
             planted: [Bug::WatchWithoutConfirming, Bug::KeepMarksUncommitted, Bug::ForgetRefusedWatch]
@@ -167,16 +170,22 @@ impl Runtime {
             }
             let submitted = std::mem::take(&mut shared.0.lock().submitted);
             let had_work = !submitted.is_empty();
-            for (node, started_at, job, body, done) in submitted {
+            for (node, started_at, job, cancel, body, done) in submitted {
                 let mishap = shared.0.lock().draw_mishap();
                 let done = match mishap {
                     Some(failure) => Box::new(move |_, trace| done(Err(failure.into()), trace)),
                     None => done,
                 };
                 match world.started_at(node) == started_at && mishap != Some(Failure::Unavailable) {
-                    true => world.submit_real(node, job, Real::new(self.hasher, body, done)),
+                    true => {
+                        let ticket = world.submit_real(node, job, Real::new(self.hasher, body, done));
+                        self.cancels.borrow_mut().extend(cancel.map(|cancel| (cancel, node, ticket)));
+                    }
                     false => done(Err(Failure::Unknown.into()), Trace::default()),
                 }
+            }
+            for (_, node, ticket) in self.cancels.borrow_mut().extract_if(.., |(cancel, ..)| cancel.is_cancelled()) {
+                world.cancel(node, ticket);
             }
             let had_work = had_work | world.deliver_wakes() | self.executor.try_tick();
             if let Some(cause) = self.panic.take() {
@@ -215,7 +224,7 @@ impl Handle {
         let body = self.shared.simulated(Box::new(move |tx| Ok(Box::new(body(tx)?))));
         let done: Done = Box::new(move |returned, _| drop(done.send(returned)));
         let job = Job::Real(Default::default(), Reads::Locked);
-        self.shared.0.lock().submitted.push((server.node, server.started_at, job, body, done));
+        self.shared.0.lock().submitted.push((server.node, server.started_at, job, None, body, done));
         outcome.await.ok()?.ok()?.downcast().ok().map(|found| *found)
     }
 
@@ -284,7 +293,7 @@ impl Clock for Shared {
 }
 
 impl Host for SimulatedHost {
-    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, body: Body, done: Done) {
+    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, cancel: Option<Cancel>, body: Body, done: Done) {
         let id = |declared| match declared {
             Declared::Key(key) => self.hasher.id_of(key),
             Declared::Part(part) => self.hasher.id_of_hidden(part),
@@ -295,6 +304,7 @@ impl Host for SimulatedHost {
             self.node,
             self.started_at,
             Job::Real(wants, reads),
+            cancel,
             body,
             done,
         ));

@@ -1,8 +1,10 @@
 //! An application's use of Redis: pipelines and `WATCH` loops on a few keys, through any node.
 
+mod collections;
+
 use super::connection::{RedisConnection, Reply};
 use super::history::{History, Moment, Operation};
-use super::model::{Command, Key, Number};
+use super::model::{Command, Key, Kind, Number};
 use super::runtime::Handle;
 use crate::ms;
 use crate::random::dice::Dice;
@@ -21,6 +23,8 @@ const KEYS: Key = 12;
 pub(super) struct Client {
     rng: Rng,
     habits: Habits,
+    /// A list that no other client uses.
+    own_key: Key,
     runtime: Handle,
     orders: Rc<RefCell<Orders>>,
     history: Rc<RefCell<History>>,
@@ -33,6 +37,8 @@ pub(super) struct Client {
 pub(super) struct Habits {
     /// How many nodes they use.
     pub spread: usize,
+    /// From 0 they are strings. From further on they are lists, sets and sorted sets.
+    first_key: Key,
     hot_keys: Key,
     /// Of ten actions, how many are `WATCH` loops. Of ten attempts, how many dawdle until their turn is lost.
     loops: u32,
@@ -63,9 +69,10 @@ struct RedisJob {
 }
 
 impl Habits {
-    pub fn draw(timing: &Timing, rng: &mut Rng) -> Habits {
+    pub fn draw(timing: &Timing, uses_collections: bool, rng: &mut Rng) -> Habits {
         Habits {
             spread: rng.pick(&[2, 4, 8]),
+            first_key: if uses_collections { collections::FIRST_KEY + rng.u8(..3) } else { 0 },
             hot_keys: rng.pick(&[1, 1, 2, 4]),
             loops: rng.pick(&[2, 5, 8]),
             dawdling: rng.pick(&[0, 2, 6]),
@@ -77,15 +84,21 @@ impl Habits {
     }
 }
 
+/// Of the client with this number.
+pub fn own_key(client: usize) -> Key {
+    collections::FIRST_OWN_KEY + 3 * client as Key
+}
+
 impl Client {
     pub fn new(
         rng: Rng,
         habits: Habits,
+        own_key: Key,
         runtime: Handle,
         orders: Rc<RefCell<Orders>>,
         history: Rc<RefCell<History>>,
     ) -> Client {
-        Client { rng, habits, runtime, orders, history, connection: None, timeout: None }
+        Client { rng, habits, own_key, runtime, orders, history, connection: None, timeout: None }
     }
 
     /// Runs actions until none is left.
@@ -95,7 +108,9 @@ impl Client {
             let is_impatient = self.habits.times_out && self.rng.bool();
             self.timeout = is_impatient.then(|| self.rng.span(ms(1)..=self.habits.suspect_after));
             self.connection.take_if(|_| self.rng.one_in(10));
-            if self.rng.u32(..10) < self.habits.loops {
+            if self.uses_collections() && self.rng.one_in(6) {
+                if self.rng.one_in(3) { self.abandon_pop().await } else { self.hand_over().await }
+            } else if self.rng.u32(..10) < self.habits.loops {
                 self.watch_loop().await;
             } else {
                 let jobs = self.draw_pipeline();
@@ -104,9 +119,14 @@ impl Client {
         }
     }
 
-    pub async fn read_everything(&mut self) {
-        let census = self.job((0..KEYS).map(Command::Get).collect(), true, true);
+    pub async fn read_everything(&mut self, clients: usize) {
+        let keys = if self.uses_collections() { collections::FIRST_KEY..own_key(clients) } else { 0..KEYS };
+        let census = self.job(keys.map(Command::Get).collect(), true, true);
         self.run_pipeline(vec![census]).await;
+    }
+
+    fn uses_collections(&self) -> bool {
+        self.habits.first_key > 0
     }
 
     /// A job with a token is sent again until it is answered, and sometimes once more.
@@ -276,6 +296,8 @@ impl Client {
             _ if job.block.is_some() => panic!("{:?} got {reply:?}", job.lines()),
             reply => Some(vec![reply.clone(); job.commands.len()]),
         };
+        let condense = |replies| job.commands.iter().zip(replies).map(|(command, reply)| command.condense(reply));
+        let replies = replies.map(|replies: Vec<Reply>| condense(replies).collect::<Vec<_>>());
         let guard =
             job.block.filter(|_| !job.watched.is_empty()).map(|attempt| (attempt, job.watched.clone()));
         let (is_answered, commands, answered) = (replies.is_some(), job.commands.clone(), self.moment());
@@ -299,7 +321,7 @@ impl Client {
 /// Drawing what to send.
 impl Client {
     fn draw_pipeline(&mut self) -> Vec<RedisJob> {
-        if self.rng.one_in(4) {
+        if !self.uses_collections() && self.rng.one_in(4) {
             let key = self.hot_key();
             let lock = Command::SetIfMissing(key, self.fresh_number());
             return vec![
@@ -328,6 +350,9 @@ impl Client {
 
     /// Without a token, nobody could tell whether a key's removal in doubt had happened.
     fn write(&mut self, key: Key, has_token: bool) -> Command {
+        if Kind::of(key) != Kind::String {
+            return self.change_collection(key, has_token);
+        }
         let value = self.fresh_number();
         let command = match self.rng.u32(..8) {
             0..3 => Command::Delete(key),
@@ -340,11 +365,11 @@ impl Client {
     }
 
     fn hot_key(&mut self) -> Key {
-        self.rng.u8(..self.habits.hot_keys)
+        self.habits.first_key + self.rng.u8(..self.habits.hot_keys)
     }
 
     fn any_key(&mut self) -> Key {
-        if self.rng.one_in(5) { self.rng.u8(..KEYS) } else { self.hot_key() }
+        if self.rng.one_in(5) { self.habits.first_key + self.rng.u8(..KEYS) } else { self.hot_key() }
     }
 }
 
@@ -370,6 +395,6 @@ impl RedisJob {
 
     fn is_echoed_by(&self, reply: &Reply) -> bool {
         let echo = self.block.map(|number| Reply::Text(number.to_string()));
-        matches!(reply, Reply::Array(replies) if replies.last() == echo.as_ref())
+        matches!(reply, Reply::Array(replies) if echo.is_some() && replies.last() == echo.as_ref())
     }
 }
