@@ -5,9 +5,9 @@
 
 use super::args::{add, integer};
 use super::bounded;
-use super::sample::Sample;
 use super::filter::{Filter, page, parse_cursor};
 use super::float::{Float, NOT_A_FLOAT};
+use super::sample::Sample;
 use super::strings::pairs;
 use crate::error::Outcome;
 use crate::keyspace::fields::{self, Entries, name_of, scan_key};

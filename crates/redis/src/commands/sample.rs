@@ -3,8 +3,8 @@
 use super::args::{is, symmetric};
 use super::bounded;
 use crate::error::{Outcome, SYNTAX};
-use crate::keyspace::fields::Entries;
 use crate::keyspace::Keyspace;
+use crate::keyspace::fields::Entries;
 use crate::resp::{Arg, Reply};
 use harbor::Bytes;
 use harbor::collections::raw::Parts;

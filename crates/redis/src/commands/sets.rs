@@ -176,5 +176,7 @@ pub fn sintercard(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 
 /// Of `SINTERCARD` and `ZINTERCARD`. Zero is no limit.
 pub fn parse_limit(arg: &[u8]) -> Outcome<usize> {
-    Ok(Some(at_least(0, arg, "ERR LIMIT can't be negative")?).filter(|&limit| limit > 0).unwrap_or(usize::MAX))
+    Ok(Some(at_least(0, arg, "ERR LIMIT can't be negative")?)
+        .filter(|&limit| limit > 0)
+        .unwrap_or(usize::MAX))
 }

@@ -10,7 +10,8 @@ use super::sorted_sets::Extreme::{Max, Min};
 use super::sorted_sets::combine::{self, Use};
 use super::sorted_sets::ranges::{self, By};
 use super::{
-    Command, Control, Handler, Keys, Request, blocking, sets, sorted_sets, expiry, hashes, keys, lcs, lists, local, script, strings, walks,
+    Command, Control, Handler, Keys, Request, blocking, expiry, hashes, keys, lcs, lists, local, script,
+    sets, sorted_sets, strings, walks,
 };
 use crate::error::{Outcome, quoted};
 use crate::resp::{Arg, Reply};

@@ -77,7 +77,8 @@ pub fn sample(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize
     let mut chosen = BTreeMap::new();
     // Names that were made to share a hash are seldom found by chance.
     for _ in 0..16 {
-        let places = Vec::from_iter((chosen.len()..count).map(|_| [prefix, &dice.u32(..).to_be_bytes()].concat()));
+        let places =
+            Vec::from_iter((chosen.len()..count).map(|_| [prefix, &dice.u32(..).to_be_bytes()].concat()));
         map.prefetch(keyspace, &places, Mode::Read)?;
         for place in places {
             // A leaf is met about as often as it has entries.
@@ -87,7 +88,8 @@ pub fn sample(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize
         }
     }
     if chosen.len() < count {
-        return sample(keyspace, map, prefix, usize::MAX).map(|entries| entries.into_iter().take(count).collect());
+        return sample(keyspace, map, prefix, usize::MAX)
+            .map(|entries| entries.into_iter().take(count).collect());
     }
     let mut entries = Vec::from_iter(chosen.into_values());
     dice.shuffle(&mut entries);

@@ -116,7 +116,8 @@ impl Batch {
         keyspace.hints = Some(self.hints.clone());
         let (mut answers, mut answered_bytes) = (Vec::new(), 0);
         for job in self.jobs() {
-            let answer = job.run(&mut keyspace, may_wait).or_else(|error| settle(Err(error)).map(Answer::Reply))?;
+            let answer =
+                job.run(&mut keyspace, may_wait).or_else(|error| settle(Err(error)).map(Answer::Reply))?;
             answered_bytes += answer.weight();
             answers.push(answer);
             if answered_bytes + keyspace.written_bytes() > limits::BATCH_BYTES

@@ -27,7 +27,14 @@ pub type Sleep = Pin<Box<dyn Future<Output = ()> + Send>>;
 /// The node that runs a session's transactions.
 pub trait Host: Send + Sync {
     /// As [`harbor::Transaction::submit`], with these keys declared. `cancel` ends its waiting.
-    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, cancel: Option<Cancel>, body: Body, done: Done);
+    fn submit(
+        &self,
+        keys: &mut dyn Iterator<Item = (Declared, Mode)>,
+        reads: Reads,
+        cancel: Option<Cancel>,
+        body: Body,
+        done: Done,
+    );
 
     fn id(&self) -> NodeId;
 
@@ -118,7 +125,14 @@ impl dyn Host {
 }
 
 impl Host for Harbor {
-    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, cancel: Option<Cancel>, body: Body, done: Done) {
+    fn submit(
+        &self,
+        keys: &mut dyn Iterator<Item = (Declared, Mode)>,
+        reads: Reads,
+        cancel: Option<Cancel>,
+        body: Body,
+        done: Done,
+    ) {
         let transaction = keys.fold(self.transaction(), |transaction, object| match object {
             (Declared::Key(key), Mode::Read) => transaction.reads([key]),
             (Declared::Key(key), Mode::Write) => transaction.writes([key]),

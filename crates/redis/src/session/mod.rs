@@ -277,7 +277,12 @@ impl Session {
             (Some(_), _) => Err("ERR inside MULTI, give ONCE just a token, and only one".into()),
             (None, inner) if inner.is_empty() => Err(Error::arity("once")),
             (None, inner) => match self.authorize(inner)? {
-                inner if matches!(inner.command.handler, Handler::Data(_) | Handler::Blocking(_) | Handler::Script(_)) => {
+                inner
+                    if matches!(
+                        inner.command.handler,
+                        Handler::Data(_) | Handler::Blocking(_) | Handler::Script(_)
+                    ) =>
+                {
                     Ok(Step::command(inner, Some(token)))
                 }
                 _ => Err("ERR ONCE takes a command on keys, or a script".into()),

@@ -128,10 +128,13 @@ fn every_job_is_delivered_once_while_the_hub_is_cut_off() {
     let mut taken = std::thread::scope(|scope| {
         let (insist, delivered) = (&insist, &delivered);
         let consumers = [0, 1, 2, 3, 4].map(|node| {
-            let (push, pop) = if node < 3 { ("RPUSH list", "BLPOP list") } else { ("ZADD set 1", "BZPOPMIN set") };
+            let (push, pop) =
+                if node < 3 { ("RPUSH list", "BLPOP list") } else { ("ZADD set 1", "BZPOPMIN set") };
             let jobs = node * EACH..(node + 1) * EACH;
             let to_push = jobs.clone();
-            scope.spawn(move || to_push.for_each(|job| drop(insist(job, format!("ONCE push-{job} {push} {job}")))));
+            scope.spawn(move || {
+                to_push.for_each(|job| drop(insist(job, format!("ONCE push-{job} {push} {job}"))))
+            });
             let take = move |turn| {
                 let reply = insist(node, format!("ONCE pop-{turn} {pop} 0"));
                 delivered.fetch_add(1, SeqCst);

@@ -3,6 +3,7 @@
 
 mod client;
 mod cluster;
+mod requests;
 mod tools;
 
 mod against_redis;
@@ -15,5 +16,6 @@ mod other_clients;
 mod readers;
 mod scripts;
 mod security;
+mod sets;
 mod transactions;
 mod watch;

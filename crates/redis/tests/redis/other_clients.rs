@@ -32,7 +32,10 @@ fn redis_benchmark() {
     let cluster = Cluster::start(3);
     benchmark.args(["-p", &port(&cluster, 0), "-n", "2000", "-c", "20", "-P", "10", "--csv"]);
     let report =
-        output(benchmark.args(["-t", "ping,set,get,incr,lpush,rpush,lpop,rpop,sadd,spop,zadd,zpopmin,hset,lrange_100,mset"]));
+        output(benchmark.args([
+            "-t",
+            "ping,set,get,incr,lpush,rpush,lpop,rpop,sadd,spop,zadd,zpopmin,hset,lrange_100,mset",
+        ]));
     assert!(report.contains("MSET") && !report.contains("WARNING") && !report.contains("ERR"), "{report}");
     assert!(crate::client::number(&cluster.client(1).ask("GET counter:__rand_int__")) >= 2000);
 }

@@ -41,16 +41,19 @@ impl<'a> Input<'a> {
 
     fn members(&self, keyspace: &mut Keyspace) -> Outcome<Vec<Scored>> {
         match self {
-            Input::Plain(set, _) => Ok(sets::members(keyspace, set)?.into_iter().map(|name| (name, 1.0)).collect()),
+            Input::Plain(set, _) => {
+                Ok(sets::members(keyspace, set)?.into_iter().map(|name| (name, 1.0)).collect())
+            }
             Input::Sorted(set) => set.slice(keyspace, 0..set.len),
         }
     }
 
     fn scores(&self, keyspace: &mut Keyspace, members: &[Arg]) -> Outcome<Vec<Option<f64>>> {
         match self {
-            Input::Plain(set, _) => {
-                Ok(sets::contains(keyspace, set, members)?.into_iter().map(|has| has.then_some(1.0)).collect())
-            }
+            Input::Plain(set, _) => Ok(sets::contains(keyspace, set, members)?
+                .into_iter()
+                .map(|has| has.then_some(1.0))
+                .collect()),
             Input::Sorted(set) => set.scores(keyspace, members, Mode::Read),
         }
     }
@@ -130,7 +133,9 @@ fn combine(
         let found = input.scores(keyspace, &names)?;
         for ((member, so_far), found) in names.into_iter().zip(scores).zip(found) {
             match (found, algebra) {
-                (Some(score), Algebra::Intersection) => members.push((member, aggregate(so_far, score * weight))),
+                (Some(score), Algebra::Intersection) => {
+                    members.push((member, aggregate(so_far, score * weight)))
+                }
                 (None, Algebra::Difference) => members.push((member, so_far)),
                 _ => {}
             }

@@ -40,7 +40,12 @@ impl<'a> SortedSet<'a> {
     }
 
     /// Of many members, with one trip for each level of the tree.
-    pub fn scores(&self, keyspace: &mut Keyspace, members: &[impl AsRef<[u8]>], mode: Mode) -> Outcome<Vec<Option<f64>>> {
+    pub fn scores(
+        &self,
+        keyspace: &mut Keyspace,
+        members: &[impl AsRef<[u8]>],
+        mode: Mode,
+    ) -> Outcome<Vec<Option<f64>>> {
         let keys = Vec::from_iter(members.iter().map(|member| by_name(member.as_ref())));
         self.map.prefetch(keyspace, &keys, mode)?;
         let stored = keys.iter().map(|key| self.map.get_in_mode(keyspace, key, mode));

@@ -13,8 +13,8 @@ use super::sample::Sample;
 use super::sets::pop_count;
 use crate::error::{Outcome, SYNTAX};
 use crate::keyspace::{Keyspace, fields};
-use harbor::Mode;
 use crate::resp::{Arg, Reply};
+use harbor::Mode;
 use index::{BY_NAME, BY_SCORE, Scored, SortedSet, by_name, by_score, scored};
 
 /// More members are fetched by the command, in a trip for each level.
@@ -51,7 +51,9 @@ fn listing(members: Vec<Scored>, with_scores: bool) -> Outcome {
 pub fn zadd(keyspace: &mut Keyspace, args: &[Arg], increments: bool) -> Outcome {
     const OPTIONS: [&[u8]; 6] = [b"nx", b"xx", b"gt", b"lt", b"ch", b"incr"];
     let (mut given, mut rest) = ([false, false, false, false, false, increments], &args[2..]);
-    while let Some(at) = rest.first().and_then(|word| OPTIONS.iter().position(|it| word.eq_ignore_ascii_case(it))) {
+    while let Some(at) =
+        rest.first().and_then(|word| OPTIONS.iter().position(|it| word.eq_ignore_ascii_case(it)))
+    {
         (given[at], rest) = (true, &rest[1..]);
     }
     let [only_new, only_old, only_up, only_down, counts_changes, increments] = given;
@@ -165,7 +167,8 @@ pub fn zscan(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let set = SortedSet::open(keyspace, &args[1])?;
     let filter = Filter::of_members(&args[3..], set.len == 0)?;
     let (next, entries) = fields::scan(keyspace, &set.map, BY_NAME, cursor, filter.count)?;
-    let mut found = Vec::from_iter(entries.iter().map(scored).filter(|(member, _)| filter.pattern.matches(member)));
+    let mut found =
+        Vec::from_iter(entries.iter().map(scored).filter(|(member, _)| filter.pattern.matches(member)));
     // As Redis lists a small one.
     found.sort_by(|a, b| a.1.total_cmp(&b.1).then_with(|| a.0.cmp(&b.0)));
     Ok(page(next, found.into_iter().flat_map(|(member, score)| [member, score::text(score).into()])))
@@ -178,7 +181,9 @@ pub fn places(command: &str, args: &[Arg]) -> Option<Vec<Vec<u8>>> {
         "zadd" | "zincrby" => {
             let pairs = rest.as_rchunks().1.iter().rev().take(MOST_PLACES);
             let pairs = pairs.map_while(|[score, member]| Some((score::parse(score)?, member)));
-            pairs.flat_map(|(score, member)| [by_name(member), by_score(score::to_ordered(score), member)]).collect()
+            pairs
+                .flat_map(|(score, member)| [by_name(member), by_score(score::to_ordered(score), member)])
+                .collect()
         }
         "zscore" | "zmscore" | "zrank" | "zrevrank" | "zrem" => {
             rest.iter().take(MOST_PLACES).map(|member| by_name(member)).collect()
@@ -186,7 +191,10 @@ pub fn places(command: &str, args: &[Arg]) -> Option<Vec<Vec<u8>>> {
         "zpopmin" | "bzpopmin" | "zrange" | "zremrangebyrank" => vec![BY_SCORE.into()],
         "zpopmax" | "bzpopmax" | "zrevrange" => vec![by_score(u64::MAX, b"")],
         "zrangebyscore" | "zrevrangebyscore" | "zremrangebyscore" | "zcount" => {
-            let bounds = rest.iter().take(2).filter_map(|bound| score::parse_bound(bound.strip_prefix(b"(").unwrap_or(bound)));
+            let bounds = rest
+                .iter()
+                .take(2)
+                .filter_map(|bound| score::parse_bound(bound.strip_prefix(b"(").unwrap_or(bound)));
             bounds.map(|score| by_score(score::to_ordered(score), b"")).collect()
         }
         _ => return None,

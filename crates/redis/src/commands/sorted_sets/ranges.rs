@@ -28,7 +28,8 @@ impl Bounds {
     fn parse(by: By, low: &[u8], high: &[u8]) -> Outcome<Bounds> {
         let score = |text: &[u8], is_high: bool| {
             let excluded = text.strip_prefix(b"(");
-            let score = score::parse_bound(excluded.unwrap_or(text)).ok_or("ERR min or max is not a float")?;
+            let score =
+                score::parse_bound(excluded.unwrap_or(text)).ok_or("ERR min or max is not a float")?;
             Outcome::Ok(score::to_ordered(score) + u64::from(excluded.is_some() != is_high))
         };
         let name = |text: &[u8], is_high: bool| match text {
@@ -50,7 +51,9 @@ impl Bounds {
             Bounds::Ranks(first, last) => return Ok(span(set.len, *first, *last)),
             Bounds::Scores(scores) => scores.map(|score| set.rank(keyspace, score, b"")),
             Bounds::Names(names) => {
-                let Some(&(_, score)) = set.slice(keyspace, 0..set.len.min(1))?.first() else { return Ok(0..0) };
+                let Some(&(_, score)) = set.slice(keyspace, 0..set.len.min(1))?.first() else {
+                    return Ok(0..0);
+                };
                 let mut rank = |name: &Arg| set.rank(keyspace, score::to_ordered(score), name);
                 names.each_ref().map(|name| name.as_ref().map_or(Ok(set.len), &mut rank))
             }
@@ -89,13 +92,17 @@ impl Query {
         }
         let (by, reversed) = (by.unwrap_or(By::Rank), reversed.unwrap_or(false));
         if by == By::Rank && limit != -1 {
-            return Err("ERR syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX".into());
+            return Err(
+                "ERR syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX"
+                    .into(),
+            );
         }
         if by == By::Lex && with_scores {
             return Err("ERR syntax error, WITHSCORES not supported in combination with BYLEX".into());
         }
         let (low, high) = if reversed && by != By::Rank { (1, 0) } else { (0, 1) };
-        let (bounds, offset) = (Bounds::parse(by, &args[low], &args[high])?, if by == By::Rank { 0 } else { offset });
+        let (bounds, offset) =
+            (Bounds::parse(by, &args[low], &args[high])?, if by == By::Rank { 0 } else { offset });
         Ok(Query { bounds, reversed, offset: offset as usize, limit: limit as usize, with_scores })
     }
 

@@ -47,7 +47,8 @@ impl RedisConnection {
         lines: &[String],
         timeout: Option<Duration>,
     ) -> Option<(RedisConnection, Vec<Reply>)> {
-        let (bytes, (client, answered)) = ((lines.join("\r\n") + "\r\n").replace('_', &"_".repeat(PADDING)), oneshot::channel());
+        let (bytes, (client, answered)) =
+            ((lines.join("\r\n") + "\r\n").replace('_', &"_".repeat(PADDING)), oneshot::channel());
         runtime.spawn(async move {
             let mut socket = Socket { replies: Vec::new(), client };
             let flow = self.session.receive(bytes.as_bytes(), &mut socket).await;
@@ -74,7 +75,7 @@ impl Reply {
         let line = lines.next().expect("each request has its reply");
         match line.split_at(1) {
             ("$" | "*", "-1") => Reply::Nil,
-            ("$", _) => Reply::Text(lines.next().expect("a string follows its length").replace('_', "")),
+            ("$", _) => Reply::Text(lines.next().expect("a string follows its length").trim_end_matches('_').into()),
             ("+" | ":", text) => Reply::Text(text.into()),
             ("*", count) => Reply::Array(
                 (0..count.parse().expect("it is a count")).map(|_| Reply::parse(lines)).collect(),

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `TRYAGAIN`, or a failed `EXEC` | Left out. If it was applied, its values come from nowhere |
 //! | `UNKNOWN`, with a token | Sent again until it is answered, and entered once |
-//! | `UNKNOWN`, without | Entered once if anyone saw a value of it. Otherwise it made no difference, for it removes no key and pops no item |
+//! | `UNKNOWN`, without | Entered once if anyone saw a value of it. Otherwise it made no difference, for it removes no key |
 
 use super::connection::Reply;
 use super::model::{Command, Key, Number, Store};
@@ -189,9 +189,9 @@ impl Operation {
 
     fn values_seen(&self) -> impl Iterator<Item = Number> {
         let shown = self.replies.iter().flatten().filter_map(|reply| match reply {
-                Reply::Text(text) if text.contains(',') => Some(text),
-                _ => None,
-            });
+            Reply::Text(text) if text.contains(',') => Some(text),
+            _ => None,
+        });
         shown.flat_map(|text| text.split(',').filter_map(|value| value.parse().ok()))
     }
 }

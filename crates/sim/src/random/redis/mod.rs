@@ -68,7 +68,14 @@ impl Redis {
         let (orders, history) = (Rc::default(), Rc::new(RefCell::new(History::new(skew, setup.trace))));
         let clients = rng.pick(&[2, 2, 3, 6]);
         let client = |number| {
-            Client::new(rng.fork(), habits, own_key(number), runtime.handle(), Rc::clone(&orders), history.clone())
+            Client::new(
+                rng.fork(),
+                habits,
+                own_key(number),
+                runtime.handle(),
+                Rc::clone(&orders),
+                history.clone(),
+            )
         };
         let idle = Rc::new(RefCell::new((0..clients).map(client).collect()));
         let bounds_retries = matches!(setup.settings.scheduler, Scheduler::Ring | Scheduler::Fifo);

@@ -67,7 +67,9 @@ impl Kind {
         match self {
             Kind::String | Kind::List => {}
             Kind::Set => items.sort_unstable(),
-            Kind::SortedSet => items.sort_by_key(|item| (item.trim_end_matches(',').parse().ok().map(score), *item)),
+            Kind::SortedSet => {
+                items.sort_by_key(|item| (item.trim_end_matches(',').parse().ok().map(score), *item))
+            }
         }
         items.concat()
     }
@@ -91,9 +93,11 @@ impl Command {
     pub fn value(self) -> Option<Number> {
         use Command::*;
         match self {
-            Set(_, value) | SetIfMissing(_, value) | SetExpiring(_, value, _) | Append(_, value) | Push(_, value) => {
-                Some(value)
-            }
+            Set(_, value)
+            | SetIfMissing(_, value)
+            | SetExpiring(_, value, _)
+            | Append(_, value)
+            | Push(_, value) => Some(value),
             Get(_) | Delete(_) | Watch(..) | Pop(..) | Move(..) => None,
         }
     }
@@ -125,7 +129,8 @@ impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let kind = Kind::of(self.key());
         // The connection pads an item at its underscore.
-        let item = |value: &Number| if value.is_multiple_of(4) { format!("{value},") } else { format!("{value},_") };
+        let item =
+            |value: &Number| if value.is_multiple_of(4) { format!("{value},") } else { format!("{value},_") };
         match self {
             Command::Get(key) => match kind {
                 Kind::String => write!(f, "GET k{key}"),
@@ -149,7 +154,9 @@ impl fmt::Display for Command {
                     None => write!(f, "{name} k{key}"),
                 }
             }
-            Command::Move(from, to, wait) => write!(f, "BLMOVE k{from} k{to} LEFT RIGHT {}", wait.as_secs_f64()),
+            Command::Move(from, to, wait) => {
+                write!(f, "BLMOVE k{from} k{to} LEFT RIGHT {}", wait.as_secs_f64())
+            }
             Command::Set(key, value) => write!(f, "SET k{key} {value}, GET"),
             Command::SetIfMissing(key, value) => write!(f, "SET k{key} {value}, NX GET"),
             Command::SetExpiring(key, value, life) => {
@@ -172,10 +179,15 @@ impl Store {
             Some(Stored { value: format!("{before}{value},").into(), expires })
         };
         match (command, &old) {
-            (Command::Push(_, value), _) => return Reply::Text(self.push(key, &format!("{value},")).to_string()),
+            (Command::Push(_, value), _) => {
+                return Reply::Text(self.push(key, &format!("{value},")).to_string());
+            }
             (Command::Pop(..), _) => return self.pop(key, seen).map_or(Reply::Nil, Reply::Text),
             (Command::Move(_, to, _), _) => {
-                return self.pop(key, seen).inspect(|item| _ = self.push(to, item)).map_or(Reply::Nil, Reply::Text);
+                return self
+                    .pop(key, seen)
+                    .inspect(|item| _ = self.push(to, item))
+                    .map_or(Reply::Nil, Reply::Text);
             }
             (Command::Get(_), _) | (Command::SetIfMissing(..), Some(_)) | (Command::Delete(_), None) => {}
             (Command::Watch(_, attempt), _) => drop(self.untouched.insert((key, attempt))),

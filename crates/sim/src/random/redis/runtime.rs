@@ -184,7 +184,9 @@ impl Runtime {
                     false => done(Err(Failure::Unknown.into()), Trace::default()),
                 }
             }
-            for (_, node, ticket) in self.cancels.borrow_mut().extract_if(.., |(cancel, ..)| cancel.is_cancelled()) {
+            for (_, node, ticket) in
+                self.cancels.borrow_mut().extract_if(.., |(cancel, ..)| cancel.is_cancelled())
+            {
                 world.cancel(node, ticket);
             }
             let had_work = had_work | world.deliver_wakes() | self.executor.try_tick();
@@ -293,7 +295,14 @@ impl Clock for Shared {
 }
 
 impl Host for SimulatedHost {
-    fn submit(&self, keys: &mut dyn Iterator<Item = (Declared, Mode)>, reads: Reads, cancel: Option<Cancel>, body: Body, done: Done) {
+    fn submit(
+        &self,
+        keys: &mut dyn Iterator<Item = (Declared, Mode)>,
+        reads: Reads,
+        cancel: Option<Cancel>,
+        body: Body,
+        done: Done,
+    ) {
         let id = |declared| match declared {
             Declared::Key(key) => self.hasher.id_of(key),
             Declared::Part(part) => self.hasher.id_of_hidden(part),

@@ -15,14 +15,12 @@ const HANDED_OVER: [Key; 2] = [30, 32];
 pub const FIRST_OWN_KEY: Key = 33;
 
 impl Client {
-    /// Only a job with a token may pop. Otherwise nobody could tell what one in doubt had taken.
-    pub(super) fn change_collection(&mut self, key: Key, has_token: bool) -> Command {
+    pub(super) fn change_collection(&mut self, key: Key) -> Command {
         let (kind, wait) = (Kind::of(key), ms(self.rng.scale(1..=300)));
         match self.rng.u32(..20) {
-            _ if !has_token => Command::Push(key, self.fresh_number()),
-            0..6 => Command::Push(key, self.fresh_number()),
-            6..12 if kind != Kind::Set => Command::Pop(key, Some(wait)),
-            12..15 if kind == Kind::List => Command::Move(key, self.rng.pick(&[18, 21]), wait),
+            0..10 => Command::Push(key, self.fresh_number()),
+            10..14 if kind != Kind::Set => Command::Pop(key, Some(wait)),
+            14..17 if kind == Kind::List => Command::Move(key, self.rng.pick(&[18, 21]), wait),
             _ => Command::Pop(key, None),
         }
     }
@@ -30,7 +28,8 @@ impl Client {
     /// Pops wait with no timeout, until another client brings as many items. A lost wake-up leaves the run stuck.
     pub(super) async fn hand_over(&mut self) {
         let (key, [mut rival, mut producer]) = (self.rng.pick(&HANDED_OVER), [(); 2].map(|()| self.twin()));
-        let (has_rival, delay) = (self.rng.bool(), self.rng.span(Duration::ZERO..=2 * self.habits.suspect_after));
+        let (has_rival, delay) =
+            (self.rng.bool(), self.rng.span(Duration::ZERO..=2 * self.habits.suspect_after));
         let produce = async {
             producer.runtime.sleep(delay).await;
             let pushes = (0..=u8::from(has_rival)).map(|_| Command::Push(key, producer.fresh_number()));

@@ -157,7 +157,7 @@ impl Client {
         let mut watched = vec![self.hot_key(), self.hot_key()];
         watched.truncate(self.rng.usize(1..=2));
         watched.dedup();
-        let token = self.rng.bool().then(|| self.fresh_number());
+        let token = self.wants_token().then(|| self.fresh_number());
         let (mut in_doubt, mut failures) = (Vec::<RedisJob>::new(), 0);
         loop {
             let attempt = self.fresh_number();
@@ -296,7 +296,8 @@ impl Client {
             _ if job.block.is_some() => panic!("{:?} got {reply:?}", job.lines()),
             reply => Some(vec![reply.clone(); job.commands.len()]),
         };
-        let condense = |replies| job.commands.iter().zip(replies).map(|(command, reply)| command.condense(reply));
+        let condense =
+            |replies| job.commands.iter().zip(replies).map(|(command, reply)| command.condense(reply));
         let replies = replies.map(|replies: Vec<Reply>| condense(replies).collect::<Vec<_>>());
         let guard =
             job.block.filter(|_| !job.watched.is_empty()).map(|attempt| (attempt, job.watched.clone()));
@@ -330,7 +331,7 @@ impl Client {
             ];
         }
         let jobs = (0..self.rng.scale(1..=4)).map(|_| {
-            let (is_block, has_token) = (self.rng.one_in(3), self.rng.bool());
+            let (is_block, has_token) = (self.rng.one_in(3), self.wants_token());
             let count = if is_block { self.rng.u8(1..=3) } else { 1 };
             let commands = (0..count).map(|_| self.any_command(has_token)).collect();
             self.job(commands, is_block, has_token)
@@ -351,7 +352,7 @@ impl Client {
     /// Without a token, nobody could tell whether a key's removal in doubt had happened.
     fn write(&mut self, key: Key, has_token: bool) -> Command {
         if Kind::of(key) != Kind::String {
-            return self.change_collection(key, has_token);
+            return self.change_collection(key);
         }
         let value = self.fresh_number();
         let command = match self.rng.u32(..8) {
@@ -362,6 +363,12 @@ impl Client {
             _ => Command::Set(key, value),
         };
         if command.may_remove() && !has_token { Command::Append(key, value) } else { command }
+    }
+
+    /// Nobody could tell what a pop in doubt had taken. And a push in doubt may stay unseen for so long that the search
+    /// for an order takes minutes.
+    fn wants_token(&mut self) -> bool {
+        self.uses_collections() || self.rng.bool()
     }
 
     fn hot_key(&mut self) -> Key {
