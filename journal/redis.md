@@ -49,6 +49,9 @@ avoid making it worse: items have their length on both sides, and a push or pop 
 Splitting a list over many objects would cure it, at the price of a discovered object in every command. The manual
 says to keep busy lists short.
 
+## Blocking pops
+A blocking pop is the plain pop in a transaction of its own, whose body calls `retry` on nil. The Redis layer has no list of waiters, and knows nothing of who pushes.
+
 ## Lua
 The first version made a fresh state for every script: perfect isolation with no thought, and, we guessed,
 cheap beside a commit. It was not. Commits are shared, while bodies run one after another on the node's thread, and

@@ -15,7 +15,7 @@
 //! |---|---|
 //! | `server` | Accepts connections, serves them on a few threads, bounds their buffers; reclaims expired keys |
 //! | `resp` | Bytes to requests, replies to bytes |
-//! | `session` | One connection's state: login, `MULTI`, `WATCH` and its turns. Turns requests into transactions |
+//! | `session` | One connection's state: login, `MULTI`, `WATCH` and its turns, blocked pops. Turns requests into transactions |
 //! | `commands` | What each command does, Lua scripts included |
 //! | `keyspace` | Expiry, write marks, lists and hashes, on top of the library's envelopes |
 //!

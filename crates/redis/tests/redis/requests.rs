@@ -38,10 +38,10 @@ const SET_TEMPLATES: &[&str] = &[
     "zrangestore Z Z P P byscore rev? limit I I", "zremrangebyrank Z I I", "zremrangebyscore Z P P", "zpopmin Z I?",
     "zpopmax Z I?", "zmpop 2 Z Z W", "zmpop I Z W count I", "zmpop 1 Z W count I", "zrandmember Z 100 withscores?",
     "zrandmember Z 0", "zscan Z 0 count 1000", "zscan Z 0 match G count 1000",
-    "zunion 2 Z Z withscores?", "zunion 3 Z U Z weights D D D withscores", "zunion I Z Z aggregate min withscores",
-    "zinter 2 Z Z withscores?", "zinter 2 Z U weights D D aggregate max withscores", "zinter 2 Z Z weights D D withscores",
+    "zunion 2 Z Z withscores?", "zunion 3 Z U Z weights d d d withscores", "zunion I Z Z aggregate min withscores",
+    "zinter 2 Z Z withscores?", "zinter 2 Z U weights d d aggregate max withscores", "zinter 2 Z Z weights d d withscores",
     "zdiff 2 Z Z withscores?", "zdiff 2 U Z withscores aggregate? sum?", "zintercard 2 Z U", "zintercard I Z Z limit I",
-    "zunionstore Z 2 Z U weights D D", "zinterstore Z 2 Z Z aggregate min withscores?", "zdiffstore Z 2 Z Z",
+    "zunionstore Z 2 Z U weights d d", "zinterstore Z 2 Z Z aggregate min withscores?", "zdiffstore Z 2 Z Z",
     "zadd Y 3 F 3 F 3 V", "zadd Y 3 F 3 F 3 F", "zlexcount Y Q Q", "zrangebylex Y Q Q withscores?", "zrangebylex Y Q Q limit I I",
     "zrevrangebylex Y Q Q", "zrange Y Q Q bylex rev? limit I I", "zrangestore Z Y Q Q bylex rev?", "zremrangebylex Y Q Q",
     "blpop L L? 0.001", "brpop L L? 0.001", "blmove L L E E 0.001", "brpoplpush L L 0.001", "blmpop 0.001 2 L L E",
@@ -126,6 +126,9 @@ impl Requests {
         match template {
             "F" if self.is_large => format!("{:-<1$}", self.rng.u16(..1000), 1 + 40 * usize::from(rarely)),
             "I" if self.is_large && !rarely => (self.rng.i16(-700..700) >> self.rng.u8(..8)).to_string(),
+            // A large sorted set in Redis keeps the sign of a zero, which a small one drops, as Harbor does.
+            "d" if self.is_large => self.pick("1 2 0.1 3.5"),
+            "d" => return self.word("D"),
             "D" if self.is_large => (f64::from(self.rng.i16(-300..300)) / 4.0).to_string(),
             "P" if self.is_large && !rarely => self.pick("( ") + &self.rng.i8(-80..80).to_string(),
             "Q" if self.is_large && !rarely => self.pick("( [") + &self.rng.u8(..100).to_string(),

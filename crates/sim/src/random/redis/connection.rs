@@ -75,7 +75,9 @@ impl Reply {
         let line = lines.next().expect("each request has its reply");
         match line.split_at(1) {
             ("$" | "*", "-1") => Reply::Nil,
-            ("$", _) => Reply::Text(lines.next().expect("a string follows its length").trim_end_matches('_').into()),
+            ("$", _) => {
+                Reply::Text(lines.next().expect("a string follows its length").trim_end_matches('_').into())
+            }
             ("+" | ":", text) => Reply::Text(text.into()),
             ("*", count) => Reply::Array(
                 (0..count.parse().expect("it is a count")).map(|_| Reply::parse(lines)).collect(),

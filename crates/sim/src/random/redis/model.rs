@@ -15,7 +15,7 @@ pub(super) type Number = u32;
 
 /// A key's number says what it holds.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Kind {
+pub(super) enum KeyType {
     String,
     List,
     Set,
@@ -56,18 +56,22 @@ struct Stored {
     expires: Option<RangeInclusive<Time>>,
 }
 
-impl Kind {
-    pub fn of(key: Key) -> Kind {
-        if key < 15 { Kind::String } else { [Kind::List, Kind::Set, Kind::SortedSet][usize::from(key % 3)] }
+impl KeyType {
+    pub fn of(key: Key) -> KeyType {
+        if key < 15 {
+            KeyType::String
+        } else {
+            [KeyType::List, KeyType::Set, KeyType::SortedSet][usize::from(key % 3)]
+        }
     }
 
     /// Puts a collection's items in its order, and joins them. A set's order is made up.
     fn arrange<'a>(self, items: impl Iterator<Item = &'a str>) -> String {
         let mut items = Vec::from_iter(items);
         match self {
-            Kind::String | Kind::List => {}
-            Kind::Set => items.sort_unstable(),
-            Kind::SortedSet => {
+            KeyType::String | KeyType::List => {}
+            KeyType::Set => items.sort_unstable(),
+            KeyType::SortedSet => {
                 items.sort_by_key(|item| (item.trim_end_matches(',').parse().ok().map(score), *item))
             }
         }
@@ -120,33 +124,33 @@ impl Command {
             _ => None,
         });
         // Any other order than a set's is part of the answer.
-        let kind = if Kind::of(self.key()) == Kind::Set { Kind::Set } else { Kind::List };
+        let kind = if KeyType::of(self.key()) == KeyType::Set { KeyType::Set } else { KeyType::List };
         Some(kind.arrange(items)).filter(|items| !items.is_empty()).map_or(Reply::Nil, Reply::Text)
     }
 }
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let kind = Kind::of(self.key());
+        let kind = KeyType::of(self.key());
         // The connection pads an item at its underscore.
         let item =
             |value: &Number| if value.is_multiple_of(4) { format!("{value},") } else { format!("{value},_") };
         match self {
             Command::Get(key) => match kind {
-                Kind::String => write!(f, "GET k{key}"),
-                Kind::List => write!(f, "LRANGE k{key} 0 -1"),
-                Kind::Set => write!(f, "SMEMBERS k{key}"),
-                Kind::SortedSet => write!(f, "ZRANGE k{key} 0 -1"),
+                KeyType::String => write!(f, "GET k{key}"),
+                KeyType::List => write!(f, "LRANGE k{key} 0 -1"),
+                KeyType::Set => write!(f, "SMEMBERS k{key}"),
+                KeyType::SortedSet => write!(f, "ZRANGE k{key} 0 -1"),
             },
             Command::Push(key, value) => match kind {
-                Kind::Set => write!(f, "SADD k{key} {}", item(value)),
-                Kind::SortedSet => write!(f, "ZADD k{key} {} {}", score(*value), item(value)),
+                KeyType::Set => write!(f, "SADD k{key} {}", item(value)),
+                KeyType::SortedSet => write!(f, "ZADD k{key} {} {}", score(*value), item(value)),
                 _ => write!(f, "RPUSH k{key} {}", item(value)),
             },
             Command::Pop(key, wait) => {
                 let name = match kind {
-                    Kind::Set => "SPOP",
-                    Kind::SortedSet => "ZPOPMIN",
+                    KeyType::Set => "SPOP",
+                    KeyType::SortedSet => "ZPOPMIN",
                     _ => "LPOP",
                 };
                 match wait {
@@ -230,13 +234,13 @@ impl Store {
     }
 
     fn push(&mut self, key: Key, item: &str) -> usize {
-        self.write_items(key, Kind::of(key).arrange(self.items(key).chain([item])));
-        if Kind::of(key) == Kind::List { self.items(key).count() } else { 1 }
+        self.write_items(key, KeyType::of(key).arrange(self.items(key).chain([item])));
+        if KeyType::of(key) == KeyType::List { self.items(key).count() } else { 1 }
     }
 
     fn pop(&mut self, key: Key, seen: Option<&Reply>) -> Option<String> {
         let is_seen = |item: &&str| matches!(seen, Some(Reply::Text(text)) if text == item);
-        let chosen = self.items(key).find(is_seen).filter(|_| Kind::of(key) == Kind::Set);
+        let chosen = self.items(key).find(is_seen).filter(|_| KeyType::of(key) == KeyType::Set);
         let taken = chosen.or(self.items(key).next())?.to_owned();
         self.write_items(key, self.items(key).filter(|&item| item != taken).collect());
         Some(taken)

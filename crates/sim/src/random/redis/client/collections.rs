@@ -3,7 +3,7 @@
 use super::Client;
 use crate::ms;
 use crate::random::dice::Dice;
-use crate::random::redis::model::{Command, Key, Kind};
+use crate::random::redis::model::{Command, Key, KeyType};
 use futures_lite::future::zip;
 use std::time::Duration;
 
@@ -16,11 +16,11 @@ pub const FIRST_OWN_KEY: Key = 33;
 
 impl Client {
     pub(super) fn change_collection(&mut self, key: Key) -> Command {
-        let (kind, wait) = (Kind::of(key), ms(self.rng.scale(1..=300)));
+        let (kind, wait) = (KeyType::of(key), ms(self.rng.scale(1..=300)));
         match self.rng.u32(..20) {
             0..10 => Command::Push(key, self.fresh_number()),
-            10..14 if kind != Kind::Set => Command::Pop(key, Some(wait)),
-            14..17 if kind == Kind::List => Command::Move(key, self.rng.pick(&[18, 21]), wait),
+            10..14 if kind != KeyType::Set => Command::Pop(key, Some(wait)),
+            14..17 if kind == KeyType::List => Command::Move(key, self.rng.pick(&[18, 21]), wait),
             _ => Command::Pop(key, None),
         }
     }

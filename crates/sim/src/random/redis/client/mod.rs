@@ -4,7 +4,7 @@ mod collections;
 
 use super::connection::{RedisConnection, Reply};
 use super::history::{History, Moment, Operation};
-use super::model::{Command, Key, Kind, Number};
+use super::model::{Command, Key, KeyType, Number};
 use super::runtime::Handle;
 use crate::ms;
 use crate::random::dice::Dice;
@@ -351,7 +351,7 @@ impl Client {
 
     /// Without a token, nobody could tell whether a key's removal in doubt had happened.
     fn write(&mut self, key: Key, has_token: bool) -> Command {
-        if Kind::of(key) != Kind::String {
+        if KeyType::of(key) != KeyType::String {
             return self.change_collection(key);
         }
         let value = self.fresh_number();
