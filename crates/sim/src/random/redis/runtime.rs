@@ -8,8 +8,8 @@ use async_executor::LocalExecutor;
 use fastrand::Rng;
 use futures_channel::oneshot;
 use futures_lite::FutureExt;
-use harbor::internal::simulation::Hasher;
-use harbor::{Cancel, Config, Failure, Harbor, Mode, Trace, Tx};
+use harbor::internal::simulation::{Hasher, collect_garbage};
+use harbor::{Cancel, Config, Failure, Harbor, Mode, Trace};
 use harbor_core::client::{Reads, Want};
 use harbor_core::planted::Bug;
 use harbor_core::{NodeId, Time};
@@ -220,10 +220,12 @@ impl Handle {
         self.spawned.borrow_mut().push(Box::pin(task));
     }
 
-    /// Runs a body of the library's own, which declares nothing. `None` if it fails.
-    pub async fn run_body(&self, server: &Server, body: fn(&mut Tx) -> harbor::Result<bool>) -> Option<bool> {
+    /// Has some node delete parts of collections that are gone. Returns whether there were any, if that is known.
+    pub async fn collect_garbage(&self, rng: &mut Rng) -> Option<bool> {
+        self.sleep(Duration::from_millis(1)).await;
+        let server = self.any_server(rng)?;
         let (done, outcome) = oneshot::channel();
-        let body = self.shared.simulated(Box::new(move |tx| Ok(Box::new(body(tx)?))));
+        let body = self.shared.simulated(Box::new(move |tx| Ok(Box::new(collect_garbage(tx)?))));
         let done: Done = Box::new(move |returned, _| drop(done.send(returned)));
         let job = Job::Real(Default::default(), Reads::Locked);
         self.shared.0.lock().submitted.push((server.node, server.started_at, job, None, body, done));

@@ -3,8 +3,10 @@
 use super::Client;
 use crate::ms;
 use crate::random::dice::Dice;
+use crate::random::redis::connection::Reply;
 use crate::random::redis::model::{Command, Key, KeyType};
 use futures_lite::future::zip;
+use std::ops::Range;
 use std::time::Duration;
 
 /// The keys of the ordinary traffic begin here, or at one of the next two, so that any kind may be the hottest.
@@ -62,6 +64,15 @@ impl Client {
             self.run_pipeline(vec![job]).await;
         }
         self.reached("redis: a client hangs up on a pop");
+    }
+
+    /// The run then checks that no part of any collection is left.
+    pub(super) async fn delete_everything(&mut self, keys: Range<Key>) {
+        let line = format!("DEL{}", String::from_iter(keys.map(|key| format!(" k{key}"))));
+        while self.ask(vec![line.clone()]).await.first().is_none_or(Reply::is_refusal) {
+            self.back_off().await;
+        }
+        while self.runtime.collect_garbage(&mut self.rng).await != Some(false) {}
     }
 
     /// Another connection of the same application.

@@ -121,8 +121,11 @@ impl Client {
 
     pub async fn read_everything(&mut self, clients: usize) {
         let keys = if self.uses_collections() { collections::FIRST_KEY..own_key(clients) } else { 0..KEYS };
-        let census = self.job(keys.map(Command::Get).collect(), true, true);
+        let census = self.job(keys.clone().map(Command::Get).collect(), true, true);
         self.run_pipeline(vec![census]).await;
+        if self.uses_collections() {
+            self.delete_everything(keys).await;
+        }
     }
 
     fn uses_collections(&self) -> bool {

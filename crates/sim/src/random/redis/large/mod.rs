@@ -192,9 +192,7 @@ impl Large {
 
     /// Whether there was any, if that is known.
     async fn collect_garbage(&self, rng: &mut Rng) -> Option<bool> {
-        self.runtime.sleep(ms(1)).await;
-        let server = self.runtime.any_server(rng)?;
-        let found = self.runtime.run_body(&server, harbor::internal::simulation::collect_garbage).await;
+        let found = self.runtime.collect_garbage(rng).await;
         self.rare.borrow_mut().extend((found == Some(true)).then_some("collections: garbage is collected"));
         found
     }
