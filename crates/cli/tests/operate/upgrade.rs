@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::atomic::Ordering::SeqCst;
 
 const NODES: u16 = 5;
 
@@ -65,11 +66,9 @@ fn a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised()
         fleet.check(&samples, &bank);
     }
 
-    let failures = failures_beside(NODES, &bank);
-    fleet.cluster.run("cluster upgrade");
+    refuses_nothing("raising the format", &bank, None, || drop(fleet.cluster.run("cluster upgrade")));
     assert_eq!(fleet.status(&new)["format"], new.newest_format);
     samples.push(Samples::write(&fleet.cluster.resp_address(0), "raised"));
-    assert_eq!(failures_beside(NODES, &bank), failures, "raising the format refuses nothing");
     fleet.await_checkpoint(&new);
     if is_new_format {
         fleet.expect_refusals(&old);
@@ -101,9 +100,19 @@ fn the_backup_and_the_values_of_every_format_are_still_read() {
     }
 }
 
-fn failures_beside(node: u16, bank: &Bank) -> i64 {
-    bank.wait_for_progress();
-    bank.tellers().iter().filter(|teller| teller.node != node).map(|teller| teller.failures()).sum()
+/// On any node but `except`. `--nocapture` shows how long they waited.
+fn refuses_nothing(what: &str, bank: &Bank, except: Option<u16>, step: impl FnOnce()) {
+    let others = || bank.tellers().iter().filter(|teller| Some(teller.node) != except);
+    let take_stock = || {
+        bank.wait_for_progress();
+        let longest = others().map(|teller| teller.longest_wait_ms.swap(0, SeqCst)).max();
+        (others().map(|teller| teller.failures()).sum::<i64>(), longest.unwrap())
+    };
+    let (before, _) = take_stock();
+    step();
+    let (after, longest_wait_ms) = take_stock();
+    assert_eq!(after, before, "transfers failed while {what}");
+    println!("{what}: the longest wait was {longest_wait_ms} ms");
 }
 
 fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -166,11 +175,11 @@ impl Fleet {
 
     /// One step of the runbook.
     fn replace(&mut self, node: u16, build: &Build, bank: &Bank) {
-        let before = failures_beside(node, bank);
-        assert!(self.stop(node, Signal::TERM));
-        self.start(node, build);
-        self.cluster.wait_until_healthy();
-        assert_eq!(failures_beside(node, bank), before, "other nodes refused while node {node} was replaced");
+        refuses_nothing(&format!("replacing node {node}"), bank, Some(node), || {
+            assert!(self.stop(node, Signal::TERM));
+            self.start(node, build);
+            self.cluster.wait_until_healthy();
+        });
     }
 
     fn status(&self, build: &Build) -> Value {

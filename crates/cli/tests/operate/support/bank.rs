@@ -4,7 +4,7 @@ use super::{Cluster, connect, eventually, expect};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const ACCOUNTS: usize = 200;
 
@@ -22,6 +22,7 @@ pub struct Teller {
     /// Certainly not applied.
     pub refused: AtomicI64,
     pub in_doubt: AtomicI64,
+    pub longest_wait_ms: AtomicI64,
 }
 
 impl Bank {
@@ -101,9 +102,11 @@ impl Teller {
         let amount = fastrand::i64(1..1_000_000);
         let mut transfer = redis::pipe();
         transfer.atomic().incr(from, -amount).incr(to, amount).incr(self.counter(), 1);
+        let start = Instant::now();
         match transfer.exec(&mut connection) {
             Ok(()) => {
                 self.acknowledged.fetch_add(1, SeqCst);
+                self.longest_wait_ms.fetch_max(start.elapsed().as_millis() as i64, SeqCst);
                 *kept = Some(connection);
             }
             Err(error) if error.code() == Some("TRYAGAIN") => self.fail(&self.refused),

@@ -49,7 +49,7 @@ impl Samples {
     #[track_caller]
     pub fn check(&self, address: &str) {
         fn ask<T: redis::FromRedisValue>(address: &str, command: &redis::Cmd) -> T {
-            eventually(|| command.query(&mut connect(address)?))
+            T::from_redis_value(&eventually(|| command.query(&mut connect(address)?))).unwrap()
         }
         assert_eq!(ask::<String>(address, cmd("GET").arg(self.key("text"))), "Aurora");
         assert_eq!(ask::<i64>(address, cmd("PEXPIRETIME").arg(self.key("text"))), EXPIRES_MS);
