@@ -54,6 +54,9 @@ To drop an old writer, raise `OLDEST`, to no more than the previous release's `N
 The two-builds test starts five nodes of the previous build, with a bank's transfers on all of them. It replaces them one by one, and no other node may refuse anything. It rolls one back, and then cold-starts the old build on
 the new one's disks, and the new on the old one's. It raises the format, checks that the old build is refused with its directory unchanged, and cold-starts again. The books and a value of every kind are checked throughout.
 
+In seven runs, on a busy 32-core EPYC virtual machine, the longest wait on another node was 3 to 127 ms while a node was replaced (over 30 in only two of 42), and 9 to 37 ms while the format rose.
+That is five clients and little data; `--nocapture` prints it. We have not upgraded a large cluster.
+
 Not covered: a change of *meaning* with no change of shape shows only if that test happens to exercise it. The simulator runs one build.
 
 ## What we got wrong

@@ -24,6 +24,8 @@ case "$*" in
 esac
 
 cargo fmt --all --check
+# For the test of upgrades, which reports any failure. It is built beside the lints, so as not to disturb a test.
+scripts/previous-build.sh >/dev/null &
 cargo clippy --workspace --all-targets --locked -- --deny warnings
 scripts/test-packages.sh
 # The production program: it must work, and hold nothing that is only for tests.
@@ -33,6 +35,7 @@ if grep -E 'harbor-(bench|sim|workload) |harbor(-[a-z]+)* v.*\[.*(faults|simulat
     echo "The production program must not depend on the above." >&2
     exit 1
 fi
+wait
 cargo test --package harbor-stm-cli --no-default-features --locked
 
 cargo test --workspace --locked --no-fail-fast

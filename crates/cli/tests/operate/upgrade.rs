@@ -83,20 +83,30 @@ fn a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised()
 #[ignore = "no format is pinned yet"]
 fn the_backup_and_the_values_of_every_format_are_still_read() {
     let scratch = tempfile::tempdir().unwrap();
-    for format in Format::FIRST.0..=Format::NEWEST.0 {
-        let harbor = Harbor::open(scratch.path().join(format.to_string())).unwrap();
+    let open = |name: &str| {
+        let harbor = Harbor::open(scratch.path().join(name)).unwrap();
         let listener = harbor::listen("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let _server = harbor_redis::serve_on(&harbor, listener).unwrap();
+        (
+            listener.local_addr().unwrap().to_string(),
+            harbor_redis::serve_on(&harbor, listener).unwrap(),
+            harbor,
+        )
+    };
+    let (address, _server, fresh) = open("fresh");
+    Samples::write(&address, "pinned").write_typed(&fresh);
+    for format in (Format::FIRST.0..=Format::NEWEST.0).map(Format) {
         let file = in_repository(&format!("formats/{format}.backup"));
-        if format == Format::NEWEST.0 && !file.exists() {
-            Samples::write(&address, "pinned").write_typed(&harbor);
-            harbor.admin().save_backup(&file).unwrap();
+        if format == Format::NEWEST && !file.exists() {
+            fresh.admin().save_backup(&file).unwrap();
             panic!("format {format} is new, so {} has been written; commit it", file.display());
         }
-        assert_eq!(harbor.admin().restore_backup(&file, false).unwrap().format, Format(format));
+        let (address, _server, restored) = open(&format.to_string());
+        assert_eq!(restored.admin().restore_backup(&file, false).unwrap().format, format);
+        if format == Format::NEWEST {
+            assert_eq!(Samples::bytes_in(&fresh), Samples::bytes_in(&restored), "see journal/upgrades.md");
+        }
         Samples("pinned").check(&address);
-        Samples("pinned").check_typed(&harbor);
+        Samples("pinned").check_typed(&restored);
     }
 }
 

@@ -3,9 +3,9 @@
 //! The backups in `formats/` hold these, so what is here must stay. A new kind is checked only from its format on.
 
 use super::{connect, eventually};
-use harbor::{Harbor, Map, Object, Queue};
+use harbor::{Harbor, Kind, Map, Object, Queue};
 use redis::cmd;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The start of their keys.
 pub struct Samples(pub &'static str);
@@ -41,6 +41,9 @@ impl Samples {
         for size in SIZES {
             all.rpush(samples.key(format!("list {size}")), items(size));
             all.cmd("HSET").arg(samples.key(format!("hash {size}"))).arg(numbered(size));
+            all.sadd(samples.key(format!("set {size}")), items(size));
+            let scored = Vec::from_iter((-2..).map(|score| f64::from(score) / 2.0).zip(items(size)));
+            all.zadd_multiple(samples.key(format!("sorted set {size}")), &scored);
         }
         all.exec(&mut connect(address).unwrap()).unwrap();
         samples
@@ -61,30 +64,50 @@ impl Samples {
                 items(size)
             );
             assert_eq!(ask::<BTreeMap<_, _>>(address, cmd("HGETALL").arg(key("hash"))), numbered(size));
+            assert_eq!(
+                ask::<BTreeSet<_>>(address, cmd("SMEMBERS").arg(key("set"))),
+                BTreeSet::from_iter(items(size))
+            );
+            let from_zero =
+                ask::<Vec<String>>(address, cmd("ZRANGEBYSCORE").arg(key("sorted set")).arg(0).arg("+inf"));
+            assert_eq!(from_zero, items(size)[2..]);
         }
     }
 
-    fn typed(&self) -> (Object<Ship>, Queue<Ship>, Schedule) {
-        (Object::new(self.key("ship")), Queue::new(self.key("queue")), Map::new(self.key("map")))
+    fn typed(&self, size: usize) -> (Object<Ship>, Queue<Ship>, Schedule) {
+        let key = |kind| self.key(format!("{kind} {size}"));
+        (Object::new(key("ship")), Queue::new(key("queue")), Map::new(key("map")))
     }
 
     pub fn write_typed(&self, harbor: &Harbor) {
-        let (object, queue, map) = self.typed();
-        let written = harbor.atomically(move |tx| {
-            for key in (-200..).zip(items(SIZES[1])) {
-                queue.push_back(tx, &ship())?;
-                map.insert(tx, &key, &ship())?;
-            }
-            tx.set(&object, &ship())
-        });
-        written.unwrap();
+        for size in SIZES {
+            let (object, queue, map) = self.typed(size);
+            let written = harbor.atomically(move |tx| {
+                for key in (-200..).zip(items(size)) {
+                    queue.push_back(tx, &ship())?;
+                    map.insert(tx, &key, &ship())?;
+                }
+                tx.set(&object, &ship())
+            });
+            written.unwrap();
+        }
     }
 
     pub fn check_typed(&self, harbor: &Harbor) {
-        let (object, queue, map) = self.typed();
-        let found = harbor
-            .atomically(move |tx| Ok((tx.get(&object)?, queue.range(tx, ..)?, map.range(tx, .., 1000)?)));
-        let entries = (-200..).zip(items(SIZES[1])).map(|key| (key, ship()));
-        assert_eq!(found.unwrap(), (Some(ship()), vec![ship(); SIZES[1]], entries.collect()));
+        for size in SIZES {
+            let (object, queue, map) = self.typed(size);
+            let found = harbor
+                .atomically(move |tx| Ok((tx.get(&object)?, queue.range(tx, ..)?, map.range(tx, .., 1000)?)));
+            let entries = (-200..).zip(items(size)).map(|key| (key, ship()));
+            assert_eq!(found.unwrap(), (Some(ship()), vec![ship(); size], entries.collect()));
+        }
+    }
+
+    /// As they are stored. The large ones are left out, since their parts have random names.
+    pub fn bytes_in(harbor: &Harbor) -> BTreeMap<String, (Kind, Vec<u8>)> {
+        let entries = harbor.admin().backup().flat_map(Result::unwrap).filter(|entry| !entry.hidden);
+        let named =
+            entries.map(|entry| (String::from_utf8(entry.key).unwrap(), (entry.envelope.kind, entry.value)));
+        named.filter(|(key, _)| !key.ends_with(&SIZES[1].to_string())).collect()
     }
 }
