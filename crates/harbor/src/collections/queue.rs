@@ -13,7 +13,7 @@ use std::ops::{Bound, RangeBounds};
 
 /// A double-ended queue under a key. To Redis clients it is a list. See [the module](super) for what it costs.
 ///
-/// Once it holds more than a few kilobytes, its two ends are different objects, and do not conflict.
+/// Once it holds more than 512 items, or 8 KiB of small ones, its two ends are different objects, and do not conflict.
 ///
 /// ```
 /// # let dir = tempfile::tempdir().unwrap();

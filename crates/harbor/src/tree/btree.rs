@@ -3,7 +3,7 @@
 use super::garbage;
 use super::node::{Child, Node};
 use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
-use super::path::{Path, Shape, Step, Target, child_number};
+use super::path::{Path, Shape, Step, Target};
 use super::root::{Holding, Root, fresh_id};
 use crate::error::Result;
 use harbor_core::client::{Failure, Mode};
@@ -11,7 +11,7 @@ use std::ops::Range;
 
 /// The usual limits on a node. A write logs a whole leaf, and a read of everything needs them all in one transaction.
 const MAP_LEAF_BYTES: usize = 2 << 10;
-pub(super) const QUEUE_LEAF_BYTES: usize = 4 << 10;
+pub(super) const QUEUE_LEAF_BYTES: usize = 8 << 10;
 const INNER_BYTES: usize = 2 << 10;
 /// A map stays in its root for as long as a Redis hash stays in order, and for as long as one leaf would do.
 const SMALL_MAP_ENTRIES: usize = 128;
@@ -53,15 +53,24 @@ impl Tree {
         self.root.hints.as_ref()?.path(self.root.id()?, place)
     }
 
-    /// Fetches in one trip what a split at `place` is likely to need.
-    pub fn prepare_split(&self, parts: &mut dyn Parts, place: Target) -> Result<()> {
-        let Some((path, id)) = self.guess(place).zip(self.root.id()) else { return Ok(()) };
-        parts.prefetch_parts(&path.wanted_for_split(id, self.is_counted()))
+    /// Fetches in one trip what a split at `place` is likely to need, if the leaf there has given out so many names.
+    pub fn prepare_split(&self, parts: &mut dyn Parts, place: Target, named: u32) -> Result<()> {
+        let (path, id) = (self.guess(place).unwrap_or_default(), self.part(TOP).collection());
+        let mut wanted = Vec::from_iter(path.wanted(id, self.inner_mode(Mode::Write), Mode::Write));
+        // The leaf's parent, which is the last but one.
+        wanted.iter_mut().rev().take(2).for_each(|(_, mode)| *mode = Mode::Write);
+        wanted.push((self.part(fresh_number(path.leaf, named)), Mode::Write));
+        parts.prefetch_parts(&wanted)
+    }
+
+    /// How to fetch the inner nodes above a leaf that is fetched so.
+    pub fn inner_mode(&self, leaf: Mode) -> Mode {
+        if self.is_counted() { leaf } else { Mode::Read }
     }
 
     /// Reads every node on the way to a leaf.
     pub fn find(&self, parts: &mut dyn Parts, place: Target, mode: Mode) -> Result<(Path, Node)> {
-        let inner_mode = if self.is_counted() { mode } else { Mode::Read };
+        let inner_mode = self.inner_mode(mode);
         if let Some((path, id)) = self.guess(place).zip(self.root.id()) {
             parts.prefetch_parts(&Vec::from_iter(path.wanted(id, inner_mode, mode)))?;
         }
@@ -102,11 +111,17 @@ impl Tree {
             } else if new.is_overfull(self.usual_bytes(&new)) {
                 let mut pieces = self.split(&new)?;
                 pieces[0].0 = least;
-                self.adopt(parts, (above, &parent), at..at + 1, Some(number), pieces)?
+                // The outermost piece keeps the number, so that a hint at the edge of a queue stays good.
+                let (heir, mut named) =
+                    (if at + 1 == parent.len() { pieces.len() - 1 } else { 0 }, new.header.named);
+                let mut numbers = self.name(parts, number, &mut named, pieces.len() - 1)?;
+                numbers.insert(heir, number);
+                pieces[heir].1 = pieces[heir].1.with(|header| header.named = named);
+                self.adopt(parts, &parent, at..at + 1, pieces, &numbers)?
             } else if let Some(changed) = self.merge(parts, (&parent, at), &old, &new)? {
                 changed
             } else if self.is_counted() && new.count() != old.count() {
-                self.adopt(parts, (above, &parent), at..at + 1, Some(number), vec![(least, new)])?
+                self.adopt(parts, &parent, at..at + 1, vec![(least, new)], &[number])?
             } else {
                 return self.store(parts, number, new);
             };
@@ -164,13 +179,22 @@ impl Tree {
             let pieces = self.split(&top)?;
             if self.root.is_small() {
                 self.root.set(Holding::Large(fresh_id(parts)));
-                let first = (TOP..=1).chain((0..pieces.len() as u32).map(|nth| child_number(TOP, nth)));
+                let first =
+                    (0..pieces.len() as u32).map(|nth| fresh_number(TOP, top.header.named.wrapping_add(nth)));
+                let first = first.chain(TOP..=1);
                 parts
                     .prefetch_parts(&Vec::from_iter(first.map(|number| (self.part(number), Mode::Write))))?;
             }
             let height = top.header.height.checked_add(1).ok_or_else(malformed)?;
-            let above = Node::empty(height).with(|header| header.named = top.header.named);
-            top = self.adopt(parts, (TOP, &above), 0..0, None, pieces)?;
+            let mut named = top.header.named;
+            let numbers = self.name(parts, TOP, &mut named, pieces.len())?;
+            top = self.adopt(
+                parts,
+                &Node::empty(height).with(|header| header.named = named),
+                0..0,
+                pieces,
+                &numbers,
+            )?;
         }
         self.store(parts, TOP, top)
     }
@@ -207,34 +231,38 @@ impl Tree {
         Ok(pieces.collect())
     }
 
-    /// Stores `children`, and returns their parent with them in `place`. The first may have a number already.
-    fn adopt(
-        &self,
-        parts: &mut dyn Parts,
-        (above, parent): (u64, &Node),
-        place: Range<usize>,
-        first: Option<u64>,
-        children: Vec<(&[u8], Node)>,
-    ) -> Result<Node> {
-        // The names follow from the parent, so a run that starts over asks for the same ones.
-        let (mut numbers, mut named) = (Vec::from_iter(first), parent.header.named);
-        while numbers.len() < children.len() {
-            let count = (children.len() - numbers.len()) as u32;
-            let fresh = (0..count).map(|nth| self.part(child_number(above, named.wrapping_add(nth))));
-            let fresh = Vec::from_iter(fresh.map(|id| (id, Mode::Write)));
+    /// Finds free numbers for the pieces of the node `number`, and counts them in `named`. They follow from that node
+    /// alone, so whoever holds it knows what to ask for, and a run that starts over asks for the same.
+    fn name(&self, parts: &mut dyn Parts, number: u64, named: &mut u32, count: usize) -> Result<Vec<u64>> {
+        let mut numbers = Vec::new();
+        while numbers.len() < count {
+            let fresh = Vec::from_iter((numbers.len()..count).map(|_| {
+                *named = named.wrapping_add(1);
+                (self.part(fresh_number(number, named.wrapping_sub(1))), Mode::Write)
+            }));
             parts.prefetch_parts(&fresh)?;
             for (id, mode) in fresh {
                 numbers.extend(parts.part(id, mode)?.is_none().then_some(id.number()));
             }
-            named = named.wrapping_add(count);
         }
+        Ok(numbers)
+    }
+
+    /// Stores `children` under these numbers, and returns their parent with them in `place`.
+    fn adopt(
+        &self,
+        parts: &mut dyn Parts,
+        parent: &Node,
+        place: Range<usize>,
+        children: Vec<(&[u8], Node)>,
+        numbers: &[u64],
+    ) -> Result<Node> {
         let mut entries = Vec::new();
-        for ((least, node), number) in children.into_iter().zip(numbers) {
+        for ((least, node), &number) in children.into_iter().zip(numbers) {
             entries.push((least, self.child(number, &node)));
             self.store(parts, number, node)?;
         }
-        let parent = parent.splice(place, entries.iter().map(|(least, child)| (*least, &child[..])));
-        Ok(if named == parent.header.named { parent } else { parent.with(|header| header.named = named) })
+        Ok(parent.splice(place, entries.iter().map(|(least, child)| (*least, &child[..]))))
     }
 
     /// Tried each time that a thin node halves, so that one with a full neighbour does not keep asking.
@@ -282,4 +310,9 @@ impl Tree {
             Shape::Plain | Shape::Ranked => MAP_LEAF_BYTES,
         }
     }
+}
+
+/// The `nth` name that a node gives out. It is never one of the fixed numbers, but it may be taken.
+fn fresh_number(node: u64, nth: u32) -> u64 {
+    siphasher::sip::SipHasher13::new_with_keys(node, nth.into()).hash(&[]) | 1 << 63
 }

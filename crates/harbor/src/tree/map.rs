@@ -84,7 +84,7 @@ impl RawMap {
         if let Some(leaves) = guesses.collect::<Option<Vec<_>>>().filter(|_| !self.0.is_counted()) {
             return parts.prefetch_parts(&leaves);
         }
-        let inner_mode = if self.0.is_counted() { mode } else { Mode::Read };
+        let inner_mode = self.0.inner_mode(mode);
         let mut numbers = vec![TOP; keys.len()];
         for height in (1..=self.0.load(parts, TOP, inner_mode)?.header.height).rev() {
             for (at, number) in numbers.iter_mut().enumerate() {
@@ -160,7 +160,7 @@ impl RawMap {
             self.0.store(parts, path.leaf, new)?;
         } else {
             if is_guessed {
-                self.0.prepare_split(parts, Target::Key(key))?;
+                self.0.prepare_split(parts, Target::Key(key), leaf.header.named)?;
                 (path, _) = self.0.find(parts, Target::Key(key), Mode::Write)?;
             }
             self.0.replace(parts, path, leaf, new)?;

@@ -19,6 +19,8 @@ const FENCE_BYTES: usize = 64;
 /// be an object of its own, and a transaction could read only so many.
 const FEW: usize = 8;
 const LARGE_BYTES: usize = 32 << 10;
+/// However small they are: finding one takes a pass over those before it.
+const MOST_ENTRIES: usize = 512;
 
 #[derive(Clone, Default)]
 pub(super) struct Node {
@@ -34,7 +36,7 @@ pub(super) struct NodeHeader {
     /// 0 for a leaf.
     pub height: u8,
     len: u32,
-    /// How many children it has named.
+    /// How many names it has given out, to the pieces into which it has split.
     pub named: u32,
     /// Its share of the collection's length, besides its own entries. It may be negative.
     pub tally: i64,
@@ -180,7 +182,7 @@ impl Node {
 
     pub fn would_be_overfull(&self, len: usize, size: usize, usual_bytes: usize) -> bool {
         let least = if self.is_leaf() { 1 } else { 3 };
-        len > least && size > if len > FEW { usual_bytes } else { LARGE_BYTES }
+        len > MOST_ENTRIES || len > least && size > if len > FEW { usual_bytes } else { LARGE_BYTES }
     }
 
     /// Divides its entries into runs of about one size, none of them overfull.

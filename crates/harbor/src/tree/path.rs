@@ -130,22 +130,4 @@ impl Path {
         let numbers = self.steps.iter().map(move |step| (step.number, inner)).chain([(self.leaf, leaf)]);
         numbers.map(move |(number, mode)| (PartId::new(id, number), mode))
     }
-
-    /// The same, with the next two children that the leaf's parent will name.
-    pub fn wanted_for_split(&self, id: u64, is_counted: bool) -> Vec<(PartId, Mode)> {
-        let mut wanted =
-            Vec::from_iter(self.wanted(id, if is_counted { Mode::Write } else { Mode::Read }, Mode::Write));
-        if let Some(parent) = self.steps.last() {
-            wanted[self.steps.len() - 1].1 = Mode::Write;
-            let fresh =
-                (0..2).map(|nth| child_number(parent.number, parent.node.header.named.wrapping_add(nth)));
-            wanted.extend(fresh.map(|number| (PartId::new(id, number), Mode::Write)));
-        }
-        wanted
-    }
-}
-
-/// It is never one of the fixed numbers. Whether it is free must be checked.
-pub(super) fn child_number(parent: u64, nth: u32) -> u64 {
-    siphasher::sip::SipHasher13::new_with_keys(parent, nth.into()).hash(&[]) | 1 << 63
 }

@@ -170,11 +170,14 @@ impl RawQueue {
         let runs = node.runs(QUEUE_LEAF_BYTES / 4);
         let kept = runs[end.outermost(1, runs.len()).start].len();
         let moved = end.opposite().outermost(node.len() - kept, node.len());
-        self.0.prepare_split(parts, end.place())?;
+        // The end counts the names for the leaf next to it, so as to know them before that leaf has come.
+        self.0.prepare_split(parts, end.place(), node.header.named)?;
         let (path, leaf) = self.0.find(parts, end.place(), Mode::Write)?;
+        let named = node.header.named.max(leaf.header.named);
         let new = leaf.splice(end.outermost(0, leaf.len()), node.iter().take(moved.end).skip(moved.start));
-        self.0.replace(parts, path, leaf, new)?;
-        self.0.store(parts, end as u64, tallied(&node.splice(moved.clone(), []), moved.len() as i64))
+        self.0.replace(parts, path, leaf, new.with(|header| header.named = named))?;
+        let rest = tallied(&node.splice(moved.clone(), []), moved.len() as i64);
+        self.0.store(parts, end as u64, rest.with(|header| header.named = named.wrapping_add(1)))
     }
 
     fn refill(&mut self, parts: &mut dyn Parts, end: End, node: &Node) -> Result<()> {

@@ -216,7 +216,7 @@ fn a_queue_behaves_as_a_deque_does() {
 fn a_long_queue_is_trimmed_unread_and_leaves_nothing() {
     let mut world = World::default();
     for _ in 0..100 {
-        world.with_queue(0, |queue, parts| queue.push(parts, End::Back, &[[7; 500]; 2000]).unwrap());
+        world.with_queue(0, |queue, parts| queue.push(parts, End::Back, &[[7; 1000]; 2000]).unwrap());
     }
     assert!(world.parts.parts.len() > 20_000);
     world.with_queue(0, |queue, parts| queue.splice(parts, 3..199_990, None).unwrap());
@@ -271,6 +271,29 @@ fn an_end_of_a_long_queue_seldom_needs_another_part() {
         assert!(pushed.len().min(world.parts.read.len()) > 1 || pushed.is_disjoint(&world.parts.read));
     }
     assert!(visits < 100 && world.root == root, "{visits}");
+}
+
+/// Whatever other nodes have done meanwhile, but for the rare split of an inner node.
+#[test]
+fn a_split_takes_one_more_trip() {
+    let (mut map, mut queue, mut rng) = (map_of(20_000), World::default(), Rng::with_seed(1));
+    queue.with_queue(0, |queue, parts| queue.push(parts, End::Back, &vec![[7; 200]; 1000]).unwrap());
+    let mut trips = [[0; 3]; 2];
+    for node in (0..3).cycle().take(6000) {
+        queue.with_queue(node, |queue, parts| {
+            queue.push(parts, End::BOTH[rng.usize(..2)], &[[7; 200]]).unwrap()
+        });
+        trips[0][queue.parts.trips.min(3) - 1] += 1;
+        let key = (2 * rng.u32(..20_000) + 1).to_be_bytes();
+        map.with_map(Kind::Map, node, |map, parts| {
+            // As the typed map does, but knowing the leaf.
+            map.get(parts, &key).and(map.len(parts)).unwrap();
+            parts.trips = 1;
+            map.insert(parts, &key, &[7; 100]).unwrap()
+        });
+        trips[1][map.parts.trips.min(3) - 1] += 1;
+    }
+    assert!(trips.iter().all(|[_, two, more]| *two > 100 && *more < two / 10), "{trips:?}");
 }
 
 #[test]

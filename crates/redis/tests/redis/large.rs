@@ -85,7 +85,7 @@ fn random_commands_give_what_they_do_in_redis() {
 fn one_that_no_transaction_could_read_is_renamed_trimmed_and_deleted() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
-    fill(&mut client, "list", 0..90_000, 500);
+    fill(&mut client, "list", 0..90_000, 900);
     assert!(parts(&cluster) > 10_000);
     client.converse(
         "LRANGE list 0 -1       -> -ERR...
@@ -98,7 +98,7 @@ fn one_that_no_transaction_could_read_is_renamed_trimmed_and_deleted() {
     );
     assert_eq!(number(&client.ask("LINDEX list2 45678")), 45_678);
     client.converse("LTRIM list2 60000 60999 -> +OK \n LLEN list2 -> :1000");
-    eventually("what was trimmed is gone", || parts(&cluster) < 400);
+    eventually("what was trimmed is gone", || parts(&cluster) < 500);
     assert!(strings(&client.ask("LRANGE list2 0 -1")).iter().map(|item| number(item)).eq(60_000..61_000));
     client.converse("DEL list2 -> :1");
     eventually("all is gone", || parts(&cluster) == 0);
