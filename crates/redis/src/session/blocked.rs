@@ -3,17 +3,22 @@
 //! The connection's task sleeps meanwhile, and the transaction holds no thread and no key. The commit that takes an item
 //! is an ordinary one, and so is the last look before a timeout's nil.
 
-use super::Session;
 use super::batch::{Job, Wait};
 use super::host::Output;
+use super::{Service, Session};
 use futures_lite::future::or;
 use harbor::Cancel;
 use std::io;
 use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// A server that stops drops its connections' tasks wherever they are.
-struct CancelOnDrop(Cancel);
+/// A pop under way. Dropping it ends the wait, for a server that stops drops its connections' tasks wherever they are.
+struct Blocked {
+    service: Arc<Service>,
+    hung_up: Cancel,
+}
 
 impl Session {
     /// Runs the job, which nothing may precede in the pipeline. `Break` means that the client has hung up.
@@ -25,24 +30,26 @@ impl Session {
     ) -> io::Result<ControlFlow<()>> {
         // Its own turn could keep out the push that it waits for.
         self.watch.end_turn();
-        let hung_up = CancelOnDrop(Cancel::new());
+        self.service.sessions_blocked.fetch_add(1, Relaxed);
+        let Blocked { hung_up, .. } = &Blocked { service: self.service.clone(), hung_up: Cancel::new() };
         let until = timeout.map(|timeout| self.service.clock.now() + timeout);
-        self.pipeline.push_waiting(job, Wait { until, hung_up: hung_up.0.clone() });
+        self.pipeline.push_waiting(job, Wait { until, hung_up: hung_up.clone() });
         // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
         let listen = async {
             out.has_hung_up().await;
-            hung_up.0.cancel();
+            hung_up.cancel();
             std::future::pending().await
         };
         let mut reply = Vec::new();
         or(listen, self.flush(&mut reply)).await?;
         out.write_all(&reply)?;
-        Ok(if hung_up.0.is_cancelled() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        Ok(if hung_up.is_cancelled() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 }
 
-impl Drop for CancelOnDrop {
+impl Drop for Blocked {
     fn drop(&mut self) {
-        self.0.cancel();
+        self.hung_up.cancel();
+        self.service.sessions_blocked.fetch_sub(1, Relaxed);
     }
 }

@@ -131,9 +131,11 @@ fn info(session: &mut Session, args: &[Arg]) -> Outcome {
         std::process::id(),
         service.clock.now().as_secs(),
     );
+    let [open, blocked] =
+        [&service.sessions_open, &service.sessions_blocked].map(|count| count.load(Relaxed));
     let sections = [
         ("Server", server),
-        ("Clients", format!("connected_clients:{}", service.sessions_open.load(Relaxed))),
+        ("Clients", format!("connected_clients:{open} blocked_clients:{blocked}")),
         ("Persistence", "loading:0 aof_enabled:1".into()),
         ("Stats", format!("total_connections_received:{}", service.sessions_counted.load(Relaxed))),
         ("Replication", "role:master connected_slaves:0".into()),

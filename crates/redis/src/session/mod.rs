@@ -54,6 +54,7 @@ pub struct Service {
     /// Those begun since `CONFIG RESETSTAT`.
     sessions_counted: AtomicUsize,
     sessions_open: AtomicUsize,
+    sessions_blocked: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -89,6 +90,7 @@ impl Service {
             sessions_begun: 0.into(),
             sessions_counted: 0.into(),
             sessions_open: 0.into(),
+            sessions_blocked: 0.into(),
         })
     }
 

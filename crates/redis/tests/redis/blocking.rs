@@ -102,6 +102,7 @@ fn many_blocked_clients_hold_nobody_up_and_are_served_one_item_each() {
     await_waiters(&cluster, CLIENTS);
     for node in 0..3 {
         cluster.client(node).converse("LLEN jobs -> :0\nSET other 1 -> +OK");
+        assert!(cluster.client(node).ask("INFO clients").contains("blocked_clients:100"));
     }
     let mut producer = cluster.client(0);
     producer.ask("RPUSH jobs 0");
