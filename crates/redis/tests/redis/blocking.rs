@@ -42,6 +42,20 @@ fn each_pop_is_woken_by_a_write_through_another_node() {
 }
 
 #[test]
+fn the_library_wakes_a_pop_and_a_node_that_stops_ends_one() {
+    let cluster = Cluster::start(3);
+    let mut consumer = begin(&cluster, 2, "BLPOP jobs 0");
+    await_waiters(&cluster, 1);
+    let jobs = harbor::Queue::<String>::new("jobs");
+    cluster.nodes[0].atomically(move |tx| jobs.push_back(tx, &"unload".into())).unwrap();
+    assert_eq!(consumer.reply(), r#"*["jobs", "unload"]"#);
+    consumer.send(b"BLPOP jobs 0\r\n");
+    await_waiters(&cluster, 1);
+    cluster.nodes[2].shutdown().unwrap();
+    assert!(consumer.reply().starts_with("-TRYAGAIN "));
+}
+
+#[test]
 fn a_pop_gives_up_at_its_timeout_and_never_waits_in_a_block_or_a_script() {
     let cluster = Cluster::start(3);
     let (mut client, began) = (cluster.client(1), Instant::now());

@@ -59,8 +59,8 @@ fn the_jedis_example() {
 }
 
 /// A job queue whose producer and workers use different nodes. Its script checks every result.
-fn run_application(package: &str, success: &str) {
-    let Some(mut python) = python_with("applications", package) else { return };
+fn run_application(folder: &str, package: &str, success: &str) {
+    let Some(mut python) = python_with(folder, package) else { return };
     let cluster = Cluster::start(3);
     python.arg(repository(&format!("crates/redis/tests/redis/applications/{package}_port.py")));
     let printed = output(python.args([port(&cluster, 0), port(&cluster, 1)]));
@@ -69,12 +69,17 @@ fn run_application(package: &str, success: &str) {
 
 #[test]
 fn huey() {
-    run_application("huey", "huey ran 55 tasks");
+    run_application("applications", "huey", "huey ran 55 tasks");
 }
 
 #[test]
 fn celery() {
-    run_application("celery", "Celery ran 55 tasks");
+    run_application("applications", "celery", "Celery ran 55 tasks");
+}
+
+#[test]
+fn arq() {
+    run_application("arq", "arq", "arq ran 52 tasks");
 }
 
 #[test]
