@@ -1,7 +1,7 @@
 # Redis connections in the simulator
 
-**Two random seeds in seven also run Redis clients, against the real sessions, commands and keyspace.** What the clients saw must
-be explained by one order of commands on a single server. The code is in `crates/sim/src/random/redis/`.
+**Three random seeds in seven also run Redis clients, against the real sessions, commands and keyspace.** What the clients saw must
+be explained by one order of commands on a single server. Two use strings; the third uses lists, sets, sorted sets and blocking pops. The code is in `crates/sim/src/random/redis/`.
 
 ## The problem
 Two ways to lose an update with `WATCH` went unseen through all our campaigns. The simulator ran imitations of bodies, and knew nothing of marks. The
@@ -44,6 +44,21 @@ That window is one trip to the hub, which no dice hit.
 
 A seed with Redis clients takes 171 ms (median of 856; mean 393, worst 29 s). One without takes 66 ms (of 358; mean 163).
 Both are from the development build on a 32-core Xeon, loaded by other work.
+
+## Collections and blocking pops
+The same clients, with the same blocks and `WATCH` loops, push, pop, move and list. Items are padded, so that a few make a collection split, and at the end no part may be left.
+A pop with a timeout would hide a lost wake-up, since its last run finds the item. So some pops wait for ever, each paired with a later push: one wake-up lost leaves the run stuck.
+Other clients hang up on a pop and only then push. The history has no such pop, so the item must still be there.
+
+**Wrong guess:** that a push in doubt could be treated as a write in doubt is. A string is soon overwritten, which shows it; a member of a cold set stays unseen to the end, and each such member doubles the
+states. One seed in 500 took 339 s. Now all these clients' jobs have tokens, and the worst of 500 takes 11 s, with a mean of 0.6 s (32-core EPYC, busy).
+
+| Bug put in | Seeds that failed |
+|---|--:|
+| A pop is not cancelled when its client hangs up | 37 of 50 |
+| It is cancelled, but its body does not look | 4 of 100 |
+| `LoseWatchedCopy`: a hub does not fetch again what its waiters read | 11 of 50 |
+| `WakeOnlyOne` | 0 of 50. That one is left to `harbor sim --waiting` |
 
 ## What it found
 - On its first run, an expired key that came back within a turn. `Tx::commit_retaining`, then new, left the run with the old value. All the real-process tests had passed.

@@ -49,8 +49,41 @@ avoid making it worse: items have their length on both sides, and a push or pop 
 Splitting a list over many objects would cure it, at the price of a discovered object in every command. The manual
 says to keep busy lists short.
 
+## Sets and sorted sets
+**A set is the library's map with empty values. A sorted set is one ranked map that has each member twice,** under its score and under its name.
+Every range, by score, by name or by rank, is first turned into two ranks. So one piece of code reads, counts, stores and removes ranges, and `LIMIT` skips nothing one by one.
+
+| A sorted set as | Verdict |
+|---|---|
+| Two maps | Two roots under one key, and `RENAME`, `COPY`, expiry and garbage would each have to know. Not built |
+| One map with no counts | Distant writers would not conflict, but `ZRANK`, `ZCOUNT` and `ZRANGE 5000 5010` would read all that comes before. Not built |
+| **One ranked map** | All writers of one large sorted set take turns at its top node |
+
+Five nodes, 50 connections, 100,000 members in one key, single runs of the development build on a 32-core EPYC virtual machine at a load of 26 to 36. Trust only the ratios.
+The first two rows are of 4,000 commands each, and the last of 50,000, by `COMMANDS="SET SADD SPOP ZADD ZPOPMIN ZSCORE ZRANGE LPUSH BRPOP" scripts/bench-collections.sh redis`.
+
+| Commands a second | `SET` | `SADD` | `SPOP` | `ZADD`, new | `ZADD`, moved | `ZPOPMIN` | `ZSCORE` | `ZRANGE 0 9` | `BRPOP` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Singly | 6,900 | 2,800 | 1,300 | 2,300 | 840 | 1,100 | 16,000 | 15,000 | 5,400 |
+| Pipelines of 16 | 50,000 | 18,000 | 3,000 | 4,100 | 1,700 | 3,700 | 31,000 | 70,000 | 7,200 |
+| Singly, for longer | 30,000 | 23,000 | 3,200 | 5,500 | | 1,600 | 48,000 | 40,000 | 9,800 |
+
+The slow ones cannot declare all that they touch: a random leaf, or a member's other entry, which only the first one reveals. Nothing has been done about that.
+
 ## Blocking pops
-A blocking pop is the plain pop in a transaction of its own, whose body calls `retry` on nil. The Redis layer has no list of waiters, and knows nothing of who pushes.
+**A blocking pop is the plain pop in a transaction of its own, whose body retries on nil.** The Redis layer keeps no list of waiters, and knows nothing of who pushes. So a push through
+any node, a script, a `RENAME` or the library wakes it, and a receipt of `ONCE` works as for any command. An empty collection is a missing key, so after one push and one pop the other waiters see no change, and sleep on.
+
+- **The timeout is the body's.** It goes by the session's clock and `wake_after`, and not by `Transaction::timeout`. The simulator can then run it, and the last run can store its nil in a receipt.
+- **Cancelling is not enough when a client hangs up.** A cancel ends a wait, but a run that is already on its way takes the item. So the body also looks, after its pop. Without that look, 4 of 100 simulated runs lost an item.
+- **The session still awaits the outcome,** because a client that has closed only its own half can read an item that was taken just before.
+- **It never shares a pipeline's transaction.** A first try among the other commands would save a commit when there is an item, but a nil there would have to undo the commands after it. So pipelined pops are no quicker than single ones.
+- A socket is not read while its pop waits. A client that then fills it, and closes it, is not noticed until its kernel gives up.
+
+## Applications
+Each was run first on Redis 7.0.15, with the same script. [The manual](../docs/redis.md#applications) has the results. We had picked Dramatiq for the tests, and it passed 53 tasks.
+But its broker's script calls `KEYS` once a worker has been silent for a minute, which no short test shows. Made to take that path, it failed. `KEYS` stays out of scripts:
+no object stands for "all keys", so nothing could keep a new one from appearing in the middle of the transaction.
 
 ## Lua
 The first version made a fresh state for every script: perfect isolation with no thought, and, we guessed,
@@ -70,6 +103,7 @@ A hook every 100 instructions is not a time limit by itself. These get past it, 
 
 The one crate that we found with cjson's own C code binds another Lua wrapper; the others are thin layers over
 `serde_json`, and we did not try them. So `serde_json` parses, and a short writer of ours follows cjson's habits.
+`bit` and `cmsgpack` are Rust too, the latter on `rmp`, and are compared with Redis's on random numbers and random bytes.
 
 ## Expiry
 A heap of deadlines at the writing node would be prompt, but dies with the node, so a scan is needed anyway. A
@@ -81,3 +115,6 @@ The differential test compares every reply byte for byte. It corrected us on how
 binary arguments, and on `**`, which in Redis does not match the empty key. We had expected `INCRBYFLOAT` to
 differ, and so use 80-bit floats in software: with doubles, 0.1 + 0.2 is not 0.3. Two things we do not copy:
 `LPOS ... RANK -9223372036854775808` overflows in 7.0.15, and the script `error({})` crashed it.
+
+With sets it found that 7.0 refuses most blocking pops in scripts, and that a `BLMOVE` that times out gives a nil array, though in a block it gives a nil string. Three more things we do not copy:
+a timeout of `inf` is called negative; `ZSCAN` of a small set writes 1e17 in full, unlike every other command; and a large sorted set seems to keep the sign of a zero, which a small one drops.

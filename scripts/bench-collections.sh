@@ -36,9 +36,11 @@ ask() { redis-cli -p "${ports[0]}" "$@"; }
 for first in $(seq 0 1000 $((items - 1))); do
     ask rpush list $(yes "$value" | head -1000) >/dev/null
     ask hset hash $(seq -f "field:%012.0f $value" "$first" $((first + 999))) >/dev/null
+    ask sadd set $(seq -f "member:%012.0f" "$first" $((first + 999))) >/dev/null
+    ask zadd sorted $(seq -f "$first member:%012.0f" "$first" $((first + 999))) >/dev/null
 done
 
-echo "Commands a second, on five nodes. The list and the hash have $items items."
+echo "Commands a second, on five nodes. Each collection has $items items."
 for pipeline in ${PIPELINES:-1 16}; do
     count=$((pipeline == 1 ? 50000 : 200000))
     for round in $(seq "${ROUNDS:-3}"); do
@@ -52,6 +54,13 @@ for pipeline in ${PIPELINES:-1 16}; do
                 # Each gives its field a new value: to write the same again would cost no log.
                 HSET) words=(hset hash field:__rand_int__ "${value:12}__rand_int__") ;;
                 HSET-new) words=(hset growing __rand_int__:__rand_int__ "$value") ;;
+                SADD) words=(sadd set __rand_int__:__rand_int__) ;;
+                SPOP) words=(spop set) ;;
+                ZADD) words=(zadd sorted __rand_int__ __rand_int__:__rand_int__) ;;
+                ZPOPMIN) words=(zpopmin sorted) ;;
+                ZSCORE) words=(zscore sorted member:__rand_int__) ;;
+                ZRANGE) words=(zrange sorted 0 9) ;;
+                BRPOP) words=(brpop list 1) ;;
                 HGET) words=(hget hash field:__rand_int__) ;;
             esac
             if [[ $command == HSET-new ]]; then
