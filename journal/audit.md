@@ -598,3 +598,17 @@ Between those commits, a throwaway client killed a hub and all standbys eight ti
 | A repaired disk ends a frozen twin; the Redis checker may search 16 times as long | Yes. No assertion changed, though a twin no longer returns after a repair |
 | Standbys and slow holders in the views' tests; exact counts of retries; the sites that get a hub; the split root's tests | They follow changes of design. No promise lost a check |
 | Calls in doubt; snapshots in stories; traps 35 and 38; the rot story; the starving writer; new random draws; the stability check | Yes, or stricter, by reading |
+
+## Power cuts with the log by origin
+30 nodes on three virtual machines, with TLS, and 60 clients of `harbor-audit remote` on a fourth. All three machines lost power together, under load, three times in each run. After the second and third cuts one machine's
+ten data directories were emptied. The code was 18e27bd with tracing added. The runs are by one who changed the disk code that day, so they are not an independent check.
+
+These machines keep every direct write, so each way of writing needs a rig, and a control that shows that the rig can lose data.
+
+| The log writes | Rig | Acknowledged | Verdict | Control, with one cut |
+|---|---|--:|---|---|
+| Through the page cache | `O_DIRECT` refused by a preloaded library | 33,867 | All kept | Segments never synced: 28 of 30 disks came back empty, and the cluster refused to serve |
+| Directly, with [shared flushes](shared-flushes.md) | ext4 on a loop device, whose file is in the page cache | 15,850 | All kept | Hubs never flush: 219 acknowledged writes lost |
+
+In the second rig the power cannot be cut while the loop device is mounted. So the nodes are killed first, all within moments, and the device is told to ignore flushes before it is unmounted.
+**Our first version left out that last step,** and kept all of 22,012 writes. So did its control: something in the unmounting had flushed the device.

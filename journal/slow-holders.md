@@ -1,6 +1,6 @@
 # A slow role holder hands over
 
-**Decision.** A hub, site or root whose heartbeats are answered some 25 ms later than its peers', for 0.8 s, hands its roles over. So does one whose disk is 100 ms slower for 4 s.
+**Decision.** A hub, site or root whose heartbeats are answered some 25 ms later than its peers', for 0.8 s, hands its roles over, unless its own work explains that. So does one whose disk is 100 ms slower for 4 s.
 The code is `crates/core/src/views/leader/{lag,slow_holders}.rs`, and the stories are in `crates/sim/tests/slow_holders.rs`.
 
 ## The problem
@@ -10,7 +10,8 @@ Every epoch waits for every hub. In `limp.toml` one hub's links turn 30 ms slowe
 ## The rules
 - A node's *lag* is its round trip less twice the usual one, averaged over periods of 200 ms. Four periods in a row make a verdict. A stall spoils one, however long it is.
 - A role holder may lag by 20 ms and `widest_rtt_ms`, plus four times what most role holders do. So noise or load that they share raises the limit, up to the old 100 ms.
-- A node that is moving large values or tables says so, and is not judged. Nor is any during a recovery, or for 0.8 s after.
+- Each answer says how late [the node's own work](#busy-is-not-slow) may have made it: 20 µs for each message in its longest recent poll, and without limit while it moves large values or tables. That much is not lag.
+- No node is judged during a recovery, or for 0.8 s after.
 - A role may itself be the cause. So after the second handover in a row the next waits 4 s, and then 12, 28 and 60.
 - Each answer to a heartbeat says how long the node's disk takes. No commit waits for any one disk, but a view change waits for a role holder's, so that verdict can take its time.
 
@@ -19,6 +20,21 @@ Every epoch waits for every hub. In `limp.toml` one hub's links turn 30 ms slowe
 | Judge by how late each hub closes its epochs | It is what hurts, but a hub is also late when it waits for another, and the root closes none |
 | Have each node measure its stolen time | It needs the driver, and misses a processor that is merely slow. The round trip shows both |
 | Compare with the node's own site | For sites that are further apart than `widest_rtt_ms` says. Now the far site's nodes may lose their roles; the setting is the cure |
+
+## Busy is not slow
+With `shift-peak` past what a slow set of 24 machines could do, three runs of six changed their view for a slow holder. We logged every heartbeat of such runs. The late node was the root, and only the root.
+It took 5,000 to 17,000 messages in one poll, and answers no heartbeat until a poll ends. Its peers were hubs, which were not as busy, so comparing with them excused nothing. The verdict was true and useless: the next root would be as late.
+
+| Option | Verdict |
+|---|---|
+| Judge by the quickest answer, not the mean | It finds a slow link, but not a node that seldom runs. And a full root's quickest answer in 0.8 s was still 13 ms late |
+| Judge nobody while the cluster has a backlog | A slow hub makes one too |
+| Excuse the processor time that the node used | A slow processor uses all of it. Not built |
+| Excuse any node with a long poll | A starved node has those too, since its inputs pile up. Not built |
+| **Excuse what a sound machine would need for the poll's messages** | A node is then slow only if it is slow *for each message* |
+
+In one such run the root's worst lag over four periods was 65 ms, against a limit of 24. Excusing 10 µs a message left 24. The root really takes about 7, and a hub 10 to 20, so we chose 20.
+The price: a role holder under full load whose processor is only two or three times slower than its peers' keeps its role.
 
 ## Measured
 `limp.toml` on 200,000 objects: the main stream's p99 in ms, by second from the fault. One run each. The real processes ran at 0.4 of the rate, on a 32-core virtual machine at a load average of 70.
@@ -48,7 +64,7 @@ the driver's table of open transactions was doubling, with every waiting submiss
 - **We compared with the peers' best period.** Where all nodes stall often that is 0, and an unlucky one lost its role. It is now their mean.
 
 ## Still weak
-- **It has false alarms on real machines.** With `shift-peak` past what a slow set of 24 could do, three runs of six changed their view for a slow holder. No run that kept up with its load did, but one on 102 machines had a view change that we did not trace.
+- The 20 µs is a constant, and fits today's processors. A run on 102 machines once had a view change that we did not trace.
 - A leader on the slow machine sees everybody else as late, and gives way only at 100 ms.
 - A hub that is slow only on its data links, or only to some peers, is not noticed.
 - In a cluster with one or two hubs, a hub that its own load makes 25 ms late hands over, in vain, up to once a minute.

@@ -26,7 +26,7 @@ modification time; AIO runs the same code in kernel workers, and we do not know 
 ## What we chose
 AIO. io_uring is no cheaper, and common container runtimes forbid it. AIO is used only for the common case, a synced overwrite
 inside an open segment. All else (creating, allocating, reading, the Raft log) goes to a small pool of threads, as does
-everything where the kernel refuses AIO or the file system refuses `O_DIRECT`. Writes that queue up behind each other in one
+everything on a role holder, and where the kernel refuses AIO or the file system refuses `O_DIRECT`. Writes that queue up behind each other in one
 file are merged into one, so a slow disk syncs less often.
 
 ## Is it durable?
@@ -43,7 +43,7 @@ Tracing a node through 100 commits showed 100 calls of `io_submit`, none of `fda
 
 `every_acknowledged_write_was_flushed` cuts the power of such disks three times under load, on one node and on three, and then checks
 every acknowledged transfer. It passes. With `RWF_DSYNC` taken out of `aio.rs` it failed in five runs of five, keeping 16 to 301 of
-the 295 to 536 acknowledged transfers. A second test has the disk feign its flushes, and demands the loss, so that the rig cannot go
+the 295 to 536 acknowledged transfers. Role holders have since left AIO, so that is now the work of `…_by_a_member_with_no_role`, which failed in three runs of three. Another test has the disk feign its flushes, and demands the loss, so that the rig cannot go
 blind unnoticed. Both need root, and say that they are skipped without it. These disks drop all unflushed writes; keeping some sectors and
 not others is left to the simulator.
 
@@ -51,10 +51,10 @@ not others is left to the simulator.
 - **"Asynchronous" calls sleep.** Nearly half of all submissions slept, through io_uring too, in `blk_mq_get_tag`: the disk has
   256 slots and 600 processes want one. So a plain member submits as it runs a body, under the alarm that hands its loop to
   another thread after 2 ms ([running-bodies.md](running-bodies.md)). A role holder's stall would show in everyone's
-  latency, so it pays for a wake-up and submits from the pool.
+  latency, so it pays for a wake-up, and writes and syncs on the pool.
 - **Our first figures were too good**: 46 µs for io_uring, and 1 µs for a process that only woke up. The period was exactly
   36 ms, in step with the tick on which the kernel samples processor time. The table uses 36.17 ms.
 - **A killed node is noticed later.** The kernel tears down an AIO context before it closes the process's sockets. From
-  `SIGKILL` to the peer seeing the end took 51 to 69 ms with AIO, and 1 to 6 ms without. We accept that, against budgets of
-  500 ms and more. The same wait keeps the data directory locked until the dead node's writes have landed, which we want; a
+  `SIGKILL` to the peer seeing the end took 51 to 69 ms with AIO, and 1 to 6 ms without. Everybody waits that long for a
+  role holder, so a node gives its context up while it holds a role. The same wait keeps the data directory locked until the dead node's writes have landed, which we want; a
   restart waits up to a second for the lock.
