@@ -11,7 +11,7 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
-/// How long a role holder waits for one with a lower id to dial first.
+/// How long a hub waits for one with a lower id to dial first.
 const GIVE_WAY: Duration = Duration::from_millis(25);
 
 /// The answer to a look-up of a host name, on its way back to [`Net::resolved`].
@@ -49,7 +49,7 @@ impl Net {
             return;
         }
         let link = self.links.entry(id).or_default();
-        if self.holds_role
+        if [self.me.id, id.0].iter().all(|node| self.hubs.contains(node))
             && id.1 == Lane::Data
             && id.0 < self.me.id
             && !std::mem::replace(&mut link.gave_way, true)

@@ -7,8 +7,8 @@
 //!
 //! A node sends over the first connection that it has, dialled or accepted. If both ends dial at once, each
 //! keeps its own for sending, which needs no tie-break. But then no TCP acknowledgement can ride with data, and the
-//! packets double. Role holders all dial each other as a view begins, so the higher id of each pair gives way
-//! for a moment.
+//! packets double. Hubs all dial each other as a view begins, so the higher id of each pair gives way
+//! for a moment. Between other nodes one speaks first, and a view change would wait for that moment.
 
 mod accept;
 mod connection;
@@ -34,7 +34,7 @@ use crate::os::{BlockingPool, Clock, Epoll};
 use crate::tls;
 use connection::Connection;
 use greeting::{Identity, Place};
-use harbor_core::views::Member;
+use harbor_core::views::{Member, View};
 use harbor_core::{Format, Incarnation, Lane, NodeId, Packet, Time};
 use link::{Link, LinkId, SentAt, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -74,6 +74,7 @@ pub(crate) struct Net {
     scratch: Vec<u8>,
     /// Whether this node holds a role, and so has many links and is seldom asleep.
     pub holds_role: bool,
+    hubs: FxHashSet<NodeId>,
     pub events: Vec<Event>,
     pub traffic: Traffic,
     /// Why a peer last refused us or we it, until that peer greets us.
@@ -141,6 +142,7 @@ impl Net {
             unflushed: Vec::new(),
             scratch: vec![0; READ_AT_ONCE],
             holds_role: false,
+            hubs: FxHashSet::default(),
             events: Vec::new(),
             traffic: Traffic::default(),
             refusal: None,
@@ -221,12 +223,12 @@ impl Net {
         self.unflushed = unflushed;
     }
 
-    /// Tells it who holds a role in the view that this node has entered.
-    pub fn set_role_holders(&mut self, holders: FxHashSet<NodeId>) {
-        self.holds_role = holders.contains(&self.me.id);
+    pub fn enter_view(&mut self, view: &View) {
+        self.holds_role = view.holders.contains_key(&self.me.id);
+        self.hubs = view.cells.iter().map(|cell| cell.hub).collect();
         #[cfg(feature = "faults")]
         {
-            self.injector.role_holders = holders;
+            self.injector.role_holders = view.holders.keys().copied().collect();
         }
     }
 

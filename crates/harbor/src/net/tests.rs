@@ -185,10 +185,11 @@ fn trap_72_a_device_is_shared_only_under_one_number_and_one_kernel() {
 }
 
 #[test]
-fn role_holders_that_both_have_something_to_say_share_one_connection() {
+fn hubs_that_both_have_something_to_say_share_one_connection() {
     let config = cluster();
     let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
-    (a.net.holds_role, b.net.holds_role) = (true, true);
+    let hubs = FxHashSet::from_iter([a.net.me.id, b.net.me.id]);
+    (a.net.hubs, b.net.hubs) = (hubs.clone(), hubs);
     // The clock of the one that gives way stands still, so that no slow machine can make it time out.
     b.clock = Clock::starting_in(Duration::from_secs(3600));
     b.send(2);

@@ -261,7 +261,7 @@ impl Driver {
         };
         self.view_noted = (view.id, is_leader);
         if let Ok(resources) = &mut self.resources {
-            resources.net.set_role_holders(view.holders.keys().copied().collect());
+            resources.net.enter_view(view);
             resources.disk.set_holds_role(resources.net.holds_role);
             // A standby is a failover's next hub, and a new hub has until its view is live.
             if resources.net.holds_role && view.k > 1 {
