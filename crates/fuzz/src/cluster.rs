@@ -137,13 +137,17 @@ impl Cluster {
         }
     }
 
-    /// A body that mostly writes what it was given, and sometimes wants more.
+    /// A body that mostly writes what it was given, and sometimes wants more, or waits.
     fn play(&mut self, node: &mut Node, run: RunId, objects: Objects) {
         let read: Vec<ObjectId> = objects.iter().map(|(object, _)| *object).collect();
         let step = match self.rng.u8(..16) {
             0 => Step::Need { read, wants: [self.any_want()].into_iter().collect() },
             1 => Step::Confirm { read, writes: Vec::new() },
-            2..=5 => Step::Finished { read, writes: Vec::new() },
+            2 => Step::Wait {
+                read,
+                at_most: self.rng.bool().then(|| Duration::from_millis(self.rng.u64(..50))),
+            },
+            3..=5 => Step::Finished { read, writes: Vec::new() },
             _ => {
                 let value = Value::from(&self.rng.u64(..).to_le_bytes()[..self.rng.usize(..8)]);
                 Step::Finished { writes: read.iter().map(|&object| (object, value.clone())).collect(), read }

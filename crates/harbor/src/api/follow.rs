@@ -61,6 +61,7 @@ impl Harbor {
     }
 
     /// Follows a key of any [`Kind`]. Each time that it changes, `read` is called in the transaction that found so.
+    /// Only the key's own bytes count, and not the parts of a large collection.
     pub fn follow_with<T: Send + 'static>(
         &self,
         key: impl AsRef<[u8]>,

@@ -100,8 +100,8 @@ impl<'a> Transaction<'a> {
     }
 
     /// Limits how long from now it may [wait for a change](Tx::retry). The body then runs a last time, and if it still
-    /// retries, the result is [`Error::TimedOut`]. That is as true as any read: the condition did not hold at some moment
-    /// after the timeout. With zero, the body is tried once.
+    /// retries, the result is [`Error::TimedOut`]. That is as true as any read: at some moment during the call, the
+    /// condition did not hold. With zero, the body is tried once.
     pub fn timeout(self, timeout: Duration) -> Self {
         Transaction { waits_until: Instant::now().checked_add(timeout), ..self }
     }

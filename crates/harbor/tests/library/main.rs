@@ -8,6 +8,7 @@ mod config;
 mod large_values;
 mod overload;
 mod procedures;
+mod processes;
 mod transactions;
 mod waiting;
 
@@ -28,13 +29,7 @@ struct Cluster {
 impl Cluster {
     fn start(size: u16, adjust: impl FnOnce(&mut Config, &TempDir)) -> Cluster {
         let dir = tempfile::tempdir().unwrap();
-        // Loopback addresses of its own, so that a port stays free while its node is down.
-        let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
-        let node = |id| NodeConfig {
-            peer: Some(format!("{network}.{}:7100", id + 1)),
-            ..NodeConfig::new(NodeId(id), dir.path().join(format!("node-{id}")))
-        };
-        let mut config = Config::new((0..size).map(node).collect());
+        let mut config = describe(size, &dir);
         adjust(&mut config, &dir);
         let mut cluster = Cluster { nodes: Vec::new(), config, dir };
         cluster.restart_all();
@@ -51,6 +46,16 @@ impl Cluster {
             .collect();
         self.nodes.iter().for_each(|node| node.wait_until_serving(TIMEOUT).unwrap());
     }
+}
+
+fn describe(size: u16, dir: &TempDir) -> Config {
+    // Loopback addresses of its own, so that a port stays free while its node is down.
+    let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+    let node = |id| NodeConfig {
+        peer: Some(format!("{network}.{}:7100", id + 1)),
+        ..NodeConfig::new(NodeId(id), dir.path().join(format!("node-{id}")))
+    };
+    Config::new((0..size).map(node).collect())
 }
 
 fn one_node() -> Cluster {

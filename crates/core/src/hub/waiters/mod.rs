@@ -54,7 +54,7 @@ impl Hub {
     pub(super) fn keeps_waiting(&mut self, cx: &mut Context, number: u64) -> bool {
         let turn = self.turns.turn(number);
         let waiter = (turn.member_index, turn.request.ask.txn);
-        match self.waiters.stage(turn.member_index, turn.request.ask) {
+        match self.waiters.stage(turn.member_index, &turn.request) {
             None => return false,
             // The writers ahead may yet put back what it saw.
             Some(Stage::LetIn) if !turn.is_first() => return true,
@@ -71,11 +71,13 @@ impl Hub {
 
     /// Called while the turn's objects are still at hand.
     pub(super) fn tell_waiters_of_end(&mut self, turn: &Turn, was_reported: bool, committed: bool) {
-        let (ask, waiter) = (turn.request.ask, (turn.member_index, turn.request.ask.txn));
-        match self.waiters.stage(turn.member_index, ask) {
+        let waiter = (turn.member_index, turn.request.ask.txn);
+        match self.waiters.stage(turn.member_index, &turn.request) {
             Some(Stage::Reporting) if was_reported => self.waiters.put_to_sleep(waiter, &mut self.table),
             Some(Stage::Reporting) => self.waiters.remove(waiter),
-            _ if ask == FETCH => turn.request.wants.iter().for_each(|want| self.waiters.fetched(want.object)),
+            _ if turn.request.ask == FETCH => {
+                turn.request.wants.iter().for_each(|want| self.waiters.fetched(want.object))
+            }
             _ if committed => self.waiters.leave_round(waiter),
             _ => {}
         }

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::hub::object_table::ObjectTable;
 use crate::table::Map;
 use crate::types::client::{Objects, TxnId};
-use crate::types::messages::{Ask, TurnRequest};
+use crate::types::messages::TurnRequest;
 use crate::types::planted::Bug;
 use crate::types::{MemberIndex, ObjectId, Rare, Time, Value};
 use std::collections::{BTreeMap, VecDeque};
@@ -80,9 +80,9 @@ impl Waiters {
             .insert(id, KeptRequest { number: self.last_number, request, seen, stage: Stage::Reporting });
     }
 
-    pub(super) fn stage(&self, member_index: MemberIndex, ask: Ask) -> Option<Stage> {
-        let waiter = self.waiters.get(&(member_index, ask.txn))?;
-        (waiter.request.ask == ask).then_some(waiter.stage)
+    pub(super) fn stage(&self, member_index: MemberIndex, request: &TurnRequest) -> Option<Stage> {
+        let waiter = self.waiters.get(&(member_index, request.ask.txn))?;
+        (waiter.request.ask == request.ask && waiter.request.wants == request.wants).then_some(waiter.stage)
     }
 
     /// For a waiter whose turn has all its objects, with nobody ahead.
