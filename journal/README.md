@@ -19,6 +19,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Local conflicts](local-conflicts.md) | Reserving at the hub first, so that work among neighbours stays among them |
 | [Procedures](procedures.md) | Moving the call in place of its objects, exactly once, without endangering the hub |
 | [Snapshots](snapshots.md) | Readers that lock nothing, and wait for no writer |
+| [Waiting](waiting.md) | `retry` with no polling, no lost wake-up and no herd |
 | [Roll calls](roll-calls.md) | Reads with no sync, and no hole in the log |
 | [Popular reads](popular-reads.md) | Transactions that write their own objects, and only read a busy one |
 | [Large values](large-values.md) | Bounding the bytes of every frame, link and epoch, by waiting |

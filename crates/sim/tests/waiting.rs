@@ -304,3 +304,19 @@ fn trap_63_waiters_fill_every_place_and_a_cut_off_node_keeps_them_for_ever() {
     story.commit(crane, txn().add("jobs", 100));
     jobs.into_iter().for_each(|job| _ = story.expect_commit(job));
 }
+
+#[test]
+fn waiters_keep_up_with_a_steady_stream_at_a_few_runs_an_item() {
+    let mut story = Story::with(port());
+    let (nodes, bodies) = (story.nodes(), everywhere(&story, 4000, |_| txn().take("jobs")));
+    let tickets = suspend(&mut story, bodies);
+    // 4,000 a second, from everywhere: more than one round trip to a hub for each would allow.
+    for &ship in nodes.iter().cycle().step_by(7).take(3000) {
+        story.submit(ship, txn().add("jobs", 1));
+        story.run_for(Duration::from_micros(250));
+    }
+    story.run_for(ms(150));
+    let served = tickets.iter().filter(|&&ticket| story.outcome(ticket).is_some()).count();
+    assert_eq!(served, 3000);
+    assert!(story.counters().wakeups <= 4 * 3000, "{:?}", story.counters());
+}

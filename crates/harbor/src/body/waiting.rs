@@ -28,7 +28,8 @@ impl Tx {
     /// Waiters are woken in turn, the oldest of each cell first, and one runs only if the objects that it read then hold
     /// other bytes than it saw. So if the first takes an item and *leaves the objects exactly as the others saw them*, as
     /// above, the others sleep on. Fetch such objects for writing, so that the waiters do take turns. If the first leaves
-    /// anything else, such as a counter that has moved, they all run.
+    /// anything else, such as a counter that has moved, they all run. While items come thick and fast, a few may
+    /// run in vain for each.
     ///
     /// After a failure in the cluster, a body may run again though nothing has changed.
     pub fn retry<T>(&mut self) -> Result<T> {

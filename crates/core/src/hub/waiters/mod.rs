@@ -57,8 +57,10 @@ impl Hub {
         match self.waiters.stage(turn.member_index, &turn.request) {
             None => return false,
             // The writers ahead may yet put back what it saw.
-            Some(Stage::LetIn) if !turn.is_first() => return true,
-            Some(Stage::LetIn) if !self.waiters.sees_change(waiter, &self.table) => {
+            Some(Stage::LetIn { takes_handoffs: false }) if !turn.is_first() => return true,
+            Some(Stage::LetIn { .. })
+                if turn.is_first() && !self.waiters.sees_change(waiter, &self.table) =>
+            {
                 cx.reached(Rare::WaiterFindsNothingChanged);
                 self.waiters.put_to_sleep(waiter, &mut self.table);
                 self.turns.drop_turn(cx, number, &mut self.sessions);
@@ -78,7 +80,7 @@ impl Hub {
             _ if turn.request.ask == FETCH => {
                 turn.request.wants.iter().for_each(|want| self.waiters.fetched(want.object))
             }
-            _ if committed => self.waiters.leave_round(waiter),
+            _ if committed => self.waiters.note_commit(waiter),
             _ => {}
         }
     }

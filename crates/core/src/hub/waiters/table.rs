@@ -3,6 +3,9 @@
 //! The waiters that saw another value than the present one are woken in *rounds*, oldest first. The first round is of one
 //! waiter, since that one may put the object back as the others saw it. Each further round is larger, so that a change
 //! that concerns them all reaches them all soon. Rounds only save work: one that drags on is not waited for.
+//!
+//! A turn that is compared at the hub can take no handoff, which would slow a busy queue to one item for each round trip. So
+//! once several of a round have committed, a few times as many of the next take handoffs, at the risk of running in vain.
 
 use crate::context::Context;
 use crate::hub::object_table::ObjectTable;
@@ -44,7 +47,9 @@ pub(super) enum Stage {
     Reporting,
     Asleep,
     /// Its request is on its way to a turn.
-    LetIn,
+    LetIn {
+        takes_handoffs: bool,
+    },
 }
 
 #[derive(Default)]
@@ -55,6 +60,8 @@ struct Watch {
     round: usize,
     /// How many of that round are not yet through.
     unfinished: usize,
+    /// And how many have committed.
+    commits: usize,
     is_being_fetched: bool,
 }
 
@@ -131,14 +138,23 @@ impl Waiters {
         if round.len() > 1 {
             cx.reached(Rare::SeveralWaitersWokenAtOnce);
         }
-        Look::Wake(round.into_iter().map(|id| self.wake(id, object, cx.now)).collect())
+        let commits = std::mem::take(&mut watch.commits);
+        let hasty = if commits >= GROWTH { commits * GROWTH } else { 0 };
+        let wake = |(place, id)| self.wake(id, object, cx.now, place < hasty);
+        Look::Wake(round.into_iter().enumerate().map(wake).collect())
     }
 
-    fn wake(&mut self, id: WaiterId, object: ObjectId, now: Time) -> (MemberIndex, TurnRequest) {
+    fn wake(
+        &mut self,
+        id: WaiterId,
+        object: ObjectId,
+        now: Time,
+        takes_handoffs: bool,
+    ) -> (MemberIndex, TurnRequest) {
         self.leave_groups(id);
         self.in_round.insert(id, (object, now));
         let waiter = self.waiters.get_mut(&id).expect("it waits");
-        waiter.stage = Stage::LetIn;
+        waiter.stage = Stage::LetIn { takes_handoffs };
         (id.0, waiter.request.clone())
     }
 
@@ -164,7 +180,14 @@ impl Waiters {
         self.waiters.remove(&id);
     }
 
-    pub(super) fn leave_round(&mut self, id: WaiterId) {
+    pub(super) fn note_commit(&mut self, id: WaiterId) {
+        if let Some(watch) = self.in_round.get(&id).and_then(|(object, _)| self.watches.get_mut(object)) {
+            watch.commits += 1;
+        }
+        self.leave_round(id);
+    }
+
+    fn leave_round(&mut self, id: WaiterId) {
         let Some((object, _)) = self.in_round.remove(&id) else { return };
         let watch = self.watches.get_mut(&object).expect("an object is watched until its round is over");
         watch.unfinished -= 1;
@@ -202,7 +225,7 @@ impl Waiters {
 
     /// Lets the next rounds begin without those that take long. They may be slow, or have failed at their member.
     pub fn end_long_rounds(&mut self, cx: &mut Context) {
-        let is_late = |since: Time| cx.now - since >= cx.settings.timing.turn_deadline / 8;
+        let is_late = |since: Time| cx.now - since >= cx.settings.timing.turn_deadline / 2;
         let late = self.in_round.iter().filter(|&(_, &(_, since))| is_late(since));
         for id in Vec::from_iter(late.map(|(&id, _)| id)) {
             cx.reached(Rare::RoundOfWaitersTakesLong);
