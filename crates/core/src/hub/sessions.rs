@@ -146,6 +146,7 @@ impl SessionTable {
 
     /// The news of a fencing is easily lost, and a member whose transactions are all asleep sends nothing that would show
     /// it. Returns when it next needs a call.
+    #[inline]
     pub fn remind_fenced(&mut self, cx: &mut Context) -> Time {
         if self.next_reminder <= cx.now {
             self.next_reminder = Time::NEVER;

@@ -130,11 +130,11 @@ impl LocalMember {
             None => Box::new(Txn::new(cx, id, bounds, place)),
         };
         self.txns.insert(id, txn);
-        self.start(cx, id);
+        self.start(cx, id, bounds);
     }
 
-    fn start(&mut self, cx: &mut Context, id: TxnId) {
-        if self.txn(id).bounds.deadline <= cx.now {
+    fn start(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds) {
+        if bounds.deadline <= cx.now {
             self.fail(cx, id, Failure::DeadlineMissed)
         } else {
             self.proceed(cx, id)
@@ -260,13 +260,13 @@ impl LocalMember {
         while let Some(id) = self.budget.next(&cx.settings.limits) {
             self.wake(cx, id);
         }
-        self.wake_those_due(cx);
+        let alarm = if self.suspended.is_empty() { Time::NEVER } else { self.wake_those_due(cx) };
         let check_timeouts = self.check_timeouts(cx, is_led);
         while let Some((id, bounds, place)) = self.places.next(cx) {
             self.open(cx, id, bounds, place);
         }
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
-        let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts).min(self.suspended.next_alarm());
+        let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts).min(alarm);
         if self.lease.has_run_out() {
             self.scans.give_up(cx);
         }

@@ -36,7 +36,7 @@ impl Suspended {
         self.alarms = self.txns.keys().map(|&id| (Time(0), id)).collect();
     }
 
-    pub fn next_alarm(&self) -> Time {
+    fn next_alarm(&self) -> Time {
         self.alarms.first().map_or(Time::NEVER, |&(alarm, _)| alarm)
     }
 
@@ -80,14 +80,17 @@ impl LocalMember {
         }
     }
 
-    pub(super) fn wake_those_due(&mut self, cx: &mut Context) {
+    /// Returns when it next needs a call.
+    pub(super) fn wake_those_due(&mut self, cx: &mut Context) -> Time {
         while let Some(&(_, id)) = self.suspended.alarms.first().filter(|(alarm, _)| *alarm <= cx.now) {
             self.stop_waiting(cx, id);
             self.reopen(cx, id);
             let Some(txn) = self.txns.get_mut(&id) else { continue };
             txn.hold = Hold::Nothing;
-            self.start(cx, id);
+            let bounds = txn.bounds;
+            self.start(cx, id, bounds);
         }
+        self.suspended.next_alarm()
     }
 
     fn reopen(&mut self, cx: &mut Context, id: TxnId) {

@@ -69,9 +69,9 @@ fn unanswered<T>(_: Canceled) -> (Result<T>, Trace) {
 
 impl<T> Drop for Pending<T> {
     fn drop(&mut self) {
-        self.cancel();
-        if let Some(withdraw) = self.withdraw.take().filter(|_| matches!(self.answer.try_recv(), Ok(None))) {
-            withdraw();
+        if matches!(self.answer.try_recv(), Ok(None)) {
+            self.cancel();
+            self.withdraw.take().into_iter().for_each(|withdraw| withdraw());
         }
     }
 }

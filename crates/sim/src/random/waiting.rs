@@ -89,7 +89,13 @@ impl Waiting {
                 Some((_, Errand::Submit(node, waits))) if world.is_up(node) => {
                     self.submit(world, node, waits)
                 }
-                Some((_, Errand::Cancel(node, ticket))) if world.is_up(node) => world.cancel(node, ticket),
+                Some((_, Errand::Cancel(node, ticket))) if world.open_txns(node).contains(&ticket) => {
+                    world.cancel(node, ticket)
+                }
+                // Its process is frozen, and another may have the node's name.
+                Some((_, errand @ Errand::Cancel(_, ticket))) if self.open.contains_key(&ticket) => {
+                    self.due.add(world.now() + ms(10), errand)
+                }
                 _ => {}
             }
         }

@@ -86,10 +86,14 @@ impl Hub {
     }
 
     /// Looks at one object that may have changed. Returns false if there is none.
+    #[inline]
     pub(super) fn wake_waiters(&mut self, cx: &mut Context) -> bool {
-        let Some(object) = self.table.next_disturbed().or_else(|| self.waiters.next_due()) else {
-            return false;
-        };
+        let object = self.table.next_disturbed().or_else(|| self.waiters.next_due());
+        object.map(|object| self.look_at(cx, object)).is_some()
+    }
+
+    #[cold]
+    fn look_at(&mut self, cx: &mut Context, object: ObjectId) {
         match self.waiters.look(cx, object, self.table.watch(object)) {
             Look::Wake(requests) => {
                 for (member_index, request) in requests {
@@ -111,6 +115,5 @@ impl Hub {
                 }
             }
         }
-        true
     }
 }
