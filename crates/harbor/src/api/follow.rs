@@ -59,16 +59,6 @@ impl Harbor {
     pub fn follow_raw(&self, key: impl AsRef<[u8]>) -> Follow<Bytes> {
         Follow::new(self, key.as_ref(), |tx, key| tx.get_raw(key))
     }
-
-    /// Follows a key of any [`Kind`]. Each time that it changes, `read` is called in the transaction that found so.
-    /// Only the key's own bytes count, and not the parts of a large collection.
-    pub fn follow_with<T: Send + 'static>(
-        &self,
-        key: impl AsRef<[u8]>,
-        read: fn(&mut Tx, &[u8]) -> Result<Option<T>>,
-    ) -> Follow<T> {
-        Follow::new(self, key.as_ref(), read)
-    }
 }
 
 impl<T: Send + 'static> Follow<T> {
