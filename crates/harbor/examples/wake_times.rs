@@ -40,8 +40,8 @@ fn main() -> Result<()> {
     let mut nodes = (0..size).map(|id| Node::start(&file, id)).collect::<Result<Vec<_>>>()?;
     total(&mut nodes, "serve")?;
     std::thread::sleep(Duration::from_secs(2));
-    measure_idle(&mut nodes, 0)?;
     measure_one_waiter(&mut nodes, pushes)?;
+    measure_idle(&mut nodes, 0)?;
     measure_herd(&mut nodes, pushes)?;
     measure_idle(&mut nodes, 10_000)
 }

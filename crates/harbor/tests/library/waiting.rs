@@ -55,12 +55,15 @@ fn three_cells() -> Cluster {
 fn one_item_runs_one_of_a_thousand_waiters_and_a_thousand_items_run_them_all() {
     let cluster = three_cells();
     let (pending, runs) = start_waiters(&cluster.nodes, 1000, |tx, _| take(tx, "jobs"));
-    let view = || cluster.nodes[0].internal().view().unwrap().id;
-    let first_view = view();
+    let sessions = || {
+        let nodes = cluster.nodes.iter().map(Harbor::internal);
+        Vec::from_iter(nodes.map(|node| (node.view().unwrap().id, node.counters().fencings)))
+    };
+    let first_sessions = sessions();
     put(&cluster.nodes[3], "jobs", 1);
     eventually(|| read(&cluster.nodes[1], "jobs").is_none() && waiting(&cluster.nodes) == 999);
-    // On a machine so busy that the view has changed, all have run again.
-    assert!(runs.load(SeqCst) <= 5 || view() != first_view, "{runs:?} bodies ran");
+    // On a machine so busy that a session was lost, its waiters have all run again.
+    assert!(runs.load(SeqCst) <= 5 || sessions() != first_sessions, "{runs:?} bodies ran");
     put(&cluster.nodes[4], "jobs", 999);
     let mut taken = Vec::from_iter(pending.into_iter().map(|pending| pending.wait().unwrap()));
     taken.sort_unstable();
@@ -87,12 +90,12 @@ fn waiters_with_different_conditions_on_one_key_each_run_when_theirs_holds() {
 fn or_else_undoes_the_first_and_waits_on_both() {
     let cluster = one_node();
     let node = &cluster.nodes;
-    let (pending, _) = start_waiters(node, 2, |tx, _| {
+    let moor = |tx: &mut Tx, _| {
         add(tx, "tries", 1)?;
         let north = |tx: &mut Tx| add(tx, "tries", 10).and(add(tx, "fee", 5)).and(take(tx, "north"));
         tx.or_else(|tx| north(tx).map(|_| "north"), |tx| take(tx, "south").map(|_| "south"))
-    });
-    let [first, second] = pending.try_into().ok().unwrap();
+    };
+    let [first, second] = [(); 2].map(|()| start_waiters(node, 1, moor).0.remove(0));
     put(&node[0], "south", 1);
     assert_eq!(first.wait().unwrap(), "south");
     assert_eq!((read(&node[0], "tries"), read(&node[0], "fee")), (Some(1), None));
