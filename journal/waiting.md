@@ -21,7 +21,7 @@ So if the first waiter takes the item, and the object is again what the others s
 
 ## Whom to wake
 Simulated: 600 nodes in 3 sites, 1,000 waiters spread over all, 10 pushes, three seeds. Bodies take no time. Messages include the log's, for the push and the pop. The push is durable after 16 ms.
-The flag has 1,000 waiters on 25 nodes, and is durable after 29 ms.
+The flag has 1,000 waiters on 25 nodes, and is durable after 29 ms. The losers are in [`experiments/waking`](../experiments/waking/README.md).
 
 | | Bodies for one item | Messages | The pop is durable, ms | Bodies, if they go on to discover | The flag's last waiter, ms |
 |---|--:|--:|--:|--:|--:|
