@@ -145,9 +145,9 @@ fn a_link_that_turns_slow_costs_others_three_round_trips_at_most_and_then_a_smal
             ended.ended_at - ended.submitted_at
         }));
         let longest = waits.iter().max().unwrap();
-        assert!(*longest < ms(500), "{longest:?}, from {onset} ms on");
+        assert!(*longest < ms(400), "{longest:?}, from {onset} ms on");
         held_up += waits.iter().filter(|&&wait| wait > ms(100)).count();
         all += waits.len();
     }
-    assert!(held_up < all / 6, "{held_up} of {all} were held up, the onsets included");
+    assert!(held_up < all / 8, "{held_up} of {all} were held up, the onsets included");
 }

@@ -217,7 +217,7 @@ fn a_member_whose_link_has_recovered_is_served_though_wait_queues_stay_long() {
         }
         story.run_for(ms(20));
     }
-    assert!(story.reached(Rare::SlowMemberThrottled) > 0);
+    assert!(story.reached(Rare::SlowMemberRequestRests) > 0);
     tickets.iter().for_each(|&ticket| _ = story.expect_commit(ticket));
 }
 
@@ -302,7 +302,7 @@ fn the_requests_of_a_member_whose_link_has_recovered_rest_no_longer() {
         }
         story.run_for(ms(5));
     }
-    assert!(story.reached(Rare::LaggingMemberRequestGathered) > 1);
+    assert!(story.reached(Rare::SlowMemberRequestRests) > 1);
     for ticket in tickets {
         let ended = story.expect_commit(ticket);
         let wait = ended.ended_at - ended.submitted_at.max(healed);

@@ -6,7 +6,6 @@
 //! | [`places`] | member | open transactions |
 //! | [`budget`] | member | bytes written and not yet durable |
 //! | [`queue`] | hub | requests under way |
-//! | [`throttle`] | hub | the turns of members on slow links |
 //!
 //! What waits for room does so in a [`deadline_queue`]. At member and hub alike, [`shares`] keeps one object from
 //! taking all the room. Work is *let in* here; to *admit* is the directory's word, for giving it a place in the order.
@@ -22,10 +21,8 @@ mod deadline_queue;
 mod places;
 mod queue;
 mod shares;
-mod throttle;
 
 pub(crate) use budget::{Budget, BudgetVerdict};
 pub(crate) use deadline_queue::TimeBounds;
 pub(crate) use places::{Place, Places};
 pub(crate) use queue::{AdmissionQueue, Waiting};
-pub(crate) use throttle::Throttle;

@@ -58,7 +58,7 @@ pub(crate) struct Waiting {
     pub request: TurnRequest,
     since: Time,
     /// Whether the scheduler will take its member for slow.
-    lags: bool,
+    pub lags: bool,
     waited_for: Option<Want>,
 }
 
@@ -127,10 +127,6 @@ impl AdmissionQueue {
         !self.queues.is_empty() || self.shares.has_waiters()
     }
 
-    pub fn holds_any_of(&self, member_index: MemberIndex) -> bool {
-        self.queues.iter().any(|(waiting, _)| *waiting == member_index)
-    }
-
     /// Takes out requests that have missed their deadline here.
     pub fn take_expired(&mut self, now: Time) -> Vec<Waiting> {
         let mut expired = Vec::new();
@@ -144,14 +140,13 @@ impl AdmissionQueue {
         expired
     }
 
-    /// The next request for which there is room, of a member that is not barred.
-    pub fn next(&mut self, cx: &mut Context, is_barred: impl Fn(MemberIndex) -> bool) -> Option<Waiting> {
+    /// The next request for which there is room.
+    pub fn next(&mut self, cx: &mut Context) -> Option<Waiting> {
         while self.holds_any() && self.has_room(cx) {
             if let Some((want, (.., waiting))) = self.shares.next(cx.now, self.free(cx)) {
                 return Some(Waiting { waited_for: Some(want), ..waiting });
             }
-            let first = self.queues.iter().position(|&(member_index, _)| !is_barred(member_index))?;
-            let (member_index, mut queue) = self.queues.remove(first)?;
+            let (member_index, mut queue) = self.queues.pop_front()?;
             let (_, bounds, waiting) = queue.pop(cx.now).expect("an empty queue is dropped");
             if !queue.is_empty() {
                 self.queues.push_back((member_index, queue));

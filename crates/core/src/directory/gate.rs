@@ -20,7 +20,7 @@ use crate::types::client::Mode;
 use crate::types::inspect::{HotObject, Waiter};
 use crate::types::messages::{Admission, Claim, Level, Request, Ticket};
 use crate::types::view::View;
-use crate::types::{ObjectId, Time};
+use crate::types::{NodeId, ObjectId, Time};
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
@@ -109,8 +109,11 @@ impl Gate {
         // Requests that waited may now park. Admitted in arrival order, they would make one long wait queue,
         // with a long trip for the object between turns.
         loop {
-            let released =
-                self.reservations.next_released(cx.now).or_else(|| self.precedence.next_released(cx.now));
+            let released = self
+                .reservations
+                .next_released(cx.now)
+                .or_else(|| self.precedence.next_released(cx.now))
+                .or_else(|| self.scheduler.next_woken());
             let decision = match released {
                 Some(request) => self.arrive(cx, request, &covers),
                 None => match self.scheduler.release(cx) {
@@ -172,7 +175,12 @@ impl Gate {
         self.scheduler.next_look()
     }
 
-    /// Whether a member with this round trip has its hot requests rest.
+    /// That member's link has recovered.
+    pub fn wake(&mut self, now: Time, member: NodeId) {
+        self.scheduler.wake(now, member);
+    }
+
+    /// Whether a member with this round trip has its contended requests rest.
     pub fn is_slow_link(&self, lag_us: u32) -> bool {
         self.scheduler.is_slow_link(lag_us)
     }

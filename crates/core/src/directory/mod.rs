@@ -23,10 +23,15 @@ pub(crate) use vertex::Vertex;
 
 use crate::types::Time;
 use crate::types::messages::{Request, Ticket};
+use std::time::Duration;
 
 impl Request {
     pub fn wants_reservations(&self) -> bool {
         self.token_id.is_some() || self.reserved.is_some()
+    }
+
+    fn lag(&self) -> Duration {
+        Duration::from_micros(self.lag_us.into())
     }
 
     fn seniority(&self, now: Time) -> Seniority {
@@ -35,7 +40,7 @@ impl Request {
 
     /// Brings its age up to date, after a wait.
     fn aged(mut self: Box<Self>, seniority: Seniority, now: Time) -> Box<Self> {
-        self.age_us = now.0.saturating_add_signed(seniority.born.saturating_neg());
+        self.age_us = seniority.age(now).as_micros() as u64;
         self
     }
 }
@@ -46,4 +51,10 @@ pub(crate) struct Seniority {
     /// When it was submitted, roughly, by this node's clock.
     born: i64,
     ticket: Ticket,
+}
+
+impl Seniority {
+    fn age(self, now: Time) -> Duration {
+        Duration::from_micros(now.0.saturating_add_signed(self.born.saturating_neg()))
+    }
 }

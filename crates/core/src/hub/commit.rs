@@ -104,7 +104,7 @@ impl Hub {
                 {
                     return;
                 }
-                match self.turns.give_way(cx, number, &self.table, &mut self.sessions, &mut self.throttle) {
+                match self.turns.give_way(cx, number, &mut self.sessions) {
                     Some((member_index, request)) => {
                         self.admission_queue.wait(self.waiting(cx, member_index, request))
                     }
@@ -128,8 +128,6 @@ impl Hub {
         self.admission_queue.leave(number);
         let (handed_off, body_us) =
             report.as_ref().map_or((0, 0), |report| (report.handed_off, report.body_us));
-        let own = turn.slowness() + Duration::from_micros(body_us.into());
-        self.throttle.note_wait(cx, (cx.now - turn.admitted).saturating_sub(own));
         let was_reported = report.is_some();
         let record = report.and_then(|report| report.record);
         let committed = record.is_some();

@@ -17,8 +17,7 @@
 //! | [`procedures`] | members' calls that it runs itself, and how much of its time they may have |
 //! | [`commit`] | (no state) how a turn ends: the commit point |
 //!
-//! It also has an `AdmissionQueue` and a `Throttle`, from the admission module, and its `Epochs`, from the
-//! log.
+//! It also has an `AdmissionQueue`, from the admission module, and its `Epochs`, from the log.
 
 mod collected;
 mod commit;
@@ -37,7 +36,7 @@ mod snapshots;
 mod turns;
 mod waiters;
 
-use crate::admission::{AdmissionQueue, Throttle, Waiting};
+use crate::admission::{AdmissionQueue, Waiting};
 use crate::context::Context;
 use crate::directory::{Decision, Gate, Tree, VertexAddress};
 use crate::log::{Epochs, Log};
@@ -73,7 +72,6 @@ pub(crate) struct Hub {
     gate: Gate,
     table: ObjectTable,
     admission_queue: AdmissionQueue,
-    throttle: Throttle,
     turns: Turns,
     snapshots: Snapshots,
     waiters: Waiters,
@@ -100,7 +98,6 @@ impl Hub {
             gate: Gate::new(cx, view, Level::Hub, Some(parent)),
             table: ObjectTable::new(FlowControl::new(view.clone()), cell),
             admission_queue: AdmissionQueue::new(cx.now, view.cells.len()),
-            throttle: Throttle::default(),
             turns: Turns::new(RemoteHandoffs::new(view.clone(), cell)),
             snapshots: Snapshots::new(view.clone()),
             waiters: Waiters::default(),
@@ -308,12 +305,11 @@ impl Hub {
         let request = &waiting.request;
         // A request with reservations skips the queue: others wait for it, and its reservations would end if
         // the news of its last turn came first.
-        let is_slow = self.sessions.is_slow(waiting.member_index);
-        let is_urgent = request.uses_token || !request.is_for_client() || (request.reserved && !is_slow);
+        let is_urgent = request.uses_token || !request.is_for_client() || (request.reserved && !waiting.lags);
         if !is_urgent && self.awaiting_rebuild.must_wait(request) {
             cx.reached(Rare::RequestWaitsForRebuild);
             self.awaiting_rebuild.add(waiting);
-        } else if is_urgent || (!is_slow && self.admission_queue.has_nobody_ahead(cx, &waiting)) {
+        } else if is_urgent || self.admission_queue.has_nobody_ahead(cx, &waiting) {
             self.let_in(cx, waiting);
         } else {
             cx.reached(Rare::RequestWaitsInAdmissionQueue);
@@ -347,7 +343,7 @@ impl Hub {
                 .uses_token
                 .then(|| self.sessions.note_token(cx.now, member_index, request.ask.txn, ticket)),
         });
-        self.sessions.open_turn(cx.now, member_index);
+        self.sessions.open_turn(cx.now, member_index, self.gate.is_slow_link(climbing.lag_us));
         self.turns.open(
             cx.now,
             ticket.number,
@@ -403,22 +399,12 @@ impl Hub {
                 self.try_again(cx, step);
             } else if let Some(number) = self.turns.next_ready() {
                 self.advance_turn(cx, number);
-            } else if let Some(waiting) = self.next_to_let_in(cx) {
+            } else if let Some(waiting) = self.admission_queue.next(cx) {
                 self.let_in(cx, waiting);
             } else if !self.wake_waiters(cx) {
                 return;
             }
         }
-    }
-
-    fn next_to_let_in(&mut self, cx: &mut Context) -> Option<Waiting> {
-        let is_throttling = self.throttle.is_on(cx.now);
-        let waiting =
-            self.admission_queue.next(cx, |member| is_throttling && self.sessions.is_slow(member))?;
-        if self.sessions.is_slow(waiting.member_index) {
-            self.throttle.let_through(cx);
-        }
-        Some(waiting)
     }
 
     /// Fences silent members, revokes the turns of those that answer but are late, and times the links of
@@ -435,8 +421,11 @@ impl Hub {
             cx.reached(Rare::RequestMissesDeadlineInAdmissionQueue);
             cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
         }
-        self.sessions
-            .time_waiting_members(cx, |member_index| self.admission_queue.holds_any_of(member_index));
+        self.sessions.time_waiting_members(cx);
+        for member_index in self.sessions.take_recovered(|lag_us| self.gate.is_slow_link(lag_us)) {
+            self.turns.note_recovered(member_index);
+            self.parent.send_up(cx, Up::Recovered(self.sessions.id(member_index)));
+        }
     }
 
     /// Ends a member's session: its later records are refused, and its turns run empty.

@@ -46,8 +46,8 @@ struct MemberSession {
     timed: Time,
     /// As the table of link health last said, since every request needs it.
     link: LinkSpeed,
-    /// When the probe went out for which it was fenced, unless a round trip has been timed since.
-    unanswered: Option<Time>,
+    /// Whether a request has gone up as a slow member's, and the root has not heard since that it has recovered.
+    may_rest: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +58,10 @@ pub(super) struct Debts {
 }
 
 impl MemberSession {
+    fn lag_us(&self) -> u32 {
+        self.link.round_trip().as_micros().try_into().unwrap_or(u32::MAX)
+    }
+
     /// A slow link's round trip, to be added to each deadline. Otherwise every turn would be revoked, and
     /// taken again.
     fn slowness(&self, timing: &Timing) -> Duration {
@@ -177,8 +181,9 @@ impl SessionTable {
         }
     }
 
-    pub fn open_turn(&mut self, now: Time, member_index: MemberIndex) {
+    pub fn open_turn(&mut self, now: Time, member_index: MemberIndex, lags: bool) {
         let member = self.at_mut(member_index);
+        member.may_rest |= lags;
         if member.open_turns == 0 {
             member.timed = now;
         }
@@ -200,36 +205,35 @@ impl SessionTable {
     /// A round trip: of a probe, or from a grant to its report, less the time at the member.
     pub fn note_lag(&mut self, cx: &mut Context, member_index: MemberIndex, lag: Duration) {
         let member = self.at_mut(member_index);
-        // If it is long, the silence for which the member was fenced was no passing stall.
-        let since = member.unanswered.take().unwrap_or(cx.now);
-        member.link = cx.outbox.health.note_round_trip(cx.now, &cx.settings.timing, member.id, lag, since);
+        member.link = cx.outbox.health.note_round_trip(member.id, lag);
         member.timed = cx.now;
     }
 
     /// Probes the links of members that wait. Otherwise slow members would be found one by one, each by the
-    /// turns with which it holds up the rest. And one that is held `in_admission_queue` could never show that
-    /// its link has recovered.
-    pub fn time_waiting_members(
-        &mut self,
-        cx: &mut Context,
-        in_admission_queue: impl Fn(MemberIndex) -> bool,
-    ) {
-        for (index, member) in self.members.iter_mut().enumerate().filter(|(_, member)| member.attached) {
-            let waits = member.open_turns > 0
-                || (member.link.is_slow && in_admission_queue(MemberIndex(index as u16)));
-            if waits && cx.now - member.timed >= cx.settings.timing.turn_deadline {
+    /// turns with which it holds up the rest. And one whose requests rest could never show that its link has recovered.
+    pub fn time_waiting_members(&mut self, cx: &mut Context) {
+        for member in self.members.iter_mut().filter(|member| member.attached && member.open_turns > 0) {
+            if cx.now - member.timed >= cx.settings.timing.turn_deadline {
                 member.timed = cx.now;
                 cx.probe(member.id);
             }
         }
     }
 
-    pub fn is_slow(&self, member_index: MemberIndex) -> bool {
-        self.at(member_index).link.is_slow
+    /// The members whose requests may be resting, though their links are slow no longer.
+    pub fn take_recovered(&mut self, is_slow: impl Fn(u32) -> bool) -> Vec<MemberIndex> {
+        let mut recovered = Vec::new();
+        for (index, member) in self.members.iter_mut().enumerate() {
+            if member.may_rest && !is_slow(member.lag_us()) {
+                member.may_rest = false;
+                recovered.push(MemberIndex(index as u16));
+            }
+        }
+        recovered
     }
 
     pub fn lag_us(&self, member_index: MemberIndex) -> u32 {
-        self.at(member_index).link.round_trip().as_micros().try_into().unwrap_or(u32::MAX)
+        self.at(member_index).lag_us()
     }
 
     /// The member found its link slow when it attached. That is enough, so that its backlog of requests finds it
@@ -289,7 +293,6 @@ impl SessionTable {
             if silence >= (deadline * 3 / 4) * (1 << member.doublings) + member.slowness(&cx.settings.timing)
             {
                 (member.doublings, member.last_silence) = (MAX_DOUBLINGS.min(member.doublings + 1), cx.now);
-                member.unanswered = Some(Time(0) + (cx.now - (Time(0) + silence)));
                 silent.push(MemberIndex(index as u16));
             }
         }

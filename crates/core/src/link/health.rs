@@ -26,10 +26,6 @@ struct LinkHealth {
 pub(crate) struct LinkSpeed {
     /// The last two.
     round_trips: [Duration; 2],
-    /// Since when every round trip has been long.
-    lagging_since: Option<Time>,
-    /// Whether that has lasted for a turn's deadline. A stall makes many round trips long at once, and is not enough.
-    pub is_slow: bool,
 }
 
 impl LinkSpeed {
@@ -50,21 +46,9 @@ impl Health {
         self.0.get(&peer).map(|link| link.speed).unwrap_or_default()
     }
 
-    /// If the round trip is long, the link has been slow `since` then.
-    pub fn note_round_trip(
-        &mut self,
-        now: Time,
-        timing: &Timing,
-        peer: NodeId,
-        took: Duration,
-        since: Time,
-    ) -> LinkSpeed {
+    pub fn note_round_trip(&mut self, peer: NodeId, took: Duration) -> LinkSpeed {
         let speed = &mut self.0.entry(peer).or_default().speed;
-        // Distance is not slowness: it never ends.
-        let is_long = took > timing.turn_deadline / 2 + timing.widest_rtt;
-        let lagging_since = is_long.then(|| speed.lagging_since.unwrap_or(since));
-        let is_slow = lagging_since.is_some_and(|since| now - since >= timing.turn_deadline);
-        *speed = LinkSpeed { round_trips: [took, speed.round_trips[0]], lagging_since, is_slow };
+        speed.round_trips = [took, speed.round_trips[0]];
         *speed
     }
 

@@ -17,6 +17,7 @@
 //! | [`parking`] | one cell's parked requests, and the choice of its next batch |
 //! | [`layers`] | an order of long bodies in which many run side by side |
 //! | [`ring`] | whose batch is next, and what it waits for |
+//! | [`resting`] | slow members' requests, which keep off the ring |
 //! | [`scales`] | the limits, which grow with the distance between sites |
 //!
 //! Nothing here affects safety: any order of admission is a correct one. `journal/ring.md` has the measurements.
@@ -24,6 +25,7 @@
 mod heat;
 mod layers;
 mod parking;
+mod resting;
 mod ring;
 mod scales;
 mod wait_queues;
@@ -33,11 +35,13 @@ use crate::types::client::Mode;
 use crate::types::inspect::{HotObject, Waiter};
 use crate::types::messages::{Claim, Level, Request, Ticket};
 use crate::types::settings::{Scheduler, Settings};
-use crate::types::{ObjectId, Rare, Time};
+use crate::types::{NodeId, ObjectId, Rare, Time};
 use heat::Heat;
 use parking::Parked;
+use resting::Resting;
 use ring::Ring;
-use scales::{SHORTEST_LONG_QUEUE, Scales};
+use scales::Scales;
+use std::collections::VecDeque;
 use std::time::Duration;
 use wait_queues::{QueueEstimate, QueueEstimates};
 
@@ -57,6 +61,9 @@ pub(crate) struct TourScheduler {
     hottest: Heat,
     wait_queues: QueueEstimates,
     ring: Ring,
+    resting: Resting,
+    /// What is left to hand out of the slow members' latest visit.
+    visit: VecDeque<Box<Request>>,
 }
 
 pub(crate) enum Offer {
@@ -86,6 +93,8 @@ impl TourScheduler {
             scales,
             wait_queues: QueueEstimates::default(),
             ring: Ring::new(cells),
+            resting: Resting::default(),
+            visit: VecDeque::new(),
         }
     }
 
@@ -94,52 +103,78 @@ impl TourScheduler {
         if !self.is_on {
             return Offer::Uncounted(request);
         }
-        let lags = self.lags(&request);
-        let long_queue = if lags { SHORTEST_LONG_QUEUE } else { self.scales.long_queue };
+        if self.lags(&request) {
+            return self.offer_slow(cx, request);
+        }
         let (mut obstacle, mut meets_a_writer, mut wants_hottest) = (None, false, false);
         for claim in &mut request.claims {
             let queue = self.wait_queues.get(claim.object);
             let writers = queue.map_or(0, QueueEstimate::writers);
-            claim.hot = self.hot.note(cx.now, claim) || writers >= long_queue;
+            claim.hot = self.hot.note(cx.now, claim) || writers >= self.scales.long_queue;
             wants_hottest |= claim.hot && claim.mode == Mode::Write && self.hottest.note(cx.now, claim);
             meets_a_writer |= writers > 0;
             obstacle = obstacle.max(self.obstacle(claim, queue));
-        }
-        if !lags {
-            self.ring.note_prompt(cx.now, &request);
         }
         let may_park = !request.is_urgent && self.ring.has_cell(request.ticket.cell);
         match obstacle {
             Some(Obstacle { object, .. }) if may_park => {
                 cx.counters.parked += 1;
-                let must_rest = lags && request.wants_hot_object();
-                if must_rest {
-                    cx.reached(Rare::LaggingMemberRequestGathered);
-                }
                 self.wait_queues.park(object);
-                self.ring.park(Parked::new(cx.now, request, object, wants_hottest), must_rest);
+                self.ring.park(Parked::new(cx.now, request, object, wants_hottest));
                 Offer::Parked
             }
-            None if !(meets_a_writer || lags || request.reserved.is_some())
+            None if !(meets_a_writer || request.reserved.is_some())
                 && self.wait_queues.turns() >= ALWAYS_COUNTED =>
             {
                 Offer::Uncounted(request)
             }
             _ => {
-                self.wait_queues.join(&request, lags, wants_hottest);
+                self.wait_queues.join(&request, false, wants_hottest);
                 Offer::Admit(request)
             }
         }
     }
 
+    fn offer_slow(&mut self, cx: &mut Context, mut request: Box<Request>) -> Offer {
+        let member = request.member;
+        for claim in &mut request.claims {
+            let queue = self.wait_queues.get(claim.object);
+            claim.hot = self.hot.note(cx.now, claim)
+                || self.resting.wants(claim.object)
+                || queue.is_some_and(|queue| queue.is_contended(claim.mode, member));
+        }
+        if !request.wants_hot_object() || request.is_urgent {
+            self.wait_queues.join(&request, true, false);
+            return Offer::Admit(request);
+        }
+        cx.reached(Rare::SlowMemberRequestRests);
+        cx.counters.parked += 1;
+        self.resting.rest(cx.now, request);
+        Offer::Parked
+    }
+
+    /// That member's link has recovered.
+    pub fn wake(&mut self, now: Time, member: NodeId) {
+        self.resting.wake(now, member);
+    }
+
+    /// A request that need rest no longer. Offer it again.
+    pub fn next_woken(&mut self) -> Option<Box<Request>> {
+        self.resting.next_woken()
+    }
+
     /// The next parked request to admit. Report its end with [`TourScheduler::done`].
     pub fn release(&mut self, cx: &mut Context) -> Option<Box<Request>> {
-        self.ring.release(cx, &mut self.wait_queues, &self.scales)
+        if self.visit.is_empty() && cx.now >= self.resting.next_visit() {
+            self.visit = self.resting.visit(cx.now, &self.wait_queues);
+        }
+        let slow = self.visit.pop_front().inspect(|request| self.wait_queues.join(request, true, false));
+        slow.or_else(|| self.ring.release(cx, &mut self.wait_queues, &self.scales))
     }
 
     /// When [`TourScheduler::release`] next needs a call, if nothing else happens.
     pub fn next_look(&self) -> Time {
-        self.ring.next_look()
+        self.ring.next_look().min(self.resting.next_visit())
     }
 
     /// `body` is how long the member took, once it had all the objects. It is `None` if the vertex could not
@@ -201,19 +236,24 @@ impl TourScheduler {
 /// Looking, without touching.
 impl TourScheduler {
     pub fn parked_for(&self, now: Time, object: ObjectId) -> impl Iterator<Item = Waiter> {
-        self.ring.parked().filter_map(move |parked| {
-            let mode = parked.request.mode_of(object)?;
-            Some(Waiter { node: parked.request.member, mode, running: false, waited: parked.age(now) })
+        self.held(now).filter_map(move |(request, _, waited)| {
+            Some(Waiter { node: request.member, mode: request.mode_of(object)?, running: false, waited })
         })
     }
 
     /// One entry for each parked request and object that it waits for.
     pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
-        self.ring.parked().flat_map(move |parked| {
-            let awaited =
-                parked.request.claims.iter().filter(|claim| claim.hot || claim.object == parked.under);
-            awaited.map(move |claim| HotObject::awaited(claim.object, claim.mode, parked.age(now)))
+        self.held(now).flat_map(|(request, under, waited)| {
+            let awaited = request.claims.iter().filter(move |claim| claim.hot || Some(claim.object) == under);
+            awaited.map(move |claim| HotObject::awaited(claim.object, claim.mode, waited))
         })
+    }
+
+    /// Each with the object under which it is parked, if any, and its age.
+    fn held(&self, now: Time) -> impl Iterator<Item = (&Request, Option<ObjectId>, Duration)> {
+        let parked =
+            self.ring.parked().map(move |parked| (&*parked.request, Some(parked.under), parked.age(now)));
+        parked.chain(self.resting.iter(now).map(|(request, age)| (request, None, age)))
     }
 }
 

@@ -13,18 +13,10 @@ use crate::types::{CellId, NodeId, ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// A visit to a slow member stops a hot object for a round trip. So after one, that cell's slow members are left out
-/// for this many round trips, up to a limit.
-const REST: u32 = 32;
-const LONGEST_REST: Duration = Duration::from_secs(3);
-
 #[derive(Default)]
 pub(super) struct Parking {
     /// Oldest first in each. None is empty.
     queues: BTreeMap<Want, VecDeque<Parked>>,
-    /// Slow members' requests for hot objects. They join the queues together, after each rest.
-    resting: BTreeMap<NodeId, Vec<Parked>>,
-    rested: Time,
 }
 
 pub(super) struct Parked {
@@ -61,46 +53,21 @@ impl Parked {
 }
 
 impl Parking {
-    pub fn park(&mut self, parked: Parked, must_rest: bool) {
-        if must_rest {
-            self.resting.entry(parked.request.member).or_default().push(parked);
-        } else {
-            self.enqueue(parked);
-        }
-    }
-
-    /// That member's link is no longer slow. Returns whether any of its requests were resting.
-    pub fn end_rest_of(&mut self, member: NodeId) -> bool {
-        let Some(resting) = self.resting.remove(&member) else { return false };
-        for mut parked in resting {
-            parked.request.lag_us = 0;
-            self.enqueue(parked);
-        }
-        true
-    }
-
     pub fn is_empty(&self) -> bool {
-        self.queues.is_empty() && self.resting.is_empty()
-    }
-
-    /// When slow members' requests are due.
-    pub fn end_of_rest(&self) -> Time {
-        if self.resting.is_empty() { Time::NEVER } else { self.rested }
+        self.queues.is_empty()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Parked> {
-        self.queues.values().flatten().chain(self.resting.values().flatten())
+        self.queues.values().flatten()
     }
 
     /// The requests are in no order, and `wait_queues` still counts them as parked.
     pub fn take_batch(
         &mut self,
-        now: Time,
         cell: CellId,
         wait_queues: &mut QueueEstimates,
         scales: &Scales,
     ) -> Vec<Parked> {
-        self.wake(now);
         let mut sources = self.take_sources(cell, wait_queues, scales);
         let (mut batch, mut moved, mut room) = (Vec::new(), Vec::new(), scales.batch);
         while let Some(Source { mut queue, allowance }) = sources.pop_front() {
@@ -130,7 +97,7 @@ impl Parking {
                 }
             }
         }
-        moved.into_iter().for_each(|parked| self.enqueue(parked));
+        moved.into_iter().for_each(|parked| self.park(parked));
         batch
     }
 
@@ -166,16 +133,7 @@ impl Parking {
         sources.into()
     }
 
-    fn wake(&mut self, now: Time) {
-        if now >= self.end_of_rest() {
-            let resting = Vec::from_iter(std::mem::take(&mut self.resting).into_values().flatten());
-            let lag_us = resting.iter().map(|parked| parked.request.lag_us).max().unwrap_or(0);
-            self.rested = now + LONGEST_REST.min(Duration::from_micros(lag_us.into()) * REST);
-            resting.into_iter().for_each(|parked| self.enqueue(parked));
-        }
-    }
-
-    fn enqueue(&mut self, parked: Parked) {
+    pub fn park(&mut self, parked: Parked) {
         let queue = self.queues.entry(parked.queue()).or_default();
         queue.insert(queue.partition_point(|other| other.since <= parked.since), parked);
     }
@@ -218,11 +176,11 @@ mod tests {
                 reserved: None,
             };
             wait_queues.park(object);
-            parking.park(Parked::new(Time(number), Box::new(request), object, false), false);
+            parking.park(Parked::new(Time(number), Box::new(request), object, false));
         }
         let mut scales = Scales::new(&Timing::default(), 1, Level::Root);
         scales.batch = 2;
-        let batch = parking.take_batch(Time(9), 0, &mut wait_queues, &scales);
+        let batch = parking.take_batch(0, &mut wait_queues, &scales);
         assert_eq!(Vec::from_iter(batch.iter().map(|parked| parked.request.ticket.number)), [0, 2, 4, 3]);
     }
 }

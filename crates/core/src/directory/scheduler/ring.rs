@@ -54,17 +54,9 @@ impl Ring {
         usize::from(cell) < self.cells.len()
     }
 
-    pub fn park(&mut self, parked: Parked, must_rest: bool) {
+    pub fn park(&mut self, parked: Parked) {
         self.next_look = parked.since.max(self.paused_until);
-        self.cells[usize::from(parked.request.ticket.cell)].parking.park(parked, must_rest);
-    }
-
-    /// The request shows that its member's link is not slow, or no longer.
-    pub fn note_prompt(&mut self, now: Time, request: &Request) {
-        let cell = self.cells.get_mut(usize::from(request.ticket.cell));
-        if cell.is_some_and(|cell| cell.parking.end_rest_of(request.member)) {
-            self.next_look = now.max(self.paused_until);
-        }
+        self.cells[usize::from(parked.request.ticket.cell)].parking.park(parked);
     }
 
     /// The next request to admit. It is counted in `wait_queues` already.
@@ -121,26 +113,22 @@ impl Ring {
             }
         }
         self.paused_until = cx.now + PAUSE;
-        self.cells.iter().map(|cell| cell.parking.end_of_rest()).min().unwrap_or(Time::NEVER)
+        Time::NEVER
     }
 
     fn admit_batch(&mut self, now: Time, wait_queues: &mut QueueEstimates, scales: &Scales) {
         let cell = &mut self.cells[self.cursor];
-        let mut batch = cell.parking.take_batch(now, self.cursor as CellId, wait_queues, scales);
-        // Slow members come last, so that nobody in the batch is behind them.
+        let mut batch = cell.parking.take_batch(self.cursor as CellId, wait_queues, scales);
         // Readers follow the writers, for they then run side by side, and break no chain of handoffs.
-        batch.sort_by_key(|Parked { request, .. }| {
-            (scales.lags(request), request.only_reads_hot_objects(), request.member)
-        });
-        put_in_layers(&mut batch, wait_queues, scales);
+        batch.sort_by_key(|Parked { request, .. }| (request.only_reads_hot_objects(), request.member));
+        put_in_layers(&mut batch, wait_queues);
         for Parked { mut request, under, since, wants_hottest, .. } in batch {
             // An object with a backlog goes as fast as its wait queue has room, and does not set the others' pace.
             let has_backlog = wait_queues.of_parked(under).backlog() >= scales.work;
-            let lags = scales.lags(&request);
-            if request.wants_hot_object() && !lags && !has_backlog {
+            if request.wants_hot_object() && !has_backlog {
                 cell.awaited.insert(request.ticket);
             }
-            wait_queues.join(&request, lags, wants_hottest);
+            wait_queues.join(&request, false, wants_hottest);
             wait_queues.unpark(under);
             request.age_us = request.age_us.saturating_add(now.0.saturating_sub(since.0));
             self.leaving.push_back(request);
@@ -148,18 +136,14 @@ impl Ring {
     }
 }
 
-/// Short bodies stay in front, in their order: for them the objects' moves matter more. Slow members stay last.
-fn put_in_layers(batch: &mut Vec<Parked>, wait_queues: &QueueEstimates, scales: &Scales) {
+/// Short bodies stay in front, in their order: for them the objects' moves matter more.
+fn put_in_layers(batch: &mut Vec<Parked>, wait_queues: &QueueEstimates) {
     let is_long = |parked: &Parked| wait_queues.get(parked.under).is_some_and(QueueEstimate::may_be_long);
     if !batch.iter().any(is_long) {
         return;
     }
     let mut layers = Layers::default();
-    let mut layer = |parked: &Parked| match is_long(parked) {
-        _ if scales.lags(&parked.request) => u32::MAX,
-        true => layers.place(&parked.request.claims),
-        false => 0,
-    };
+    let mut layer = |parked: &Parked| if is_long(parked) { layers.place(&parked.request.claims) } else { 0 };
     let mut layered = Vec::from_iter(batch.drain(..).map(|parked| (layer(&parked), parked)));
     layered.sort_by_key(|&(layer, _)| layer);
     batch.extend(layered.into_iter().map(|(_, parked)| parked));

@@ -12,7 +12,7 @@ const LAP: f32 = 4800.0;
 /// So many writers make a long wait queue. Delay lengthens queues, so a low limit feeds itself. But where moves are
 /// slow, an object has a queue before its rate can be told from chance: so the limit falls with distance.
 const LONG_QUEUE: f32 = 24.0;
-pub(super) const SHORTEST_LONG_QUEUE: u32 = 2;
+const SHORTEST_LONG_QUEUE: u32 = 2;
 
 pub(super) struct Scales {
     /// An object is hot if its writes come closer together than this.

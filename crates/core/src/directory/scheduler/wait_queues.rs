@@ -4,7 +4,7 @@ use super::scales::Scales;
 use crate::table::{Map, ObjectMap};
 use crate::types::client::Mode;
 use crate::types::messages::{Claim, Request, Ticket};
-use crate::types::{CellId, ObjectId};
+use crate::types::{CellId, NodeId, ObjectId};
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ pub(super) struct QueueEstimate {
     /// Turns that the ring has given up waiting for, or that are at slow members.
     late: Count,
     pub parked: u32,
+    /// Whose turn joined last.
+    last: NodeId,
     /// The first cell that the ring has passed over for want of room here. It is served before any other.
     pub resume_at: Option<CellId>,
     /// How long its bodies usually take, and how long the last one did: zero until one has.
@@ -92,7 +94,9 @@ impl QueueEstimates {
         let claims = SmallVec::from_slice(&request.claims);
         let turn = CountedTurn { claims, is_touring: request.wants_hot_object(), is_late, wants_hottest };
         for claim in &turn.claims {
-            self.queues.get_or_insert_with(claim.object, QueueEstimate::default).count(claim.mode, &turn, 1);
+            let queue = self.queues.get_or_insert_with(claim.object, QueueEstimate::default);
+            queue.count(claim.mode, &turn, 1);
+            queue.last = request.member;
         }
         self.turns.insert(request.ticket, turn);
     }
@@ -130,6 +134,12 @@ impl QueueEstimate {
     /// Whether a newcomer would wait for a turn that wants a hot object.
     pub fn is_on_tour(&self, mode: Mode) -> bool {
         self.touring.conflicts_with(mode)
+    }
+
+    /// Whether a newcomer would wait for anybody, or be waited for. One turn of its own member's does not count: each step
+    /// of a body that discovers objects meets the last.
+    pub fn is_contended(&self, mode: Mode, member: NodeId) -> bool {
+        self.parked > 0 || self.all.conflicts_with(mode) && (self.last != member || self.demand() > 1)
     }
 
     pub fn is_late(&self, mode: Mode) -> bool {

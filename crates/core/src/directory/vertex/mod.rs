@@ -76,6 +76,7 @@ impl Vertex {
                     self.fork.tell(cx, ticket, Down::Withdrawn(ticket));
                 }
             }
+            (Up::Recovered(member), None) => self.gate.wake(cx.now, member),
             (Up::Done { .. }, None) => {}
         }
     }

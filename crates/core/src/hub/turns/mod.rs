@@ -8,7 +8,6 @@ use super::flow_control::ByteWindow;
 use super::object_table::{Ahead, ObjectTable};
 use super::remote_handoffs::{CancelCount, RemoteHandoff, RemoteHandoffs};
 use super::sessions::SessionTable;
-use crate::admission::Throttle;
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::Rare;
@@ -257,31 +256,26 @@ impl Turns {
         }
     }
 
-    /// Lets a slow member's turn run empty, if it is ready and others may wait for it: in a jam, or if the link has
-    /// turned slow since it was let in. Returns its request, to be made anew.
+    /// The scheduler will take that member's requests for a quick one's from now on.
+    pub fn note_recovered(&mut self, member_index: MemberIndex) {
+        let own = self.turns.values_mut().filter(|turn| turn.member_index == member_index);
+        own.filter(|turn| turn.uncleared.is_none()).for_each(|turn| turn.slowness_us = 0);
+    }
+
+    /// Lets a turn that is ready run empty, if its member's link has turned slow since it was let in: the scheduler
+    /// might have made it rest. Returns its request, to be made anew.
     pub fn give_way(
         &mut self,
         cx: &mut Context,
         number: u64,
-        table: &ObjectTable,
         sessions: &mut SessionTable,
-        throttle: &mut Throttle,
     ) -> Option<(MemberIndex, TurnRequest)> {
         let turn = self.turns.get(&number).filter(|turn| turn.attempt == 0)?;
-        let is_slow = sessions.is_slow(turn.member_index);
-        // The scheduler took it for a quick member's, and would have made it rest.
         let was_mistaken = turn.slowness_us == 0 && !sessions.slowness(cx, turn.member_index).is_zero();
-        let may_wait = turn.request.is_for_client() && !turn.request.uses_token;
-        // Whoever wants a slow member's objects is parked, out of the hub's sight. So in a jam any turn may be in the way.
-        let is_in_the_way = || throttle.would_keep_out(cx, turn.opened) || turn.is_awaited(number, table);
-        if !((is_slow || was_mistaken) && may_wait && is_in_the_way()) {
+        if !was_mistaken || !turn.request.is_for_client() || turn.request.uses_token {
             return None;
         }
         let age_us = turn.request.age_us.saturating_add(cx.now.0 - turn.opened.0);
-        let age = Duration::from_micros(age_us);
-        if !(was_mistaken || throttle.must_give_way(cx, age, turn.admitted)) {
-            return None;
-        }
         cx.reached(Rare::SlowMemberTurnGivesWay);
         let again = (turn.member_index, TurnRequest { age_us, ..turn.request.clone() });
         self.drop_turn(cx, number, sessions);

@@ -69,6 +69,8 @@ pub(crate) enum Up {
     Evict(ObjectId),
     /// The transaction has no more use for the priority token. This follows all its requests.
     ReleaseToken(Ticket),
+    /// That member's link is slow no longer, so its requests need not rest.
+    Recovered(NodeId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
