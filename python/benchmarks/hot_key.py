@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import collections
 import multiprocessing
+import sys
 import tempfile
 import threading
 import time
@@ -76,6 +77,7 @@ def member(file: Path, id: int, options: argparse.Namespace, barrier: Any) -> An
     with Harbor.start(file, id) as node:
         node.wait_until_serving(60)
         node.atomically(lambda tx: None)
+        sys.setswitchinterval(options.switch_interval)
         if options.busy_thread:
             threading.Thread(target=compute, daemon=True).start()
         barrier.wait(120)
@@ -96,6 +98,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--undeclared", action="store_true", help="let the bodies discover the key")
     parser.add_argument("--busy-thread", action="store_true", help="add a thread that always wants the GIL")
+    parser.add_argument("--switch-interval", type=float, default=sys.getswitchinterval(), help="of the GIL")
     parser.add_argument("--dir", help="where to keep the data; it should be on a real disk")
     options = parser.parse_args()
 
