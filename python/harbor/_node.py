@@ -104,7 +104,10 @@ class Harbor:
         token: str | bytes | None = None,
         returns: object = Any,
     ) -> Pending[T]:
-        """Like `atomically`, but returns at once, so that one thread can keep many transactions in flight."""
+        """Like `atomically`, but returns at once, so that one thread can keep many transactions in flight.
+
+        Keep the result, and wait for it. One that is dropped stops waiting for a change, or for room on a full node.
+        """
         return self._submit(body, reads, writes, deadline, timeout, token, returns)
 
     @overload

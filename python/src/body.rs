@@ -5,7 +5,7 @@
 
 use crate::collections;
 use crate::errors::{raised, to_exception};
-use crate::interpreter::{Visit, return_greenlet, take_greenlet};
+use crate::interpreter::{enter, return_greenlet, take_greenlet};
 use crate::requests::{self, Request, RunState};
 use crate::values::to_python;
 use ciborium::Value;
@@ -24,14 +24,14 @@ pub type Convert<T> = fn(&Bound<PyAny>) -> PyResult<T>;
 
 /// Runs `function` in a greenlet, and carries out its requests.
 pub fn run<T>(tx: &mut Tx, function: &Py<PyAny>, convert: Convert<T>) -> Result<T> {
-    let (visit, mut state) = (Visit::new(tx), RunState::default());
-    let mut said = visit.python(tx, |py| listen(py, take_greenlet(py)?, (function,), convert));
+    let mut state = RunState::default();
+    let mut said = enter(tx, |py| listen(py, take_greenlet(py)?, (function,), convert));
     loop {
         match said.map_err(raised)? {
             Said::End(result) => return result,
             Said::Request(greenlet, request) => {
                 let answer = request(tx, &mut state);
-                said = visit.python(tx, |py| listen(py, greenlet, reply(py, answer), convert));
+                said = enter(tx, |py| listen(py, greenlet, reply(py, answer), convert));
             }
         }
     }

@@ -4,9 +4,9 @@
 //! - Python runs only on a thread's own stack, never on a run's. CPython and greenlet both go by its addresses.
 //! - A thread keeps one Python thread state until it ends. Each run has a greenlet, which holds its frames, its depth
 //!   of recursion, the exception that it is handling and its context variables.
-//! - A run keeps the GIL from one request to the next, and gives it up before it is suspended, and when it ends.
+//! - A thread keeps the GIL from one request to the next, and from one body to the next, but never while it waits.
 
-use crate::fork::refuse_in_child;
+use crate::fork::{UsageError, refuse_in_child};
 use harbor::Tx;
 use parking_lot::RwLock;
 use pyo3::ffi;
@@ -30,29 +30,15 @@ thread_local! {
 /// Dropped as the thread ends, and then removes its thread state too.
 struct Spares(Vec<Py<PyAny>>);
 
-/// One run's use of the interpreter. Dropping it gives up the GIL.
-pub struct Visit(());
-
-impl Visit {
-    pub fn new(tx: &mut Tx) -> Visit {
-        tx.before_suspending(release_gil);
-        Visit(())
-    }
-
-    pub fn python<R>(&self, tx: &mut Tx, work: impl FnOnce(Python) -> R + Send) -> R {
-        tx.on_thread_stack(|| {
-            if THREAD_STATE.get().is_null() {
-                make_thread_state();
-            }
-            with_gil(work)
-        })
-    }
-}
-
-impl Drop for Visit {
-    fn drop(&mut self) {
-        release_gil();
-    }
+/// Does some of a body's work in Python. The thread has the GIL afterwards too, until the node has it released.
+pub fn enter<R>(tx: &mut Tx, work: impl FnOnce(Python) -> R + Send) -> R {
+    harbor::internal::keep_interpreter_lock(release_gil);
+    tx.on_thread_stack(|| {
+        if THREAD_STATE.get().is_null() {
+            make_thread_state();
+        }
+        with_gil(work)
+    })
 }
 
 /// Whether this is one of a node's threads. Python runs there only as part of a body.
@@ -85,6 +71,15 @@ pub fn return_greenlet(py: Python, greenlet: Py<PyAny>) -> PyResult<()> {
 pub fn prepare_for_exit(py: Python) {
     if refuse_in_child().is_ok() {
         py.detach(|| *IS_EXITING.write() = true);
+    }
+}
+
+/// A node that was started now could run no body.
+pub fn refuse_at_exit() -> PyResult<()> {
+    // A plain `read` would wait, with the GIL, behind a writer that waits for readers who want the GIL.
+    match *IS_EXITING.read_recursive() {
+        true => Err(UsageError::new_err("the interpreter is exiting, and Harbor has stopped")),
+        false => Ok(()),
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A Python body runs on the node's own thread, as a Rust one does, but in a greenlet. Each call on its `Tx` leaves the
 //! greenlet with a request, which an ordinary Rust body carries out ([`body`]). So while Harbor has that body
-//! suspended, the thread has no Python frame and no GIL ([`interpreter`]). Results go back to callers with no need
+//! suspended, the thread has no Python frame ([`interpreter`]). Results go back to callers with no need
 //! for the GIL ([`answers`]). See `journal/python.md`.
 
 mod answers;

@@ -4,7 +4,7 @@ use crate::answers::{Answers, Source};
 use crate::body;
 use crate::errors::to_exception;
 use crate::fork::{ParentOnly, refuse_in_child};
-use crate::interpreter::is_in_body;
+use crate::interpreter::{is_in_body, refuse_at_exit};
 use crate::values::{duration, from_python};
 use harbor::{Config, Error, Harbor, NodeId, Object, Result};
 use pyo3::exceptions::PyValueError;
@@ -22,13 +22,13 @@ pub struct Node(ParentOnly<Harbor>);
 impl Node {
     #[staticmethod]
     fn open(py: Python, directory: PathBuf) -> PyResult<Node> {
-        refuse_in_child()?;
+        refuse_in_child().and_then(|()| refuse_at_exit())?;
         blocking(py, || Ok(Node(ParentOnly::new(Harbor::open(directory)?))))
     }
 
     #[staticmethod]
     fn start(py: Python, file: PathBuf, id: u16) -> PyResult<Node> {
-        refuse_in_child()?;
+        refuse_in_child().and_then(|()| refuse_at_exit())?;
         blocking(py, || Ok(Node(ParentOnly::new(Harbor::start(Config::load(file)?, NodeId(id))?))))
     }
 

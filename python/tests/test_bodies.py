@@ -107,6 +107,15 @@ def test_suspended_bodies_share_a_thread_and_keep_their_own_state(cluster: list[
     assert sum(a != b for a, b in zip(order, order[1:])) > 600, "the bodies should have been interleaved"
 
 
+def test_bodies_and_a_thread_that_never_rests_share_the_gil(cluster: list[Harbor]) -> None:
+    """Each body now waits so long for the GIL that its thread loses the event loop."""
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(lambda: [each.wait() for each in [node.submit(add_one) for node in cluster * 100]])
+        while not load.done():
+            pass
+    assert sorted(load.result()) == list(range(1, 301))
+
+
 def test_endless_recursion_is_an_exception(node: Harbor) -> None:
     def in_python(tx: Tx) -> None:
         add_one(tx)

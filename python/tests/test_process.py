@@ -1,6 +1,7 @@
 """Ctrl-C, fork and exit, each in an interpreter of its own."""
 
 import signal
+import sys
 from pathlib import Path
 
 import pytest
@@ -78,6 +79,20 @@ def test_exit_finishes_what_was_submitted(script: Spawn, tmp_path: Path) -> None
     assert script(source).wait() == 0
     with Harbor.open(tmp_path / "data") as node:
         assert node.atomically(lambda tx: tx.get("n")) == 1000
+
+
+def test_no_node_starts_after_the_last_has_been_closed_for_exit(spawn: Spawn) -> None:
+    source = """if True:
+        import atexit
+        @atexit.register
+        def late():
+            try:
+                harbor.Harbor.open("data")
+            except harbor.UsageError:
+                print("refused")
+        import harbor
+    """
+    assert spawn(sys.executable, "-c", source).communicate()[0] == "refused\n"
 
 
 def test_a_forked_child_cannot_use_the_node_and_does_not_harm_it(script: Spawn) -> None:

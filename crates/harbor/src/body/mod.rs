@@ -4,6 +4,7 @@
 
 mod habits;
 pub(crate) mod handle;
+pub(crate) mod interpreter_lock;
 pub(crate) mod nesting;
 mod object;
 mod parts;

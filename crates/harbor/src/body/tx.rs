@@ -37,7 +37,6 @@ pub struct Tx {
     pub(crate) body_type: TypeId,
     /// A simulator's wall clock and random numbers, in place of the machine's.
     simulated: Option<Box<(WallClock, fastrand::Rng)>>,
-    before_suspending: fn(),
 }
 
 /// What one run knows of expiry.
@@ -202,11 +201,6 @@ impl Tx {
         // SAFETY: as in `suspend`.
         unsafe { &*self.yielder }.on_parent_stack(work)
     }
-
-    /// Has `hook` called whenever this run is about to give its thread to others.
-    pub fn before_suspending(&mut self, hook: fn()) {
-        self.before_suspending = hook;
-    }
 }
 
 impl Tx {
@@ -230,13 +224,11 @@ impl Tx {
             early_commits: 0,
             body_type: TypeId::of::<()>(),
             simulated: None,
-            before_suspending: || (),
         }
     }
 
     fn suspend(&mut self, pause: Pause) -> Result<Objects> {
         self.check()?;
-        (self.before_suspending)();
         // SAFETY: the promise made to `new`. A `Tx` is not `Send`, so this is the run's own thread.
         let objects = unsafe { &*self.yielder }.suspend(pause);
         self.check().map(|()| objects)

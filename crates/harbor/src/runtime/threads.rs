@@ -6,9 +6,9 @@ use super::runs::Task;
 use super::shared::Runtime;
 use super::submission::Returned;
 use super::workers::{Job, WorkerId, WorkerPool};
-use crate::body::nesting;
 use crate::body::run::{Progress, Run};
 use crate::body::stack::Stack;
+use crate::body::{interpreter_lock, nesting};
 use crate::config::Config;
 use crate::disk::Directory;
 use crate::error::{Error, Result};
@@ -101,6 +101,8 @@ impl Thread<'_> {
                 self.run_event_loop(driver);
             } else if let Some(run) = driver.workers.next_ready(id) {
                 self.do_job(driver, Job::Run(run));
+            } else if interpreter_lock::is_held() {
+                unlocked(driver, interpreter_lock::release);
             } else if driver.workers.stopped || !self.go_idle(driver, id) {
                 return driver.workers.remove(id);
             }
@@ -175,6 +177,9 @@ impl Thread<'_> {
                 return false;
             }
             if over || !driver.workers.has_job() {
+                if interpreter_lock::is_held() {
+                    unlocked(driver, interpreter_lock::release);
+                }
                 // Setting and cancelling the alarm are cheap; letting it ring is not, and sending can take a while.
                 if std::mem::take(&mut driver.workers.alarm_set) {
                     runtime.watchdog.alarm.set(None);
@@ -244,6 +249,10 @@ impl Thread<'_> {
                 driver.poll();
                 driver.flush();
             });
+            // Any other worker would first have to wait for the interpreter.
+            if let Some(id) = self.id.filter(|_| interpreter_lock::is_held()) {
+                driver.workers.give_next_run_to(id);
+            }
             if driver.deadline() < planned || driver.workers.has_unstarted() {
                 self.runtime.inbox.wake_up();
             }

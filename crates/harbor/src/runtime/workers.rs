@@ -6,6 +6,7 @@
 //! soon as there is a job. See `journal/running-bodies.md`.
 //!
 //! Invariants: the watchdog runs no body, so no body can freeze the node. A run stays on the worker that began it.
+//! Only the poller starts runs, but for a worker that holds [an interpreter's lock](crate::body::interpreter_lock).
 
 use harbor_core::Time;
 use harbor_core::client::{MAX_BUSY_BODIES, RunId, Thread};
@@ -118,6 +119,14 @@ impl WorkerPool {
             self.next_ready(poller).or_else(|| self.may_start().then(|| self.unstarted.pop_first())?)
         });
         run.map(Job::Run).or_else(|| self.calls.pop_front().map(Job::Call))
+    }
+
+    /// Lets a worker that is not the poller start another run, if it has nothing else to do.
+    pub(super) fn give_next_run_to(&mut self, id: WorkerId) {
+        let is_free = self.slots[id].ready.is_empty() && !self.slots[id].is_dedicated && self.may_start();
+        if is_free {
+            self.slots[id].ready.extend(self.unstarted.pop_first());
+        }
     }
 
     pub(super) fn next_ready(&mut self, worker: WorkerId) -> Option<RunId> {
