@@ -1,12 +1,75 @@
 # Python
 
 **Decision.** A Python body runs on the node's own thread, in a greenlet. Each call on its `Tx` leaves the greenlet with a request, which an ordinary Rust body carries out.
-So when Harbor suspends that body, the thread holds no Python frame and no GIL. Results reach callers without the GIL. The code is in `python/`, and [the guide](../docs/python.md) is for users.
+So when Harbor suspends that body, the thread holds no Python frame. A thread keeps the GIL from one body to the next, and wakes callers without it.
+The code is in `python/`, and [the guide](../docs/python.md) is for users.
 
 ## The problem
 Planners write Python. Through Redis's `WATCH` they got 600 commits a second on a hot key, where a throw-away binding got 44,000. But that binding handed the body its values and took new ones back.
-A real body discovers keys, and Harbor then [suspends it](running-bodies.md) and runs others on its thread. CPython keeps a thread's frames, depth of recursion and current exception in one state, as a stack.
-Two bodies that take turns on one thread would corrupt it.
+A real body discovers keys, and Harbor then [suspends it](running-bodies.md) and runs others on its thread. CPython keeps a thread's frames, depth of recursion and current exception as one stack,
+which two bodies that take turns would corrupt.
 
-## What it does
-`python/benchmarks/hot_key.py`, on a busy 32-core EPYC virtual machine: 35,000 to 55,000 commits a second with asyncio.
+## Options
+| Option | Verdict |
+|---|---|
+| Run the body on its caller's thread, or on a pool of Python's | The simplest to reason about. But a hot key waits for two wake-ups in each commit, which alone left 10,000 a second. And each waiting body holds a thread, which [failed for Rust](running-bodies.md#a-body-that-waits-holds-no-thread) |
+| Leave the body with an exception at each discovery, and run it again | Not built. A chain of n objects takes n runs, and we promise 8 retries |
+| Run Python on the run's own stack, with a thread state for each run | Not built. `PyGILState_Ensure`, which extensions such as NumPy call, assumes one state a thread. From 3.14, recursion is limited by the address of the thread's stack |
+| `async def` bodies | Not built. Every helper and every `get` would need an `await`, and a body could wait for anything while it held its objects |
+| **A greenlet for each run, on the thread's own stack** | Chosen. It is the library that already swaps CPython's state, for each release |
+
+A greenlet saves its part of the stack by copying, so nothing outside it may point there. That is why it only makes requests: no `Tx` or other Rust borrow is ever within one.
+The library needed three hidden hooks: running on the thread's stack, keeping the GIL, and naming the line of Python that calls `get`, for [its guess](discovery.md#reading-and-then-writing) whether a write follows.
+
+## What we measured
+`python/benchmarks/hot_key.py`: three processes are one cluster, and each keeps 200 transactions in flight. Each adds one to the same key, and the acknowledged sums must be 1 to n.
+Thousands of commits a second, in three runs of 4 s, taken in turn. A 32-core EPYC virtual machine with one disk, at a load of 20 to 30 from other work; CPython 3.11.
+
+| Callers | GIL given up after each body | **Kept between bodies** | Its p99, ms |
+|---|---|---|---|
+| asyncio | 46, 41, 49 | **45, 60, 55** | 21 to 27 |
+| One thread, with `submit` | 30, 51, 51 | **31, 54, 63** | 19 to 40 |
+| 200 blocking threads | 12, 16, 18 | **20, 16, 18** | 60 to 69 |
+| asyncio, the key not declared | 15, 7.9, 3.5 | **16, 18, 7.5** | 77 to 152 |
+| asyncio, beside a thread that computes without pause | 0.18, 0.23, 0.22 | **8.6, 11, 12** | 95 to 117 |
+
+The target of 20,000 is met with asyncio and with `submit`. Blocking threads miss it in two runs of three: each commit wakes a thread, which then competes with the bodies for the GIL.
+Undeclared bodies miss it too; [hot keys should be declared](discovery.md#hot-keys).
+
+Against the first column, with asyncio, at a load of 30 to 40 ([the patch](../experiments/python/README.md)):
+
+| | Thousands a second |
+|---|---|
+| As in that column | 32, 31, 37 |
+| One trip to another thread and back for each body, with no work there | 9.5, 10, 9.5 |
+| A new greenlet for each run, in place of 16 spares a thread | 13, 12, 11 |
+| The GIL given up after each call on `Tx` | 32, 31, 28 |
+
+## The GIL
+We had expected the cost to be in crossing between the languages. It was in getting the GIL back. A thread that computes gives it up only 5 ms after it is asked, and the body holds the hot key all that time.
+So one such thread held the whole cluster to 200 commits a second. A shorter switch interval gave 6,000 to 11,000, but it is the program's to set, and not a library's.
+
+Now a thread keeps the GIL until it has no more bodies, or must see to its sockets. That needs a second rule. A wait of 5 ms is long enough for the watchdog to take the event loop away, and the next body
+would then go to another thread, and wait again. So a worker that holds the GIL may start runs though it is not the poller. CPython still takes the GIL from it every 5 ms, so other threads get their share.
+
+The watchdog never needs the GIL. So a node that Python keeps busy still sends heartbeats, and does a hub's work.
+
+## Ending a run
+`Retry` and `Abandoned` are not `Exception`s, but a bare `except` catches them all the same. So the `Tx` remembers: every later call raises again, and whatever the body returns or raises is ignored.
+`or_else` alone can clear that. A body that ignores 100 of them is never resumed. Its greenlet is leaked, which frees its thread.
+
+## Exit, fork and Ctrl-C
+- Before 3.14, CPython ends a thread that wants the GIL during exit with `pthread_exit`. That unwinds through greenlet, whose destructors then free Python objects without the GIL: a crash, every time.
+  The greenlet's first frame is now a guard that puts the thread to sleep. Our first guard did nothing: the compiler knew that the C function could not unwind, and left it out.
+- A forked child has the node's memory and descriptors, but no thread. It is refused any use of Harbor, even a new node, since a dead thread may hold a lock of the process.
+  It closes the node's sockets and its directory's lock, or an orphaned worker would keep the node from restarting.
+- Only the main thread runs signal handlers, so while it waits for a transaction it wakes every 50 ms. No other thread does, and no event loop.
+
+## Values
+The native half turns plain data into a `ciborium::Value`, which the library then stores [like any other](typed-values.md). So there is one encoder, and not two to keep alike.
+`msgspec` converts and checks dataclasses. What is stored is what it read back, so `11` in a `float` field is stored as `11.0`, which a Rust `f64` needs. Pickle was never an option: Rust cannot read it, and reading it runs code.
+
+## How we know
+`scripts/test-python.sh` tests the installed wheel. Members under load are killed, paused, emptied and all killed at once, and every answer is replayed in order against a model.
+Rust and Python exchange each kind of value, and run the port example together. By hand, the tests passed on 3.10 to 3.13, and 400 interpreters that exited under load all did so cleanly.
+3.14, and builds without a GIL, have not been tried.
