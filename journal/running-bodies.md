@@ -68,7 +68,7 @@ the process had 218 MB and 97 MB of page tables, and all committed.
 ## A run cannot change threads
 Its stack may refer to thread-locals, so moving it would be unsound. A long body therefore holds up all that were suspended on its thread.
 
-- A worker that has lost the lead finishes its own runs, and starts no others unless threads are short. So most runs are held up once at most.
+- A worker that has lost the lead finishes its own runs, and starts no others unless threads are short. So most runs are held up once at most. [Python](python.md#the-gil) is the exception.
 - A run that has waited 100 ms for its thread starts over on another, if it has not been retried yet. Otherwise thirty bodies that each discover a key and then work
   for 150 ms would take 4.5 s. After a retry it waits 5 s first, or long chains among long bodies would all end at the pin token.
 - Starting over is a retry. So the run that holds the pin token has a thread to itself, for which a 33rd may be made.

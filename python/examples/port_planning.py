@@ -63,7 +63,7 @@ def sail(tx: Tx, at: int) -> None:
 
 def lift(tx: Tx, crane: str) -> None:
     """Moves one container from its ship to the yard, a chilled one if there is any. With none at all, it waits."""
-    container = tx.or_else(CHILLED.take, DRY.take)
+    container = tx.or_else(CHILLED.take_front, DRY.take_front)
     ship = tx.get(BERTHS[container.berth])
     if ship is None or ship.name != container.ship:
         # An exception undoes the pop with the rest.

@@ -65,9 +65,13 @@ class Queue(_Collection, Generic[T]):
     def pop_back(self, tx: Tx) -> T | None:
         return next(iter(self._pop(tx, "back")), None)
 
-    def take(self, tx: Tx) -> T:
+    def take_front(self, tx: Tx) -> T:
         """Removes the first item, and retries if there is none."""
         return (self._pop(tx, "front") or tx.retry())[0]
+
+    def take_back(self, tx: Tx) -> T:
+        """Removes the last item, and retries if there is none."""
+        return (self._pop(tx, "back") or tx.retry())[0]
 
     def front(self, tx: Tx) -> T | None:
         return next(map(self._items.decode, self._ask(tx, "front")), None)

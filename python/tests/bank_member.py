@@ -32,7 +32,7 @@ class Refused(Exception):
 
 def body_of(call: dict[str, Any]) -> Any:
     def body(tx: Tx) -> dict[str, Any]:
-        answer: dict[str, Any] = {"job": JOBS.take(tx)} if call["kind"] == "consume" else {}
+        answer: dict[str, Any] = {"job": JOBS.take_front(tx)} if call["kind"] == "consume" else {}
         number = answer["number"] = tx.get(SEQUENCE, 0) + 1
         tx.set(SEQUENCE, number)
         JOURNAL.insert(tx, number, call["name"])

@@ -19,7 +19,7 @@ def test_many_waiters_hold_no_thread_and_each_gets_one_item(cluster: list[Harbor
 
     def take(tx: Tx) -> int:
         runs.release()
-        return JOBS.take(tx)
+        return JOBS.take_front(tx)
 
     async def main() -> None:
         waiters = [
@@ -46,11 +46,11 @@ def test_or_else_undoes_the_first_and_waits_for_either(node: Harbor) -> None:
 
     def urgent(tx: Tx) -> tuple[str, int]:
         tx.set("alarm", True)
-        return "urgent", URGENT.take(tx)
+        return "urgent", URGENT.take_front(tx)
 
     def ordinary(tx: Tx) -> tuple[str, int]:
         waits.set()
-        return "ordinary", JOBS.take(tx)
+        return "ordinary", JOBS.take_front(tx)
 
     for queue, kind, alarm in (JOBS, "ordinary", None), (URGENT, "urgent", True):
         waits.clear()
@@ -67,13 +67,13 @@ def test_a_swallowed_retry_still_waits(node: Harbor) -> None:
     def careless(tx: Tx) -> str:
         tx.set("mess", True)
         with contextlib.suppress(BaseException):
-            JOBS.take(tx)
+            JOBS.take_front(tx)
         return "careless"
 
     def stubborn(tx: Tx) -> int:
         while True:
             with contextlib.suppress(BaseException):
-                return JOBS.take(tx)
+                return JOBS.take_front(tx)
 
     with pytest.raises(harbor.TimedOut):
         node.atomically(careless, timeout=0.05)
@@ -84,15 +84,15 @@ def test_a_swallowed_retry_still_waits(node: Harbor) -> None:
 
 
 def test_a_cancelled_waiter_takes_nothing(node: Harbor) -> None:
-    pending = node.submit(JOBS.take)
+    pending = node.submit(JOBS.take_back)
     pending.cancel()
     with pytest.raises(harbor.Cancelled):
         pending.wait()
 
     async def main() -> None:
         with pytest.raises(asyncio.TimeoutError):
-            await asyncio.wait_for(node.atomically_async(JOBS.take), 0.05)
-        patient = node.submit(JOBS.take)
+            await asyncio.wait_for(node.atomically_async(JOBS.take_front), 0.05)
+        patient = node.submit(JOBS.take_front)
         await node.atomically_async(lambda tx: JOBS.push_back(tx, 1))
         assert await patient == 1
 
@@ -103,7 +103,7 @@ def test_closing_the_node_ends_its_waiters(node: Harbor) -> None:
     tides = node.follow(TIDE)
     assert next(tides) is None
     with ThreadPoolExecutor() as pool:
-        waiters = pool.submit(node.atomically, JOBS.take), pool.submit(tides.next)
+        waiters = pool.submit(node.atomically, JOBS.take_front), pool.submit(tides.next)
         node.close()
         assert all(isinstance(waiter.exception(), harbor.Unavailable) for waiter in waiters)
 

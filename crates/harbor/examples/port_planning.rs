@@ -66,8 +66,7 @@ fn sail(tx: &mut Tx, at: u32) -> Result<()> {
 
 /// Moves one container from its ship to the yard, a chilled one if there is any. With none at all, it waits.
 fn lift(tx: &mut Tx, crane: &str) -> Result<()> {
-    let take = |tx: &mut Tx, lifts: &Queue<Container>| lifts.pop_front(tx)?.map_or_else(|| tx.retry(), Ok);
-    let container = tx.or_else(|tx| take(tx, &CHILLED), |tx| take(tx, &DRY))?;
+    let container = tx.or_else(|tx| CHILLED.take_front(tx), |tx| DRY.take_front(tx))?;
     // An error undoes the pop with the rest.
     let ship = tx.get(&berth(container.berth))?.filter(|ship| ship.name == container.ship);
     let ship = ship.ok_or_else(|| Error::abort("the container's ship has gone"))?;
