@@ -51,7 +51,7 @@ A pop with a timeout would hide a lost wake-up, since its last run finds the ite
 Other clients hang up on a pop and only then push. The history has no such pop, so the item must still be there.
 
 **Wrong guess:** that a push in doubt could be treated as a write in doubt is. A string is soon overwritten, which shows it; a member of a cold set stays unseen to the end, and each such member doubles the
-states. One seed in 500 took 339 s. Now all these clients' jobs have tokens, and the worst of 500 takes 11 s, with a mean of 0.6 s (32-core EPYC, busy).
+states. One seed in 500 took 339 s. Now all these clients' jobs have tokens, and the worst of 500 takes 11 s, with a mean of 0.6 s (32-core EPYC, busy). 1,500 fresh seeds passed; the slowest took 79 s, in the simulation and not in the search.
 
 | Bug put in | Seeds that failed |
 |---|--:|
