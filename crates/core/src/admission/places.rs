@@ -8,10 +8,13 @@
 //! waits for that object's share as if it had declared it.
 
 use super::deadline_queue::{DeadlineQueue, TimeBounds};
-use super::shares::{LEAST_SHARE, Shares};
+use super::shares::Shares;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{TxnId, Want, Wants};
+
+/// Any object may have so many places, however few are free.
+const LEAST_SHARE: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Places {
@@ -46,7 +49,7 @@ impl Places {
         let mut place =
             Place { declared, takes_snapshot, is_counted: false, discovered: Vec::new(), waited_for: None };
         if !takes_snapshot && (!has_room || self.is_counting()) {
-            if let Some(want) = self.shares.obstacle(&place.declared, self.free(cx)) {
+            if let Some(want) = self.shares.obstacle(&place.declared, self.share(cx)) {
                 self.wait_for_share(cx, want, id, bounds, place);
                 return None;
             }
@@ -73,7 +76,7 @@ impl Places {
         }
         let known = place.discovered.len();
         place.discovered.extend(found);
-        let obstacle = self.shares.obstacle(&place.discovered[known..], self.free(cx));
+        let obstacle = self.shares.obstacle(&place.discovered[known..], self.share(cx));
         self.shares.count(&place.discovered[known..], place.waited_for);
         obstacle
     }
@@ -93,7 +96,7 @@ impl Places {
 
     /// The next waiting transaction for which there is room.
     pub fn next(&mut self, cx: &Context) -> Option<(TxnId, TimeBounds, Place)> {
-        while let Some((want, (id, bounds, mut place))) = self.shares.next(cx.now, self.free(cx)) {
+        while let Some((want, (id, bounds, mut place))) = self.shares.next(cx.now, self.share(cx)) {
             self.count(&mut place, Some(want));
             self.for_place.push(id, bounds, place);
         }
@@ -149,6 +152,10 @@ impl Places {
             self.shares.discount(&place.declared, place.waited_for);
         }
         self.shares.discount(&place.discovered, place.waited_for);
+    }
+
+    fn share(&self, cx: &Context) -> usize {
+        (self.free(cx) / 4).max(LEAST_SHARE)
     }
 
     fn free(&self, cx: &Context) -> usize {

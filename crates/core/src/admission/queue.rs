@@ -11,7 +11,7 @@
 //! `journal/overload.md` and `journal/push-back.md` have the measurements.
 
 use super::deadline_queue::{DeadlineQueue, TimeBounds};
-use super::shares::{LEAST_SHARE, Shares};
+use super::shares::Shares;
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::client::{TxnId, Want};
@@ -33,7 +33,12 @@ const MOST_SHARE: f32 = 4.0;
 const FIRST_PART: f32 = 0.125;
 const OPENING_TRIPS: u32 = 16;
 /// So many windows of requests may be in the directory, under way or waiting.
-const WINDOWS: f32 = 4.0;
+const WINDOWS: f32 = 8.0;
+/// However narrow the window, so many may.
+const FEWEST_PLACES: usize = 1024;
+/// One object's requests may have one place for so many that are free. A hub sees hundreds of backlogs at once, and
+/// a floor under each share would let them take every place.
+const FREE_FOR_EACH: usize = 16;
 
 pub(crate) struct AdmissionQueue {
     /// Members with requests that wait, in the order in which they may each send one. So none can crowd out the
@@ -111,7 +116,8 @@ impl AdmissionQueue {
     pub fn has_nobody_ahead(&self, cx: &Context, waiting: &Waiting) -> bool {
         self.queues.is_empty()
             && self.has_room(cx)
-            && !(self.is_counting(cx) && self.shares.obstacle(&waiting.shares(), self.free(cx)).is_some())
+            && !(self.is_counting(cx)
+                && self.shares.obstacle(&waiting.shares(), self.object_share(cx)).is_some())
     }
 
     pub fn wait(&mut self, waiting: Waiting) {
@@ -143,7 +149,7 @@ impl AdmissionQueue {
     /// The next request for which there is room.
     pub fn next(&mut self, cx: &mut Context) -> Option<Waiting> {
         while self.holds_any() && self.has_room(cx) {
-            if let Some((want, (.., waiting))) = self.shares.next(cx.now, self.free(cx)) {
+            if let Some((want, (.., waiting))) = self.shares.next(cx.now, self.object_share(cx)) {
                 return Some(Waiting { waited_for: Some(want), ..waiting });
             }
             let (member_index, mut queue) = self.queues.pop_front()?;
@@ -151,7 +157,7 @@ impl AdmissionQueue {
             if !queue.is_empty() {
                 self.queues.push_back((member_index, queue));
             }
-            let Some(want) = self.shares.obstacle(&waiting.shares(), self.free(cx)) else {
+            let Some(want) = self.shares.obstacle(&waiting.shares(), self.object_share(cx)) else {
                 return Some(waiting);
             };
             cx.reached(Rare::RequestWaitsForObjectShare);
@@ -223,16 +229,17 @@ impl AdmissionQueue {
         self.in_window < (self.window_size(cx) * part).ceil() as usize && self.free(cx) > 0
     }
 
-    /// Half a window cannot be a backlog, and is not worth counting.
+    /// Less than one object's share cannot be a backlog, and is not worth counting.
     fn is_counting(&self, cx: &Context) -> bool {
-        self.shares.has_waiters() || self.in_directory.len() as f32 >= self.window_size(cx) / 2.0
+        self.shares.has_waiters() || self.in_directory.len() >= self.object_share(cx)
     }
 
     fn free(&self, cx: &Context) -> usize {
-        // However narrow the window, there is room for the least shares of several objects.
-        ((self.window_size(cx) * WINDOWS) as usize)
-            .max(8 * LEAST_SHARE)
-            .saturating_sub(self.in_directory.len())
+        ((self.window_size(cx) * WINDOWS) as usize).max(FEWEST_PLACES).saturating_sub(self.in_directory.len())
+    }
+
+    fn object_share(&self, cx: &Context) -> usize {
+        self.free(cx).div_ceil(FREE_FOR_EACH)
     }
 
     fn window_size(&self, cx: &Context) -> f32 {

@@ -1,6 +1,6 @@
 //! Keeps a backlog on one object from taking all of a limited number of places.
 //!
-//! The transactions on an object may have only a quarter as many places as are free. However many objects are
+//! The transactions on an object may have only a *share*: some fraction of the places that are free. However many objects are
 //! backlogged, some places so stay free for others. (Switches share their buffers so: the dynamic threshold of
 //! Choudhury and Hahne.)
 //!
@@ -13,9 +13,6 @@ use super::deadline_queue::{DeadlineQueue, TimeBounds};
 use crate::table::Map;
 use crate::types::Time;
 use crate::types::client::{TxnId, Want};
-
-/// Any object may have so many places, however few are free.
-pub(super) const LEAST_SHARE: usize = 32;
 
 pub(super) struct Shares<T> {
     users: Map<Want, Users>,
@@ -33,8 +30,8 @@ struct Users {
 
 impl<T> Shares<T> {
     /// The share for which a newcomer must wait, if any.
-    pub fn obstacle(&self, wants: &[Want], free: usize) -> Option<Want> {
-        let is_full = |want: &Want| self.users(*want).all >= share(free) || self.waiting.contains_key(want);
+    pub fn obstacle(&self, wants: &[Want], share: usize) -> Option<Want> {
+        let is_full = |want: &Want| self.users(*want).all >= share || self.waiting.contains_key(want);
         // Readers share an object, so the cause of a backlog is more likely one that is written.
         wants.iter().copied().filter(is_full).max_by_key(|want| want.mode)
     }
@@ -47,10 +44,10 @@ impl<T> Shares<T> {
     }
 
     /// The next whose share has room, with that share. [`Shares::count`] it before asking again.
-    pub fn next(&mut self, now: Time, free: usize) -> Option<(Want, (TxnId, TimeBounds, T))> {
+    pub fn next(&mut self, now: Time, share: usize) -> Option<(Want, (TxnId, TimeBounds, T))> {
         while let Some(&want) = self.relieved.last() {
             let Users { all, guests } = self.users(want);
-            if let Some(queue) = self.waiting.get_mut(&want).filter(|_| all - guests < share(free)) {
+            if let Some(queue) = self.waiting.get_mut(&want).filter(|_| all - guests < share) {
                 let first = queue.pop(now).expect("an empty queue is dropped");
                 if queue.is_empty() {
                     self.waiting.remove(&want);
@@ -110,8 +107,4 @@ impl<T> Default for Shares<T> {
     fn default() -> Shares<T> {
         Shares { users: Map::default(), waiting: Map::default(), relieved: Vec::new() }
     }
-}
-
-fn share(free: usize) -> usize {
-    (free / 4).max(LEAST_SHARE)
 }

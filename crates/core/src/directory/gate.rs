@@ -10,7 +10,7 @@
 
 use super::precedence::Precedence;
 use super::reservations::{Owner, ReservationRank, Reservations, ReservedSet};
-use super::scheduler::{Offer, TourScheduler};
+use super::scheduler::{Offer, Released, TourScheduler};
 use super::token::Token;
 use super::tree::VertexAddress;
 use crate::context::Context;
@@ -117,7 +117,7 @@ impl Gate {
             let decision = match released {
                 Some(request) => self.arrive(cx, request, &covers),
                 None => match self.scheduler.release(cx) {
-                    Some(request) => self.unpark(cx, request, &covers),
+                    Some(released) => self.unpark(cx, released, &covers),
                     None => return self.pass_token(cx),
                 },
             };
@@ -189,6 +189,10 @@ impl Gate {
         self.scheduler.prefetch(claims);
     }
 
+    pub fn upcoming(&self) -> &[Claim] {
+        self.scheduler.upcoming()
+    }
+
     pub fn prefetch_in_flight(&self, ticket: Ticket) {
         self.scheduler.prefetch_in_flight(ticket);
     }
@@ -213,7 +217,7 @@ impl Gate {
     fn unpark(
         &mut self,
         cx: &mut Context,
-        request: Box<Request>,
+        Released { request, is_counted }: Released,
         covers: impl Fn(&Claim) -> bool,
     ) -> Option<Decision> {
         let ticket = request.ticket;
@@ -227,7 +231,7 @@ impl Gate {
             self.scheduler.done(cx.now, ticket, None);
             return None;
         };
-        Some(self.admit(cx.now, request, Some(self.level)))
+        Some(self.admit(cx.now, request, is_counted.then_some(self.level)))
     }
 
     fn climb(&mut self, now: Time, mut request: Box<Request>) -> Decision {

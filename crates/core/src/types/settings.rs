@@ -281,7 +281,7 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             open_txns: 8192,
-            window: 400,
+            window: 600,
             cached_objects: 50_000,
             resting_bytes: 256 << 20,
             epochs_in_flight: 16,

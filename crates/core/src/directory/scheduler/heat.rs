@@ -4,7 +4,7 @@
 
 use crate::types::client::Mode;
 use crate::types::messages::Claim;
-use crate::types::{ObjectId, Time};
+use crate::types::{ObjectId, Time, prefetch};
 use std::time::Duration;
 
 const SET_BITS: u32 = 12;
@@ -25,6 +25,10 @@ impl Heat {
     /// An object is hot if its writes come closer together than `gap`.
     pub fn new(gap: Duration) -> Heat {
         Heat { sets: vec![[0; 4]; 1 << SET_BITS].into(), gap_us: gap.as_micros() as u64 }
+    }
+
+    pub fn prefetch(&self, object: ObjectId) {
+        prefetch::element(&self.sets, place(object).0);
     }
 
     /// Returns whether the claim's object is hot. Readers share copies, so they make none hot.

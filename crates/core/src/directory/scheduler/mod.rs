@@ -3,8 +3,8 @@
 //! In arrival order a busy object would cross between sites for most of its turns. So it goes on a *tour*:
 //!
 //! 1. An object is *hot* if it is written often, or has a long wait queue.
-//! 2. A request is parked, claiming nothing, if it wants a hot object, or any object of a hot request under way. So
-//!    whoever would have spread the wait is sorted into the lap too. All others are admitted at once.
+//! 2. A request is parked, claiming nothing, if it wants a hot object. So is a *follower*, which wants some other object
+//!    of a hot request under way: whoever would have spread the wait is sorted into the lap too. The rest are admitted at once.
 //! 3. A ring goes round the cells, and admits each one's parked requests as a batch: the writers of hot objects and
 //!    then their readers, each sorted by member. Long bodies go in layers. At most one lap of batches is under way.
 //! 4. The ring neither waits for a *full* wait queue nor adds to it. A queue is full if it holds a turn that is late or at
@@ -39,14 +39,15 @@ use crate::types::{NodeId, ObjectId, Rare, Time};
 use heat::Heat;
 use parking::Parked;
 use resting::Resting;
+pub(crate) use ring::Released;
 use ring::Ring;
 use scales::Scales;
 use std::collections::VecDeque;
 use std::time::Duration;
 use wait_queues::{QueueEstimate, QueueEstimates};
 
-/// Counting a turn costs table entries and a message, so most are not counted. Up to this many under way all are,
-/// which finds the objects that have queues though they are seldom written.
+/// Counting a turn costs table entries and a message, so of those with no hot object most are not counted. Up to this
+/// many under way all are, and so is whoever meets one. That finds the objects that have queues though they are seldom written.
 const ALWAYS_COUNTED: usize = 128;
 /// The hottest objects are written this many times as often as it takes to be hot.
 const HOTTEST: u32 = 8;
@@ -106,28 +107,31 @@ impl TourScheduler {
         if self.lags(&request) {
             return self.offer_slow(cx, request);
         }
-        let (mut obstacle, mut meets_a_writer, mut wants_hottest) = (None, false, false);
+        let (mut obstacle, mut meets_a_cold_writer, mut wants_hottest) = (None, false, false);
         for claim in &mut request.claims {
             let queue = self.wait_queues.get(claim.object);
-            let writers = queue.map_or(0, QueueEstimate::writers);
-            claim.hot = self.hot.note(cx.now, claim) || writers >= self.scales.long_queue;
+            claim.hot =
+                self.hot.note(cx.now, claim) || queue.is_some_and(|queue| queue.is_long(&self.scales));
             wants_hottest |= claim.hot && claim.mode == Mode::Write && self.hottest.note(cx.now, claim);
-            meets_a_writer |= writers > 0;
+            meets_a_cold_writer |= queue.is_some_and(QueueEstimate::has_cold_writer);
             obstacle = obstacle.max(self.obstacle(claim, queue));
         }
         let may_park = !request.is_urgent && self.ring.has_cell(request.ticket.cell);
+        let is_counted = meets_a_cold_writer
+            || request.reserved.is_some()
+            || self.wait_queues.cold_turns() < ALWAYS_COUNTED;
+        cx.counters.parked += u64::from(may_park && obstacle.is_some());
         match obstacle {
-            Some(Obstacle { object, .. }) if may_park => {
-                cx.counters.parked += 1;
-                self.wait_queues.park(object);
-                self.ring.park(Parked::new(cx.now, request, object, wants_hottest));
+            Some(Obstacle { is_full: false, is_hot: false, .. }) if may_park => {
+                self.ring.park(Parked::follower(cx.now, request, is_counted));
                 Offer::Parked
             }
-            None if !(meets_a_writer || request.reserved.is_some())
-                && self.wait_queues.turns() >= ALWAYS_COUNTED =>
-            {
-                Offer::Uncounted(request)
+            Some(Obstacle { object, .. }) if may_park => {
+                self.wait_queues.park(object);
+                self.ring.park(Parked::under(object, cx.now, request, wants_hottest));
+                Offer::Parked
             }
+            None if !is_counted => Offer::Uncounted(request),
             _ => {
                 self.wait_queues.join(&request, false, wants_hottest);
                 Offer::Admit(request)
@@ -163,13 +167,19 @@ impl TourScheduler {
         self.resting.next_woken()
     }
 
-    /// The next parked request to admit. Report its end with [`TourScheduler::done`].
-    pub fn release(&mut self, cx: &mut Context) -> Option<Box<Request>> {
+    /// The next parked request to admit.
+    pub fn release(&mut self, cx: &mut Context) -> Option<Released> {
         if self.visit.is_empty() && cx.now >= self.resting.next_visit() {
             self.visit = self.resting.visit(cx.now, &self.wait_queues);
         }
         let slow = self.visit.pop_front().inspect(|request| self.wait_queues.join(request, true, false));
-        slow.or_else(|| self.ring.release(cx, &mut self.wait_queues, &self.scales))
+        slow.map(|request| Released { request, is_counted: true })
+            .or_else(|| self.ring.release(cx, &mut self.wait_queues, &self.scales))
+    }
+
+    /// The objects of a request that will soon be released.
+    pub fn upcoming(&self) -> &[Claim] {
+        self.ring.upcoming()
     }
 
     /// When [`TourScheduler::release`] next needs a call, if nothing else happens.
@@ -186,6 +196,7 @@ impl TourScheduler {
 
     /// Starts to fetch what an offer of these will need.
     pub fn prefetch(&self, claims: &[Claim]) {
+        claims.iter().for_each(|claim| self.hot.prefetch(claim.object));
         self.wait_queues.prefetch(claims);
     }
 
@@ -222,8 +233,9 @@ impl TourScheduler {
 
     fn obstacle(&self, claim: &Claim, queue: Option<&QueueEstimate>) -> Option<Obstacle> {
         // Those that the ring has passed over go first, when there is room again.
-        let is_full =
-            queue.is_some_and(|queue| queue.is_full(claim.mode, &self.scales) || queue.resume_at.is_some());
+        let is_full = queue.is_some_and(|queue| {
+            queue.is_full(claim.mode, self.wait_queues.most_work(&self.scales)) || queue.resume_at.is_some()
+        });
         (is_full || claim.hot || queue.is_some_and(|queue| queue.is_on_tour(claim.mode))).then(|| Obstacle {
             is_full,
             is_hot: claim.hot,
@@ -236,24 +248,26 @@ impl TourScheduler {
 /// Looking, without touching.
 impl TourScheduler {
     pub fn parked_for(&self, now: Time, object: ObjectId) -> impl Iterator<Item = Waiter> {
-        self.held(now).filter_map(move |(request, _, waited)| {
+        self.held(now).filter_map(move |(request, waited)| {
             Some(Waiter { node: request.member, mode: request.mode_of(object)?, running: false, waited })
         })
     }
 
     /// One entry for each parked request and object that it waits for.
     pub fn waits(&self, now: Time) -> impl Iterator<Item = HotObject> {
-        self.held(now).flat_map(|(request, under, waited)| {
-            let awaited = request.claims.iter().filter(move |claim| claim.hot || Some(claim.object) == under);
+        self.held(now).flat_map(|(request, waited)| {
+            let awaited = request
+                .claims
+                .iter()
+                .filter(|claim| self.obstacle(claim, self.wait_queues.get(claim.object)).is_some());
             awaited.map(move |claim| HotObject::awaited(claim.object, claim.mode, waited))
         })
     }
 
-    /// Each with the object under which it is parked, if any, and its age.
-    fn held(&self, now: Time) -> impl Iterator<Item = (&Request, Option<ObjectId>, Duration)> {
-        let parked =
-            self.ring.parked().map(move |parked| (&*parked.request, Some(parked.under), parked.age(now)));
-        parked.chain(self.resting.iter(now).map(|(request, age)| (request, None, age)))
+    /// Each with its age.
+    fn held(&self, now: Time) -> impl Iterator<Item = (&Request, Duration)> {
+        let parked = self.ring.parked().map(move |parked| (&*parked.request, parked.age(now)));
+        parked.chain(self.resting.iter(now))
     }
 }
 

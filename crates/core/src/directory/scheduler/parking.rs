@@ -1,6 +1,7 @@
 //! One cell's parked requests, and the choice of its next batch.
 //!
-//! Each request is parked under one object, the most contended that it wants. The objects take turns to fill a batch,
+//! Followers all go with the next batch. Any other request is parked under one object, the most contended that it
+//! wants. The objects take turns to fill a batch,
 //! so that one's backlog never keeps another's requests out. Each time an object adds one *visit*: its oldest request,
 //! and all that the same member has parked under it. So the longer its backlog, the more it does for each move.
 //! An object's writers and its readers take turns too, as if they were parked under two objects.
@@ -15,15 +16,21 @@ use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Parking {
+    followers: Vec<Parked>,
     /// Oldest first in each. None is empty.
     queues: BTreeMap<Want, VecDeque<Parked>>,
 }
 
 pub(super) struct Parked {
     pub request: Box<Request>,
-    /// The object in whose queue it waits.
-    pub under: ObjectId,
+    /// The queue in which it waits. A follower has none.
+    pub under: Option<Want>,
     pub since: Time,
+    /// For the first in a queue: since when that queue has not been served.
+    unserved_since: Time,
+    /// As in the request, which is seldom in the cache.
+    member: NodeId,
+    pub is_counted: bool,
     pub wants_hottest: bool,
     /// A request is moved once to another of its objects, which is late. Then it goes regardless, or its waits for
     /// each of them would add up.
@@ -32,19 +39,30 @@ pub(super) struct Parked {
 
 /// One queue, while a batch is filled.
 struct Source {
+    want: Want,
     queue: VecDeque<Parked>,
     /// How many more it may give, before their bodies would take too long.
     allowance: usize,
 }
 
 impl Parked {
-    pub fn new(now: Time, request: Box<Request>, under: ObjectId, wants_hottest: bool) -> Parked {
-        Parked { request, under, since: now, wants_hottest, was_moved: false }
+    pub fn follower(now: Time, request: Box<Request>, is_counted: bool) -> Parked {
+        let member = request.member;
+        Parked {
+            request,
+            under: None,
+            since: now,
+            unserved_since: now,
+            member,
+            is_counted,
+            wants_hottest: false,
+            was_moved: false,
+        }
     }
 
-    fn queue(&self) -> Want {
-        let mode = self.request.mode_of(self.under).expect("a request is parked under one of its objects");
-        Want { object: self.under, mode }
+    pub fn under(object: ObjectId, now: Time, request: Box<Request>, wants_hottest: bool) -> Parked {
+        let mode = request.mode_of(object).expect("a request is parked under one of its objects");
+        Parked { under: Some(Want { object, mode }), wants_hottest, ..Parked::follower(now, request, true) }
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -54,27 +72,29 @@ impl Parked {
 
 impl Parking {
     pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
+        self.followers.is_empty() && self.queues.is_empty()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Parked> {
-        self.queues.values().flatten()
+        self.queues.values().flatten().chain(&self.followers)
     }
 
     /// The requests are in no order, and `wait_queues` still counts them as parked.
     pub fn take_batch(
         &mut self,
+        now: Time,
         cell: CellId,
         wait_queues: &mut QueueEstimates,
         scales: &Scales,
     ) -> Vec<Parked> {
         let mut sources = self.take_sources(cell, wait_queues, scales);
-        let (mut batch, mut moved, mut room) = (Vec::new(), Vec::new(), scales.batch);
-        while let Some(Source { mut queue, allowance }) = sources.pop_front() {
+        let (mut batch, mut moved, mut room) =
+            (std::mem::take(&mut self.followers), Vec::new(), scales.batch);
+        while let Some(Source { want, mut queue, allowance }) = sources.pop_front() {
             // The others only keep out of the hot requests' way, and take no room from them.
             let fits = |next: &mut Parked| allowance > 0 && (room > 0 || !next.request.wants_hot_object());
             let Some(mut parked) = queue.pop_front_if(fits) else {
-                self.queues.extend(queue.front().map(Parked::queue).map(|want| (want, queue)));
+                self.queues.extend((!queue.is_empty()).then_some((want, queue)));
                 continue;
             };
             let mut claims = parked.request.claims.iter().filter(|_| !parked.was_moved);
@@ -83,17 +103,19 @@ impl Parking {
             {
                 Some(claim) => {
                     wait_queues.park(claim.object);
-                    wait_queues.unpark(std::mem::replace(&mut parked.under, claim.object));
+                    wait_queues.unpark(want.object);
+                    parked.under = Some(Want { object: claim.object, mode: claim.mode });
                     parked.was_moved = true;
                     moved.push(parked);
-                    sources.push_front(Source { queue, allowance });
+                    sources.push_front(Source { want, queue, allowance });
                 }
                 None => {
                     room -= usize::from(parked.request.wants_hot_object());
-                    let (member, before) = (parked.request.member, batch.len());
+                    let (member, before) = (parked.member, batch.len());
                     batch.push(parked);
                     take_those_of(member, &mut queue, allowance - 1, &mut batch);
-                    sources.push_back(Source { queue, allowance: allowance - (batch.len() - before) });
+                    queue.front_mut().into_iter().for_each(|next| next.unserved_since = now);
+                    sources.push_back(Source { want, queue, allowance: allowance - (batch.len() - before) });
                 }
             }
         }
@@ -101,14 +123,15 @@ impl Parking {
         batch
     }
 
-    /// The queues of the objects that have room, the one with the oldest request first.
+    /// The queues of the objects that have room, the one that has gone unserved for longest first. By the age of their
+    /// requests, a few hundred backlogs would fill every batch.
     fn take_sources(
         &mut self,
         cell: CellId,
         wait_queues: &mut QueueEstimates,
         scales: &Scales,
     ) -> VecDeque<Source> {
-        let mut sources = Vec::new();
+        let (mut sources, most_work) = (Vec::new(), wait_queues.most_work(scales));
         let written = Vec::from_iter(
             self.queues.keys().filter(|want| want.mode == Mode::Write).map(|want| want.object),
         );
@@ -116,7 +139,8 @@ impl Parking {
             let wait_queue = wait_queues.of_parked(want.object);
             // Readers do not pass a writer that must wait, or late ones could keep the queue full for it for ever.
             let mode = if written.binary_search(&want.object).is_ok() { Mode::Write } else { Mode::Read };
-            if wait_queue.is_full(mode, scales) || wait_queue.resume_at.is_some_and(|first| first != cell) {
+            if wait_queue.is_full(mode, most_work) || wait_queue.resume_at.is_some_and(|first| first != cell)
+            {
                 wait_queue.resume_at.get_or_insert(cell);
                 return true;
             }
@@ -126,25 +150,29 @@ impl Parking {
                 // Their bodies run side by side.
                 Mode::Read => scales.batch,
             };
-            sources.push(Source { queue: std::mem::take(queue), allowance });
+            sources.push(Source { want: *want, queue: std::mem::take(queue), allowance });
             false
         });
-        sources.sort_by_key(|source| source.queue[0].since);
+        sources.sort_by_cached_key(|source| source.queue[0].unserved_since);
         sources.into()
     }
 
     pub fn park(&mut self, parked: Parked) {
-        let queue = self.queues.entry(parked.queue()).or_default();
+        let Some(want) = parked.under else { return self.followers.push(parked) };
+        let queue = self.queues.entry(want).or_default();
         queue.insert(queue.partition_point(|other| other.since <= parked.since), parked);
     }
 }
 
 /// Once an object is at a member, more turns there cost it no move. So they take no room in the batch.
 fn take_those_of(member: NodeId, queue: &mut VecDeque<Parked>, most: usize, batch: &mut Vec<Parked>) {
+    if !queue.iter().any(|parked| parked.member == member) {
+        return;
+    }
     let full = batch.len() + most;
     for _ in 0..queue.len() {
         let parked = queue.pop_front().expect("each is looked at once");
-        if parked.request.member == member && batch.len() < full {
+        if parked.member == member && batch.len() < full {
             batch.push(parked);
         } else {
             queue.push_back(parked);
@@ -176,11 +204,11 @@ mod tests {
                 reserved: None,
             };
             wait_queues.park(object);
-            parking.park(Parked::new(Time(number), Box::new(request), object, false));
+            parking.park(Parked::under(object, Time(number), Box::new(request), false));
         }
         let mut scales = Scales::new(&Timing::default(), 1, Level::Root);
         scales.batch = 2;
-        let batch = parking.take_batch(0, &mut wait_queues, &scales);
+        let batch = parking.take_batch(Time(9), 0, &mut wait_queues, &scales);
         assert_eq!(Vec::from_iter(batch.iter().map(|parked| parked.request.ticket.number)), [0, 2, 4, 3]);
     }
 }

@@ -10,7 +10,7 @@ use super::scales::Scales;
 use super::wait_queues::{QueueEstimate, QueueEstimates};
 use crate::context::Context;
 use crate::table::Set;
-use crate::types::messages::{Request, Ticket};
+use crate::types::messages::{Claim, Request, Ticket};
 use crate::types::{CellId, Rare, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,10 +25,16 @@ pub(super) struct Ring {
     /// Since when the ring has waited there.
     waiting_since: Option<Time>,
     /// What is left to hand out of the latest batch.
-    leaving: VecDeque<Box<Request>>,
+    leaving: VecDeque<Released>,
     /// Nothing can go before this, unless a turn ends or a request parks.
     next_look: Time,
     paused_until: Time,
+}
+
+pub(crate) struct Released {
+    pub request: Box<Request>,
+    /// If so, the scheduler must be told when its turn is over.
+    pub is_counted: bool,
 }
 
 #[derive(Default)]
@@ -59,17 +65,21 @@ impl Ring {
         self.cells[usize::from(parked.request.ticket.cell)].parking.park(parked);
     }
 
-    /// The next request to admit. It is counted in `wait_queues` already.
+    /// The next request to admit. If it is counted, then it is in `wait_queues` already.
     pub fn release(
         &mut self,
         cx: &mut Context,
         wait_queues: &mut QueueEstimates,
         scales: &Scales,
-    ) -> Option<Box<Request>> {
+    ) -> Option<Released> {
         if self.leaving.is_empty() && cx.now >= self.next_look {
             self.next_look = self.go_on(cx, wait_queues, scales);
         }
         self.leaving.pop_front()
+    }
+
+    pub fn upcoming(&self) -> &[Claim] {
+        self.leaving.get(1).map_or(&[], |next| &next.request.claims)
     }
 
     pub fn next_look(&self) -> Time {
@@ -118,27 +128,34 @@ impl Ring {
 
     fn admit_batch(&mut self, now: Time, wait_queues: &mut QueueEstimates, scales: &Scales) {
         let cell = &mut self.cells[self.cursor];
-        let mut batch = cell.parking.take_batch(self.cursor as CellId, wait_queues, scales);
+        let mut batch = cell.parking.take_batch(now, self.cursor as CellId, wait_queues, scales);
         // Readers follow the writers, for they then run side by side, and break no chain of handoffs.
-        batch.sort_by_key(|Parked { request, .. }| (request.only_reads_hot_objects(), request.member));
+        batch.sort_by_cached_key(|Parked { request, .. }| (request.only_reads_hot_objects(), request.member));
         put_in_layers(&mut batch, wait_queues);
-        for Parked { mut request, under, since, wants_hottest, .. } in batch {
+        let counted = batch.iter().filter(|parked| parked.is_counted);
+        counted.for_each(|parked| wait_queues.prefetch(&parked.request.claims));
+        for Parked { mut request, under, since, is_counted, wants_hottest, .. } in batch {
             // An object with a backlog goes as fast as its wait queue has room, and does not set the others' pace.
-            let has_backlog = wait_queues.of_parked(under).backlog() >= scales.work;
-            if request.wants_hot_object() && !has_backlog {
+            let sets_pace =
+                under.is_some_and(|under| wait_queues.of_parked(under.object).backlog() < scales.work);
+            if sets_pace && request.wants_hot_object() {
                 cell.awaited.insert(request.ticket);
             }
-            wait_queues.join(&request, false, wants_hottest);
-            wait_queues.unpark(under);
+            if is_counted {
+                wait_queues.join(&request, false, wants_hottest);
+            }
+            under.inspect(|under| wait_queues.unpark(under.object));
             request.age_us = request.age_us.saturating_add(now.0.saturating_sub(since.0));
-            self.leaving.push_back(request);
+            self.leaving.push_back(Released { request, is_counted });
         }
     }
 }
 
 /// Short bodies stay in front, in their order: for them the objects' moves matter more.
 fn put_in_layers(batch: &mut Vec<Parked>, wait_queues: &QueueEstimates) {
-    let is_long = |parked: &Parked| wait_queues.get(parked.under).is_some_and(QueueEstimate::may_be_long);
+    let is_long = |parked: &Parked| {
+        parked.under.and_then(|under| wait_queues.get(under.object)).is_some_and(QueueEstimate::may_be_long)
+    };
     if !batch.iter().any(is_long) {
         return;
     }

@@ -12,12 +12,17 @@ use std::time::Duration;
 const LEAST_TURN: Duration = Duration::from_micros(30);
 /// A body of this length costs more than moving its objects within a cell.
 const LONG_BODY_US: u32 = 1000;
+/// A turn that wants a hot object keeps its others for a lap. So many on one of those hold it all the time. Unless it is
+/// then hot too, the followers' other objects link all work into one convoy.
+const LONG_TOURING_QUEUE: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct QueueEstimates {
     /// Invariant: an entry lasts exactly as long as a turn is in its wait queue, or a request is parked under it.
     queues: ObjectMap<QueueEstimate>,
     turns: Map<Ticket, CountedTurn>,
+    /// How many of those want no hot object.
+    cold_turns: usize,
 }
 
 #[derive(Default)]
@@ -59,13 +64,19 @@ impl QueueEstimates {
         self.turns.get(&ticket).inspect(|turn| self.prefetch(&turn.claims));
     }
 
-    pub fn turns(&self) -> usize {
-        self.turns.len()
+    pub fn cold_turns(&self) -> usize {
+        self.cold_turns
     }
 
     /// How long the counted turns would take at the least, one after another.
     pub fn least_work(&self) -> Duration {
         LEAST_TURN * self.turns.len() as u32
+    }
+
+    /// How long the bodies in one wait queue may take. A queue must hold a lap of them, and the more is under way, the
+    /// longer a lap is.
+    pub fn most_work(&self, scales: &Scales) -> Duration {
+        scales.work + self.least_work() / 4
     }
 
     pub fn wants_hottest(&self, ticket: Ticket) -> bool {
@@ -98,6 +109,7 @@ impl QueueEstimates {
             queue.count(claim.mode, &turn, 1);
             queue.last = request.member;
         }
+        self.cold_turns += usize::from(!turn.is_touring);
         self.turns.insert(request.ticket, turn);
     }
 
@@ -113,6 +125,7 @@ impl QueueEstimates {
     /// `body` is `None` if the turn never took place.
     pub fn leave(&mut self, ticket: Ticket, body: Option<Duration>) {
         let Some(turn) = self.turns.remove(&ticket) else { return };
+        self.cold_turns -= usize::from(!turn.is_touring);
         for claim in &turn.claims {
             self.change(claim.object, |queue| {
                 queue.count(claim.mode, &turn, -1);
@@ -142,16 +155,21 @@ impl QueueEstimate {
         self.parked > 0 || self.all.conflicts_with(mode) && (self.last != member || self.demand() > 1)
     }
 
+    /// Whether it has a writer that wants no hot object.
+    pub fn has_cold_writer(&self) -> bool {
+        self.all.writers > self.touring.writers
+    }
+
     pub fn is_late(&self, mode: Mode) -> bool {
         self.late.conflicts_with(mode)
     }
 
-    pub fn is_full(&self, mode: Mode, scales: &Scales) -> bool {
-        self.is_late(mode) || self.body() * self.all.writers >= scales.work
+    pub fn is_full(&self, mode: Mode, most_work: Duration) -> bool {
+        self.is_late(mode) || self.body() * self.all.writers >= most_work
     }
 
-    pub fn writers(&self) -> u32 {
-        self.all.writers
+    pub fn is_long(&self, scales: &Scales) -> bool {
+        self.all.writers >= scales.long_queue || self.touring.writers >= LONG_TOURING_QUEUE
     }
 
     /// How long one of its turns usually takes. Unlike any time seen from here, that is nobody else's fault.

@@ -51,9 +51,7 @@ impl Vertex {
     pub fn tick(&mut self, cx: &mut Context) -> Time {
         let is_root = self.parent.is_none();
         while let Some(decision) = self.gate.release(cx, |claim| is_root || self.fork.arrows.covers(claim)) {
-            if let Decision::Admit(admission) = &decision {
-                self.fork.prefetch(&admission.claims);
-            }
+            self.fork.prefetch(self.gate.upcoming());
             self.carry_out(cx, decision);
         }
         while let Some(ReservedSet { ticket, claims }) = self.gate.next_lifted() {
