@@ -58,7 +58,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Hails](hails.md) | Indirect heartbeats: a stalled link must not end a view |
 | [Running bodies](running-bodies.md) | A stack for each run, and few threads |
 | [Syncing](syncing.md), [shared flushes](shared-flushes.md), [the process profile](process-profile.md) | What a sync and an allocation cost |
-| [Processor time](processor-time.md) | A member's cost is its cold wake-ups, and not its copies |
+| [Processor time](processor-time.md) | A node's cost is its cold wake-ups, and not its copies |
 | [Crates](crates.md) | What a production build leaves out, the packages' names, and the test against cycles of modules |
 | [The library's front](library.md) | Three handles, faults behind a feature, and which libraries replaced our own code |
 | [TLS](tls.md), [injected delay](injected-delay.md) | The links between nodes |

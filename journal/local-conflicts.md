@@ -10,15 +10,15 @@ Only the root had reservations. So a loser went there for each further step, and
 which serves three a second at that distance. The work never became local. A view change, or a move of the work, is the same cold start again.
 
 ## Where it stands
-The chains' worst p99 of any second from the third on, in ms. Nothing was given up, and nobody took the token. *Simulated* is the whole file on ideal machines, with 200,000 objects, for 5 s, seed 2.
-*Real* is a fifth of it: 18 processes for 8 s, one run each, of an optimized development build, on a 32-core virtual machine at a load of over 50.
+The chains' worst p99 of any second from the third on, in ms. Nothing was given up. *Simulated* is the whole file on ideal machines, with 200,000 objects, for 5 or 6 s.
+*Real* is the whole file too: 90 processes on a quiet 32-core EPYC virtual machine, three verified runs of 6 s ([data](../results/readers-and-local-work.csv)).
 
 | | Declared, at hand | By node | By rack | By site | *Far* | *Far*, declared | *Taken* | *Taken*, declared |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
-| Simulated | 57 | 57 | 60 | 65 | 157 | 114 | 265 | 116 |
-| Real | 73 | 85 | 122 | 155 | 170 | 121 | | |
+| Simulated | 57 | 57 | 60 | 65 | 151 to 155 | 114 | 244 to 258 | 116 |
+| Real | 68, 73, 67 | 67, 67, 69 | 73, 73, 72 | 86, 83, 84 | 150, 154, 151 | | | |
 
-The real seconds are noisy: by site they range from 82 to 155. Before, the plain file gave up 6,846 chains in 6 simulated seconds, and 1,809 on the real processes.
+We aimed at 1.5 times the first column. Before, the plain file gave up 6,846 chains in 6 simulated seconds. The next table's real figures are of 18 processes on a busy machine.
 
 | p99 in each second, from that of the event | Simulated | Real |
 |---|---|---|
@@ -26,16 +26,25 @@ The real seconds are noisy: by site they range from 82 to 155. Before, the plain
 | The same, by site | 1,007, 231, 66 | 842, 90, 69 |
 | A site's work moves to another | 490, 55, 60 | 516, 76, 75 |
 
-| Simulated p99, seeds 1 to 3, 7 s | Before | Now |
+Bodies that meet head-on are quicker than at 07b6fc3. p99 in ms, of the chasers and then of those who declare the same objects:
+
+| | 07b6fc3 | Now |
 |---|---|---|
-| `chase.toml`: chasers; declared | 113, 115, 118; 22, 22, 23 | 110, 114, 110; 21, 21, 21 |
-| `hot.toml`: chasers; declared hot | 95, 101, 93; 54, 53, 50 | 96, 106, 99; 53, 50, 49 |
+| `chase.toml`, simulated, four seeds | 102 to 107; 19 to 20 | 93 to 99; 18 to 19 |
+| Real, in turn | 133, 124, 126; 31, 27, 26 | 101, 100, 103; 22, 22, 23 |
+| `hot.toml`, simulated with 100,000 objects, eight seeds | 118 to 130; 62 to 76 | 87 to 107; 52 to 61 |
+| Real, in turn | 3,065, 5,448, 696; 2,090, 2,820, 304 | 626, 593, **1,034**; 340, 302, **438** |
+
+A real p99 of `hot.toml` is that of its worst storm, and the old code won one pair of three. We had once found these chasers 4% slower than just before this change. That was from three seeds, and seeds differ by a fifth.
 
 The 1,000 buyers of [the first free seat](discovery.md#reading-ahead) take 0.24 to 0.95 s on one node and 0.45 to 3.4 s on three, against 0.14 to 0.28 s if they declare (three runs, on that busy machine).
 
 ### What is missed
-- **With 5% of picks far away, the p99 is 2.8 times that at hand, where we wanted 1.5.** One chain in forty fetches two distant objects, one after the other, and most such trips take 36 ms or more. So about 2.3 times is the floor. Declared, the same work takes twice as long as at hand.
-- **`hot.toml`'s chasers** are about 4% slower, and in one of the three runs one of them took the token. A holder's step to an object at hand now leaves a gap at the root.
+- **With 5% of picks far away, the p99 is 2.2 times that at hand on real processes, and 2.7 simulated. No design can reach 1.5.** A commit takes 48 ms on average, and an object in another site 36 more to fetch.
+  One chain in six wants such an object, so even if it declared it the simulated p99 would be about 1.6 times. One in 75 finds two, one after the other, which makes 2.1 times the floor. The rest is lost runs.
+- **Chains that have no far pick, among those that do, are at the limit.** Their usual second's p99 is 92 ms on real processes, which is 1.4 times, and their worst 106, 95 and 98. Simulated it is 78 to 95, or up to 1.7 times.
+  Discovery is not the cause: declared transactions on the same objects have 81 to 91, and simulated they have 77 to 86 even if everybody declares. A request joins all its wait queues at once, and so holds its near objects while a far one travels.
+  Fetching the far object first would spare the neighbours, but leaves the body's reads open for the whole trip, and it loses too many runs already. We did not build that.
 - **Bodies that discover objects which are half busy** still drain a backlog slowly, or not at all. Of 40 fresh draws of `--stability`, 2 fail, where 3 did. Of nine that were known to be hard, 27 and 79 are cured,
   159 and 185 are somewhat better, and 4, 101, 140, 160 and 172 are worse: 160 has 2.2 s after its stall, not 0.8, and 140 now fails.
 

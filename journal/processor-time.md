@@ -1,9 +1,49 @@
-# Processor time: a member pays for cold wake-ups, and not for copies
+# Processor time: a node pays for cold wake-ups, and not for copies
 
-**Decision.** The allocator's stacks of freed blocks are linked through the blocks, and serve sizes up to 1 KiB. That saves members 1 to 3%, and hubs nothing that we could see. Prefetching stays.
-We changed nothing else: removing copies gained nothing that we could measure, and what did gain costs a defence, or minutes of every build.
+**Decision.** A commit is made cheaper by waking processes less often. A cold transaction's grant shares the packet that brings its member the log's fragments (`hub/turns/gathering.rs`), and a role holder
+on any crowded machine lets packets gather for a seventh of a link interval (`pacer.rs`). Together they save a sixth of the processor time, at the same p99 and about 1 ms more in the median.
+The allocator keeps stacks of freed blocks, linked through the blocks, and prefetching stays. Removing copies and allocations gained nothing that we could measure.
 
-## The problem
+## Fewer wake-ups
+On 24 machines a commit cost 250 µs, where the first version's cost 220. [The tick](one-tick.md) had ended all waiting inside a cell. So a hub woke for each request, 6,000 times a second, and sent each grant as soon as
+its last object came. Sending, receiving and waiting were 46% of a hub, and no function of ours was over 5%.
+
+We measured on a quiet 32-core EPYC virtual machine: 200 real processes on 24 of its cores, with the reference cluster's intervals and a third of its rate, for 5 s.
+All runs were verified ([data](../results/wake-ups.csv), [how](../experiments/wake-ups/README.md)).
+
+| | Runs | µs a commit | Packets a commit | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|--:|
+| `shift-change`, before | 6 | 374 to 380 | 4.8 | 28.2 to 30.8 | 35 to 45 |
+| Grants share a packet | 3 | 364 to 366 | 4.2 | 28.8 to 29.7 | 41 to 43 |
+| Role holders wait 0.34 ms | 3 | 333 to 337 | 4.5 | 29.5 to 29.7 | 37 to 43 |
+| **Both** | 6 | **309 to 321** | 4.0 | 28.9 to 29.7 | 38 to 40 |
+| Grants share, and hubs wait only once the tick has stretched | 3 | 359 to 362 | 4.3 | 28.2 to 28.9 | 37 to 40 |
+| `shift-peak`, before | 3 | 382 to 384 | 4.8 | 30.6 to 31.5 | 94, 107, 106 |
+| **Both** | 3 | **326 to 334** | 4.2 | 29.6 to 31.2 | 106, 99, 101 |
+
+In one set of three rounds the flat job's p99 fell by 3 to 5 ms, and in the other it rose by 3 or 4. The hottest object had a third of its full rate, and the network's delay was injected, with timers that a waiting hub saves too.
+**It has yet to be timed on many machines.**
+
+**The simulator disagrees in part.** It prices a wake-up at 12 µs, where a real member spends about 70 on each, with its work. So it shows a saving of only 6 to 10%, and more of the price: up to 3 ms more in the flat job's median,
+and in the peak a p99 of 77 ms for 67 on quiet hosts, and (with the wait that follows the tick) 165 for 141 on slow ones. On uneven hosts the peak had 580 and 731 ms, against 759 and 896. We went by the real processes.
+
+- **A grant can wait for nothing.** Its record need only be in the epoch that is open, and its objects leave on the next tick anyway. It waits for the last hub's packet, and for three fifths of a tick at most.
+  It does not wait if others want its objects, if none had to travel, or if its body discovers objects.
+- **The hub holds the turn, not the link the message.** A delay on the link would count as the member's round trip, and the scheduler would take it for slow.
+
+## What is left in the profile
+A hub's `alloc` is 4 to 8% of it, and 92% of that is one load: the link in a block that is no longer in this core's cache. Clusters of 50 or 75 nodes ran side by side, on that kind of machine, busy with other work.
+
+| Change | Hubs | Members | |
+|---|---|---|---|
+| mimalloc alone | +5% | 0% | In the one round of three that the machine was not overloaded |
+| Lists beside the blocks, and prefetching the next | +1, +2, 0% | +2, +2, 0% | The miss moves to whoever writes the block |
+| Direct calls in place of calls through a table (`-C relro-level=partial`, linked with `-z now`) | 0, 0, +1, 0% | −2, −1, −1, 0% | Not worth a flag in every build |
+| Each node pinned to a core | −7% | −11% | One pair. Not done: a node could not leave a core that its host has taken away |
+
+The rest of this entry is older.
+
+## Copies and allocations
 A hot object's headroom follows processor time, and a profile had put a quarter of a member's time down to encoding, copying and allocating. We hoped to win back 15 to 20%.
 One noisy run also said that stacks for bodies, the envelope, link credits, admission and deadlines had together made a commit a fifth dearer than at 07b6fc3.
 

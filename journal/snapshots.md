@@ -23,8 +23,28 @@ The main job with as many readers again is `shift-readers.toml`. We aimed at a q
 
 Of 30 freshly drawn workloads, eight had a stream of declared readers. The readers were quicker in all eight, and the writers beside them no slower; the best went from 73 ms to 26.
 
-**Real processes settled nothing.** On a 32-core EPYC at a load of 34 to 77 from other work, the planners of `boards.toml` had 50, 54 and 46 ms alone, and 42, 60 and 73 beside readers, who had 26, 40 and 45.
-In `boards-hot.toml` they had 77, 282 and 178 alone, and 163, 291 and 206 beside readers. That needs repeating on a quiet machine.
+## On real processes
+A quiet 32-core EPYC virtual machine, three rounds in turn, 7 s each, all verified ([data](../results/readers-and-local-work.csv)). *Alone* is the file without the streams that only read. p99 in ms:
+
+| | Writers alone | Beside readers | Readers | Target: 1.2 times |
+|---|--:|--:|--:|---|
+| `boards.toml` | 26, 30, 27 | 27, 27, **47** | 16, 16, **37** | Met in two rounds, **missed** in the third |
+| `boards-hot.toml`: the planners | 54, 47, 51 | 50, 52, 49 | 37, 36, 30 | Met |
+| Its 1,000 writes a second | 72, 71, 72 | 75, 82, 75 | | Met |
+
+The medians are the same alone and beside readers, to 0.4 ms, in the third round too. There readers and writers both lost 21 ms at the tail, which looks like a stall of the machine. We did not find its cause.
+
+**As many readers again as the main job has writers still cost too much.** We aimed at a quarter. On 24 machines they cost 31 and 64%. With 200 processes on 24 cores, at a third of both rates:
+
+| p99, ms | Writers alone | Beside readers | Readers | Busy cores, of 24 |
+|---|--:|--:|--:|--:|
+| Before [fewer wake-ups](processor-time.md#fewer-wake-ups) | 43, 45, 41 | 65, 62, 64 | 47, 44, 45 | 18.9, then 19.7 |
+| A reader's request waits up to 10 ms for another packet | | 59, 68, 62 | 42, 48, 41 | 19.7 |
+| That, and fewer wake-ups | 40, 39, 39 | 58, 63, 57 | 41, 42, 38 | 15.8, then 19.0 |
+
+That is **half as much again**. No writer waits for a reader: the machine is full. A reader wakes its member once more, and in the simulator costs it 40 µs and its hub 13. From 82% busy, [the pacer](pacing.md) stretches every interval,
+which holds the load there and is paid for in latency. Where the processors have room, as in `boards.toml` and on the modelled hosts above, the target is met.
+Holding back readers' requests saved a tenth of the packets, but no time that we could repeat, so it is [not kept](../experiments/wake-ups/README.md).
 
 ## Which moment
 | Option | Verdict |

@@ -21,8 +21,11 @@ def on_one_site(name, when, nodes, objects):
 
 
 files = {by: with_streams(chain.replace('"node"', f'"{by}"')) for by in ["node", "rack", "site"]}
-files["far"] = with_streams(with_far_picks("[100_000, 500_000]"))
-files["taken"] = with_streams(with_far_picks("[0, 27_000]"))
+# Beside chains with far picks, a few that have none, and a few of those that declare their objects.
+near = chain.replace('"chain"', '"near"').replace("rate = 25_000", "rate = 1_000")
+at_hand = near.replace('"near"', '"at-hand"').replace('"discovered"', '"declared"')
+files["far"] = with_streams(with_far_picks("[100_000, 500_000]"), near, at_hand)
+files["taken"] = with_streams(with_far_picks("[0, 27_000]"), near, at_hand)
 for name in list(files):
     files[f"{name}-declared"] = files[name].replace('"discovered"', '"declared"')
     files[f"{name}-kill"] = files[name] + '\n[[fault]]\nat_s = 3\ndo = "kill"\ntarget = "role:root"\n'

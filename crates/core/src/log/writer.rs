@@ -44,6 +44,7 @@ pub(super) struct EpochProgress {
     /// Durable, and applied to this hub's shards. Other cells can make an epoch durable before that.
     pub applied: Epoch,
     pub closed: Epoch,
+    pub merged: Epoch,
 }
 
 enum WriterPhase {
@@ -92,7 +93,12 @@ impl LogWriter {
 
     pub fn epochs(&self) -> Option<EpochProgress> {
         let WriterPhase::Live(closed) = self.phase else { return None };
-        Some(EpochProgress { durable: self.fanout.durable(), applied: self.applied, closed })
+        Some(EpochProgress {
+            durable: self.fanout.durable(),
+            applied: self.applied,
+            closed,
+            merged: self.home.merged(),
+        })
     }
 
     pub fn is_rebuilding(&self, shard: usize) -> bool {

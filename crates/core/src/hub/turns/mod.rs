@@ -1,5 +1,6 @@
 //! Each request of this cell, from its arrival until its turn is over.
 
+mod gathering;
 mod handoffs;
 mod hosted;
 mod remote;
@@ -17,6 +18,7 @@ use crate::types::messages::{
     Allowance, Claim, Cutoff, Grant, GrantId, Level, Record, Report, ToMember, TurnRequest,
 };
 use crate::types::{MemberIndex, ObjectId, Time, Value};
+use gathering::Gathering;
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -33,6 +35,7 @@ pub(super) struct Turns {
     handoffs: VecDeque<(Time, GrantId, ObjectId)>,
     /// Turns whose deadline is paused until a cutoff is acknowledged.
     confirming: VecDeque<(Cutoff, u64)>,
+    gathering: Gathering,
 }
 
 pub(super) struct Turn {
@@ -69,6 +72,7 @@ pub(super) struct Turn {
     /// What its member's link adds to its deadline: as of when it was let in, and then of its grant.
     slowness_us: u32,
     last_arrival: Time,
+    was_put_off: bool,
 }
 
 enum TurnStage {
@@ -134,6 +138,7 @@ impl Turns {
             deadlines: BTreeSet::new(),
             handoffs: VecDeque::new(),
             confirming: VecDeque::new(),
+            gathering: Gathering::default(),
         }
     }
 
@@ -168,6 +173,7 @@ impl Turns {
             granted: Time(0),
             slowness_us: slowness.as_micros() as u32,
             last_arrival: Time(0),
+            was_put_off: false,
         };
         self.turns.insert(number, turn);
     }
@@ -213,6 +219,7 @@ impl Turns {
             Some(Ahead::Turn(ahead)) => {
                 turn.after.push((object, ahead));
                 self.get(ahead).followers.push(number);
+                self.ready.extend(self.turns[&ahead].was_put_off.then_some(ahead));
             }
             Some(Ahead::Afar(cancel_count)) => {
                 turn.awaited.push(object);
