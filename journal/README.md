@@ -46,7 +46,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Overload](overload.md), [push-back](push-back.md) | A window at each hub; callers that wait, and deadlines |
 | [Slow tours](slow-tours.md) | Why the peaked job collapsed on real machines, and three wrong guesses |
 | [Haste](haste.md) | Superseded. The priority boost: putting a hot object's neighbourhood first |
-| [Leaps](leaps.md) | Handoffs between cells, and cancelling them |
+| [Leaps](leaps.md) | Handoffs between cells: built, and removed, since real machines are quicker without |
 | [Cache misses](cache-misses.md) | A cheaper root, which was not the cure |
 | [Scaling](scaling.md) | What stops 48 machines, and what we tried |
 | [Slices](slices.md) | Removed: splitting the root gained too little on 48 machines |

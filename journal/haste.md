@@ -4,7 +4,7 @@
 
 **Decision.** Where a hot object is about to pass, the hub naps less and the waiting members go ahead of other processes. Hubs, not the root, decide what to send at once.
 On one machine that took `shift-peak`'s p99 from over 200 ms to about 140, in short runs on a quiet host. It did **not** save the job on slower machines.
-[Leaps](leaps.md) have since taken the hubs off the hot object's path, and only members make haste.
+[Leaps](leaps.md), now gone too, later took the hubs off the hot object's path, and only members made haste.
 
 Runs are of 6 measured seconds on 1 million objects, all verified, on a 32-core Xeon virtual machine. Builds ran beside many of them, and moved p99 by 30 ms either way. So we steered
 by the hottest object's steps, of which a run has thousands.

@@ -1,10 +1,30 @@
-# Leaps: a hot object need not wait for the hubs
+# Leaps: handoffs between cells, built and removed
 
-**Partly superseded.** Under [the ring](ring.md#what-pays) leaps still pay, for fewer objects. Strain did not, and is gone; so are helpings and the lead.
+**Decision.** A handoff stays within its cell. Between cells an object goes from hub to hub, and its next turn waits for it.
+*Leaps*, later called *remote handoffs*, sent the hottest objects' values straight from a member of one cell to a member of the next, and the hubs checked afterwards.
+They paid on one machine and in the simulator. On 24 real machines `shift-peak`'s p99 was **1.5 to 3 times as long with them**, so they are [an experiment](../experiments/remote-handoffs) now.
+Strain, helpings and the lead, which are also below, went with [the ring](ring.md#what-pays).
 
-**Decision.** The hottest objects' values go straight from a member of one cell to a member of the next, and the hubs check afterwards.
-While the tour is behind, nodes also batch more than their load alone would ask. On one Xeon, `shift-peak`'s p99 went from 167 and 189 ms to 135 and 127.
-A slower EPYC refuses less, and **still refuses**. On 24 machines we **could show no gain**.
+## Why they went
+`shift-peak` on 24 virtual machines of 4 EPYC cores, in 3 sites, with 1 million objects. Runs of 4 s, in turn. Each cell is p50 / p99, in ms.
+
+| | With | Without |
+|---|--:|--:|
+| At 0.85 of the rate, verified | 128 / 2,636 | 118 / 1,236 |
+| The same again | 145 / 3,782 | 111 / 1,236 |
+| A third pair | 126 / 2,474 | 112 / 829 |
+| At the full rate, on a draft of the scheduler | 103 / 2,744 | 73 / 1,679 |
+| At the full rate, on a draft again | 1,037 / 6,073 | 504 / 3,972 |
+
+[Three earlier pairs](ring-on-real-machines.md) had shown nothing, and we had kept leaps on the simulator's word. That was the wrong guess.
+The simulator still favours them, but for uneven machines. Its p99 with and without: 70 and 74 ms on quiet machines, 133 and 156 on slow ones, 1,449 and 1,294 on uneven ones.
+We think that it underprices packets between machines, and members' links to other machines. We have not shown that. Real machines decide.
+
+With them went two messages between hubs, the rule that a hub tells all others of a fallen turn before anything else, and a second table of heat at each scheduler.
+We have not timed 600 processes on one machine again, where they had gained the most.
+
+The rest of this entry is the record of how they were built. On one Xeon, with strain, they took `shift-peak`'s p99 from 167 and 189 ms to 135 and 127.
+A slower EPYC refused less, and still refused. On 24 machines we could show no gain.
 
 ## The problem
 We thought that the root was what kept `shift-peak` behind on slow machines. We made it [a quarter cheaper](cache-misses.md), and the tour was as slow as before.
@@ -53,7 +73,7 @@ The hard case is a giver whose turn falls. Its taker must not commit, and must n
 The last throws away a few hundred grants for one fault. Those that then see the same values need not run again, and a second grant takes no relays, so [the bound on retries](discovery.md) stands.
 Two role holders never leap to each other, since a broken link between them would end the view.
 
-A reader who had not written it found no bug, but of 12 faults that they planted, our stories caught 3 and 2,000 random runs one. Each now has a story in `crates/sim/tests/remote_handoffs.rs`.
+A reader who had not written it found no bug, but of 12 faults that they planted, our stories caught 3 and 2,000 random runs one. Each then got a story, which the experiment keeps.
 8,000 simulated storms with 13,953 recanted leaps showed no lost write, mixed state or view change.
 
 ## On real processes
@@ -87,7 +107,7 @@ In single runs the backlog then fell from 90,000 to 10,000 in 12 s, where it had
 | 24 slow machines, 12 s, before smaller helpings: refused | 17% | 17%, 24% |
 
 On the 24, switching leaps on and off within a run showed nothing above the hosts' noise. Their network is a tunnel that costs processor time for each packet, and a leap adds packets on links that are
-seldom used and must first be opened. We think that this takes back the gain, and have not shown it. Leaps stay on, for one machine's sake and the model's.
+seldom used and must first be opened. We think that this takes back the gain, and have not shown it. Leaps stayed on at the time, for one machine's sake and the model's.
 
 ## What did not help
 | | |

@@ -8,7 +8,7 @@
 4. The ring neither waits for a full wait queue nor adds to it. A queue is full if it holds a turn that is late or at a slow member, or 20 ms of bodies.
 
 On simulated slow and noisy machines it holds `shift-peak` with a p99 of about 130 ms, where the sweep fell behind. It is 820 lines, for 1,300. It is **worse** under Zipf 0.8, and
-transactions with no hot object wait a little longer. Handoffs and remote handoffs stay; the priority boost and the tour backlog are gone.
+transactions with no hot object wait a little longer. Handoffs within a cell stay; [remote handoffs](leaps.md), the priority boost and the tour backlog are gone.
 The code is `crates/core/src/directory/scheduler/`, and the sweep is [a patch](../experiments/sweep).
 
 **Real machines [changed three of its rules](ring-on-real-machines.md),** after the runs below. Every figure here is from the simulator, on [modelled machines](machines.md). The runs are short, 1 to 7 s, with 200,000 to 500,000 objects. That flatters whoever falls behind.
@@ -72,14 +72,14 @@ only a hub can take back a turn that is already in a queue.
 |---|--:|--:|--:|--:|---|
 | All on | 126 | 127 | 150 | 185 | |
 | No handoffs of either kind | 235 | | 259 | | Stay |
-| No remote handoffs | 146 | 150 | 222 | 260 | Stay |
+| No remote handoffs | 146 | 150 | 222 | 260 | [Gone later](leaps.md#why-they-went), on the word of real machines |
 | No priority boost | 135 | 127 | 177 | 157 | [Gone](../experiments/priority-boost) |
 | No tour backlog | 126 | | 150 | 185 | [Gone](../experiments/tour-backlog) |
 
 Neither loser helped past the limit (1.15 times the rate on slow machines: 1,288 with both, 1,238 and 1,267 without one) or after the pause. Before [one tick](one-tick.md) the boost did help in one pair, 344 against 549.
 Both were built for 600 processes on one machine, which the simulator does not model, and we have not timed that again.
 
-Remote handoffs pay only for objects written over 400 times a second. For all hot objects they cost more in packets than they saved: before one tick, 568 ms on slow machines, against 344 with none and 277 for the few.
+In the simulator, remote handoffs paid only for objects written over 400 times a second. For all hot objects they cost more in packets than they saved: before one tick, 568 ms on slow machines, against 344 with none and 277 for the few.
 
 ## Wrong guesses
 | | |

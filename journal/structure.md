@@ -7,13 +7,8 @@
 - A part gets inputs as calls, and gives effects to the `Context`. No part reads what another has left there, but for the state of the links.
   A complaint or a protocol violation is a `Notice`, which the node takes after the call.
 - The rival schedulers are behind `member/contention.rs`. In the directory they only switch the tours off.
-- Each mechanism that only buys speed has its own files and one switch:
-
-| Mechanism | Files | Switch |
-|---|---|---|
-| Aggregators | `log/fanout/aggregators.rs` | The same |
-| Remote handoffs | `hub/remote_handoffs.rs`, `hub/*/remote.rs` | The same |
-| Prefetching | Each `prefetch.rs` | `IS_ON` in `types/prefetch.rs` |
+- Each mechanism that only buys speed has its own files: `log/fanout/aggregators.rs`, and each `prefetch.rs`, whose switch is `IS_ON` in `types/prefetch.rs`.
+  The other switches went with [remote handoffs](leaps.md): only one test had turned them off.
 
 The glossary keeps 35 terms, of 79. A test in `crates/tidy` checks every link in the documents and, outside the journal,
 every path and `file.rs::function` that they name, so that the map cannot go stale unnoticed.
@@ -37,7 +32,7 @@ So variants and fields kept their order, and no format's version changed.
 - **Prefetching as a setting.** Its calls are in tables that have no context, so it is a constant.
 
 ## What is not confined
-Remote handoffs still have fields in the hub's `Turn` and a `taker` in the directory's orders. Prefetching has one-line calls in the tables
+Prefetching has one-line calls in the tables
 and the log's loops. An optimistic rival still needs the member to give up a turn as its body starts, and to sleep.
 
 ## A newcomer's trial

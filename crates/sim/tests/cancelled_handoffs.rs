@@ -1,6 +1,6 @@
 //! Storms on two hot objects, in which turns keep being dropped while links between hubs stall.
 //!
-//! The ordinary random runs seldom have a chain of remote handoffs under way when a turn is dropped. These
+//! The ordinary random runs seldom have a chain of handoffs under way when a turn is dropped. These
 //! have little else.
 
 use fastrand::Rng;
@@ -21,18 +21,18 @@ const STEP: Duration = Duration::from_micros(250);
 fn no_body_mixes_values_and_no_update_is_lost() {
     let try_seed =
         |seed| catch_unwind(|| storm(seed, None)).unwrap_or_else(|_| panic!("storm {seed} failed"));
-    let cancelled: u64 = (0..STORMS).into_par_iter().map(try_seed).sum();
-    assert!(cancelled > STORMS / 2, "only {cancelled} remote handoffs were cancelled");
+    let fallen: u64 = (0..STORMS).into_par_iter().map(try_seed).sum();
+    assert!(fallen > STORMS / 2, "only {fallen} turns fell with the one that handed off to them");
 }
 
 #[test]
-fn letting_a_pre_granted_turn_fall_in_silence_is_caught() {
-    let wrong = (0..STORMS).find_map(|seed| catch_unwind(|| storm(seed, Some(Bug::SkipCancel))).err());
+fn sparing_the_followers_of_a_dropped_turn_is_caught() {
+    let wrong = (0..STORMS).find_map(|seed| catch_unwind(|| storm(seed, Some(Bug::SpareFollowers))).err());
     let message = wrong.expect("no storm has caught it").downcast::<String>().unwrap();
     assert!(message.contains("an update was lost") || message.contains("an inconsistent state"), "{message}");
 }
 
-/// Returns how many remote handoffs were cancelled.
+/// Returns how many turns fell with the one that handed off to them.
 fn storm(seed: u64, planted: Option<Bug>) -> u64 {
     let mut rng = Rng::with_seed(seed);
     let mut story = Story::with(setup(&mut rng).seed(seed).with(|settings| settings.planted = planted));
@@ -60,7 +60,7 @@ fn storm(seed: u64, planted: Option<Bug>) -> u64 {
     story.heal();
     expect_one_after_another(&mut story, &tickets);
     assert_eq!(story.view().id, view, "the view has changed");
-    story.reached(Rare::RemoteHandoffCancelled)
+    story.reached(Rare::HandedOffTurnFallsWithOneBefore)
 }
 
 fn setup(rng: &mut Rng) -> Setup {
@@ -91,7 +91,7 @@ fn draw_body(rng: &mut Rng, variety: u8) -> (i64, Txn) {
         5 if rng.u8(..8) == 0 => (0, txn().add(one, 0).add(other, 0).reveal(one)),
         _ => (amount, txn().add(one, amount).add(other, amount)),
     };
-    // Too large to be handed off, now and then.
+    // Now and then a large one.
     let bytes = if rng.u8(..30) == 0 { 5000 } else { 0 };
     (amount, body.find_equal(one, other).work(work).padded_to(bytes))
 }

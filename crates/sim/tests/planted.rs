@@ -42,7 +42,7 @@ macro_rules! caught {
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those
         /// named here, so skewed ones, `log/shared_flushes.rs`,
         /// `cancelled_handoffs.rs`, `procedures.rs` and `waiting.rs` hunt those.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SkipCancel | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::HostExpiredCall
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SpareFollowers | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::HostExpiredCall
             | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::TellFencedOnce => {} };
     };
 }

@@ -1,7 +1,5 @@
 //! Random clusters, traffic and faults. `harbor sim --seeds A..B` runs the same, and any number of them.
 
-use harbor_core::Rare;
-use harbor_core::settings::Optimizations;
 use harbor_sim::random::{self, Campaign, Skew};
 
 #[test]
@@ -40,17 +38,6 @@ fn no_wake_up_is_lost_under_random_faults() {
 #[test]
 fn collections_stay_whole_and_leave_nothing_under_random_faults() {
     all_pass(200, Skew::Collections);
-}
-
-#[test]
-fn every_promise_holds_without_the_optimizations() {
-    let run = |optimizations| {
-        Campaign::run(0..150, Skew::None, |setup| setup.settings.optimizations = optimizations, |_| {})
-    };
-    let (with, without) = (run(Optimizations::ALL), run(Optimizations::NONE));
-    assert!(without.failed.is_empty(), "{without}");
-    let hands_off = |campaign: Campaign| campaign.rare.contains_key(Rare::ObjectHandedOffRemotely.text());
-    assert_eq!((hands_off(with), hands_off(without)), (true, false));
 }
 
 /// Outside CI, a machine of under 16 cores runs its share of the seeds.

@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::types::client::Mode;
 use crate::types::messages::{Admission, Claim, Delivery, Destination, Down, Level, Ticket};
 use crate::types::view::View;
-use crate::types::{CellId, NodeId, ObjectId};
+use crate::types::{CellId, ObjectId};
 use std::sync::Arc;
 
 pub(super) struct Fork {
@@ -47,19 +47,19 @@ impl Fork {
 
     pub fn admit(&mut self, cx: &mut Context, admission: Admission) {
         for &claim in &admission.claims {
-            self.turn(cx, claim, admission.ticket, admission.taker);
+            self.turn(cx, claim, admission.ticket);
         }
         self.tell(cx, admission.ticket, Down::Admit(admission));
     }
 
     /// Turns one arrow toward a request, and sends for the object.
-    fn turn(&mut self, cx: &mut Context, claim: Claim, ticket: Ticket, taker: Option<NodeId>) {
+    fn turn(&mut self, cx: &mut Context, claim: Claim, ticket: Ticket) {
         let Some(toward) = self.child_toward(cx, ticket) else { return };
         let Claim { object, mode, hot } = claim;
         let was_outside = match mode {
             Mode::Write => {
                 let holders = self.arrows.turn_for_write(object, toward);
-                let delivery = Delivery { to: Destination::Turn(ticket), hot, taker: taker.filter(|_| hot) };
+                let delivery = Delivery { to: Destination::Turn(ticket), hot };
                 for &child in holders.iter().filter(|&&child| child != toward) {
                     self.send(cx, child, Down::Give(object, delivery));
                 }
@@ -105,7 +105,7 @@ impl Fork {
     pub fn send_home(&mut self, cx: &mut Context, object: ObjectId, number: u64) {
         if self.arrows.knows(object) {
             self.home_of(object).send_down(cx, Down::Expect { object, number });
-            self.give(cx, object, Delivery { to: Destination::Home(number), hot: false, taker: None });
+            self.give(cx, object, Delivery { to: Destination::Home(number), hot: false });
         }
     }
 

@@ -288,7 +288,6 @@ impl Gate {
             "the token's holder is admitted below the root"
         );
         self.note_decided(request.ticket);
-        let taker = self.scheduler.wants_remote_handoffs(&request).then_some(request.member);
         if request.wants_reservations() {
             self.reservations.reserve(now, &request);
             // Others will wait for it, so all its objects travel at once.
@@ -299,7 +298,6 @@ impl Gate {
             reserved: request.token_id.is_some(),
             claims: request.claims,
             counted_by,
-            taker,
         })
     }
 }

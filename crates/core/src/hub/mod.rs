@@ -7,7 +7,6 @@
 //! | [`snapshots`] | read-only transactions, which take no turn |
 //! | [`waiters`] | requests that are kept until something that their body read is different |
 //! | [`roll_calls`] | acknowledging reads while nobody writes, with no sync |
-//! | [`remote_handoffs`] | which handoffs from other cells may be trusted |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
 //! | [`postponed`] | turns and records that wait for room in an epoch |
 //! | [`rebuilding`] | requests that wait for a shard to be rebuilt |
@@ -29,7 +28,6 @@ mod postponed;
 mod prefetch;
 mod procedures;
 mod rebuilding;
-mod remote_handoffs;
 mod roll_calls;
 mod sessions;
 mod snapshots;
@@ -53,11 +51,10 @@ use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time};
 use eviction::Eviction;
 use fetch_queue::FetchQueue;
 use flow_control::FlowControl;
-use object_table::{ObjectTable, QueueStep};
+use object_table::ObjectTable;
 use postponed::Postponed;
 use procedures::Procedures;
 use rebuilding::AwaitingRebuild;
-use remote_handoffs::RemoteHandoffs;
 use roll_calls::{HeadCount, RollCalls};
 use sessions::SessionTable;
 use snapshots::Snapshots;
@@ -98,7 +95,7 @@ impl Hub {
             gate: Gate::new(cx, view, Level::Hub, Some(parent)),
             table: ObjectTable::new(FlowControl::new(view.clone()), cell),
             admission_queue: AdmissionQueue::new(cx.now, view.cells.len()),
-            turns: Turns::new(RemoteHandoffs::new(view.clone(), cell)),
+            turns: Turns::default(),
             snapshots: Snapshots::new(view.clone()),
             waiters: Waiters::default(),
             roll_calls: RollCalls::new(view.clone()),
@@ -117,8 +114,6 @@ impl Hub {
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ToHub) {
         match message {
             ToHub::Move { object, to, transfer } => self.take_transfer(cx, from, object, to, transfer),
-            ToHub::PreGrant { object, turn, cancel_count } => self.table.expect(object, turn, cancel_count),
-            ToHub::Cancel { cancel_count } => self.turns.cancel(cx, cancel_count, &mut self.sessions),
             ToHub::Landed { bytes } => self.table.flow_control.take_receipt(cx, from, bytes),
             ToHub::Answer(answer) => self.snapshots.take_answer(cx, from, *answer),
             ToHub::RollCall(cutoff) => self.head_count.take_call(cx, from, cutoff, &self.epochs),
@@ -139,7 +134,7 @@ impl Hub {
         match to {
             Destination::Turn(ticket) => {
                 self.table.arrive(object, ticket.number, transfer);
-                self.turns.note_arrival(cx, ticket.number, object, &self.table, &self.sessions);
+                self.turns.note_arrival(cx.now, ticket.number);
             }
             Destination::Home(number) => self.fetch_queue.arrive(object, number, transfer),
         }
@@ -389,13 +384,8 @@ impl Hub {
             // Before the wait queues move, and take away a copy that was fetched for them.
             while self.wake_waiters(cx) {}
             self.release_held(cx);
-            while let Some(step) = self.table.next_step(cx, &mut self.sessions) {
-                match step {
-                    QueueStep::Cleared { turn, object, after } => self.turns.clear(turn, object, after),
-                    QueueStep::RemoteHandoff { from, remote_handoff } => {
-                        self.turns.plan_remote_handoff(cx, from, remote_handoff, &self.sessions)
-                    }
-                }
+            while let Some(cleared) = self.table.next_cleared(cx, &mut self.sessions) {
+                self.turns.clear(cleared);
             }
             if let Some(step) = self.postponed.next_due() {
                 self.try_again(cx, step);

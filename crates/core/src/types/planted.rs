@@ -19,7 +19,8 @@ pub enum Bug {
     AcceptRevokedRecord,
     AcknowledgeBeforeDurable,
     RerunWithoutSettling,
-    SkipCancel,
+    /// Turns keep their grants when the one that handed off to them is dropped.
+    SpareFollowers,
     /// A member that has lost its session runs its offered calls itself, whatever became of them.
     RerunHostedCall,
     HostExpiredCall,

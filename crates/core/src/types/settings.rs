@@ -41,7 +41,6 @@ pub struct Settings {
     pub memory_limit: Option<u64>,
     /// Each node reads its whole log back once in this span, to find corruption.
     pub scrub_every: Duration,
-    pub optimizations: Optimizations,
     pub timing: Timing,
     pub limits: Limits,
     #[cfg(feature = "planted-bugs")]
@@ -76,32 +75,11 @@ impl Settings {
             evict_after: None,
             memory_limit: None,
             scrub_every: Duration::from_hours(24),
-            optimizations: Optimizations::ALL,
             timing: Timing::default(),
             limits: Limits::default(),
             #[cfg(feature = "planted-bugs")]
             planted: None,
         }
-    }
-}
-
-/// Mechanisms that only buy speed. Each has its own file, and reads its switch in one place.
-/// One more is switched by a constant in `types/prefetch.rs`.
-#[derive(Clone, Copy, Debug)]
-pub struct Optimizations {
-    /// The hottest objects are handed from member to member even between cells.
-    pub remote_handoffs: bool,
-    /// Among many hubs, one in each site adds up the log's acknowledgements. All nodes must agree on this
-    /// one.
-    pub aggregators: bool,
-}
-
-impl Optimizations {
-    pub const ALL: Optimizations = Optimizations::each(true);
-    pub const NONE: Optimizations = Optimizations::each(false);
-
-    const fn each(on: bool) -> Optimizations {
-        Optimizations { remote_handoffs: on, aggregators: on }
     }
 }
 

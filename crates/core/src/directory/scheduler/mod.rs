@@ -49,17 +49,12 @@ use wait_queues::{QueueEstimate, QueueEstimates};
 /// Counting a turn costs table entries and a message, so of those with no hot object most are not counted. Up to this
 /// many under way all are, and so is whoever meets one. That finds the objects that have queues though they are seldom written.
 const ALWAYS_COUNTED: usize = 128;
-/// The hottest objects are written this many times as often as it takes to be hot.
-const HOTTEST: u32 = 8;
 
 pub(crate) struct TourScheduler {
     /// Under a rival it admits every request at once, and counts none.
     is_on: bool,
-    orders_remote_handoffs: bool,
     scales: Scales,
     hot: Heat,
-    /// These set the pace of a lap. Remote handoffs for the others would only cost packets.
-    hottest: Heat,
     wait_queues: QueueEstimates,
     ring: Ring,
     resting: Resting,
@@ -88,9 +83,7 @@ impl TourScheduler {
         let scales = Scales::new(&settings.timing, cells, level);
         TourScheduler {
             is_on: settings.scheduler == Scheduler::Ring,
-            orders_remote_handoffs: settings.optimizations.remote_handoffs,
             hot: Heat::new(scales.hot_gap),
-            hottest: Heat::new(scales.hot_gap / HOTTEST),
             scales,
             wait_queues: QueueEstimates::default(),
             ring: Ring::new(cells),
@@ -107,12 +100,11 @@ impl TourScheduler {
         if self.lags(&request) {
             return self.offer_slow(cx, request);
         }
-        let (mut obstacle, mut meets_a_cold_writer, mut wants_hottest) = (None, false, false);
+        let (mut obstacle, mut meets_a_cold_writer) = (None, false);
         for claim in &mut request.claims {
             let queue = self.wait_queues.get(claim.object);
             claim.hot =
                 self.hot.note(cx.now, claim) || queue.is_some_and(|queue| queue.is_long(&self.scales));
-            wants_hottest |= claim.hot && claim.mode == Mode::Write && self.hottest.note(cx.now, claim);
             meets_a_cold_writer |= queue.is_some_and(QueueEstimate::has_cold_writer);
             obstacle = obstacle.max(self.obstacle(claim, queue));
         }
@@ -128,12 +120,12 @@ impl TourScheduler {
             }
             Some(Obstacle { object, .. }) if may_park => {
                 self.wait_queues.park(object);
-                self.ring.park(Parked::under(object, cx.now, request, wants_hottest));
+                self.ring.park(Parked::under(object, cx.now, request));
                 Offer::Parked
             }
             None if !is_counted => Offer::Uncounted(request),
             _ => {
-                self.wait_queues.join(&request, false, wants_hottest);
+                self.wait_queues.join(&request, false);
                 Offer::Admit(request)
             }
         }
@@ -148,7 +140,7 @@ impl TourScheduler {
                 || queue.is_some_and(|queue| queue.is_contended(claim.mode, member));
         }
         if !request.wants_hot_object() || request.is_urgent {
-            self.wait_queues.join(&request, true, false);
+            self.wait_queues.join(&request, true);
             return Offer::Admit(request);
         }
         cx.reached(Rare::SlowMemberRequestRests);
@@ -172,7 +164,7 @@ impl TourScheduler {
         if self.visit.is_empty() && cx.now >= self.resting.next_visit() {
             self.visit = self.resting.visit(cx.now, &self.wait_queues);
         }
-        let slow = self.visit.pop_front().inspect(|request| self.wait_queues.join(request, true, false));
+        let slow = self.visit.pop_front().inspect(|request| self.wait_queues.join(request, true));
         slow.map(|request| Released { request, is_counted: true })
             .or_else(|| self.ring.release(cx, &mut self.wait_queues, &self.scales))
     }
@@ -203,14 +195,6 @@ impl TourScheduler {
     /// The same for [`TourScheduler::done`].
     pub fn prefetch_in_flight(&self, ticket: Ticket) {
         self.wait_queues.prefetch_turn(ticket);
-    }
-
-    /// Whether its hot objects should come straight from the member before. Only a first try takes handoffs.
-    pub fn wants_remote_handoffs(&self, request: &Request) -> bool {
-        self.orders_remote_handoffs
-            && request.priority == 0
-            && request.wants_hot_object()
-            && self.wait_queues.wants_hottest(request.ticket)
     }
 
     pub fn is_wanted(&self, object: ObjectId) -> bool {

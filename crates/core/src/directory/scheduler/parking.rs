@@ -31,7 +31,6 @@ pub(super) struct Parked {
     /// As in the request, which is seldom in the cache.
     member: NodeId,
     pub is_counted: bool,
-    pub wants_hottest: bool,
     /// A request is moved once to another of its objects, which is late. Then it goes regardless, or its waits for
     /// each of them would add up.
     was_moved: bool,
@@ -48,21 +47,12 @@ struct Source {
 impl Parked {
     pub fn follower(now: Time, request: Box<Request>, is_counted: bool) -> Parked {
         let member = request.member;
-        Parked {
-            request,
-            under: None,
-            since: now,
-            unserved_since: now,
-            member,
-            is_counted,
-            wants_hottest: false,
-            was_moved: false,
-        }
+        Parked { request, under: None, since: now, unserved_since: now, member, is_counted, was_moved: false }
     }
 
-    pub fn under(object: ObjectId, now: Time, request: Box<Request>, wants_hottest: bool) -> Parked {
+    pub fn under(object: ObjectId, now: Time, request: Box<Request>) -> Parked {
         let mode = request.mode_of(object).expect("a request is parked under one of its objects");
-        Parked { under: Some(Want { object, mode }), wants_hottest, ..Parked::follower(now, request, true) }
+        Parked { under: Some(Want { object, mode }), ..Parked::follower(now, request, true) }
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -204,7 +194,7 @@ mod tests {
                 reserved: None,
             };
             wait_queues.park(object);
-            parking.park(Parked::under(object, Time(number), Box::new(request), false));
+            parking.park(Parked::under(object, Time(number), Box::new(request)));
         }
         let mut scales = Scales::new(&Timing::default(), 1, Level::Root);
         scales.batch = 2;

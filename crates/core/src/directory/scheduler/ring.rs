@@ -134,7 +134,7 @@ impl Ring {
         put_in_layers(&mut batch, wait_queues);
         let counted = batch.iter().filter(|parked| parked.is_counted);
         counted.for_each(|parked| wait_queues.prefetch(&parked.request.claims));
-        for Parked { mut request, under, since, is_counted, wants_hottest, .. } in batch {
+        for Parked { mut request, under, since, is_counted, .. } in batch {
             // An object with a backlog goes as fast as its wait queue has room, and does not set the others' pace.
             let sets_pace =
                 under.is_some_and(|under| wait_queues.of_parked(under.object).backlog() < scales.work);
@@ -142,7 +142,7 @@ impl Ring {
                 cell.awaited.insert(request.ticket);
             }
             if is_counted {
-                wait_queues.join(&request, false, wants_hottest);
+                wait_queues.join(&request, false);
             }
             under.inspect(|under| wait_queues.unpark(under.object));
             request.age_us = request.age_us.saturating_add(now.0.saturating_sub(since.0));

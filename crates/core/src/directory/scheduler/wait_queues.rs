@@ -52,7 +52,6 @@ struct CountedTurn {
     claims: SmallVec<[Claim; 8]>,
     is_touring: bool,
     is_late: bool,
-    wants_hottest: bool,
 }
 
 impl QueueEstimates {
@@ -79,10 +78,6 @@ impl QueueEstimates {
         scales.work + self.least_work() / 4
     }
 
-    pub fn wants_hottest(&self, ticket: Ticket) -> bool {
-        self.turns.get(&ticket).is_some_and(|turn| turn.wants_hottest)
-    }
-
     pub fn get(&self, object: ObjectId) -> Option<&QueueEstimate> {
         self.queues.get(object)
     }
@@ -101,9 +96,9 @@ impl QueueEstimates {
     }
 
     /// Counts a request that is admitted. At a slow member it `is_late` from the start.
-    pub fn join(&mut self, request: &Request, is_late: bool, wants_hottest: bool) {
+    pub fn join(&mut self, request: &Request, is_late: bool) {
         let claims = SmallVec::from_slice(&request.claims);
-        let turn = CountedTurn { claims, is_touring: request.wants_hot_object(), is_late, wants_hottest };
+        let turn = CountedTurn { claims, is_touring: request.wants_hot_object(), is_late };
         for claim in &turn.claims {
             let queue = self.queues.get_or_insert_with(claim.object, QueueEstimate::default);
             queue.count(claim.mode, &turn, 1);

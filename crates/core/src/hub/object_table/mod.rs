@@ -2,18 +2,15 @@
 //!
 //! A wait queue holds what the directory sent down, in that order: turns of this cell's members, and orders
 //! to give or lend. A turn is *cleared* on an object once only turns that can hand it on are ahead: readers
-//! run side by side, and anyone may follow a writer by handoff, even a writer in another cell.
+//! run side by side, and anyone may follow a writer by handoff.
 //!
-//! Invariant: a writer is cleared only when no shared copy exists, and the exclusive copy is here or is
-//! pre-granted. An object that a member caches is recalled before anything in its wait queue may conflict
-//! with that.
+//! Invariant: a writer is cleared only when no shared copy exists, and the exclusive copy is here. An object
+//! that a member caches is recalled before anything in its wait queue may conflict with that.
 
-mod remote;
 mod watched;
 
 use super::collected::Collected;
 use super::flow_control::FlowControl;
-use super::remote_handoffs::{CancelCount, RemoteHandoff};
 use super::sessions::SessionTable;
 use crate::context::Context;
 use crate::table::{Map, ObjectMap, Table};
@@ -44,8 +41,6 @@ pub(super) struct ObjectTable {
     spare_queues: Vec<VecDeque<QueueEntry>>,
     /// By object and turn. Objects travel by other links than admissions, so they may come first.
     arrivals: Map<(ObjectId, u64), Collected>,
-    /// The same for pre-grants, until their turn is at the head of its wait queue or their object is here.
-    pre_grants: Map<(ObjectId, u64), CancelCount>,
     /// Wait queues that may be able to move.
     ready: VecDeque<ObjectId>,
     /// Watched objects that have been written, or have left.
@@ -82,17 +77,11 @@ enum QueueEntry {
     Lend { to: Ticket, hot: bool },
 }
 
-pub(super) enum QueueStep {
-    /// `after` is the unfinished turn whose write it must see.
-    Cleared { turn: u64, object: ObjectId, after: Option<Ahead> },
-    /// That turn is the last here before the object leaves.
-    RemoteHandoff { from: u64, remote_handoff: RemoteHandoff },
-}
-
-pub(super) enum Ahead {
-    Turn(u64),
-    /// In another cell, by a pre-grant that was sent at that cancel count.
-    Afar(CancelCount),
+pub(super) struct Cleared {
+    pub turn: u64,
+    pub object: ObjectId,
+    /// The unfinished turn whose write it must see.
+    pub after: Option<u64>,
 }
 
 impl Slot {
@@ -111,7 +100,6 @@ impl ObjectTable {
             wait_queues: ObjectMap::default(),
             spare_queues: Vec::new(),
             arrivals: Map::default(),
-            pre_grants: Map::default(),
             ready: VecDeque::new(),
             disturbed: VecDeque::new(),
             value_bytes: 0,
@@ -181,9 +169,6 @@ impl ObjectTable {
     }
 
     pub fn arrive(&mut self, object: ObjectId, turn: u64, transfer: ObjectTransfer) {
-        if !self.pre_grants.is_empty() {
-            self.pre_grants.remove(&(object, turn));
-        }
         // Most objects have no copies and are awaited, so there is nothing to gather.
         let is_head = |wait_queue: &WaitQueue| matches!(wait_queue.entries[0], QueueEntry::Turn { number, .. } if number == turn);
         if is_sole(&transfer)
@@ -201,11 +186,11 @@ impl ObjectTable {
         self.ready.push_back(object);
     }
 
-    /// Moves the ready wait queues along, and returns as soon as that concerns a turn.
-    pub fn next_step(&mut self, cx: &mut Context, sessions: &mut SessionTable) -> Option<QueueStep> {
+    /// Moves the ready wait queues along, and returns as soon as a turn is cleared on one.
+    pub fn next_cleared(&mut self, cx: &mut Context, sessions: &mut SessionTable) -> Option<Cleared> {
         while let Some(&object) = self.ready.front() {
-            if let Some(step) = self.advance(cx, object, sessions) {
-                return Some(step);
+            if let Some(cleared) = self.advance(cx, object, sessions) {
+                return Some(cleared);
             }
             self.ready.pop_front();
         }
@@ -217,25 +202,18 @@ impl ObjectTable {
         cx: &mut Context,
         object: ObjectId,
         sessions: &mut SessionTable,
-    ) -> Option<QueueStep> {
+    ) -> Option<Cleared> {
         loop {
             let wait_queue = self.wait_queues.get(object)?;
             let next = *wait_queue.entries.get(wait_queue.cleared)?;
             let ahead = wait_queue.cleared.checked_sub(1).map(|index| wait_queue.entries[index]);
             let may_go = match (ahead, next) {
                 (None, _) => self.prepare_head(cx, object, next, sessions),
-                (Some(QueueEntry::Turn { number, mode: Mode::Write }), QueueEntry::Give(delivery))
-                    if delivery.taker.is_some() =>
-                {
-                    return self
-                        .take_remote_handoff(object)
-                        .map(|remote_handoff| QueueStep::RemoteHandoff { from: number, remote_handoff });
-                }
                 (Some(QueueEntry::Turn { mode: ahead, .. }), QueueEntry::Turn { mode, .. }) => ahead >= mode,
                 _ => false,
             };
             if !may_go {
-                return self.clear_on_pre_grant(object);
+                return None;
             }
             let wait_queue = self.wait_queues.get_mut(object)?;
             if let QueueEntry::Turn { number, mode } = next {
@@ -243,7 +221,7 @@ impl ObjectTable {
                 wait_queue.cleared += 1;
                 let after =
                     if mode == Mode::Write { wait_queue.writer.replace(number) } else { wait_queue.writer };
-                return Some(QueueStep::Cleared { turn: number, object, after: after.map(Ahead::Turn) });
+                return Some(Cleared { turn: number, object, after });
             }
             wait_queue.entries.pop_front();
             if wait_queue.entries.is_empty() {
@@ -366,7 +344,7 @@ impl ObjectTable {
         self.transfer(object).is_some()
     }
 
-    /// Zero for one that is only pre-granted.
+    /// Zero for one that is not here.
     pub fn size(&self, object: ObjectId) -> usize {
         self.transfer(object).map_or(0, |transfer| transfer.value.len())
     }

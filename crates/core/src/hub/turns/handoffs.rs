@@ -33,7 +33,6 @@ impl Turns {
         sessions: &SessionTable,
     ) {
         for (index, &(object, to)) in turn.handoff_orders.iter().enumerate() {
-            let Some(to) = to else { continue };
             if index >= handed_off as usize {
                 self.supply(cx, to, object, table, sessions);
             } else if self
@@ -63,7 +62,7 @@ impl Turns {
         Time::NEVER
     }
 
-    pub(super) fn supply(
+    fn supply(
         &self,
         cx: &mut Context,
         to: GrantId,
@@ -82,28 +81,18 @@ impl Turns {
         }
     }
 
-    /// Lets it run empty.
+    /// Lets it run empty. Its grant is void, and so are all that it may have fed.
     pub fn drop_turn(&mut self, cx: &mut Context, number: u64, sessions: &mut SessionTable) {
-        let was_pre_granted = self.void(cx, number, sessions);
-        self.get(number).stage = TurnStage::Dropped;
-        self.ready.push_back(number);
-        if was_pre_granted && !cx.planted(Bug::SkipCancel) {
-            self.cancel(cx, self.remote_handoffs.cancel_count() + 1, sessions);
-        }
-    }
-
-    /// Voids the turn's grant, and all that it may have fed. Returns whether other hubs count on any of them.
-    pub(super) fn void(&mut self, cx: &mut Context, number: u64, sessions: &mut SessionTable) -> bool {
-        let (mut void, mut was_pre_granted, cancel_count) =
-            (vec![number], false, self.remote_handoffs.cancel_count());
+        let mut void = vec![number];
         while let Some(next) = void.pop() {
             self.stop_deadline(next);
             let turn = self.get(next);
             if turn.is_out() {
                 (turn.stage, turn.attempt) = (TurnStage::Waiting, turn.attempt + 1);
                 turn.handoff_orders.clear();
-                was_pre_granted |= turn.pre_granted.take() == Some(cancel_count);
-                void.extend(&turn.followers);
+                if !cx.planted(Bug::SpareFollowers) {
+                    void.extend(&turn.followers);
+                }
                 let (member_index, bytes) = (turn.member_index, turn.bytes);
                 self.take_back(cx, member_index, bytes, sessions);
                 if next != number {
@@ -111,6 +100,7 @@ impl Turns {
                 }
             }
         }
-        was_pre_granted
+        self.get(number).stage = TurnStage::Dropped;
+        self.ready.push_back(number);
     }
 }

@@ -3,11 +3,9 @@
 mod gathering;
 mod handoffs;
 mod hosted;
-mod remote;
 
 use super::flow_control::ByteWindow;
-use super::object_table::{Ahead, ObjectTable};
-use super::remote_handoffs::{CancelCount, RemoteHandoff, RemoteHandoffs};
+use super::object_table::{Cleared, ObjectTable};
 use super::sessions::SessionTable;
 use crate::context::Context;
 use crate::table::Map;
@@ -23,8 +21,8 @@ use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+#[derive(Default)]
 pub(super) struct Turns {
-    remote_handoffs: RemoteHandoffs,
     turns: Map<u64, Turn>,
     /// Turns that may be able to take their next step.
     ready: VecDeque<u64>,
@@ -47,17 +45,10 @@ pub(super) struct Turn {
     uncleared: Option<usize>,
     /// Unfinished turns whose writes it must see.
     after: SmallVec<[(ObjectId, u64); 1]>,
-    /// Objects that are pre-granted, and have yet to come.
-    awaited: SmallVec<[ObjectId; 1]>,
     /// Turns that have this one in `after`.
     followers: SmallVec<[u64; 1]>,
-    /// The `OrderHandoff` orders given under the current grant, in order. A remote handoff has no grant in
-    /// this cell.
-    handoff_orders: SmallVec<[(ObjectId, Option<GrantId>); 1]>,
-    /// To be ordered once it is granted.
-    remote_handoffs: Vec<RemoteHandoff>,
-    /// When another hub was last told to count on the current grant.
-    pre_granted: Option<CancelCount>,
+    /// The `OrderHandoff` orders given under the current grant, in order.
+    handoff_orders: SmallVec<[(ObjectId, GrantId); 1]>,
     attempt: u32,
     /// The size of its objects, as of the current grant.
     bytes: usize,
@@ -106,7 +97,7 @@ impl Turn {
     }
 
     pub fn is_first(&self) -> bool {
-        self.after.is_empty() && self.awaited.is_empty()
+        self.after.is_empty()
     }
 
     /// What its member's link added to its deadline.
@@ -129,19 +120,6 @@ impl Turn {
 }
 
 impl Turns {
-    pub fn new(remote_handoffs: RemoteHandoffs) -> Turns {
-        Turns {
-            remote_handoffs,
-            turns: Map::default(),
-            ready: VecDeque::new(),
-            windows: Map::default(),
-            deadlines: BTreeSet::new(),
-            handoffs: VecDeque::new(),
-            confirming: VecDeque::new(),
-            gathering: Gathering::default(),
-        }
-    }
-
     pub fn open(
         &mut self,
         now: Time,
@@ -157,11 +135,8 @@ impl Turns {
             stage: TurnStage::Waiting,
             uncleared: None,
             after: SmallVec::new(),
-            awaited: SmallVec::new(),
             followers: SmallVec::new(),
             handoff_orders: SmallVec::new(),
-            remote_handoffs: Vec::new(),
-            pre_granted: None,
             attempt: 0,
             bytes: 0,
             deadline: None,
@@ -207,7 +182,13 @@ impl Turns {
         }
     }
 
-    pub fn clear(&mut self, number: u64, object: ObjectId, after: Option<Ahead>) {
+    pub fn note_arrival(&mut self, now: Time, number: u64) {
+        if let Some(turn) = self.turns.get_mut(&number) {
+            turn.last_arrival = now;
+        }
+    }
+
+    pub fn clear(&mut self, Cleared { turn: number, object, after }: Cleared) {
         let turn = self.turns.get_mut(&number).expect("a turn that is in the queue is open");
         turn.uncleared = turn.uncleared.map(|wait_queues| wait_queues - 1);
         if turn.uncleared == Some(0) {
@@ -215,17 +196,10 @@ impl Turns {
         }
         // A call that has met another turn is worth hosting, though that one will be over by then.
         turn.hot |= after.is_some() && turn.request.offer.is_some();
-        match after {
-            Some(Ahead::Turn(ahead)) => {
-                turn.after.push((object, ahead));
-                self.get(ahead).followers.push(number);
-                self.ready.extend(self.turns[&ahead].was_put_off.then_some(ahead));
-            }
-            Some(Ahead::Afar(cancel_count)) => {
-                turn.awaited.push(object);
-                turn.attempt += u32::from(cancel_count != self.remote_handoffs.cancel_count());
-            }
-            None => {}
+        if let Some(ahead) = after {
+            turn.after.push((object, ahead));
+            self.get(ahead).followers.push(number);
+            self.ready.extend(self.turns[&ahead].was_put_off.then_some(ahead));
         }
     }
 
@@ -340,9 +314,8 @@ impl Turns {
         turn.slowness_us = sessions.slowness(cx, turn.member_index).as_micros() as u32;
         sessions.lend_turn(cx.now, turn.member_index);
         let (id, member) = (GrantId { turn: number, attempt: turn.attempt }, sessions.id(turn.member_index));
-        let at_hand = (turn.request.wants.iter()).filter(|want| {
-            turn.after.iter().all(|ahead| ahead.0 != want.object) && !turn.awaited.contains(&want.object)
-        });
+        let at_hand =
+            (turn.request.wants.iter()).filter(|want| turn.after.iter().all(|ahead| ahead.0 != want.object));
         let arrived = turn.last_arrival.max(turn.admitted);
         let grant = Grant {
             ask: turn.request.ask,
@@ -355,11 +328,10 @@ impl Turns {
         cx.counters.object_hops += if member == cx.me { 0 } else { grant.objects.len() as u64 };
         cx.send_if(turn.hot, member, ToMember::Grant(Box::new(grant)));
         self.ready.extend(&turn.followers);
-        let (after, remote_handoffs, hot) =
-            (turn.after.clone(), std::mem::take(&mut turn.remote_handoffs), turn.hot);
+        let (after, hot) = (turn.after.clone(), turn.hot);
         for &(object, ahead_number) in &after {
             let ahead = self.get(ahead_number);
-            ahead.handoff_orders.push((object, Some(id)));
+            ahead.handoff_orders.push((object, id));
             let from = GrantId { turn: ahead_number, attempt: ahead.attempt };
             cx.send_if(
                 hot,
@@ -367,9 +339,6 @@ impl Turns {
                 ToMember::OrderHandoff { from, object, member, to: id },
             );
         }
-        remote_handoffs
-            .into_iter()
-            .for_each(|remote_handoff| self.plan_remote_handoff(cx, number, remote_handoff, sessions));
         self.start_deadline(cx, number);
     }
 

@@ -3,7 +3,6 @@
 //! Among a few hubs each is its own aggregator. Among many that would take a packet from each to each, so a
 //! site has one, which passes the sum on.
 
-use crate::context::Context;
 use crate::types::NodeId;
 use crate::types::view::{Cell, View};
 
@@ -18,8 +17,8 @@ pub(super) struct Aggregators {
 }
 
 impl Aggregators {
-    pub fn new(cx: &Context, view: &View, own: &Cell) -> Aggregators {
-        let one_a_site = cx.settings.optimizations.aggregators && view.cells.len() > FEW_HUBS;
+    pub fn new(view: &View, own: &Cell) -> Aggregators {
+        let one_a_site = view.cells.len() > FEW_HUBS;
         let aggregator_of = |cell: &Cell| {
             let first_in_site = view.cells.iter().find(|other| other.site == cell.site);
             first_in_site.filter(|_| one_a_site).unwrap_or(cell).hub

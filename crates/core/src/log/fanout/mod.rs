@@ -65,7 +65,7 @@ impl Fanout {
             flusher: Flusher::default(),
             slots: VecDeque::new(),
             first: None,
-            quorum: Quorum::new(cx, view, &view.cells[cell], need),
+            quorum: Quorum::new(view, &view.cells[cell], need),
             progress: None,
             table_bytes: None,
             state: CellState::default(),

@@ -25,14 +25,14 @@ pub(super) struct Quorum {
 }
 
 impl Quorum {
-    pub fn new(cx: &Context, view: &View, own: &Cell, need: usize) -> Quorum {
+    pub fn new(view: &View, own: &Cell, need: usize) -> Quorum {
         Quorum {
             need,
             durable: Epoch(0),
             counts: BTreeMap::new(),
             cells: vec![CellState::default(); view.cells.len()],
             cluster: CellState::default(),
-            aggregators: Aggregators::new(cx, view, own),
+            aggregators: Aggregators::new(view, own),
         }
     }
 

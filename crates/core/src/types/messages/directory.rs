@@ -52,8 +52,6 @@ pub(crate) enum Destination {
 pub(crate) struct Delivery {
     pub to: Destination,
     pub hot: bool,
-    /// The member to which its value may be handed off ahead.
-    pub taker: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,8 +79,6 @@ pub(crate) struct Admission {
     pub counted_by: Option<Level>,
     /// Whether it holds the priority token, so that writers of these objects must climb to the root.
     pub reserved: bool,
-    /// Its member, if the hot objects are to be handed off there.
-    pub taker: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -63,18 +63,6 @@ pub(crate) enum ToHub {
     RollCallAnswer(Cutoff),
     /// The answer to `HeadCount`.
     Present(u64),
-    /// From another hub: this object will be handed off to the member that has this turn, ahead of its
-    /// `Move`.
-    PreGrant {
-        object: ObjectId,
-        turn: u64,
-        cancel_count: u64,
-    },
-    /// From another hub: pre-grants with a lower cancel count are void.
-    Cancel {
-        #[serde(deserialize_with = "crate::types::ids::counter")]
-        cancel_count: u64,
-    },
     /// From another hub: so much more of what it was sent by `Move` has arrived.
     Landed {
         bytes: usize,
