@@ -67,6 +67,7 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 |---|---|
 | [The Redis protocol](redis.md), [WATCH](watch.md) | An unmodified client's retry loop, with a bound |
 | [The envelope](envelope.md), [typed values](typed-values.md) | Keys that Rust and Redis share, and types that change |
+| [Collections](collections.md) | A queue and an ordered map made of objects, and what an operation need not read |
 | [Python](python.md) | Bodies in greenlets on the node's own threads, and what the GIL costs |
 | [Strangers](strangers.md), [Lua's advisories](lua-advisories.md) | What a hostile caller can take from a node |
 | [Upgrades](upgrades.md) | One format number, raised by the operator; and how to change a format |

@@ -10,6 +10,7 @@ The development profile is optimized and keeps overflow checks. The tests run a 
 | `packets` | A packet in a busy cluster of 2 to 7 nodes | 10,004,365 | 38% | 53 | 0 |
 | `disk` | A disk that a cluster starts on | 10,002,000 | 78% | 263 | 0 |
 | `values` | A bucket with its envelope, read as seven types and as bytes (on 4 threads) | 3,006,000 | 29% | 145 | 0 |
+| `collections` | A queue or a map with one mangled object, and 20 operations on it (on 4 threads of an EPYC) | 2,001,000 | 82% | 65 | 0 |
 
 ## Why not libFuzzer
 Decoders are the easy part: ours are `postcard` behind a checksum. The danger is in what a node *does* with a

@@ -43,11 +43,8 @@ for its own body and commit, down to 32, and widens again when it did not. With 
 **Wrong guess:** that a long wait is proof of others. A lone loader waits as long for 400 cold keys, narrowed itself, and lost half its speed. So the scheduler must also have seen another
 writer in one of the transaction's lines. A connection still commits one transaction at a time, which is why 1,024 connections do half as much again as 36.
 
-## Lists and hashes stay packed
-A key is one object, and the ledger logs whole objects, so a push costs the list's size whatever we do. We only
-avoid making it worse: items have their length on both sides, and a push or pop is one copy with no decoding.
-Splitting a list over many objects would cure it, at the price of a discovered object in every command. The manual
-says to keep busy lists short.
+## Lists and hashes
+They were first packed into one object each, so a push cost the list's size, as in the table above. Now they are [the library's collections](collections.md).
 
 ## Sets and sorted sets
 **A set is the library's map with empty values. A sorted set is one ranked map that has each member twice,** under its score and under its name.

@@ -17,7 +17,7 @@
 //! | `resp` | Bytes to requests, replies to bytes |
 //! | `session` | One connection's state: login, `MULTI`, `WATCH` and its turns, blocked pops. Turns requests into transactions |
 //! | `commands` | What each command does, Lua scripts included |
-//! | `keyspace` | Expiry, write marks, lists and hashes, on top of the library's envelopes |
+//! | `keyspace` | Expiry, write marks and collections, on top of the library's envelopes and trees |
 //!
 //! Invariant: a reply that depends on any key is sent only once what it reveals is durable. That holds for
 //! errors too, so inside a transaction an error is an ordinary result, and waits for the commit.

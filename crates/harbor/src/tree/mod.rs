@@ -11,7 +11,7 @@
 //! | A queue | Its two ends, and between them such a counted tree, which an end visits once in a few kilobytes |
 //!
 //! Invariant: every part is reachable from one root, or from the garbage list. An operation that is refused
-//! has written nothing.
+//! has written nothing. `journal/collections.md` has the reasons.
 
 mod btree;
 pub(crate) mod garbage;
