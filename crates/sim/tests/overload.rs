@@ -194,6 +194,23 @@ fn a_backlog_waits_at_the_hubs_and_not_at_the_root() {
     lifts.into_iter().for_each(|ticket| _ = story.wait_for(ticket));
 }
 
+/// With a floor under each object's share, these would together take every place in the directory.
+#[test]
+fn hundreds_of_backlogs_leave_places_at_the_hub_for_other_work() {
+    let setup = port().with(|settings| settings.limits.window = 100);
+    let mut story = Story::with(Setup { thorough: false, ..setup });
+    let (_, [busy, calm]) = cell(&story, 3);
+    let lift = |number: usize| txn().add(&format!("crane {}", number % 200), 1).work(ms(20));
+    let lifts = Vec::from_iter((0..8000).map(|number| story.submit(busy, lift(number))));
+    story.run_for(ms(2000));
+    let wait = calm_wait(&mut story, calm);
+    // Turns that queue behind others, and are not parked, may fill the window. None stays there for over 200 ms.
+    assert!(wait < ms(250), "{wait:?}");
+    let open = lifts.iter().filter(|&&ticket| story.outcome(ticket).is_none()).count();
+    assert!(open > 4000, "only {open} are left of the backlog");
+    lifts.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+}
+
 #[test]
 fn a_jump_of_its_hubs_clock_costs_no_transaction_its_deadline() {
     let mut story = Story::with(port().with(|settings| settings.limits.window = WINDOW));

@@ -47,6 +47,7 @@ pub(crate) struct AdmissionQueue {
     /// Requests that came to the front of those, and found their object's share taken. They are numbered as they come.
     shares: Shares<Waiting>,
     set_aside: u64,
+    set_aside_go_first: bool,
     /// The turns that have been let in and do not have their objects yet, and how `shares` counts each.
     in_directory: Map<u64, Counted>,
     /// For the latest turns, by number: when each was let in, if it is still in the window.
@@ -104,6 +105,7 @@ impl AdmissionQueue {
             queues: VecDeque::new(),
             shares: Shares::default(),
             set_aside: 0,
+            set_aside_go_first: false,
             in_directory: Map::default(),
             window: VecDeque::new(),
             first_number: 1,
@@ -146,13 +148,27 @@ impl AdmissionQueue {
         expired
     }
 
-    /// The next request for which there is room.
+    /// The next request for which there is room. Those that were set aside and the others take turns, since either kind
+    /// could fill the window for good.
     pub fn next(&mut self, cx: &mut Context) -> Option<Waiting> {
-        while self.holds_any() && self.has_room(cx) {
-            if let Some((want, (.., waiting))) = self.shares.next(cx.now, self.object_share(cx)) {
-                return Some(Waiting { waited_for: Some(want), ..waiting });
-            }
-            let (member_index, mut queue) = self.queues.pop_front()?;
+        if !(self.holds_any() && self.has_room(cx)) {
+            return None;
+        }
+        self.set_aside_go_first ^= true;
+        match self.set_aside_go_first {
+            true => self.next_set_aside(cx).or_else(|| self.next_of_members(cx)),
+            false => self.next_of_members(cx),
+        }
+        .or_else(|| self.next_set_aside(cx))
+    }
+
+    fn next_set_aside(&mut self, cx: &Context) -> Option<Waiting> {
+        let (want, (.., waiting)) = self.shares.next(cx.now, self.object_share(cx))?;
+        Some(Waiting { waited_for: Some(want), ..waiting })
+    }
+
+    fn next_of_members(&mut self, cx: &mut Context) -> Option<Waiting> {
+        while let Some((member_index, mut queue)) = self.queues.pop_front() {
             let (_, bounds, waiting) = queue.pop(cx.now).expect("an empty queue is dropped");
             if !queue.is_empty() {
                 self.queues.push_back((member_index, queue));

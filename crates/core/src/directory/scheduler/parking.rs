@@ -177,10 +177,24 @@ mod tests {
     use crate::types::settings::Timing;
 
     #[test]
+    fn backlogs_that_could_fill_every_batch_do_not_keep_another_object_waiting() {
+        let (mut parking, mut wait_queues) =
+            parked((0..20).map(|number| (ObjectId(number % 2), number as u16)).chain([(ObjectId(2), 0)]));
+        let mut next = |now| take_two_visits(now, &mut parking, &mut wait_queues);
+        assert_eq!([next(Time(100)), next(Time(200))], [[0, 1], [20, 2]]);
+    }
+
+    #[test]
     fn a_visit_takes_all_of_a_members_requests_for_the_room_of_one() {
-        let (mut parking, mut wait_queues) = (Parking::default(), QueueEstimates::default());
         let (berth, crane) = (ObjectId(1), ObjectId(2));
-        let asks = [(berth, 7), (berth, 8), (berth, 7), (crane, 9), (berth, 7), (crane, 8)];
+        let (mut parking, mut wait_queues) =
+            parked([(berth, 7), (berth, 8), (berth, 7), (crane, 9), (berth, 7), (crane, 8)]);
+        assert_eq!(take_two_visits(Time(9), &mut parking, &mut wait_queues), [0, 2, 4, 3]);
+    }
+
+    /// One request for each object and member, numbered and timed as they come.
+    fn parked(asks: impl IntoIterator<Item = (ObjectId, u16)>) -> (Parking, QueueEstimates) {
+        let (mut parking, mut wait_queues) = (Parking::default(), QueueEstimates::default());
         for (number, (object, member)) in (0..).zip(asks) {
             let request = Request {
                 ticket: Ticket { cell: 0, number },
@@ -196,9 +210,13 @@ mod tests {
             wait_queues.park(object);
             parking.park(Parked::under(object, Time(number), Box::new(request)));
         }
+        (parking, wait_queues)
+    }
+
+    fn take_two_visits(now: Time, parking: &mut Parking, wait_queues: &mut QueueEstimates) -> Vec<u64> {
         let mut scales = Scales::new(&Timing::default(), 1, Level::Root);
         scales.batch = 2;
-        let batch = parking.take_batch(Time(9), 0, &mut wait_queues, &scales);
-        assert_eq!(Vec::from_iter(batch.iter().map(|parked| parked.request.ticket.number)), [0, 2, 4, 3]);
+        let batch = parking.take_batch(now, 0, wait_queues, &scales);
+        batch.iter().map(|parked| parked.request.ticket.number).collect()
     }
 }
