@@ -7,8 +7,8 @@
 - A part gets inputs as calls, and gives effects to the `Context`. No part reads what another has left there, but for the state of the links.
   A complaint or a protocol violation is a `Notice`, which the node takes after the call.
 - The rival schedulers are behind `member/contention.rs`. In the directory they only switch the tours off.
-- Each mechanism that only buys speed has its own files: `log/fanout/aggregators.rs`, and each `prefetch.rs`, whose switch is `IS_ON` in `types/prefetch.rs`.
-  The other switches went with [remote handoffs](leaps.md): only one test had turned them off.
+- Each mechanism that only buys speed has its own files: `log/fanout/aggregators.rs`, and each `prefetch.rs`.
+  Their switches went with [remote handoffs](leaps.md): no operator could reach them, and only one test used any.
 
 The glossary keeps 35 terms, of 79. A test in `crates/tidy` checks every link in the documents and, outside the journal,
 every path and `file.rs::function` that they name, so that the map cannot go stale unnoticed.
@@ -29,7 +29,7 @@ So variants and fields kept their order, and no format's version changed.
   Two folders would break it, but split the links. Instead `link` takes a `LinkContext`, which borrows the few fields that it needs.
 - **A violation as an error that is returned.** That is the more usual, but some twenty places deep in the hub and the directory can find one,
   and their callers could do nothing but pass it up.
-- **Prefetching as a setting.** Its calls are in tables that have no context, so it is a constant.
+- **Prefetching as a setting.** Its calls are in tables that have no context, so it was a constant.
 
 ## What is not confined
 Prefetching has one-line calls in the tables

@@ -146,29 +146,17 @@ impl Node {
 
     /// Takes a transaction, however many wait already: it is for the driver to hold its callers back.
     /// `declared` may be in any order, repeat objects, or be empty. The transaction fails unless it has its
-    /// objects `within` that time.
+    /// objects `within` that time. With a `call`, the hub may run the body instead, if it knows the procedure.
     pub fn submit(
         &mut self,
         now: Time,
         declared: Wants,
         reads: Reads,
         within: Option<Duration>,
+        call: Option<ProcedureCall>,
     ) -> Result<TxnId, Failure> {
         self.cx.advance(now);
-        self.member.submit(&mut self.cx, declared, reads, within)
-    }
-
-    /// The same for a transaction whose body the hub may run instead, if it knows the procedure.
-    pub fn submit_call(
-        &mut self,
-        now: Time,
-        declared: Wants,
-        reads: Reads,
-        within: Option<Duration>,
-        call: ProcedureCall,
-    ) -> Result<TxnId, Failure> {
-        self.cx.advance(now);
-        self.member.submit_call(&mut self.cx, declared, reads, within, call)
+        self.member.submit(&mut self.cx, declared, reads, within, call)
     }
 
     /// Ends those of these transactions that still wait for room, as if their deadlines had passed.
@@ -371,7 +359,9 @@ impl Node {
                 if is_busy && self.views.is_led() {
                     self.member.hear_of_transfer(cx, from);
                 }
-                roles.iter_mut().for_each(|roles| roles.note_round_trip(cx, from, cx.now - Time(sent_us)));
+                if let Some(hub) = roles.as_mut().and_then(Roles::hub_mut) {
+                    hub.note_round_trip(cx, from, cx.now - Time(sent_us));
+                }
             }
             (Message::Part(part), _) => match Links::receive_part(&mut cx.for_links(), from, part) {
                 Some(Ok(message)) => self.deliver(from, message),
@@ -406,8 +396,8 @@ impl Node {
         }
         self.log.link_broken(&mut self.cx, peer);
         self.member.link_broken(&mut self.cx, peer);
-        if let Some(roles) = &mut self.roles {
-            roles.link_broken(&mut self.cx, peer);
+        if let Some(hub) = self.roles.as_mut().and_then(Roles::hub_mut) {
+            hub.link_broken(&mut self.cx, peer);
         }
     }
 

@@ -75,7 +75,7 @@ impl Cluster {
         match self.rng.u8(..40) {
             0 => self.give(id, |node, now| _ = node.scan(now, Scan::Live { cursor }, 5)),
             1 => self.give(id, |node, now| _ = node.scan(now, Scan::Snapshot, 5)),
-            _ => self.give(id, |node, now| _ = node.submit(now, wants, Default::default(), None)),
+            _ => self.give(id, |node, now| _ = node.submit(now, wants, Default::default(), None, None)),
         }
     }
 

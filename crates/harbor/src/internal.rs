@@ -160,7 +160,7 @@ impl Internal<'_> {
     pub fn watch_views(self, watcher: impl Fn(&View, bool) + Send + Sync + 'static) {
         let watcher = Arc::new(watcher);
         self.0.runtime().with_driver(|driver, _| {
-            driver.watchers.add_for_views(watcher.clone(), &driver.node, &mut driver.workers);
+            driver.watchers.add(watcher.clone(), &driver.node, &mut driver.workers);
         });
     }
 }

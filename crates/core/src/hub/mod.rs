@@ -87,7 +87,7 @@ pub(crate) struct Hub {
 impl Hub {
     /// This node's hub, if the view makes it one.
     pub fn new(cx: &Context, view: &Arc<View>, first_epoch: Epoch) -> Option<Hub> {
-        let cell = view.cells.iter().position(|cell| cell.hub == cx.me)? as CellId;
+        let cell = view.cell_of_hub(cx.me)? as CellId;
         let parent = Tree(view).parent_of_hub(cell);
         Some(Hub {
             cell,

@@ -49,11 +49,11 @@ impl RollCalls {
         }
         (self.last, self.last_at) = (cutoff, cx.now);
         cx.counters.roll_calls += 1;
-        self.view.cells.iter().for_each(|cell| cx.send_now(cell.hub, ToHub::RollCall(cutoff)));
+        self.view.hubs().for_each(|hub| cx.send_now(hub, ToHub::RollCall(cutoff)));
     }
 
     pub fn take_answer(&mut self, hub: NodeId, cutoff: Cutoff) {
-        let cell = self.view.cells.iter().position(|cell| cell.hub == hub);
+        let cell = self.view.cell_of_hub(hub);
         if let Some(cell) = cell.filter(|_| cutoff.epoch == self.last.epoch && cutoff <= self.last) {
             self.answered[cell] = cutoff.call;
         }
@@ -103,8 +103,7 @@ impl HeadCount {
 
     pub fn take_call(&mut self, cx: &mut Context, hub: NodeId, cutoff: Cutoff, epochs: &Epochs) {
         let is_unwritten = !epochs.has_writes() || cx.planted(Bug::AnswerRollCallDespiteWrites);
-        if cutoff.epoch == epochs.open() && is_unwritten && self.view.cells.iter().any(|cell| cell.hub == hub)
-        {
+        if cutoff.epoch == epochs.open() && is_unwritten && self.view.is_hub(hub) {
             self.waiting.insert(hub, cutoff);
         }
     }

@@ -164,7 +164,7 @@ fn is_few(stalled: usize, links: usize) -> bool {
 fn pick_a_way(cx: &mut LinkContext, view: &View, peer: NodeId, silent: &[NodeId]) -> NodeId {
     let site = |id| Member::find(&view.members, id).map(|member| member.site);
     let ends = [cx.me, peer];
-    let hubs = view.cells.iter().map(|cell| cell.hub).filter(|hub| !ends.contains(hub));
+    let hubs = view.hubs().filter(|hub| !ends.contains(hub));
     let (best, rest): (Vec<_>, Vec<_>) =
         hubs.partition(|hub| !silent.contains(hub) && ends.map(site).contains(&site(*hub)));
     cx.rng.choice(if best.is_empty() { rest } else { best }).expect("there are three hubs")

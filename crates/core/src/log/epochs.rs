@@ -60,8 +60,7 @@ pub(crate) struct Epochs {
 
 impl Epochs {
     pub fn new(cx: &Context, view: Arc<View>, cell: CellId, first: Epoch) -> Epochs {
-        let cell_of =
-            |home| view.cells.iter().position(|cell| cell.hub == home).expect("every home is a hub");
+        let cell_of = |home| view.cell_of_hub(home).expect("every home is a hub");
         Epochs {
             homes: view.shards.iter().map(|shard| cell_of(shard.home)).collect(),
             writes: Vec::new(),

@@ -84,7 +84,7 @@ impl Log {
             .unwrap_or_default();
         self.replicas.settle(cx, live, durable);
         self.server.enter(cx, view);
-        let cell = view.cells.iter().position(|cell| cell.hub == cx.me);
+        let cell = view.cell_of_hub(cx.me);
         self.roles = Some(LogRoles {
             view: view.clone(),
             live: false,

@@ -120,15 +120,13 @@ impl LogWriter {
         message: LogMessage,
     ) {
         match (message, &mut self.phase) {
-            (LogMessage::Closed { epoch, writes }, phase)
-                if view.cells.iter().any(|cell| cell.hub == from) =>
-            {
+            (LogMessage::Closed { epoch, writes }, phase) if view.is_hub(from) => {
                 if from == cx.me {
                     *phase = WriterPhase::Live(epoch);
                 }
                 self.home.closed(epoch, writes);
             }
-            (LogMessage::Question(question), _) if view.cells.iter().any(|cell| cell.hub == from) => {
+            (LogMessage::Question(question), _) if view.is_hub(from) => {
                 self.questions.add(cx, view, from, *question, self.applied)
             }
             (LogMessage::OwnBlock(block), WriterPhase::Live(_)) if from == cx.me => {

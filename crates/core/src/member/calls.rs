@@ -11,7 +11,7 @@ use super::session::SessionStage;
 use super::txn::{Hold, Txn};
 use crate::context::Context;
 use crate::table::Map;
-use crate::types::client::{Call, Failure, MAX_MOVED_BYTES, ProcedureCall, Reads, TxnId, Wants};
+use crate::types::client::{Call, Failure, MAX_MOVED_BYTES, ProcedureCall, TxnId};
 use crate::types::messages::{AcceptedRecords, CallOffer, CallResult, ToHub};
 use crate::types::planted::Bug;
 use crate::types::{Effect, NodeId, Rare, Time};
@@ -25,6 +25,12 @@ pub(super) struct Calls {
 }
 
 impl Calls {
+    pub fn add(&mut self, id: TxnId, call: ProcedureCall) {
+        if call.args.len() <= MAX_MOVED_BYTES {
+            self.unoffered.insert(id, call);
+        }
+    }
+
     /// For a request that is about to go to `hub`.
     pub fn offer(&mut self, cx: &Context, hub: Option<NodeId>, txn: &mut Txn) -> Option<Box<CallOffer>> {
         let call = self.take(txn.id).filter(|_| hub != Some(cx.me) && !txn.has_run())?;
@@ -39,21 +45,6 @@ impl Calls {
 }
 
 impl LocalMember {
-    pub fn submit_call(
-        &mut self,
-        cx: &mut Context,
-        declared: Wants,
-        reads: Reads,
-        within: Option<Duration>,
-        call: ProcedureCall,
-    ) -> Result<TxnId, Failure> {
-        let id = TxnId(self.last_txn + 1);
-        if call.args.len() <= MAX_MOVED_BYTES {
-            self.calls.unoffered.insert(id, call);
-        }
-        self.submit(cx, declared, reads, within).inspect_err(|_| drop(self.calls.take(id)))
-    }
-
     pub(super) fn has_offers(&self) -> bool {
         self.txns.values().any(|txn| txn.is_offered)
     }

@@ -36,7 +36,7 @@ use crate::admission::{Budget, Place, Places, TimeBounds};
 use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::Rare;
-use crate::types::client::{Call, Failure, MAX_WANTS, Mode, Reads, Trace, TxnId, Want, Wants};
+use crate::types::client::{Call, Failure, MAX_WANTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants};
 use crate::types::messages::{
     AcceptedRecords, Allowance, Answer, Ask, Grant, GrantId, OWN_BUSINESS, Report, ToHub, ToMember,
     TurnRequest,
@@ -95,6 +95,7 @@ impl LocalMember {
         declared: Wants,
         reads: Reads,
         within: Option<Duration>,
+        call: Option<ProcedureCall>,
     ) -> Result<TxnId, Failure> {
         let declared = txn::tidy(declared);
         if declared.len() > MAX_WANTS {
@@ -105,6 +106,9 @@ impl LocalMember {
         }
         self.last_txn += 1;
         let id = TxnId(self.last_txn);
+        if let Some(call) = call {
+            self.calls.add(id, call);
+        }
         let bounds =
             TimeBounds { submitted: cx.now, deadline: within.map_or(Time::NEVER, |span| cx.now + span) };
         let only_reads = !declared.is_empty() && declared.iter().all(|want| want.mode == Mode::Read);
@@ -435,11 +439,10 @@ impl LocalMember {
         unwanted: impl Fn(TxnId, TimeBounds) -> bool + Copy,
     ) {
         for (id, bounds) in self.places.remove_all(unwanted) {
-            cx.counters.failed += 1;
             self.calls.take(id);
             let unopened = Trace { directory: cx.now - bounds.submitted, ..Trace::default() };
             let trace = self.stepped_back.remove(&id).map_or(unopened, |mut txn| txn.close_trace(cx.now));
-            cx.effects.push(Effect::Client(Call::Done(id, Err(failure), trace)));
+            answer(cx, id, Err(failure), trace);
         }
     }
 
@@ -473,8 +476,7 @@ impl LocalMember {
         let mut txn = self.txns.remove(&id).expect("a transaction ends once");
         self.budget.release(id);
         self.calls.take(id);
-        *(if result.is_ok() { &mut cx.counters.committed } else { &mut cx.counters.failed }) += 1;
-        cx.effects.push(Effect::Client(Call::Done(id, result, txn.close_trace(cx.now))));
+        answer(cx, id, result, txn.close_trace(cx.now));
         txn.place
     }
 
@@ -502,6 +504,12 @@ impl LocalMember {
         ids.sort_unstable();
         ids
     }
+}
+
+/// The last that is said of a transaction.
+fn answer(cx: &mut Context, id: TxnId, result: Result<(), Failure>, trace: Trace) {
+    *(if result.is_ok() { &mut cx.counters.committed } else { &mut cx.counters.failed }) += 1;
+    cx.effects.push(Effect::Client(Call::Done(id, result, trace)));
 }
 
 /// Read-only inspection.

@@ -9,9 +9,9 @@ use super::session::SessionStage;
 use super::txn::{Hold, Run, RunState, Txn};
 use crate::context::Context;
 use crate::table::Map;
-use crate::types::client::{Call, Failure, Trace, TxnId};
+use crate::types::client::{Failure, Trace, TxnId};
 use crate::types::messages::{Ask, ToHub};
-use crate::types::{Effect, Rare, Time};
+use crate::types::{Rare, Time};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -140,8 +140,7 @@ impl LocalMember {
     fn fail_suspended(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
         if self.suspended.take(id).is_some() {
             self.stop_waiting(cx, id);
-            cx.counters.failed += 1;
-            cx.effects.push(Effect::Client(Call::Done(id, Err(failure), Trace::default())));
+            super::answer(cx, id, Err(failure), Trace::default());
         }
     }
 }

@@ -13,7 +13,6 @@ use crate::types::view::View;
 use crate::types::{Epoch, NodeId, ObjectId, Time};
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::Duration;
 
 #[derive(Default)]
 pub(crate) struct Roles {
@@ -45,14 +44,6 @@ impl Roles {
             }
             _ => cx.protocol_violation("a message came for a hub that is not here"),
         }
-    }
-
-    pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
-        self.hub.iter_mut().for_each(|hub| hub.link_broken(cx, peer));
-    }
-
-    pub fn note_round_trip(&mut self, cx: &mut Context, peer: NodeId, took: Duration) {
-        self.hub.iter_mut().for_each(|hub| hub.note_round_trip(cx, peer, took));
     }
 
     fn receive_directory(&mut self, cx: &mut Context, message: DirectoryMessage) {

@@ -4,14 +4,13 @@
 use super::Roles;
 use crate::directory::Vertex;
 use crate::types::messages::{DirectoryMessage, Down, Level, Message, Up};
-use crate::types::prefetch;
 
 const READ_AHEAD: usize = 24;
 
 impl Roles {
     /// Moves the next few messages to `ahead`, if prefetching for them would be of any use.
     pub fn read_ahead(&self, messages: &mut impl Iterator<Item = Message>, ahead: &mut Vec<Message>) {
-        if prefetch::IS_ON && !self.is_empty() {
+        if !self.is_empty() {
             ahead.extend(messages.take(READ_AHEAD).inspect(|message| self.prefetch(message)));
             ahead.iter().for_each(|message| self.prefetch_further(message));
         }

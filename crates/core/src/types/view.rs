@@ -92,10 +92,24 @@ impl View {
         self.cells.iter().position(|cell| cell.members.binary_search(&member).is_ok())
     }
 
+    /// The same, if that node is a hub.
+    pub fn cell_of_hub(&self, node: NodeId) -> Option<usize> {
+        self.hubs().position(|hub| hub == node)
+    }
+
+    pub fn is_hub(&self, node: NodeId) -> bool {
+        self.cell_of_hub(node).is_some()
+    }
+
+    /// In the order of their cells.
+    pub fn hubs(&self) -> impl Iterator<Item = NodeId> {
+        self.cells.iter().map(|cell| cell.hub)
+    }
+
     /// Every role that a view assigns, by the name that operators know it by, and whether this node has it.
     pub fn roles_of(&self, node: NodeId) -> [(&'static str, bool); 5] {
         [
-            ("hub", self.cells.iter().any(|cell| cell.hub == node)),
+            ("hub", self.is_hub(node)),
             ("site", self.sites.contains(&node)),
             ("root", self.root == node),
             ("home", self.shards.iter().any(|shard| shard.home == node)),
@@ -105,7 +119,7 @@ impl View {
 
     /// Whether the view ends if this node is lost: it has some role other than a standby's.
     pub fn needs(&self, node: NodeId) -> bool {
-        self.root == node || self.sites.contains(&node) || self.cells.iter().any(|cell| cell.hub == node)
+        self.root == node || self.sites.contains(&node) || self.is_hub(node)
     }
 
     pub fn shard_of(&self, object: ObjectId) -> usize {

@@ -225,7 +225,7 @@ impl Net {
 
     pub fn enter_view(&mut self, view: &View) {
         self.holds_role = view.holders.contains_key(&self.me.id);
-        self.hubs = view.cells.iter().map(|cell| cell.hub).collect();
+        self.hubs = view.hubs().collect();
         #[cfg(feature = "faults")]
         {
             self.injector.role_holders = view.holders.keys().copied().collect();

@@ -15,9 +15,8 @@ impl Driver {
     pub(super) fn submit(&mut self, now: Time, mut submission: Submission) {
         let declared = std::mem::take(&mut submission.declared);
         let within = submission.deadline.map(|deadline| deadline - now);
-        let accepted = self.guarded(|driver| match submission.call.clone() {
-            Some(call) => driver.node_mut().submit_call(now, declared, submission.reads, within, call),
-            None => driver.node_mut().submit(now, declared, submission.reads, within),
+        let accepted = self.guarded(|driver| {
+            driver.node_mut().submit(now, declared, submission.reads, within, submission.call.clone())
         });
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {

@@ -9,18 +9,16 @@ use std::sync::Arc;
 type ViewWatcher = Arc<dyn Fn(&View, bool) + Send + Sync>;
 
 #[derive(Default)]
-pub(crate) struct Watchers {
-    of_views: Vec<ViewWatcher>,
-}
+pub(crate) struct Watchers(Vec<ViewWatcher>);
 
 impl Watchers {
-    pub fn add_for_views(&mut self, watcher: ViewWatcher, node: &Node, workers: &mut WorkerPool) {
+    pub fn add(&mut self, watcher: ViewWatcher, node: &Node, workers: &mut WorkerPool) {
         tell_of_view(&watcher, node, workers);
-        self.of_views.push(watcher);
+        self.0.push(watcher);
     }
 
     pub(super) fn view_changed(&self, node: &Node, workers: &mut WorkerPool) {
-        self.of_views.iter().for_each(|watcher| tell_of_view(watcher, node, workers));
+        self.0.iter().for_each(|watcher| tell_of_view(watcher, node, workers));
     }
 }
 

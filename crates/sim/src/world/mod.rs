@@ -341,11 +341,7 @@ impl<B: Body> World<B> {
             }
             Input::Submit(open) => {
                 let (declared, within) = (open.body.declared(), open.within(now));
-                let submitted = match open.call() {
-                    Some(call) => node.submit_call(clock, declared, open.body.reads(), within, call),
-                    None => node.submit(clock, declared, open.body.reads(), within),
-                };
-                match submitted {
+                match node.submit(clock, declared, open.body.reads(), within, open.call()) {
                     Ok(txn) => assert!(txns.insert(txn, open).is_none(), "node {id} gave out {txn:?} twice"),
                     Err(failure) => self.end(id, open, Outcome::Failed(failure), Trace::default()),
                 }

@@ -344,12 +344,7 @@ impl ObjectTable {
         self.transfer(object).is_some()
     }
 
-    /// Zero for one that is not here.
-    pub fn size(&self, object: ObjectId) -> usize {
-        self.transfer(object).map_or(0, |transfer| transfer.value.len())
-    }
-
-    /// Of an object that a turn is cleared on, with nobody ahead.
+    /// Of an object that a turn is cleared on.
     pub fn value(&self, object: ObjectId) -> &Value {
         &self.transfer(object).expect("a cleared object is here").value
     }

@@ -10,10 +10,6 @@ impl Turn {
     pub fn is_expired(&self, now: Time) -> bool {
         self.request.deadline_ms.is_some_and(|ms| self.age_us(now) >= u64::from(ms) * 1000)
     }
-
-    fn age_us(&self, now: Time) -> u64 {
-        self.request.age_us.saturating_add(now.0 - self.opened.0)
-    }
 }
 
 impl Turns {
@@ -58,13 +54,13 @@ impl Turns {
         else {
             unreachable!("a turn that ends with its offer has been hosted");
         };
-        let arrived = turn.last_arrival.max(turn.admitted);
+        let (travel_us, wait_queue_us) = turn.waited_us();
         let result = CallResult {
             txn: turn.request.ask.txn,
             value: result,
             age_us: turn.age_us(now),
-            travel_us: arrived.0 - turn.admitted.0,
-            wait_queue_us: turn.granted.0.saturating_sub(arrived.0),
+            travel_us,
+            wait_queue_us,
         };
         (writes, result)
     }

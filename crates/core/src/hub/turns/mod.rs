@@ -109,6 +109,16 @@ impl Turn {
         self.hot || self.request.wants.iter().any(|want| table.is_awaited_after(want.object, number))
     }
 
+    fn age_us(&self, now: Time) -> u64 {
+        self.request.age_us.saturating_add(now.0 - self.opened.0)
+    }
+
+    /// From its admission to its grant: the time for which its objects travelled, and the rest.
+    fn waited_us(&self) -> (u64, u64) {
+        let arrived = self.last_arrival.max(self.admitted);
+        (arrived.0 - self.admitted.0, self.granted.0.saturating_sub(arrived.0))
+    }
+
     fn is_out(&self) -> bool {
         matches!(self.stage, TurnStage::Granted | TurnStage::Reported(_))
     }
@@ -256,9 +266,8 @@ impl Turns {
         if !was_mistaken || !turn.request.is_for_client() || turn.request.uses_token {
             return None;
         }
-        let age_us = turn.request.age_us.saturating_add(cx.now.0 - turn.opened.0);
         cx.reached(Rare::SlowMemberTurnGivesWay);
-        let again = (turn.member_index, TurnRequest { age_us, ..turn.request.clone() });
+        let again = (turn.member_index, TurnRequest { age_us: turn.age_us(cx.now), ..turn.request.clone() });
         self.drop_turn(cx, number, sessions);
         Some(again)
     }
@@ -268,7 +277,7 @@ impl Turns {
         let turn = self.turns.get_mut(&number).expect("a turn that is ready is open");
         turn.request.wants.iter().for_each(|want| table.prefetch(want.object));
         turn.request.wants.iter().for_each(|want| table.prefetch_value(want.object));
-        turn.bytes = turn.request.wants.iter().map(|want| table.size(want.object)).sum();
+        turn.bytes = turn.request.wants.iter().map(|want| table.value(want.object).len()).sum();
         let window = self.windows.entry(turn.member_index).or_default();
         if turn.bytes > MAX_READ_BYTES {
             cx.send(sessions.id(turn.member_index), ToMember::Refused(turn.request.ask, Failure::TooLarge));
@@ -316,14 +325,14 @@ impl Turns {
         let (id, member) = (GrantId { turn: number, attempt: turn.attempt }, sessions.id(turn.member_index));
         let at_hand =
             (turn.request.wants.iter()).filter(|want| turn.after.iter().all(|ahead| ahead.0 != want.object));
-        let arrived = turn.last_arrival.max(turn.admitted);
+        let (travel_us, wait_queue_us) = turn.waited_us();
         let grant = Grant {
             ask: turn.request.ask,
             id,
             objects: at_hand.map(|want| (want.object, table.value(want.object).clone())).collect(),
             hot: turn.hot,
-            travel_us: arrived.0 - turn.admitted.0,
-            wait_queue_us: cx.now.0.saturating_sub(arrived.0),
+            travel_us,
+            wait_queue_us,
         };
         cx.counters.object_hops += if member == cx.me { 0 } else { grant.objects.len() as u64 };
         cx.send_if(turn.hot, member, ToMember::Grant(Box::new(grant)));

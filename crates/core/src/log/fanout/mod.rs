@@ -156,7 +156,7 @@ impl Fanout {
             }
             (ToFanout::Fetch(..), _) => {}
             (ToFanout::Fetched(fetched), _) => {
-                if view.cells.iter().any(|cell| cell.hub == fetched.fetch.decoder) {
+                if view.is_hub(fetched.fetch.decoder) {
                     cx.send_now(fetched.fetch.decoder, ToLoader::Fragments(from, fetched));
                 }
             }
@@ -209,7 +209,7 @@ impl Fanout {
         from: NodeId,
         cell_fragments: CellFragments,
     ) {
-        let Some(origin) = view.cells.iter().position(|cell| cell.hub == from) else { return };
+        let Some(origin) = view.cell_of_hub(from) else { return };
         let block_len = cell_fragments.block_len as usize;
         let copies = if code::is_replicated(block_len, view.k) { 1 } else { self.streams.len() };
         let sound = cell_fragments.fragments.len() == copies * code::fragment_len(block_len, view.k);
@@ -357,7 +357,7 @@ impl Fanout {
         }
         // A large epoch reaches its origin's cell first, which must then wait for the others.
         if !self.slots.is_empty() && cx.now < cx.outbox.own_busy_at() + cx.settings.timing.suspect_after / 4 {
-            view.cells.iter().for_each(|cell| cx.send(cell.hub, ToFanout::Busy));
+            view.hubs().for_each(|hub| cx.send(hub, ToFanout::Busy));
         }
         if self.slots.front().is_none_or(|slot| slot.missing > 0) {
             return;

@@ -51,7 +51,7 @@ impl Quorum {
         counts: &[(Epoch, u16)],
         state: CellState,
     ) {
-        let Some(cell) = view.cells.iter().position(|cell| cell.hub == from) else { return };
+        let Some(cell) = view.cell_of_hub(from) else { return };
         let before = (self.durable, self.cluster);
         self.add(cell, counts, state);
         if (self.durable, self.cluster) == before {

@@ -56,7 +56,7 @@ enum LoadStage {
 
 impl RecoveryCoordinator {
     pub fn receive(&mut self, cx: &mut Context, view: &View, from: NodeId, message: ToRoot) {
-        if !view.cells.iter().any(|cell| cell.hub == from) {
+        if !view.is_hub(from) {
             return;
         }
         let stage = match message {
@@ -156,5 +156,5 @@ impl RecoveryCoordinator {
 }
 
 fn tell_hubs(cx: &mut Context, view: &View, message: ToLoader) {
-    view.cells.iter().for_each(|cell| cx.send_now(cell.hub, message.clone()));
+    view.hubs().for_each(|hub| cx.send_now(hub, message.clone()));
 }

@@ -71,7 +71,7 @@ impl Walks {
         let expires = cx.now + SNAPSHOT_IDLE;
         self.snapshots
             .insert(snapshot_id, OpenSnapshot { asker, epoch, next: ObjectId(0), pages: 0, expires });
-        view.cells.iter().for_each(|cell| cx.send(cell.hub, Scanning::BeginSnapshot(snapshot_id, epoch)));
+        view.hubs().for_each(|hub| cx.send(hub, Scanning::BeginSnapshot(snapshot_id, epoch)));
         snapshot_cursor(snapshot_id, 0)
     }
 
@@ -130,7 +130,7 @@ impl Walks {
         for (snapshot_id, _) in
             self.snapshots.extract_if(.., |&snapshot_id, snapshot| is_over(snapshot_id, snapshot))
         {
-            view.cells.iter().for_each(|cell| cx.send(cell.hub, Scanning::EndSnapshot(snapshot_id)));
+            view.hubs().for_each(|hub| cx.send(hub, Scanning::EndSnapshot(snapshot_id)));
         }
     }
 }

@@ -45,7 +45,7 @@ messages! {
 impl Message {
     /// Whether a hot object's next step waits for it.
     pub fn is_awaited(&self) -> bool {
-        matches!(self, Message::Member(message) if message.is_handoff())
+        matches!(self, Message::Member(ToMember::OrderHandoff { .. } | ToMember::Handoff { .. }))
     }
 
     /// No more than its length, and close to that if it carries the values of many objects.

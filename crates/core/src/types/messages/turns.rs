@@ -145,10 +145,6 @@ impl ToMember {
         }
     }
 
-    pub(super) fn is_handoff(&self) -> bool {
-        matches!(self, ToMember::OrderHandoff { .. } | ToMember::Handoff { .. })
-    }
-
     pub(super) fn value_bytes(&self) -> usize {
         match self {
             ToMember::Grant(grant) => grant.objects.iter().map(|(_, value)| value.len()).sum(),
