@@ -22,7 +22,7 @@ fn no_body_mixes_values_and_no_update_is_lost() {
     let try_seed =
         |seed| catch_unwind(|| storm(seed, None)).unwrap_or_else(|_| panic!("storm {seed} failed"));
     let fallen: u64 = (0..STORMS).into_par_iter().map(try_seed).sum();
-    assert!(fallen > STORMS / 2, "only {fallen} turns fell with the one that handed off to them");
+    assert!(fallen > STORMS * 10, "only {fallen} turns fell with the one that handed off to them");
 }
 
 #[test]
