@@ -82,5 +82,5 @@ Older entries, and their file names, use older words and paths: *round* for epoc
 | [Redis in the simulator](redis-simulation.md) | Real sessions under random faults, and a search for the order that explains them |
 | [The checker](checker.md), [measuring](measuring.md) | Verifying every answer of a benchmark without disturbing it |
 | [A second reading](review-of-fixes.md) | What the fixes of sixteen bugs had missed, and whether the changed tests are as strict |
-| [The audit](audit.md) | The promises, checked from outside |
+| [The audit](audit.md), [changed tests](changed-tests.md) | The promises, checked on real processes |
 | [Fuzzing](fuzzing.md) | Clients, peers and disks that lie |

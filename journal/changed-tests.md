@@ -1,0 +1,86 @@
+# Changed fault tests
+
+**Decision.** When a fault test fails, we fix the system. If the test itself is wrong, we replace it with one as strict, and one of us who did not write the change judges that.
+The best proof is to remove the rule that the test guards, and see it fail. This entry has the verdicts given during [our audits](audit.md). [A later reading](review-of-fixes.md) has its own.
+
+## The problem
+A test that is changed until it passes proves nothing, and its author is the last to notice. These readings found five changes that were less strict, and one new story that could not fail.
+
+## Less strict, or unable to fail
+| Changed test | Verdict |
+|---|---|
+| Random runs excused doubt on the far side of a long partial partition | It excused that whole side for the rest of the run, even nodes that reach their hub and the leader. Safety was checked as before. It has been narrowed twice: see `stranded.rs` below |
+| Two unit tests went with the member's backlog | Four stories test the admission queue, but nothing replaces the bound of 3 s on holding back. A blocked window lets in a windowful every 200 ms |
+| A new story of a leader that gives way | It passed without the rule. Its wiped nodes were never readmitted, so the leader just lost its majority. It stays under a true name, and a new one fails without the rule. There a commit waits 7.4 s |
+| The audit's `blackout` | It no longer demanded a start with every node, harmed disks among them. It now demands both |
+| `large_values.rs` | After it had once ended in doubt on a busy disk, a new default gave it a lease of 200 s. It has its 8 s again, and that failure is unexplained |
+| A lone transaction on 9 nodes may take 12 hops, not 6 | It is no fault test. It records a real cost of [the new layout](small-clusters.md) |
+
+## Promises that changed
+| Changed promise | Was it kept? |
+|---|---|
+| No client can see anything of a dry run | **No, twice. Fixed.** A `math.randomseed` reached the real run, through C's generator. And wrong guesses could put a script over a limit. Errors, endless loops and memory leave no trace. A script may still wait for a key that it does not need, and the promise now says so |
+| A member whose round trip is over 100 ms may be refused | This widens what counts as overload: it is refused idle objects too. And **one whose link had recovered was still refused, for 10 s. [Fixed](slow-nodes.md#many-clients-on-slow-members).** A member that is starved of processor time looks slow, and is refused while it is so and lines are long |
+| A cut-off node's oldest transaction may wait 11.5 s | Weaker than 8 s, in return for not refusing early. The audit still allows 12 |
+| The lease: `stranded.rs`, four stories, and the fourth promise's fine print | Yes for the new text, which **promises less:** a node that is cut off during a pause may give up under 8 s after its cut |
+
+The second and third rows are superseded by [push-back](push-back.md) and [the lease](link-health.md#one-lease). Until then random runs accepted `Overloaded` from any node at any time, so only stories could find a needless refusal.
+
+## The other verdicts
+Oldest first. The numbered traps are in [`docs/traps.md`](../docs/traps.md).
+
+### Up to the fourth audit
+| Changed test | As strict? |
+|---|---|
+| Traps 7 and 11 got scripts that reach their traps; a paused member's window is counted in epochs, not bytes | Yes. Each fails when we remove the rule that it guards |
+| Traps 4 and 18 sharpened; k expected to be 200; a slower disk in the long change of membership; when a random change counts as done | Yes, by reading |
+| Trap 19 was reordered | It gained one order of events and lost the other. Both now run |
+| Random runs count newcomers against the minority | It draws fewer faults. The promises now say the same |
+| The excuse for a partial partition, narrowed (`stranded.rs`) | Yes: only a node that lacks its hub or the leader. It was still a little wider than the promise: 4 s in all, not 8 s on end, and for the rest of the run |
+| Trap 19's restored order | Yes, by a later reading: the same steps and assertions as at first |
+| The priority token's two stories got a crowd of 12 writers, since a reservation now beats one | Yes for the token: assertions and limits are unchanged. But the retry bound lost its lone writer that never pauses. That story is back, and passes |
+| The excuse for a partial partition: 7 s on end, not 4 s in all, and until 2 s after the node is back, not for good | Stricter, but for one thing: it also excused the far side while there was *no* leader, and so would have hidden a partition that prevents elections. We took that out, and 24,000 runs pass |
+| Random changes of membership must end as the operator last said | Stricter |
+| Random runs draw reroutes, a short scrub and a small backlog | More is covered. The new draw gives every seed another run, but no test pins a seed's fate |
+| A newcomer counts against the faults' budget once it is placed in a view | The test was wrong: it could strike f nodes beside a newcomer that had not caught up, which the first promise counts as f + 1. Faults still strike during growth. The same 4,000 seeds draw 23,475 faults, against 23,545 |
+| The log's three cells are pinned to five nodes each | Yes: that is the layout that they had. With every role holder a hub, those stories are not run; random runs and the audit are |
+| The sizes of cells that placement must give | Yes: the old cases remain, with the size set, and the new layout has its own |
+| Two hubs that cannot talk: two views in all, not three | Stricter |
+| The story of a view change's backlog, and a third of the random runs, narrow the hub's window in place of the member's | Yes. No assertion changed, and this window binds at all times |
+| The audit ends with three partial partitions | More is covered, and each seed keeps its earlier episodes in their order. In two halves only the leader must commit; that all others do is left to a story |
+
+### From d367c10 to c8b7684
+The reader broke rules on purpose, to see what noticed. The priority token's two stories now run with reservations off, since a reservation beats their crowd. Their workloads and assertions are unchanged.
+
+| Changed test | As strict? |
+|---|---|
+| The excuse for a partial partition counts through changes of leader and hub | The old one was wrong: it blamed a node that had heard no leader for 8 s. The new one is **a little wider**, as it must be: up to half of a spell may have another cause. But with nodes giving up after 6 s, both fail the same 23 of 400 skewed seeds |
+| Skewed campaigns, and a small machine's share of seeds | More is covered. Ordinary seeds draw the same faults, and as many run |
+| The token's two stories run without reservations | With reservations both fail, having no token to test. Without, one fails if a fenced holder keeps its pins, and the other if pins hold nobody back. **Neither notices if the holder loses its rank over reservations.** Random runs do (41 of 2,000), and now a unit test |
+| Every fifth random seed has no reservations | Yes, though a fifth fewer run as we ship. 374 of 2,000 seeds reach the token, against 265 with reservations on in all |
+| The silent fall of a pre-granted turn is hunted in storms | Stricter: it must be caught as a lost update or a mixed state, and the same storms must pass without it. At one catch in 6,000, the old hunt would have missed once in 30 |
+| The packet fuzzer mangles three times in four inside the batch | Yes, by reading. The rest is mangled whole as before, and now some illegible packets are delivered too |
+| A counter's name, and a packet spelt out in the network's tests | Yes: no assertion changed |
+
+### From `7b497a5` to `56bebfa`
+No existing fault test's limit, timing, workload or seed changed, and neither did the simulator's judge. One story of a split vote gained a message's new field. Random runs and the
+fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves the default plan before the shuffle, so old seeds keep their episodes. The new planted bug is hunted in a test of its own.
+
+### Up to `2450e01`
+| Changed test | As strict? |
+|---|---|
+| `Fade` | Stricter. It excuses only the home that it cuts off, which counts against the minority |
+| [The second reading's](review-of-fixes.md) tightenings; `36b47e8` | Stricter, by reading. A crawling node's wait during its crawl has had no limit since `779c5be`, as the fifth promise now says |
+| Trap 5 | Yes. The old story's epoch is stored, and now rightly counts on both shards; a second story drops it. It fails if a home applies early |
+| The interrupted rebuild | Yes. The old timing no longer interrupts one. The new one resumes midway, and fails if that skips epochs |
+| Trap 8, and the turn that is pre-granted again | Yes. Under the ring the old stories miss their situations. The new ones fail without their rules |
+| The judge's list of schedulers; `2450e01` | Yes. The second makes modelled machines keep the time to give up that a run sets, and its story fails without it |
+| The random plan's new intervals | As strict, but no run paced the tree and not the cells, as a cluster with cores to spare does. A sixth now do |
+
+### Up to `229c045`
+| Changed test or promise | As strict? |
+|---|---|
+| The slow link in `isolation.rs` | Its limits were raised after its first draft failed. The 500 ms is the target for `limp.toml`; the sixth is fitted, so it shows only a regression |
+| A repaired disk ends a frozen twin; the Redis checker may search 16 times as long | Yes. No assertion changed, though a twin no longer returns after a repair |
+| Standbys and slow holders in the views' tests; exact counts of retries; the sites that get a hub; the split root's tests | They follow changes of design. No promise lost a check |
+| Calls in doubt; snapshots in stories; traps 35 and 38; the rot story; the starving writer; new random draws; the stability check | Yes, or stricter, by reading |
