@@ -42,7 +42,6 @@ fn listed<'a>(lines: impl Iterator<Item = &'a String>) -> String {
 }
 
 #[test]
-#[ignore = "no format is pinned yet"]
 fn the_source_has_the_newest_format_and_still_reads_the_older_ones() {
     let (present, newest) = (present_schema(), format("NEWEST"));
     assert!(

@@ -26,7 +26,6 @@ struct Fleet {
 }
 
 #[test]
-#[ignore = "no build is pinned yet"]
 fn a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised() {
     let Some(old) = Build::previous() else { return say_skipped("the git history") };
     let new = Build::at(env!("CARGO_BIN_EXE_harbor").into());
@@ -80,7 +79,6 @@ fn a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised()
 
 /// A value may lie untouched through any number of upgrades, and a backup on a shelf.
 #[test]
-#[ignore = "no format is pinned yet"]
 fn the_backup_and_the_values_of_every_format_are_still_read() {
     let scratch = tempfile::tempdir().unwrap();
     let open = |name: &str| {
