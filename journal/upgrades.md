@@ -50,6 +50,13 @@ Nothing rewrites old data. A value can lie untouched for years, so readers of *s
 The files of a released format change only with a rename. Those of an unreleased one may be deleted, and written again.
 To drop an old writer, raise `OLDEST`, to no more than the previous release's `NEWEST`. The HTTP port's JSON is read by the releases on either side, so a new field there needs a default.
 
+## The first change: format 27
+We made one real change after pinning format 26, to see the mechanism carry it. Each entry of a checkpoint named its epoch, though nearly all in a block have the same. Now a repeat is one byte, in a tag that was never written.
+That saves up to 3 bytes of an entry once a cluster has logged a million epochs. It is a small gain, and we did not measure it. We chose it because it is unforgiving: blocks cross the wire and lie on every disk,
+and an old build would not refuse the new tag, but take it for epoch 0 and drop the object.
+
+The change is ten lines in `log/block.rs`. With its test of the format removed, the two-builds test failed as it should: rolled back, the old build had lost a value.
+
 ## What is tested
 The two-builds test starts five nodes of the previous build, with a bank's transfers on all of them. It replaces them one by one, and no other node may refuse anything. It rolls one back, and then cold-starts the old build on
 the new one's disks, and the new on the old one's. It raises the format, checks that the old build is refused with its directory unchanged, and cold-starts again. The books and a value of every kind are checked throughout.
@@ -57,7 +64,7 @@ the new one's disks, and the new on the old one's. It raises the format, checks 
 In seven runs, on a busy 32-core EPYC virtual machine, the longest wait on another node was 3 to 127 ms while a node was replaced (over 30 in only two of 42), and 9 to 37 ms while the format rose.
 That is five clients and little data; `--nocapture` prints it. We have not upgraded a large cluster.
 
-Not covered: a change of *meaning* with no change of shape shows only if that test happens to exercise it. The simulator runs one build.
+Not covered: a change of *meaning* with no change of shape shows only if that test happens to exercise it. The simulator runs one build, which plays the older by using its format. There the format rises under load while the leader dies, a home and its standby are wiped, or the power fails.
 
 ## What we got wrong
 - A node that met a format that it did not speak stopped its process. The test that garbles messages then stopped healthy nodes with one bad byte in a snapshot. Now such a log is refused like any other unsound one.

@@ -6,8 +6,11 @@
 
 use super::code::fragment_len;
 use crate::types::messages::{CheckpointEntry, ShardUpdate, Write};
-use crate::types::{Epoch, ObjectId, Value};
+use crate::types::{Epoch, Format, ObjectId, Value};
 use std::cmp::Reverse;
+
+/// The tag of a checkpoint's entry that has the epoch of the one before it. No entry belongs to epoch 0.
+const SAME_EPOCH: u64 = 1;
 
 /// About how many bytes an object with this value takes in a block.
 pub(super) fn weight(value: &Value) -> usize {
@@ -28,9 +31,13 @@ pub(super) fn add_writes(block: &mut Vec<u8>, writes: &[Write]) {
     }
 }
 
-pub(super) fn add_checkpoint(block: &mut Vec<u8>, entries: &[CheckpointEntry]) {
+pub(super) fn add_checkpoint(block: &mut Vec<u8>, entries: &[CheckpointEntry], format: Format) {
     block.reserve(entries.iter().map(|entry| weight(&entry.value) + 4).sum());
-    entries.iter().for_each(|entry| add(block, entry.object, entry.epoch.0 << 1 | 1, &entry.value));
+    let mut last = None;
+    for entry in entries {
+        let is_repeat = last.replace(entry.epoch) == Some(entry.epoch) && format >= Format::SHORT_CHECKPOINTS;
+        add(block, entry.object, if is_repeat { SAME_EPOCH } else { entry.epoch.0 << 1 | 1 }, &entry.value);
+    }
 }
 
 /// The lowest bit of `tag` tells a checkpoint's entry from a write. The rest is its epoch, or its version.
@@ -41,15 +48,19 @@ fn add(block: &mut Vec<u8>, object: ObjectId, tag: u64, value: &Value) {
 
 /// Adds the block's contents to the updates of the wanted shards. `by_shard` has a place for every shard.
 pub(super) fn split(mut block: &[u8], by_shard: &mut [Option<ShardUpdate>]) -> Option<()> {
+    let mut epoch = Epoch(0);
     while !block.is_empty() {
         let (object, rest) = block.split_first_chunk()?;
         let ((tag, value), rest) = postcard::take_from_bytes::<(u64, &[u8])>(rest).ok()?;
         block = rest;
+        if tag & 1 == 1 && tag != SAME_EPOCH {
+            epoch = Epoch(tag >> 1);
+        }
         let object = ObjectId(u64::from_le_bytes(*object));
         let Some(update) = &mut by_shard[object.shard(by_shard.len())] else { continue };
         match (tag & 1, value.into()) {
             (0, value) => update.writes.push(Write { object, version: tag >> 1, value }),
-            (_, value) => update.checkpoint.push(CheckpointEntry { object, epoch: Epoch(tag >> 1), value }),
+            (_, value) => update.checkpoint.push(CheckpointEntry { object, epoch, value }),
         }
     }
     Some(())
@@ -74,4 +85,34 @@ fn put_len(bytes: &mut Vec<u8>, len: usize) {
 
 fn take_len(bytes: &[u8]) -> Option<(usize, &[u8])> {
     postcard::take_from_bytes::<u32>(bytes).ok().map(|(len, rest)| (len as usize, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_format_has_its_bytes_and_each_shard_gets_its_entries_epochs() {
+        let entries = [(1, 300), (u64::MAX, 300), (u64::MAX - 1, 301)].map(|(object, epoch)| {
+            CheckpointEntry { object: ObjectId(object), epoch: Epoch(epoch), value: b"v"[..].into() }
+        });
+        for (format, second_tag) in [(Format::FIRST, &[0xd9, 4][..]), (Format::SHORT_CHECKPOINTS, &[1])] {
+            let mut block = Vec::new();
+            add_checkpoint(&mut block, &entries, format);
+            let tags = [&[0xd9, 4], second_tag, &[0xdb, 4]];
+            let parts = entries
+                .iter()
+                .zip(tags)
+                .map(|(entry, tag)| [&entry.object.0.to_le_bytes(), tag, b"\x01v"].concat());
+            assert_eq!(block, Vec::from_iter(parts).concat());
+
+            for entry in &entries {
+                let (mut by_shard, shard) = (vec![None; 64], entry.object.shard(64));
+                by_shard[shard] = Some(ShardUpdate::default());
+                split(&block, &mut by_shard).unwrap();
+                let found = by_shard[shard].take().unwrap().checkpoint;
+                assert!(found.iter().any(|it| (it.object, it.epoch) == (entry.object, entry.epoch)));
+            }
+        }
+    }
 }

@@ -14,10 +14,13 @@ pub struct Format(pub u32);
 impl Format {
     /// What was stored in this format or any later one stays readable for ever. Lower numbers were never released.
     pub const FIRST: Format = Format(26);
+    /// A checkpoint's entry in a block may leave out its epoch.
+    pub const SHORT_CHECKPOINTS: Format = Format(27);
+
     /// The oldest that a cluster may use, if this build is to be one of its nodes.
     pub const OLDEST: Format = Format(26);
     /// The newest that this build speaks. A new cluster begins with it.
-    pub const NEWEST: Format = Format(26);
+    pub const NEWEST: Format = Format(27);
 
     /// For a build that speaks formats up to `newest`: why it cannot be part of a cluster in this one.
     pub fn objection(self, newest: Format) -> Option<String> {
