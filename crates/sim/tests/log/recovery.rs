@@ -184,6 +184,24 @@ fn fragments_that_rot_under_running_nodes_are_fetched_from_others() {
 }
 
 #[test]
+fn a_fetch_that_meets_rot_is_repeated_though_long_reports_keep_the_links_busy() {
+    let mut story = Story::with(Setup::new(7).with(|settings| {
+        settings.limits.segment_bytes = 16 << 10;
+        settings.limits.window_bytes = 1024;
+    }));
+    let (_, others) = hub_and_others(&story);
+    fill(&mut story, others[0], 2000);
+    cut_all_power(&mut story);
+    let rebuilt = story.reached(Rare::ShardRebuiltFromFragments);
+    start_all(&mut story);
+    story.run_until("it is rebuilding", |story| story.reached(Rare::ShardRebuiltFromFragments) > rebuilt);
+    let (hub, _) = hub_and_others(&story);
+    (0..10).for_each(|_| story.rot(hub));
+    expect_filled(&mut story, 2000);
+    assert!(story.reached(Rare::FetchTimedOut) > 0);
+}
+
+#[test]
 fn a_member_that_died_while_joining_is_not_counted_as_a_lost_disk() {
     let mut story = Story::new(3);
     fill(&mut story, NodeId(0), 40);

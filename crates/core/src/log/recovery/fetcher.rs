@@ -18,7 +18,8 @@ use std::collections::{BTreeMap, VecDeque};
 const BATCH_SEGMENTS: u64 = 4;
 /// Repeats without progress before it asks for a new view, and so for fresh reports.
 const ATTEMPTS: u32 = 3;
-/// In a live view, transactions may keep links busy for ever. So that puts off a repeat for only so many timeouts.
+/// Transactions, or the members' repeated reports, may keep links busy for ever. So that puts off a repeat for only
+/// so many timeouts.
 const LONGEST_WAIT: u32 = 32;
 
 #[derive(Default)]
@@ -42,7 +43,12 @@ impl Fetcher {
     /// more.
     pub fn note_headway(&mut self, cx: &Context) {
         let timeout = cx.settings.timing.suspect_after;
-        if !self.is_rebuilding || cx.now - self.asked_at < timeout * LONGEST_WAIT {
+        let mut longest = timeout * LONGEST_WAIT;
+        if !self.is_rebuilding {
+            // Before the view is live, the links may simply be slow, and a new view would only begin again.
+            (longest, self.attempts) = (longest * (1 << self.misses.min(8)), 0);
+        }
+        if cx.now - self.asked_at < longest {
             self.deadline = cx.now + timeout * 2;
         }
     }
