@@ -45,8 +45,15 @@ Later promises added these checks.
 | A hub that is cut off answers no read, even while nobody writes | `lull`. With `AnswerRollCallAlone` planted, it finds a cycle |
 | A cold start without one member of an even cluster, or without those written off | `blackout` |
 | A hub flushes for its members; a shard is rebuilt while others serve | The last runs below, but with no loss of power |
+| No wake-up is lost, whatever fails | `--queues`. No pop may stay open for 12 s beside an item, or after its timeout. Only a pause, a crawl or a partial partition of its own node excuses it |
+| An item is delivered once, and in order | Each item that nobody got needs a pop of its own, which ended in doubt while the item was there. Half of the pops carry a token, and so never end in doubt |
+| A timeout's nil is a read | It never comes early, nor if an item was there from the timeout to the reply |
+| A large collection is one value, and a range has no phantoms | `--collectors`. Every read shows whole steps of each writer, in order, and as many members as its length says. All steps and reads have one strictly serial order |
+| `COPY`, `RENAME` and `DEL` work on large ones | A collection is often replaced by its own copy, under its writers. Another copy is renamed, and read later |
+| Their parts are hidden | `KEYS` and `SCAN` list every collection and nothing else. In the end both agree with `DBSIZE` |
+| While a node restarts, no other refuses anything | `rolling` |
 
-**It does not check** scans, backups, expiry, clocks, the limits on sizes, the 10 minutes of a token, a forced start, rolling restarts, full or slow disks, one-way cuts, or a loss of power.
+**It does not check** `HSCAN` and its like, whether the memory of a deleted collection comes back, what idle waiters cost, the library's waiting and collections, backups, expiry, clocks, the limits on sizes, the 10 minutes of a token, a forced start, full or slow disks, one-way cuts, or a loss of power.
 Throwaway scripts covered some of those in [the runs](#the-runs); they are not in this repository. It judges the bound on retries from 3 s of calm a run. `harbor-audit remote` judges answers, but not how long they took, or who may be in doubt.
 
 ## The method
@@ -57,9 +64,9 @@ clients up *before* it has anything stale to tell them, so a new client arrives 
 
 Faults come in episodes (`faults/episodes.rs`): kill, wipe, rewind, corrupt, pause, isolate or slow up to the largest minority, half the
 time role holders first; one minority's disks straight after another's; blows during recovery; killing everything; changes of
-membership; two kinds beyond the budget; and last, three kinds of partial partition. Three more, `crawl`, `stand-in` and `lull`, run only if asked for.
+membership; two kinds beyond the budget; and last, three kinds of partial partition. Four more, `crawl`, `stand-in`, `lull` and `rolling`, run only if asked for.
 
-So do four kinds of client, so that every old seed keeps its load.
+So do six kinds of client, so that every old seed keeps its load.
 
 | Option | Clients that |
 |---|---|
@@ -67,6 +74,14 @@ So do four kinds of client, so that every old seed keeps its load.
 | `--lockers` | Watch only a key that comes and goes |
 | `--large` | Write 15 MB at a time |
 | `--library` | Use typed values, deadlines, undeclared bodies and procedures on the Redis clients' keys. They need nodes that embed the library: `--harbor target/release/examples/library_node` |
+| `--queues` | Wait in blocking pops, on lists and sorted sets |
+| `--collectors` | Share a hash, a set, a sorted set and lists, each of up to some hundred objects |
+
+**A lost wake-up is easily hidden:** by the next push, a timeout, another popper that comes back, or the next view change. So a queue gets no push until it is empty, most pops have no timeout,
+on some queues a popper takes only one item of each push, and after each episode every queue must deliver once more.
+
+**Appending would not test a collection,** for its writers would all meet at its end, and nothing would shrink. So each writer keeps a stack of scattered members, which grows and shrinks by a fixed rule.
+Its newest member tells how many steps a read has seen. Each step then counts as an append to a list of its own, and the same checker looks for a cycle.
 
 ## Can it fail?
 The checker has a test for each anomaly. For the whole audit, we built `harbor` with each of the simulator's planted bugs, and gave it one

@@ -3,13 +3,17 @@
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 use std::{fmt, fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
 use crate::history::NodeId;
 use crate::load::Server;
+
+const STOPS_WITHIN: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
     pub program: PathBuf,
@@ -80,6 +84,18 @@ impl Cluster {
 
     pub fn start(&self, node: NodeId) -> Result<()> {
         self.run(&format!("cluster start --node {node}")).map(drop)
+    }
+
+    /// By SIGTERM, as the runbook says. Returns once the process has ended.
+    pub fn stop(&self, node: &Node) -> Result<()> {
+        let pid = node.pid.and_then(|pid| Pid::from_raw(pid.cast_signed())).context("it has no process")?;
+        kill_process(pid, Signal::TERM)?;
+        let began = Instant::now();
+        while self.status()?.nodes.iter().any(|now| now.pid == node.pid) {
+            ensure!(began.elapsed() < STOPS_WITHIN, "node {} does not stop", node.id);
+            thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
     }
 
     /// Applies a fault to all of `nodes` at once. If they are isolated, each run of consecutive ids forms an island.

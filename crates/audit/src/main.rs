@@ -27,7 +27,7 @@ struct Local {
     #[arg(long)]
     seed: Option<u64>,
     /// What to do to each cluster; by default, every kind once and the short ones thrice, in random order
-    /// but for the partial partitions, which come last, and `crawl` and `stand-in`, which are left out
+    /// but for the partial partitions, which come last, and `crawl`, `stand-in`, `lull` and `rolling`, which are left out
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<Episode>,
     #[command(flatten)]
@@ -94,7 +94,7 @@ impl Local {
             episodes = [Episode::value_variants(), &short, &short].concat();
             episodes.retain(|episode| {
                 !partial.contains(episode)
-                    && ![Episode::Crawl, Episode::StandIn, Episode::Lull].contains(episode)
+                    && ![Episode::Crawl, Episode::StandIn, Episode::Lull, Episode::Rolling].contains(episode)
             });
             fastrand::Rng::with_seed(seed).shuffle(&mut episodes);
             episodes.extend(partial);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use fastrand::Rng;
 
-use crate::check::{Promise, Violation, check, longest_wait, most_conflicts};
+use crate::check::{Promise, Violation, check, longest_wait, longest_waking, most_conflicts};
 use crate::cluster::{Cluster, Node};
 use crate::faults::{Episode, FaultInjector};
 use crate::history::{Answer, History, Request, State, Way};
@@ -124,6 +124,13 @@ impl fmt::Display for Verdict {
             self.count(|answer| *answer == Answer::DeadlineMissed),
             longest_wait(&self.history).map_or(Duration::ZERO, |(wait, _)| wait),
         )?;
+        if let Some((wait, _)) = longest_waking(&self.history) {
+            let pops = self.history.requests.iter().filter(|request| request.txn.way == Way::BlockingPop);
+            write!(f, "; {} blocking pops, at most {wait:.1?} late", pops.count())?;
+        }
+        if !self.history.collection_calls.is_empty() {
+            write!(f, "; {} calls on collections", self.history.collection_calls.len())?;
+        }
         let moved = self.history.requests.iter().filter(|request| request.moved).count();
         if moved > 0 {
             write!(f, "; hubs ran {moved} calls")?;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use harbor_audit::Episode::{self, *};
-use harbor_audit::{Clients, Plan, audit};
+use harbor_audit::{Clients, History, Plan, audit};
 
 #[test]
 fn three_nodes_keep_every_promise() {
@@ -28,7 +28,7 @@ fn nine_nodes_keep_every_promise_in_a_partial_partition() {
 
 #[test]
 fn five_nodes_keep_every_promise_to_scripts_that_chase() {
-    run_with(5, 4, &[Minority, Flurry]);
+    run_with(5, Clients { chasers: 4, ..Clients::default() }, &[Minority, Flurry]);
 }
 
 #[test]
@@ -36,17 +36,24 @@ fn five_nodes_keep_every_promise_while_nobody_writes() {
     run(5, &[Lull, Lull]);
 }
 
-fn run(nodes: usize, episodes: &[Episode]) {
-    run_with(nodes, 0, episodes);
+#[test]
+fn five_nodes_keep_every_promise_to_blocking_pops_and_large_collections() {
+    let further = Clients { queues: 6, collectors: 4, ..Clients::default() };
+    let history = run_with(5, further, &[Minority, Flurry, Rolling, Blackout]);
+    assert!(history.queue_calls.len() >= 100 && history.collection_calls.len() >= 100, "too little load");
 }
 
-fn run_with(nodes: usize, chasers: usize, episodes: &[Episode]) {
+fn run(nodes: usize, episodes: &[Episode]) {
+    run_with(nodes, Clients::default(), episodes);
+}
+
+fn run_with(nodes: usize, further: Clients, episodes: &[Episode]) -> History {
     let dir = tempfile::tempdir().unwrap();
     let plan = Plan {
         program: env!("CARGO_BIN_EXE_harbor").into(),
         dir: dir.path().join("cluster"),
         nodes,
-        clients: Clients { mixed: 8, chasers, ..Clients::default() },
+        clients: Clients { mixed: 8, ..further },
         seed: nodes as u64,
         episodes: episodes.to_vec(),
         // This catches a node that never answers. The long audit, on a machine of its own, is strict.
@@ -55,4 +62,5 @@ fn run_with(nodes: usize, chasers: usize, episodes: &[Episode]) {
     let verdict = audit(&plan).unwrap();
     assert!(verdict.violations.is_empty(), "{verdict}\nLogs and history: {}", dir.keep().display());
     assert!(verdict.acknowledged() >= 100, "too little load to prove anything: {verdict}");
+    verdict.history
 }

@@ -1,16 +1,19 @@
 //! Holds a history against the promises.
 
+mod collections;
 mod effects;
 mod order;
 mod service;
 #[cfg(test)]
 mod tests;
+mod waiting;
 
 use std::time::Duration;
 
 use crate::history::History;
 use effects::Effects;
 pub(crate) use service::{longest_wait, most_conflicts};
+pub(crate) use waiting::longest_waking;
 
 #[derive(Debug)]
 pub struct Violation {
@@ -39,6 +42,14 @@ pub enum Promise {
     CommitsOnceFaultsStop,
     RetriesAreBounded,
     NoNodePanics,
+    NoWakeUpIsLost,
+    ItemIsDeliveredOnce,
+    /// A pop takes the first item. It gets nil only if there was none at some moment after its timeout.
+    PopSeesTheQueue,
+    /// It holds just what some number of each writer's steps leave.
+    CollectionIsWhole,
+    /// `KEYS`, `SCAN` and `DBSIZE` show every collection, and none of its parts.
+    OnlyKeysAreListed,
     /// The audit's own: without a last read of everything, a loss could go unseen.
     CensusIsComplete,
 }
@@ -52,12 +63,19 @@ impl Promise {
 /// Every broken promise that `history` shows. A running node must answer within `answer_within`.
 pub fn check(history: &History, answer_within: Duration) -> Vec<Violation> {
     let mut found = Vec::new();
-    let effects = Effects::gather(history, &mut found);
+    check_lists(history, &mut found).check_census(history, &mut found);
+    service::check(history, answer_within, &mut found);
+    waiting::check(history, answer_within, &mut found);
+    collections::check(history, &mut found);
+    found
+}
+
+fn check_lists<'h>(history: &'h History, found: &mut Vec<Violation>) -> Effects<'h> {
+    let known = found.len();
+    let effects = Effects::gather(history, found);
     // A cycle among lists that are already known to be wrong would only repeat that.
-    if found.is_empty() {
+    if found.len() == known {
         found.extend(order::find_cycle(&effects));
     }
-    effects.check_census(history, &mut found);
-    service::check(history, answer_within, &mut found);
-    found
+    effects
 }

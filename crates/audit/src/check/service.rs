@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Promise, Violation};
-use crate::history::{Answer, History, Request, State};
+use crate::history::{Answer, History, Request, State, Way};
 
 /// From `docs/redis.md`.
 const MOST_CONFLICTS: u32 = 8;
@@ -74,7 +74,7 @@ fn given_up_unduly(request: &Request, history: &History) -> Option<Promise> {
 }
 
 /// A request to a crawling node may wait for its links to recover. The rest of its wait has the usual limit.
-fn wait_of(request: &Request, history: &History) -> Duration {
+pub fn wait_of(request: &Request, history: &History) -> Duration {
     let periods = history.periods.iter().filter(|period| period.overlaps(request.sent, request.answered));
     // Only the first counts, or a request could starve from one crawl to the next.
     match periods
@@ -86,15 +86,17 @@ fn wait_of(request: &Request, history: &History) -> Duration {
     }
 }
 
-/// The slowest request to a node that was not paused meanwhile, and its wait.
+pub fn was_paused(request: &Request, history: &History) -> bool {
+    history.periods.iter().any(|period| {
+        period.overlaps(request.sent, request.answered)
+            && matches!(&period.state, State::Paused(nodes) if nodes.contains(&request.node))
+    })
+}
+
+/// The slowest request to a node that was not paused meanwhile, and its wait. `waiting.rs` times blocking pops.
 pub fn longest_wait(history: &History) -> Option<(Duration, &Request)> {
-    let paused = |request: &Request| {
-        history.periods.iter().any(|period| {
-            period.overlaps(request.sent, request.answered)
-                && matches!(&period.state, State::Paused(nodes) if nodes.contains(&request.node))
-        })
-    };
-    let requests = history.requests.iter().filter(|request| !paused(request));
+    let requests =
+        history.requests.iter().filter(|r| r.txn.way != Way::BlockingPop && !was_paused(r, history));
     requests.map(|request| (wait_of(request, history), request)).max_by_key(|&(wait, _)| wait)
 }
 

@@ -14,6 +14,7 @@ const LONG_OUTAGE: Duration = Duration::from_secs(10);
 const PARTIAL_OUTAGE: Duration = Duration::from_secs(15);
 /// Long enough for the last writes to end.
 const LULL: Duration = Duration::from_secs(2);
+const ROLLED: usize = 5;
 
 #[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Episode {
@@ -48,6 +49,8 @@ pub enum Episode {
     /// Nobody writes, so reads need no disk. Then a minority is cut off or frozen, and its clients go on reading
     /// while the others write again. Only if asked for.
     Lull,
+    /// Up to five nodes in turn are asked to stop, and started again, as in an upgrade. Only if asked for.
+    Rolling,
 }
 
 impl FaultInjector<'_> {
@@ -72,6 +75,7 @@ impl FaultInjector<'_> {
             Episode::Crawl => self.crawl(),
             Episode::StandIn => self.stand_in(),
             Episode::Lull => self.lull(),
+            Episode::Rolling => self.rolling(),
         }
         .and_then(|()| self.recover())
         .with_context(|| format!("in a {episode:?} episode"))?;
@@ -79,12 +83,16 @@ impl FaultInjector<'_> {
         // These strike many nodes, but never take the majority from the others.
         let keeps_majority =
             matches!(episode, Episode::Relay | Episode::Halves | Episode::Bridge | Episode::DeadLink);
-        if 2 * spared.len() > members.len() {
+        if episode == Episode::Rolling {
+            // It has noted its own steps.
+        } else if 2 * spared.len() > members.len() {
             self.load.note(began, State::Spared(spared));
         } else if !keeps_majority {
             self.struck.extend(members.iter().copied().chain(self.members.iter().map(|node| node.id)));
         }
         self.load.note_between(began, self.mended, State::Faulty(self.struck.iter().copied().collect()));
+        // The next fault may wake every waiter, and so hide a wake-up that this one lost.
+        self.load.await_deliveries();
         Ok(())
     }
 
@@ -115,6 +123,19 @@ impl FaultInjector<'_> {
             self.expect_commits(&Vec::from_iter(
                 nodes.iter().copied().filter(|node| !victims.contains(node)),
             ))?;
+        }
+        Ok(())
+    }
+
+    /// Each step has a period of its own, so that no other node may refuse anything.
+    fn rolling(&mut self) -> Result<()> {
+        for node in self.line_up().into_iter().take(ROLLED) {
+            let began = self.load.now();
+            self.say(format!("Stop [{node}]"));
+            self.cluster.stop(self.member(node))?;
+            self.dead.insert(node);
+            self.recover()?;
+            self.load.note_between(began, self.mended, State::Faulty(vec![node]));
         }
         Ok(())
     }
@@ -206,6 +227,7 @@ impl FaultInjector<'_> {
         self.expect_commits(&spared)?;
         sleep(PARTIAL_OUTAGE);
         self.load.note(began, State::Spared(spared));
+        self.open.push((began, State::Severed([these, those].concat())));
         Ok(())
     }
 

@@ -153,11 +153,11 @@ impl<'a> FaultInjector<'a> {
 
     /// Ends pauses, partitions and delays.
     fn heal(&mut self) -> Result<()> {
-        let (paused, cut_off): (Vec<_>, _) =
-            self.open.drain(..).partition(|(_, s)| matches!(s, State::Paused(_)));
-        cut_off.into_iter().for_each(|(from, state)| self.load.note(from, state));
+        let (at_most, at_least): (Vec<_>, _) =
+            self.open.drain(..).partition(|(_, s)| matches!(s, State::Paused(_) | State::Severed(_)));
+        at_least.into_iter().for_each(|(from, state)| self.load.note(from, state));
         self.cluster.heal()?;
-        paused.into_iter().for_each(|(from, state)| self.load.note(from, state));
+        at_most.into_iter().for_each(|(from, state)| self.load.note(from, state));
         Ok(())
     }
 

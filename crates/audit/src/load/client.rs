@@ -6,9 +6,9 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::codec::{interpret, trace};
-use super::resp::Connection;
+use super::resp::{Command, Connection, Reply};
 use super::{Load, Server};
-use crate::history::{Answer, Request, Txn, WatchLoop, Way};
+use crate::history::{Answer, Call, Request, Txn, WatchLoop, Way};
 
 /// From `docs/redis.md`. An attempt that takes less from end to end cannot have overrun its turn.
 const TURN_DEADLINE: Duration = Duration::from_millis(200);
@@ -28,12 +28,12 @@ pub enum Habit {
 }
 
 pub struct Client<'a> {
-    load: &'a Load,
+    pub load: &'a Load,
     server: Server,
     connection: Option<Connection>,
     connected: Duration,
     habit: Habit,
-    rng: Rng,
+    pub rng: Rng,
 }
 
 impl<'a> Client<'a> {
@@ -79,6 +79,37 @@ impl<'a> Client<'a> {
         let answer = request.answer.clone();
         self.load.record(request);
         answer.is_acknowledgement().then_some(answer)
+    }
+
+    /// Sends commands on queues or collections as one transaction: once, or with a token until they are acknowledged.
+    /// `None` if they were certainly not applied. Otherwise there is a reply, unless the call is in doubt.
+    pub fn call(&mut self, way: Way, token: bool, commands: &[Command]) -> Option<(Call, Option<Reply>)> {
+        let load = self.load;
+        let txn = Txn { token, ..load.mix.blank(way) };
+        let (commands, began) = (load.codec.wrap(&txn, commands), load.now());
+        let mut call = None::<Call>;
+        loop {
+            if self.rng.u32(0..100) == 0 {
+                self.move_on();
+            }
+            if let Some((request, reply)) = self.transmit(&txn, &commands) {
+                let in_doubt = !request.answer.is_acknowledgement();
+                if !request.answer.is_refusal() {
+                    let sent = call.map_or(request.sent, |first| first.sent);
+                    call = Some(Call { id: txn.id, sent, answered: request.answered, in_doubt });
+                }
+                let is_final = !in_doubt || matches!(request.answer, Answer::Strange(_));
+                load.record(request);
+                if is_final {
+                    return Some((call?, reply.filter(|_| !in_doubt)));
+                }
+            }
+            sleep(BACK_OFF);
+            self.move_on();
+            if !token || (load.is_stopping() && load.now() - began > load.timeout) {
+                return Some((call?, None));
+            }
+        }
     }
 
     /// A lock that stays behind does no harm, so the answer does not matter.
@@ -154,18 +185,21 @@ impl<'a> Client<'a> {
 
     /// `None` if nothing was sent, for lack of a connection.
     fn exchange(&mut self, txn: &Txn) -> Option<Request> {
+        Some(self.transmit(txn, &self.load.codec.commands(txn))?.0)
+    }
+
+    fn transmit(&mut self, txn: &Txn, commands: &[Command]) -> Option<(Request, Option<Reply>)> {
         let load = self.load;
-        let commands = load.codec.commands(txn);
         let connection = self.connect()?;
         let sent = load.now();
-        let reply = connection.call(&commands);
+        let reply = connection.call(commands).ok();
         let answered = load.now();
-        let (retries, moved) = reply.as_ref().ok().and_then(|reply| trace(txn, reply)).unwrap_or_default();
-        let answer = reply.map_or(Answer::Broken, |reply| interpret(txn, &reply));
+        let (retries, moved) = reply.as_ref().and_then(|reply| trace(txn, reply)).unwrap_or_default();
+        let answer = reply.as_ref().map_or(Answer::Broken, |reply| interpret(txn, reply));
         if answer == Answer::Broken {
             self.connection = None;
         }
-        Some(Request {
+        let request = Request {
             txn: txn.clone(),
             node: self.server.id,
             connected: self.connected,
@@ -174,7 +208,8 @@ impl<'a> Client<'a> {
             answer,
             retries,
             moved,
-        })
+        };
+        Some((request, reply))
     }
 
     fn connect(&mut self) -> Option<&mut Connection> {

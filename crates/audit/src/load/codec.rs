@@ -22,13 +22,16 @@ pub struct Codec {
 
 impl Codec {
     pub fn commands(&self, txn: &Txn) -> Vec<Command> {
-        let token = txn.token.then(|| vec!["ONCE".into(), format!("{}:{}", self.prefix, txn.id)]);
+        let token = self.token(txn);
         let single = match txn.way {
             Way::Multi | Way::Watch => return self.block(txn, token),
             Way::Script | Way::Discovering | Way::Chasing | Way::Slow | Way::Failing => self.script(txn),
             Way::Library { declares, is_call } => return vec![self.body(txn, declares, is_call)],
             Way::WatchOnly if txn.locks => command("WATCH", [self.lock()]),
             Way::WatchOnly => command("WATCH", self.lists(&txn.reads)),
+            Way::Collection | Way::BlockingPop | Way::AllKeys => {
+                unreachable!("their clients write their own commands")
+            }
             Way::Balances => command("MGET", (0..ACCOUNTS).map(|account| self.account(account))),
             Way::Command => match txn.appends[..] {
                 [key] => command("APPEND", [self.list(key), element(txn)]),
@@ -36,6 +39,21 @@ impl Codec {
             },
         };
         vec![[token.unwrap_or_default(), single].concat()]
+    }
+
+    /// Several commands make a block.
+    pub fn wrap(&self, txn: &Txn, commands: &[Command]) -> Vec<Command> {
+        match commands {
+            [single] => vec![[&self.token(txn).unwrap_or_default()[..], single].concat()],
+            _ => {
+                let head = once(command("MULTI", [])).chain(self.token(txn));
+                head.chain(commands.iter().cloned()).chain([command("EXEC", [])]).collect()
+            }
+        }
+    }
+
+    fn token(&self, txn: &Txn) -> Option<Command> {
+        txn.token.then(|| vec!["ONCE".into(), format!("{}:{}", self.prefix, txn.id)])
     }
 
     pub fn unlock(&self) -> Command {
@@ -114,7 +132,7 @@ impl Codec {
     }
 }
 
-fn command(name: &str, arguments: impl IntoIterator<Item = String>) -> Command {
+pub fn command(name: &str, arguments: impl IntoIterator<Item = String>) -> Command {
     once(name.into()).chain(arguments).collect()
 }
 
@@ -129,6 +147,9 @@ pub fn interpret(txn: &Txn, reply: &Reply) -> Answer {
         (Reply::Error(why), _) if why.starts_with("UNKNOWN") => Some(Answer::Unknown(why.clone())),
         (Reply::Error(why), _) if why.contains("past its time limit") => Some(Answer::Overran),
         (Reply::Error(why), Way::Library { .. }) if why == "DEADLINE" => Some(Answer::DeadlineMissed),
+        (_, Way::Collection | Way::BlockingPop | Way::AllKeys) => {
+            reply.texts().map(|_| Answer::Lists(Vec::new()))
+        }
         (Reply::Text(_), Way::WatchOnly) => Some(Answer::Lists(Vec::new())),
         (Reply::Error(why), Way::Failing) => lists_in_error(why).map(Answer::Lists),
         (Reply::Nil, Way::Watch) => Some(Answer::Conflict),

@@ -2,23 +2,27 @@
 
 mod client;
 mod codec;
+mod collector;
 mod mix;
+mod queues;
 mod resp;
 
 use std::collections::BTreeSet;
 use std::iter::repeat_n;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use clap::builder::RangedU64ValueParser;
 use fastrand::Rng;
 
 use crate::history::{History, Key, NodeId, Period, Request, State, Txn, Way};
 use client::{Client, Habit};
 use codec::Codec;
 use mix::Mix;
+use queues::Queue;
 pub use resp::Login;
 
 const PROBE_EVERY: Duration = Duration::from_millis(40);
@@ -37,6 +41,9 @@ pub struct Load {
     codec: Codec,
     history: Mutex<History>,
     stopping: AtomicBool,
+    queues: OnceLock<Vec<Queue>>,
+    /// How often every queue has been asked to deliver an item.
+    demands: AtomicU32,
 }
 
 #[derive(Debug, Clone, Copy, Default, clap::Args)]
@@ -56,6 +63,12 @@ pub struct Clients {
     /// Further clients, which use the Rust library on the same keys. Needs the example `library_node` as --harbor
     #[arg(long, default_value_t = 0)]
     pub library: usize,
+    /// Queues, each with one further client that pushes and up to three that wait in blocking pops
+    #[arg(long, default_value_t = 0)]
+    pub queues: usize,
+    /// Further clients, which share large lists, hashes, sets and sorted sets. Needs a cluster with no other keys
+    #[arg(long, default_value_t = 0, value_parser = RangedU64ValueParser::<usize>::new().range(..=16))]
+    pub collectors: usize,
 }
 
 #[derive(Debug, Clone)]
@@ -92,6 +105,8 @@ impl Load {
             codec: Codec { prefix: format!("audit:{:08x}", fastrand::u32(..)) },
             history: Mutex::default(),
             stopping: AtomicBool::new(false),
+            queues: OnceLock::new(),
+            demands: AtomicU32::new(0),
         }
     }
 
@@ -109,6 +124,22 @@ impl Load {
             for (server, habit) in self.servers().into_iter().cycle().zip(habits.into_iter().flatten()) {
                 let client = Client::new(self, server, rng.fork());
                 scope.spawn(move || client.work(habit));
+            }
+            let mut newcomer = || Client::new(self, self.any_server(&mut rng), rng.fork());
+            for queue in self.queues.get_or_init(|| (0..clients.queues).map(Queue::new).collect()) {
+                for client in Vec::from_iter((0..queue.poppers()).map(|_| newcomer())) {
+                    scope.spawn(|| queue.pop_all(client));
+                }
+                let client = newcomer();
+                scope.spawn(|| queue.push_all(client));
+            }
+            for writer in 0..clients.collectors {
+                let client = newcomer();
+                scope.spawn(move || collector::collect(client, writer, clients.collectors));
+            }
+            if clients.collectors > 0 {
+                let client = newcomer();
+                scope.spawn(|| collector::list_keys(client));
             }
             scope.spawn(|| self.probe(rng));
             direct()
@@ -136,6 +167,15 @@ impl Load {
         self.insist(server, || self.mix.write(&mut rng))
     }
 
+    /// Waits, for a time, until every queue has been sent one more item and is empty. The checker tells if not.
+    pub fn await_deliveries(&self) {
+        let (demand, deadline) = (self.demands.fetch_add(1, Relaxed) + 1, self.now() + self.timeout);
+        let queues = self.queues.get().map_or(&[][..], Vec::as_slice);
+        while !queues.iter().all(|queue| queue.has_met(demand)) && self.now() < deadline {
+            sleep(Duration::from_millis(10));
+        }
+    }
+
     /// Reads everything that was ever named, through all nodes.
     pub fn take_census(&self) -> Result<()> {
         let from = self.now();
@@ -146,6 +186,7 @@ impl Load {
             self.insist(server, || Txn { reads: keys.to_vec(), ..self.mix.blank(Way::Command) })?;
         }
         self.insist(&servers[0], || self.mix.blank(Way::Balances))?;
+        collector::take_census(Client::new(self, servers[0].clone(), Rng::new()))?;
         self.note(from, State::Census);
         Ok(())
     }

@@ -127,6 +127,18 @@ impl Connection {
     }
 }
 
+impl Reply {
+    /// All that it holds, however nested. `None` if there is an error in it.
+    pub fn texts(&self) -> Option<Vec<&str>> {
+        match self {
+            Reply::Nil => Some(Vec::new()),
+            Reply::Text(text) => Some(vec![text]),
+            Reply::Error(_) => None,
+            Reply::Array(items) => Some(items.iter().map(Reply::texts).collect::<Option<Vec<_>>>()?.concat()),
+        }
+    }
+}
+
 impl From<OwnedFrame> for Reply {
     fn from(frame: OwnedFrame) -> Reply {
         match frame {

@@ -1,5 +1,8 @@
 //! The checker accepts what Harbor may do, and names what it may not. Times are in seconds.
 
+mod collections;
+mod waiting;
+
 use std::time::Duration;
 
 use super::Promise::{self, *};
@@ -34,6 +37,12 @@ impl Story {
     fn period(&mut self, time: [u64; 2], state: State) {
         let [from, to] = time.map(Duration::from_secs);
         self.0.periods.push(Period { from, to, state });
+    }
+
+    fn call(&self, time: [u64; 2]) -> Call {
+        let [sent, answered] = time.map(Duration::from_secs);
+        let calls = self.0.queue_calls.len() + self.0.collection_calls.len();
+        Call { id: 1000 + calls as TxnId, sent, answered, in_doubt: false }
     }
 
     /// What is broken, if the census finds these lists and empty accounts.

@@ -3,10 +3,15 @@
 //! Every write appends its transaction's id to a list. So one read reveals the order of all writes to that
 //! key, and no search is needed to check a history (the idea of Kingsbury and Alvaro's Elle).
 
+pub mod collections;
+
 use std::iter::once;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use collections::{CollectionCall, Listing};
 
 /// All times are since the start of the run, on one monotonic clock.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -14,6 +19,9 @@ pub struct History {
     pub requests: Vec<Request>,
     pub watch_loops: Vec<WatchLoop>,
     pub periods: Vec<Period>,
+    pub queue_calls: Vec<QueueCall>,
+    pub collection_calls: Vec<CollectionCall>,
+    pub listings: Vec<Listing>,
 }
 
 pub type NodeId = u32;
@@ -95,6 +103,12 @@ pub enum Way {
     },
     /// A `WATCH` alone. It is recorded only if it fails.
     WatchOnly,
+    /// Commands on queues or collections. What they did and saw is recorded apart, under the same id.
+    Collection,
+    /// The same, but it may wait for an item.
+    BlockingPop,
+    /// `KEYS`, `DBSIZE`, or a page of `SCAN`.
+    AllKeys,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -140,6 +154,38 @@ impl Answer {
     }
 }
 
+/// Commands that were sent once, or else with one token until they were acknowledged.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Call {
+    pub id: TxnId,
+    /// For the first time.
+    pub sent: Duration,
+    /// For the last time.
+    pub answered: Duration,
+    /// It was never acknowledged, but may have been applied.
+    pub in_doubt: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct QueueCall {
+    pub call: Call,
+    pub queue: usize,
+    pub op: QueueOp,
+}
+
+/// A queue has one pusher, which numbers its items from zero.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum QueueOp {
+    Push(Range<u32>),
+    /// With no timeout, it waits for ever.
+    Pop {
+        timeout: Option<Duration>,
+        item: Option<u32>,
+    },
+    /// `EXISTS` found the queue missing.
+    FindEmpty,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct WatchLoop {
     pub began: Duration,
@@ -164,6 +210,8 @@ pub enum State {
     Paused(Vec<NodeId>),
     /// This node's links were slow, in a `crawl`. The period ends just before they are mended.
     Crawling(NodeId),
+    /// For the whole period at most, these nodes could reach only some of the others.
+    Severed(Vec<NodeId>),
     /// These nodes were left alone, and reached a majority.
     Spared(Vec<NodeId>),
     /// Every fault in this period lies within a `Faulty` one.
