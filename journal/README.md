@@ -1,86 +1,167 @@
 # The journal
 
-One entry for each key decision: the problem, the options with their numbers, what we chose, and what we got wrong.
-Figures name their machine. Their data, and the commands that repeat them, are in [`results/`](../results/README.md).
+Why Harbor is as it is. This page tells the story of the design in ten minutes. [The index](#the-entries) then has one entry for each key decision:
+the decision as it stands, the problem, the options with their numbers, and what we got wrong.
+[The architecture](../ARCHITECTURE.md) maps the code, and [the glossary](../docs/glossary.md) has our words.
 
-Older entries, and their file names, use older words and paths: *round* for epoch, *ledger* for log, *relay* for handoff.
-[A table](structure.md#words-that-older-entries-use) translates them.
+## The job
+A port plans its berths and cranes on 600 machines, in 24 racks at three sites. Together they run 150,000 transactions a second, each on two to eight of 5 million objects.
+That is the *main job*. In its peaked form, one transaction in a hundred wants the same object.
 
-| The protocol | |
+Every transaction must be strictly serializable. Once acknowledged, it must survive the loss of any 299 of the 600 disks. The figure that matters is the p99 of the wait until then.
+
+Most stores send a transaction to its data, and retry it if it meets another. Harbor does the opposite. **A transaction stays on the node that submitted it, and the objects travel there.**
+So its body can be an ordinary closure. And conflicts are put in order beforehand, so a body that names its objects normally runs once.
+
+## One transaction
+![A member asks its hub for a turn. The directory orders the request, and other hubs send the objects. The body runs, the hub accepts its record, and the caller is answered once enough disks have synced.](transaction.svg)
+
+The steps are numbered as in [the architecture](../ARCHITECTURE.md#the-life-of-a-transaction). In [an early run](machines.md#calibration) on 24 machines the mean wait was about 41 ms:
+9 to be ordered, 7 for the objects to come, 0.1 in the body, and 24 in the log. The rest of this page says why each step is there.
+
+## Packets are dear, so each rack has a hub
+On paper an object should go straight from the node that had it to the node that wants it. But a packet to an idle process costs 30 to 45 µs, just to wake it.
+And any two of 600 nodes exchange only two objects a second, so nothing can be batched.
+
+So a member talks to one node, its rack's **hub**, and hubs trade objects with each other. That adds a hop at each end, but a pair of hubs exchanges 1,300 objects a second, in few packets.
+With every node its own hub, a sixth of the job [could not be held](hubs.md). With one for each rack it had a p99 of 44 to 48 ms.
+
+The hub also makes most failures cheap. It grants a member a **turn** on its objects, and no write counts until the hub has accepted it.
+So if the member dies, the hub shuts it out and [carries on from its own copies](custody.md). Nobody votes, and nothing is rolled back.
+
+## One order, so nothing deadlocks
+Published directories find one object at a time. A transaction wants several, and separate queues deadlock. One must then take the objects in a fixed order, which multiplies the wait, or abort somebody.
+
+Harbor's **directory** is a shallow tree: hubs, sites, and a root. A request climbs until all its objects lie below it, and there joins all their queues in one step. So all queues agree on one order.
+
+We [modelled three rivals](directory.md), and the tree is not the fastest. A home node for each object waits 0.6 ms less, and spreads its load far better.
+We keep the tree because it never aborts, gives each node one link, and has a place where a scheduler can see the waiting work.
+Its price is that the root sees nearly every transaction. [Splitting the root](slices.md) gained too little to keep.
+
+## A hot object goes on tour
+Served in order of arrival, an object usually crosses between sites at each move. That takes 2 ms, so it can serve 500 transactions a second, and the peak offers it 1,600.
+Worse, each of those waiters holds its place in four other queues. So the jam spreads to transactions that never wanted the hot object.
+
+The scheduler therefore **parks** such requests, holding nothing, and sends the object round the racks in order. Each visit serves all who wait there, and neighbours hand the value straight on.
+In the simulator, 3,000 transactions on one key [took 175 ms](scheduler.md#five-schedulers) that way. Retrying with back-off had finished 34 of them when its run ended.
+
+This is the part that we got wrong most often. The [first scheduler](scheduler.md) learnt its limits from measured delays, and on real machines those delays fed themselves.
+[The ring](ring.md) replaced it with four rules, and [real machines changed it again](ring-on-real-machines.md). [A higher priority for waiting members](haste.md) and [handoffs between racks](leaps.md) each won on one machine, and each is gone.
+A sharp peak at full rate is still what Harbor is worst at.
+
+Not every body can name its objects first. One that [discovers](discovery.md) them may lose a run, and then gets reservations, [at its hub](local-conflicts.md) first and then higher up. That bounds its retries at 8.
+A transaction that only reads takes no turn at all, but [a snapshot](snapshots.md).
+
+## Every disk holds a little of everything
+Three copies are not enough for the promise: when 299 of 600 disks go, they lose an eighth of all objects. And 300 copies would be 33 GB a second.
+
+So [the log](ledger.md) is erasure-coded. Each hub codes [its own writes](log-by-origin.md) into 600 **fragments**, one for each member, and any 200 rebuild them. Once 500 are synced, any 299 disks may go.
+That writes three times the bytes, as three copies would. [The real price](three-copies.md) is eight times as many syncs.
+
+A hot object cannot wait for a disk at every move. So objects move on at once, and only the caller waits. All that is accepted within a few milliseconds, anywhere, forms one **epoch**, which becomes durable as a whole.
+Nobody can read from a later epoch than its own, so whatever prefix of epochs survives a crash is consistent. [That needs no clock](stamps.md).
+
+Every commit therefore waits for every hub, and for every link between hubs. Much of our work on speed went into that: [one packet a link in each epoch](one-tick.md),
+[a way round a link that stalls](detours.md), and [replacing a hub that is slow](slow-holders.md).
+
+## No disk is trusted
+Raft assigns the roles, and one assignment is a **view**. No transaction passes through Raft. When a hub, a site or the root fails, all commits pause, and a new view begins.
+Its [recovery](recovery.md) works out from the fragments which epochs can have been durable. Members then read from the log which of their records survived, and run the rest again. Their callers see only a delay.
+
+Raft assumes that a server remembers its votes. Ours may not: the promise lets a disk be put back to an older state, and a node cannot tell.
+So each run of a process is [a new voter](views.md), which counts among the failed until it has caught up. After a power cut nobody can vouch for a disk, so the cluster waits for all members, or all but one.
+[No rule can spare more](cold-start.md), though we had hoped for 199.
+
+## Overload makes callers wait
+At first a full node refused work, which broke our own promise that every transaction commits. Now each hub lets only [a window](overload.md) of requests into the directory, and the rest [wait](push-back.md).
+Large values [wait for room](large-values.md) in the same way. Only a caller's own deadline turns it away.
+
+## How we know
+The protocol is one state machine, with no sockets, threads or clock. [The simulator](simulator.md) drives that same code through random faults, and a seed repeats a run exactly.
+Planted bugs show that its checks can fail. Every benchmark has [its whole history checked](checker.md). [Our black-box audit](audit.md) attacks real processes, knowing only the promises.
+
+That was not enough. With all of them passing, one reading of the code with intent to break it found [sixteen bugs](sixteen-bugs.md), and broke each of the five promises.
+The simulator had been kinder than the world, and our test clients had been polite.
+
+## What we learnt
+- **Wake-ups cost more than bytes.** Removing copies gained nothing that we could measure. [Waking less](processor-time.md) saved a sixth of the processor time.
+- **Choose in the simulator, and confirm on real machines.** It [comes within 15%](machines.md) on the flat job, and flatters the peaked one.
+- **Run a control.** Our first power cuts kept every write. [So did a build that never synced](audit.md#power-cuts).
+- **An excuse in a check is a place where a bug can live.** So a fault test changes only [under a second reader's eye](changed-tests.md).
+- **Take out what does not pay.** The designs that lost are in [`experiments/`](../experiments), and their entries stay here.
+
+## The entries
+An entry's figures are of the code of its day, and name their machine. Their data, and the commands that repeat them, are in [`results/`](../results/README.md). [The README](../README.md#measured) has today's figures.
+Some entries still use older words, which [a table](structure.md#words-that-older-entries-use) translates. Some tell of transactions that were *refused*: that was before overload made callers wait.
+
+| Who goes first | |
 |---|---|
 | [The directory](directory.md) | One tree and all objects at once, against Arrow, Ivy and a home per object |
-| [Hubs](hubs.md) | Why objects do not go node to node, and how large a cell should be |
-| [Custody](custody.md) | Turns: what a record names, what a member caches, and how a handoff can fail |
-| [The ring](ring.md) | The scheduler: four rules, and what pays beside them |
-| [Stability](stability.md) | Drawn workloads that must not collapse; isolation, slow members, and what one object can take |
-| [The ring on real machines](ring-on-real-machines.md) | What traces showed that the simulator had not, and why its timeout fed itself |
-| [The sweep](scheduler.md) | Superseded: the scheduler before it, and the four rivals |
-| [Discovery](discovery.md) | Bodies that name nothing ahead, and the bound on retries |
-| [Local conflicts](local-conflicts.md) | Reserving at the hub first, so that work among neighbours stays among them |
-| [Procedures](procedures.md) | Moving the call in place of its objects, exactly once, without endangering the hub |
-| [Snapshots](snapshots.md) | Readers that lock nothing, and wait for no writer |
-| [Waiting](waiting.md) | `retry` with no polling, no lost wake-up and no herd |
-| [Roll calls](roll-calls.md) | Reads with no sync, and no hole in the log |
+| [Hubs](hubs.md), [small clusters](small-clusters.md) | Why objects do not go node to node, and how many hubs there should be |
+| [Turns](custody.md) | What a record names, what a member caches, and how a handoff can fail |
+| [The ring](ring.md), [on real machines](ring-on-real-machines.md) | The scheduler's four rules, and what traces showed that the simulator had not |
+| [Discovery](discovery.md), [local conflicts](local-conflicts.md) | Bodies that name nothing ahead, and the bound on retries |
+| [Snapshots](snapshots.md), [roll calls](roll-calls.md) | Readers that lock nothing, and sync nothing |
 | [Popular reads](popular-reads.md) | Transactions that write their own objects, and only read a busy one |
-| [Large values](large-values.md) | Bounding the bytes of every frame, link and epoch, by waiting |
-| [Stamps](stamps.md) | Epochs in place of clocks |
-| [The ledger](ledger.md) | The log: erasure coding over every node, and checkpoints in the same log |
-| [The log by origin](log-by-origin.md) | Each hub logs its own writes, and homes apply them afterwards |
-| [Recovery](recovery.md) | The recovery point, and why it loses nothing |
-| [Rebuilding a shard](rebuilding.md) | From every disk at once, while the other shards serve |
-| [A cold start without every member](cold-start.md) | Why only an even cluster can spare one, and what the operator may write off |
-| [Generations](generations.md) | Two processes under one node's id |
-| [Scans](scans.md) | Why every page waits for an epoch |
-| [Scrubbing](scrubbing.md) | Finding corruption before the data is needed |
-| [Preferred nodes](preferred-nodes.md) | Letting an operator say which nodes hold roles, without making any of them vital |
-| [Views](views.md), [Raft](raft.md), [noticing failures](failure-detection.md), [slow nodes](slow-nodes.md), [stalls](stalls.md) | Agreeing among 1,000 voters when no disk can be trusted |
+| [Procedures](procedures.md) | Moving the call in place of its objects, exactly once |
+| [Waiting](waiting.md) | `retry` with no polling, no lost wake-up and no herd |
 
-| Speed | |
+| Durability | |
+|---|---|
+| [Epochs](stamps.md), [one tick](one-tick.md) | Group commit with no clock, and how often it happens |
+| [The log](ledger.md), [by origin](log-by-origin.md) | Erasure coding over every node, checkpoints, and who codes what |
+| [Three copies](three-copies.md) | What the first promise costs, measured |
+| [Syncing](syncing.md), [shared flushes](shared-flushes.md) | What a sync costs, and how we know that it happened |
+| [Scrubbing](scrubbing.md) | Finding damage before the data is needed |
+
+| Failures | |
+|---|---|
+| [Views](views.md), [Raft](raft.md) | Agreeing among 1,000 voters when no disk can be trusted |
+| [Recovery](recovery.md), [rebuilding a shard](rebuilding.md) | Which epochs count, and why nothing is lost |
+| [Cold starts](cold-start.md), [generations](generations.md) | Starting without every member; two processes under one id |
+| [Noticing failures](failure-detection.md), [standbys](standbys.md), [the stall at a view change](stalls.md) | Where a failover's time goes |
+| [Link health](link-health.md), [reroutes](detours.md), [indirect heartbeats](hails.md) | Links that stand still, and one lease for giving up |
+| [Partial partitions](partial-partitions.md) | Asking who reaches whom before assigning roles |
+| [Slow nodes](slow-nodes.md), [slow role holders](slow-holders.md) | Nodes that are late, but never silent |
+| [Preferred nodes](preferred-nodes.md) | Letting an operator say which nodes hold roles |
+
+| Under load | |
+|---|---|
+| [Overload](overload.md), [push-back](push-back.md) | A window at each hub; callers that wait, and deadlines |
+| [Large values](large-values.md) | Bounding the bytes of every frame, link and epoch |
+| [Stability](stability.md) | Drawn workloads that must not collapse |
+| [Pacing](pacing.md), [processor time](processor-time.md) | Waking less, and batching more as a machine fills |
+| [The process profile](process-profile.md), [cache misses](cache-misses.md) | Allocators, priorities and tables |
+| [Running bodies](running-bodies.md) | A stack for each run, and few threads |
+
+| Measurements | |
 |---|---|
 | [One machine](one-machine.md), [the baseline](baseline.md) | The main job on 32 cores |
-| [Many machines](many-machines.md) | The main job on 24, stage by stage |
-| [Peers](peers.md), [small clusters](small-clusters.md) | Nine nodes against PostgreSQL and Redis |
-| [Three copies](three-copies.md) | What the first promise costs, measured |
-| [Pacing](pacing.md) | Poll delays, Unix sockets, and batching more as a machine fills |
-| [One tick](one-tick.md) | One packet between two hubs in each epoch, and epochs that follow the load |
-| [Overload](overload.md), [push-back](push-back.md) | A window at each hub; callers that wait, and deadlines |
-| [Slow tours](slow-tours.md) | Why the peaked job collapsed on real machines, and three wrong guesses |
-| [Haste](haste.md) | Superseded. The priority boost: putting a hot object's neighbourhood first |
-| [Leaps](leaps.md) | Handoffs between cells: built, and removed, since real machines are quicker without |
-| [Cache misses](cache-misses.md) | A cheaper root, which was not the cure |
-| [Scaling](scaling.md) | What stops 48 machines, and what we tried |
-| [Slices](slices.md) | Removed: splitting the root gained too little on 48 machines |
-| [Detours](detours.md) | Rerouting around a stalled link |
-| [Partial partitions](partial-partitions.md) | Asking who reaches whom before assigning roles |
-| [Link health](link-health.md) | One table and one probe for data links, and one lease for giving up |
-| [Slow holders](slow-holders.md) | A role holder that is much slower than its peers hands over |
-| [Standbys](standbys.md) | Their loss ends no view; and where a killed hub's time goes |
-| [Hails](hails.md) | Indirect heartbeats: a stalled link must not end a view |
-| [Running bodies](running-bodies.md) | A stack for each run, and few threads |
-| [Syncing](syncing.md), [shared flushes](shared-flushes.md), [the process profile](process-profile.md) | What a sync and an allocation cost |
-| [Processor time](processor-time.md) | A node's cost is its cold wake-ups, and not its copies |
-| [Crates](crates.md) | What a production build leaves out, the packages' names, and the test against cycles of modules |
-| [The library's front](library.md) | Three handles, faults behind a feature, and which libraries replaced our own code |
-| [TLS](tls.md), [injected delay](injected-delay.md) | The links between nodes |
+| [Many machines](many-machines.md), [scaling](scaling.md) | The main job on 24, stage by stage; and what stops 48 |
+| [Peers](peers.md) | Nine nodes against PostgreSQL and Redis |
+| [Measuring](measuring.md), [injected delay](injected-delay.md) | A benchmark that neither disturbs nor flatters |
 
 | Using it | |
 |---|---|
-| [The Redis protocol](redis.md), [WATCH](watch.md) | An unmodified client's retry loop, with a bound |
-| [The envelope](envelope.md), [typed values](typed-values.md) | Keys that Rust and Redis share, and types that change |
-| [Collections](collections.md) | A queue and an ordered map made of objects, and what an operation need not read |
+| [The library's front](library.md), [typed values](typed-values.md), [the envelope](envelope.md) | The Rust interface, types that change, and keys that Rust and Redis share |
+| [Collections](collections.md), [scans](scans.md) | A queue and an ordered map made of objects; walking all keys |
+| [The Redis protocol](redis.md), [WATCH](watch.md) | Unmodified clients, and a retry loop with a bound |
 | [Python](python.md) | Bodies in greenlets on the node's own threads, and what the GIL costs |
-| [Strangers](strangers.md), [Lua's advisories](lua-advisories.md) | What a hostile caller can take from a node |
-| [Upgrades](upgrades.md) | One format number, raised by the operator; and how to change a format |
-| [Observing](observing.md), [backups](backups.md), [local clusters](local-clusters.md) | The operator's side |
+| [Strangers](strangers.md), [Lua's advisories](lua-advisories.md), [TLS](tls.md) | What a hostile caller can take from a node |
+| [Upgrades](upgrades.md), [backups](backups.md), [observing](observing.md), [local clusters](local-clusters.md) | The operator's side |
 
 | How we know | |
 |---|---|
-| [The structure of the core](structure.md) | One folder for each part, no cycles, and the words that older entries use |
-| [Sixteen bugs](sixteen-bugs.md) | What broke each promise, the fixes, and why our checks missed them |
-| [The simulator](simulator.md) | Random runs, planted bugs, and the bugs that it found and missed |
-| [Modelled machines](machines.md) | Charging for processors in the simulator, and how near that comes to the real cluster |
-| [Redis in the simulator](redis-simulation.md) | Real sessions under random faults, and a search for the order that explains them |
-| [The checker](checker.md), [measuring](measuring.md) | Verifying every answer of a benchmark without disturbing it |
-| [A second reading](review-of-fixes.md) | What the fixes of sixteen bugs had missed, and whether the changed tests are as strict |
-| [The audit](audit.md), [changed tests](changed-tests.md) | The promises, checked on real processes |
+| [The simulator](simulator.md), [modelled machines](machines.md), [Redis in it](redis-simulation.md) | Random runs, planted bugs, and how near it comes to a real cluster |
+| [The bugs that it found](simulator-bugs.md) | Twenty-two, and the campaigns of seeds |
+| [The checker](checker.md) | Verifying every answer of a benchmark |
+| [Our audit](audit.md), [changed tests](changed-tests.md) | The promises, checked on real processes |
+| [Sixteen bugs](sixteen-bugs.md), [a second reading](review-of-fixes.md) | What reading found, and why our checks had missed it |
 | [Fuzzing](fuzzing.md) | Clients, peers and disks that lie |
+| [The structure of the core](structure.md), [crates](crates.md) | One folder for each part, and no cycles |
+
+| Superseded or removed | |
+|---|---|
+| [The sweep](scheduler.md), [slow tours](slow-tours.md), [the priority boost](haste.md) | The scheduler before the ring, its four rivals, and why it collapsed on real machines |
+| [Remote handoffs](leaps.md) | Real machines are quicker without |
+| [Slices](slices.md) | Splitting the root gained too little |

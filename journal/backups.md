@@ -1,5 +1,8 @@
 # Backups hold keys and values, not disks
 
+**Decision.** A backup is a walk over one epoch's state, taken under load. If the view changes, it starts over. A restore writes it back as ordinary transactions, into a cluster of any size,
+and shuts clients out until it has ended or is aborted.
+
 ## The problem
 
 A backup must be one consistent state, taken under load, and must fit a cluster of another size.
@@ -11,7 +14,7 @@ A backup must be one consistent state, taken under load, and must fit a cluster 
 | Copy data directories | Each holds fragments: any k of them, from the same moment, rebuild a block. That means stopping the cluster, and restoring to the same membership and secret |
 | Read every key in one transaction | A transaction takes 10,000 objects at most, and would hold up every writer |
 | Scan live, and then replay the log | Two mechanisms, and the log is trimmed meanwhile |
-| **Homes keep the old values of what changes, while one node walks a round's state** | Costs memory at homes, in proportion to the writes during the walk. Ends if the view changes |
+| **Homes keep the old values of what changes, while one node walks an epoch's state** | Costs memory at homes, in proportion to the writes during the walk. Ends if the view changes |
 
 We built only the last. It is also the library's `snapshot`. The node streams the file's own format, so one chain of
 checksums covers the node, the network and the disk. Each frame's checksum runs on from the one before: with separate
@@ -37,7 +40,7 @@ The first version simply failed, and a nightly job would have had no backup that
 
 | Option | |
 |---|---|
-| Let the snapshot outlive the view | Deputies must keep old values too, and copying a table must copy them. It still dies with a home and its deputy, or with the sending node |
+| Let the snapshot outlive the view | Standbys must keep old values too, and copying a table must copy them. It still dies with a home and its standby, or with the sending node |
 | **Start over, through any node** | One loop in the command, which covers every such failure. The work so far is lost |
 
 With 5 million objects on 30 nodes under load, and a hub killed part of the way through, the backup started over once and took 17.8 s in all.

@@ -1,7 +1,9 @@
 # The baseline
 
-The tag `baseline` is commit `9b7b57527c814db781dae014ac07460c5d51902f`, an early version that ran the main job from end
-to end. We ran it and `41fc439` in turn, three times each, on an otherwise idle 32-core EPYC virtual machine with one virtio
+**Decision.** Progress is measured against one fixed commit, the *baseline*: `9b7b57527c814db781dae014ac07460c5d51902f`, an early version that ran the main job from end to end.
+This entry is the first such comparison. [One machine](one-machine.md) and [the README](../README.md#measured) have later ones.
+
+We ran the baseline and `41fc439` in turn, three times each, on an otherwise idle 32-core EPYC virtual machine with one virtio
 disk: the slower of our [two kinds](one-machine.md). Every run verified, on a fresh seed, with default settings.
 
 | the main job: median (range) | baseline | `41fc439` |
@@ -29,14 +31,14 @@ and not a backlog. `results/baseline.csv` has every run and the command.
 | 172,500 | `41fc439` | 2 of 2 | none | 143 and 156 | 221 and 334 | 157 and 158 |
 | 195,000 | `41fc439` | 1 of 3 | 0.7% in one | 297 (175–812) | 880 (297–1,931) | 142 (141–143) |
 
-The median node took 16 to 19 MB in the baseline, and takes 19 to 21 now.
+The median node took 16 to 19 MB in the baseline, and 19 to 21 in `41fc439`.
 
 ## How to read it
 - **The runs are short:** 4 s of warm-up and 8 measured. A rate slightly too high can pass for that long, so 195,000 is the
   edge and not a rate to plan on. The steps are coarse too: the baseline's limit lies somewhere between 90,000 and 120,000.
 - **Much of the gain in p99 is the end of a stall.** Every baseline run at the two lower rates stalled twice, for 0.4 to 0.9 s.
-  In its other seconds, p99 at 49,500 is 113 to 152 ms, against 97 to 119 now. Shorter runs had shown only one stall, in the
-  ledger, and we guessed that a longer run might dilute it. It recurs.
+  In its other seconds, p99 at 49,500 is 113 to 152 ms, against 97 to 119 in `41fc439`. Shorter runs had shown only one stall, in the
+  log, and we guessed that a longer run might dilute it. It recurs.
 - **At equal rates a commit is only 7 to 14% cheaper.** Both versions batch more as the load rises, so a commit's cost falls with
   the rate, and 179 µs against 306 would compare two loads.
 - **The target of 100 ms is missed on this machine at every rate,** narrowly at the lower two.

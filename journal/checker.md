@@ -1,9 +1,13 @@
 # Checking every answer
 
+**Decision.** Every benchmark and every simulation ends by replaying its whole history in one serial order. Each written value names all that its transaction read, so the order is read off, and never searched for.
+The main job's 10 million transactions take 8 s.
+
+## The problem
 Every figure that we publish comes from a verified run, so the checker runs after every benchmark and every
 simulation. The main job makes 10 million transactions, and thirty minutes of it 270 million. It must decide
 strict serializability of all of them, from what clients saw, and it may not trust Harbor for anything: a
-checker that sorts by Harbor's rounds would pass a Harbor whose rounds are wrong.
+checker that sorts by Harbor's epochs would pass a Harbor whose epochs are wrong.
 
 ## Making the question easy
 

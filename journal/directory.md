@@ -16,7 +16,7 @@ take the objects one at a time in a fixed order, or ask for all at once and let 
 [`experiments/directories`](../experiments/directories) has an event model of each, on the same transactions (from the
 workload files) and the same network: 0.2, 0.5 and 4 ms round trips, 10% jitter, 0.06 ms to notice a packet. A referee
 stops any run in which an object is in two places, a transaction runs without one, or the queues deadlock. There is no
-ledger, no failure and no limit to a processor, so the figures depend on the seed and not on the machine.
+log, no failure and no limit to a processor, so the figures depend on the seed and not on the machine.
 
 | Directory | How a request finds the end of the queue |
 |---|---|
@@ -74,7 +74,7 @@ a neighbour's object as far away as any other.
 | ms a move | **0.32** | 0.48 | 0.92 | 3.3 | 4.8 |
 | wait, mean / p99, ms | 0.32 / **0.34** | **0.08** / 0.50 | 0.16 / 1.5 | 0.59 / 4.6 | 0.91 / 14 |
 
-The first column returns every object to the hub. Harbor's members keep what they reuse, and its mean is 0.11 ms.
+The first column returns every object to the hub. Harbor's members cache what they reuse, and its mean is 0.11 ms.
 
 ## A hot object
 
@@ -90,21 +90,21 @@ In `shift-peak.toml` one object is wanted by 1% of transactions. `one-berth.toml
 | Ivy, greedy | 60,000 | 1,018 | 700 |
 | Arrow, greedy | **90,000** | **147** | **14** |
 | Arrow, ordered | **90,000** | 919 | 487 |
-| *Harbor's code, with the sweep; these include about 12 ms of ledger* | *150,000 (p99 54 ms)* | *398* | *23* |
+| *Harbor's code, with the sweep; these include about 12 ms of log* | *150,000 (p99 54 ms)* | *398* | *23* |
 
 **Arrow wins this, by a lot, and we did not expect it.** Simultaneous requests meet in its tree and queue behind their
 nearest neighbour, so the object tours a rack, then a site, with no scheduler at all. Herlihy, Tirthapura and Wattenhofer
 proved as much. In arrival order, the object crosses between sites on two moves of three. Our tree gives that property
 away: a request for several objects must climb to the root, where it is ordered by arrival.
 
-The sweep is how we buy it back: it parks such requests and admits them in tree order. It carries the full peaked job,
+A scheduler is how we buy it back: it parks such requests and admits them in tree order. These runs had [the sweep](scheduler.md), which [the ring](ring.md) has since replaced. It carries the full peaked job,
 where no rival finishes with a bounded wait: past their limit the greedy ones collapse, with more than half of the
 transactions still waiting ten seconds after the last was due. But on the storm it was still well behind Arrow when we
 measured it (at the commit named in `results/directories-real.csv`), partly because each visit goes by way of a hub.
 
 ## Is the model true?
 
-We ran Harbor's own code in `harbor sim` on the same cases, with `--scheduler fifo`. Mean wait before the ledger, in ms:
+We ran Harbor's own code in `harbor sim` on the same cases, with `--scheduler fifo`. Mean wait before the log, in ms:
 
 | | 100 nodes | 300 | 600 | 1,000 | peaked, 45,000/s | peaked, 75,000/s | the storm's own |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -113,7 +113,7 @@ We ran Harbor's own code in `harbor sim` on the same cases, with `--scheduler fi
 
 They agree to 1%, overload included, with two exceptions. At 100 nodes Harbor puts two racks in a cell, and the model
 one. In a storm Harbor is faster, since it has what the model leaves out: a member's consecutive turns in one grant, and
-the relay. (`hops_per_move` in Harbor's reports is about 1.9, because it counts the object's links and not the request's.)
+handoffs. (`hops_per_move` in Harbor's reports is about 1.9, because it counts the object's links and not the request's.)
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # The envelope of a stored value
 
-**Each value has an envelope beside it, in its bucket: a kind, an expiry and a mark. The library owns it, and Redis uses it.**
+**Decision.** Each value has an envelope beside it, in its bucket: a kind, an expiry and a mark. The library owns it, and Redis uses it.
 Plain bytes have the default envelope, which takes no room. [Typed values](typed-values.md) has the formats inside.
 
 ## The problem

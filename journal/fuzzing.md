@@ -1,5 +1,7 @@
 # Fuzzing
 
+**Decision.** We run real nodes, mangle their own traffic and files, and repair the checksums. No input may cause a panic, a hang or runaway memory. We use no coverage-guided fuzzer.
+
 `cargo run -p harbor-fuzz -- TARGET --inputs 10000000 --threads 6`, on a very busy 32-core Xeon virtual machine.
 The development profile is optimized and keeps overflow checks. The tests run a little of each target.
 
@@ -25,13 +27,13 @@ others were not, and the first failures came within a hundred episodes:
 
 | Lie | Result | Now |
 |---|---|---|
-| A plan whose tail is 2 billion rounds long | Asked for 51 GB | Tails are bounded |
-| A cut with no shards, or billions, or an absurd k | Index out of range; huge allocation; overflow | `Cut::fits` |
-| A round or a record's serial near 2^64 | Overflow | They decode only up to 2^60 |
-| A cut of another view | The hub went live without the ledger, and panicked at its first read | The view ends |
+| A plan whose tail is 2 billion epochs long | Asked for 51 GB | Tails are bounded |
+| A recovery point with no shards, or billions, or an absurd k | Index out of range; huge allocation; overflow | `RecoveryPoint::fits` |
+| An epoch or a record's serial near 2^64 | Overflow | They decode only up to 2^60 |
+| A recovery point of another view | The hub went live without the log, and panicked at its first read | The view ends |
 | A fetch from a hub that is not the home; an order to give on another hub's copy | Assertions; the second showed twice in 10 million | The view ends |
 
-One fix was itself wrong. The greatest round also stood for "no end yet" in a record on disk, which then
+One fix was itself wrong. The greatest epoch also stood for "no end yet" in a record on disk, which then
 no longer decoded; the simulator caught it, with 3 stuck seeds in 2,000.
 
 Surviving a lie is all that is claimed. A peer with the cluster's certificate, or a disk that forges its own

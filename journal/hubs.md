@@ -1,5 +1,8 @@
 # Hubs, and how large a cell should be
 
+**Decision.** A member talks over one link, to its hub. The hub keeps a copy of all that its members hold, accepts each of their writes, and trades objects with other hubs.
+A cell is a rack, or about √N nodes where racks are much larger or smaller. [Small clusters](small-clusters.md) get more hubs than that.
+
 ## The problem
 In the classic design an object goes straight from the node that had it to the node that wants it. With five objects to a
 transaction and no locality, that is five packets to five different strangers, besides the directory's. Waking an idle process
@@ -8,12 +11,11 @@ any one pair of 600 nodes exchanges two objects a second.
 
 There is a second problem. When a node that holds 20,000 objects dies, somebody must say what their values are.
 
-## The choice
-A member talks over one link, to its hub. The hub keeps a copy of all that its members hold, accepts each of their writes, and
-trades objects with other hubs. That costs a hop on each side of every move. It buys:
+## What a hub buys
+It costs a hop on each side of every move.
 
 - **Batching.** A pair of hubs exchanges 1,300 objects a second, and a member's fragments of all shards come in one packet.
-- **Cheap failures.** 547 of 600 nodes can die with no vote and no rollback. See [custody](custody.md).
+- **Cheap failures.** All but [28 of 600 nodes](standbys.md) can die with [no vote and no rollback](custody.md). At first it was 547 that could.
 - **Small members.** They have no arrows, no shard and no coder, and take about 20 MB.
 
 ## How many members to a hub
@@ -28,15 +30,13 @@ machines of 4 cores in 3 sites, three times each in turn ([data](../results/cell
 | **8: a rack, about √N** | **all** | **30 to 33** | **44 to 48** | 13 to 14 | 430 to 452 | 0.47 |
 | 96: one cell | all, all, 18,500 | 27, 43, 2,700 | 64, 172, refused | 3 to 5 | 207 to 263 | 0.75 |
 
-With every node a hub, each round is 96² packets three times over, and the machines' networks give out. Some of that is
-our ledger's doing and not the directory's: [stamps are rounds](stamps.md) assumes few hubs. At 600 nodes it would be a million
-packets a round, so we did not try. One cell is the cheapest by far, and the quickest on a good day, until its one thread is full.
+With every node a hub, each epoch is 96² packets three times over, and the machines' networks give out. Some of that is
+our log's doing and not the directory's: [epochs](stamps.md) assume few hubs. At 600 nodes it would be a million
+packets an epoch, so we did not try. One cell is the cheapest by far, and the quickest on a good day, until its one thread is full.
 It was, at a sixth of the main job.
-
-So a cell is a rack, or about √N nodes where racks are much larger or smaller.
 
 ## Where it is wrong
 - **On nine nodes, more hubs are better.** A hub is one thread, and a small cluster has cores to spare. So there,
   [every holder of a role is a hub](small-clusters.md).
 - **A hub's death stops everybody** for a view change, and sends every object home.
-- **A hot object pays for the detour on every visit,** which is why members [relay](custody.md#the-relay-is-a-hint) those directly.
+- **A hot object pays for the extra hops on every visit,** which is why members [hand those off](custody.md#a-handoff-is-a-hint) directly.

@@ -1,5 +1,8 @@
 # Injected delay, and the links that carry it
 
+**Decision.** Test clusters delay their own packets, with a timer that takes nanoseconds. The end of a link that is awake anyway does the waiting. At the median each way is late by under 0.1 ms, and it is never early.
+Only builds with the feature `faults` have this.
+
 ## The problem
 Workloads ask for round trips of 0.2, 0.5 and 4 ms between processes on one machine. The delay must be true to 0.1 ms,
 keep each link in order, and cost little: every timer that ends a delay is one more wake-up, and wake-ups are the
@@ -14,8 +17,8 @@ largest single cost of a node.
 ## Which end waits
 If each sender held its own packets, a member would wake once to make a packet and again to send it. So a node with a
 role, which is awake anyway, serves both directions, and the member just marks its packet as still owing the delay.
-Between two role holders the receiver serves it, and so does a member that is told to relay. A hub that naps, or is in the middle of
-a batch, would otherwise hold the packet for longer than was asked ([haste](haste.md)).
+Between two role holders the receiver serves it, and so does a member that is told to hand off. A hub that sleeps between polls, or is in the middle of
+a batch, would otherwise hold the packet for longer than was asked ([measured](haste.md#what-we-changed)).
 The sender decides packet by packet, so two ends that disagree about the view never serve it twice, or not at all.
 
 Our first version started the owed delay when the hub *read* the packet. A hub that was busy for 0.3 ms then added 0.1 ms

@@ -5,46 +5,46 @@
 | Where | The rule | In |
 |---|---|---|
 | A member | One window of writes is not yet durable. Further large records give their objects back, and wait for a share | `admission/budget.rs` |
-| A round | Each hub has a share. A record larger than that goes only in its hub's *own* round, which the hubs have in rotation | `hub/{rounds,postponed}.rs` |
-| A link | A window of credit. A packet is full at 1 MiB, and a longer message goes in parts | `link/{flow,queue}.rs` |
-| Timeouts | A link that is moving, with more to come, is *busy*. That restarts pings, probes, knocks, turn deadlines, fetches and a member's patience | `link/flow.rs` |
-| Recovery | It renews clients' patience only while some hub sees it get further, and only in 16 views in a row | `log/recovery/headway.rs` |
+| An epoch | Each hub has a share. A record larger than that goes only in its hub's *own* epoch, which the hubs have in rotation | `hub/{commit,postponed}.rs` |
+| A link | A window of credit. A packet is full at 1 MiB, and a longer message goes in parts | `link/{flow,send_queue}.rs` |
+| Timeouts | A link that is moving, with more to come, is *busy*. That restarts pings, probes, requests to join, turn deadlines, fetches and a member's lease | `link/flow.rs` |
+| Recovery | It renews members' leases only while some hub sees it get further, and only in 16 views in a row | `log/recovery/headway.rs` |
 
 All figures are from a 32-core Xeon virtual machine, loaded by other work (a load of 13 to 61), in the optimized debug build.
 
 ## The problem
-Five healthy nodes, each sent five legal 15 MB transactions at once, stopped for good. Records on kept objects passed by the limit on a round. The round's packet
-was over the limit on a frame, which broke the link and ended the view. The round was on some disks, so every recovery sent it again; and word of each
-recovery renewed the clients' patience, so they hung. The simulator had no frames, and its values were small.
+Five healthy nodes, each sent five legal 15 MB transactions at once, stopped for good. Records on cached objects passed by the limit on an epoch. The epoch's packet
+was over the limit on a frame, which broke the link and ended the view. The epoch was on some disks, so every recovery sent it again; and word of each
+recovery renewed the members' leases, so they hung. The simulator had no frames, and its values were small.
 
 ## Options
 | Links | |
 |---|---|
 | Larger frames and queues | 8,192 open transactions can ask for more than any queue holds |
-| A window for each kind of message | We had three. Requests, relays, scans, blocks for deputies and fragments had none, and the next kind would be forgotten too |
+| A window for each kind of message | We had three. Requests, handoffs, scans, blocks for standbys and fragments had none, and the next kind would be forgotten too |
 | Splitting in the driver | It ends oversized frames, but not overflows, and the simulator would not run it |
 | **Credits and parts in the core** | Holds whatever is sent. What waits is not yet encoded, so it shares its values |
 
-The windows on objects and grants stay. They no longer protect the link, but keep rounds from queueing behind gigabytes of reads.
+The windows on objects and grants stay. They no longer protect the link, but keep epochs from queueing behind gigabytes of reads.
 
-| Rounds | |
+| Epochs | |
 |---|---|
 | Each hub may overstep by one record | 24 hubs make 384 MiB, and with a bare majority every member stores all of it |
-| Split a record over rounds | A cut could then fall inside a transaction |
+| Split a record over epochs | A recovery point could then fall inside a transaction |
 | Ask the root for room | Another exchange, and more state to lose |
-| **Own rounds, in rotation** | No message. A hub's share is 2 MiB at most, so a round has under 4 MiB from each hub and 24 from one. A checkpoint adds about as much again at most |
+| **Own epochs, in rotation** | No message. A hub's share is 2 MiB at most, so an epoch has under 4 MiB from each hub and 24 from one. A checkpoint adds about as much again at most |
 
-A large record so waits for up to as many rounds as there are hubs. Small ones pass it, except that a member's records on kept objects stay in order.
+A large record so waits for up to as many epochs as there are hubs. Small ones pass it, except that a member's records on cached objects stay in order.
 
 | A member whose budget is spent | |
 |---|---|
 | Refuse, as we did | Breaks the fifth promise |
-| Wait with the turn | Its deadline runs out again and again. And a record that has a share may be behind it in line, which is a deadlock |
+| Wait with the turn | Its deadline runs out again and again. And a record that has a share may be queued behind it, which is a deadlock |
 | Send anyway | The hub holds it all, and every small record queues behind it |
-| **Give the objects back, and wait** | One retry at most. The pin token's holder never waits, since those with shares may wait for it |
+| **Give the objects back, and wait** | One retry at most. The priority token's holder never waits, since those with shares may wait for it |
 
 ## Measured
-Five bursts of five 15 MB transactions a node, on kept keys; and nine nodes with clients that write 15 MB at a time for 20 s. Each ran twice, but for the last. No frame was over the limit, and no link broke.
+Five bursts of five 15 MB transactions a node, on cached keys; and nine nodes with clients that write 15 MB at a time for 20 s. Each ran twice, but for the last. No frame was over the limit, and no link broke.
 
 | | Committed | View changes under load |
 |---|--:|--:|
@@ -53,20 +53,20 @@ Five bursts of five 15 MB transactions a node, on kept keys; and nine nodes with
 | 4 nodes of 7, 80 ms apart | 100 of 100 | 0 |
 | 9 nodes; 9, 36 and 72 clients | All: 166 and 131; 178 and 106; 201 | 0 |
 
-Small values pay for a count and a comparison in each packet, and for measuring the ledger's messages. A simulated run of `hundred.toml` (2 s) took 60.9 billion instructions before, 62.4 with the first version, and 61.9 now:
+Small values pay for a count and a comparison in each packet, and for measuring the log's messages. A simulated run of `hundred.toml` (2 s) took 60.9 billion instructions before, 62.4 with the first version, and 61.9 now:
 1.8% more, in a program that makes no system calls. We have not timed the main job on real processes.
 
 ## What we got wrong
-- **We took the last view changes for the machine's load.** With every byte bounded, 3 of 9 runs on five nodes were still in a second view after their first burst. A hub copied a large round about a dozen times in one poll,
-  into fresh memory, and missed its heartbeats. It now shares a replicated bundle, and spreads the rest over several polls. Its longest stall in three pairs of runs went from 469, 278 and 359 ms to 179, 178 and 204. It is
+- **We took the last view changes for the machine's load.** With every byte bounded, 3 of 9 runs on five nodes were still in a second view after their first burst. A hub copied a large epoch about a dozen times in one poll,
+  into fresh memory, and missed its heartbeats. It now shares a replicated batch of fragments, and spreads the rest over several polls. Its longest stall in three pairs of runs went from 469, 278 and 359 ms to 179, 178 and 204. It is
   replaced at 400, so a much slower machine can still lose a view to the largest transactions.
-- **We forgot the member's own patience.** A story with slow links got `Unknown` after 8 s of a transfer that was going well.
+- **We forgot the member's own lease.** A story with slow links got `Unknown` after 8 s of a transfer that was going well.
 - **A finished run that waits holds its writes.** Refusing had bounded that memory. Now only four windows of them are kept, and the rest run again.
 - One run of an earlier version lost a node in its last burst, while other work was using the same disk heavily. Its log was not kept, and it has not happened again.
 
 ## The simulator
-A third of all seeds shrink the window, to as little as 2 KiB, and with it frames, queues, shares and budgets. `world/bytes.rs` fails a run at the first frame, queue or open round that is over its limit,
-with or without a fault. `NeverSplit` and `OverfillRound` put the two faults back: seeds 2 and 251 caught them. The second went uncaught for a minute of seeds, until some runs were given a stream that writes mostly kept objects.
+A third of all seeds shrink the window, to as little as 2 KiB, and with it frames, queues, shares and budgets. `world/bytes.rs` fails a run at the first frame, queue or open epoch that is over its limit,
+with or without a fault. `NeverSplit` and `OverfillEpoch` put the two faults back: seeds 2 and 251 caught them. The second went uncaught for a minute of seeds, until some runs were given a stream that writes mostly cached objects.
 
 A quarter of the seeds with small workloads set a memory limit: more than the workload can hold, and less than one further object, which comes and goes among the faults. So the check knows whether the limit is
 reached without asking Harbor. Of 250 seeds, a limit that came at a quarter of its size failed 9, and one that never lifted failed 28. One that never came failed over 50. It does not check the last kilobytes of the accounting.
@@ -75,5 +75,5 @@ reached without asking Harbor. Of 250 seeds, a limit that came at a quarter of i
 - While a member's link is busy, its turns are not revoked. A slow body there can hold its objects until its own time limit.
 - Busy links put off the repeat of a recovery's lost fetch by up to 32 timeouts, and twice as long each further time. It was once without bound, and a random run hung: reports that were longer than a packet kept the links busy themselves.
 - A link is one queue, so small transactions wait behind large ones that are already on it.
-- A relayed object is not counted before it is written. If it grows to 1 MiB with thousands of readers behind it, each is sent a copy. That is slow, but within the credits.
+- An object that is handed off is not counted before it is written. If it grows to 1 MiB with thousands of readers behind it, each is sent a copy. That is slow, but within the credits.
 - The control lane has no credits. Its largest message is the Raft log, which grows with the members and not with the data.

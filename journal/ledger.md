@@ -1,32 +1,36 @@
-# The ledger
+# The log: erasure coding over every node
 
-Figures are from a 32-core Xeon virtual machine with one virtio disk, which was busy with other work throughout.
-[Recovery](recovery.md) has its own entry. Since this was written, blocks are [made by the hub that accepted the writes](log-by-origin.md), not by their home,
-and a checkpoint's entries are no longer ordinary writes. The rest stands.
+**Decision.** Each block is Reed-Solomon coded into one fragment for every member, any k of which rebuild it. An epoch is durable once k + ⌊N/2⌋ members have synced theirs: 500 of 600, at k = 200.
+Each member gets one packet and makes one write for an epoch. Checkpoints go in the same log, and repeat only what its old end still holds. The code is `crates/core/src/log`.
+
+[Each hub codes its own writes](log-by-origin.md), and [recovery](recovery.md) has its own entry.
+Figures are from a 32-core Xeon virtual machine with one virtio disk, which was busy with other work. They were taken at k = 150, our first choice, when homes still made the blocks.
 
 ## The problem
-An acknowledged write must survive the loss of any 299 of 600 disks. Three copies lose an eighth of all objects when
-that happens. 300 copies of the main job's 110 MB/s would be 33 GB/s. So each block is Reed-Solomon coded into one
-fragment for every member, any k of which rebuild it, and is durable once k + f members have synced theirs. At k = 200
-that is three times the bytes, and 101 members may lag or die without anyone waiting for them
-([the choice of k](many-machines.md#the-choice-of-k)). The figures below were taken at k = 150, our first choice.
+An acknowledged write must survive the loss of any 299 of 600 disks.
 
-What remains is to make 600 syncs a round affordable, to keep the log short, and to know which disks can be believed.
+| Option | Verdict |
+|---|---|
+| Three copies | They lose an eighth of all objects when that happens. [Measured](three-copies.md) |
+| 300 copies | The main job's 110 MB/s would be 33 GB/s |
+| **A fragment for every member** | At [k = 200](many-machines.md#the-choice-of-k) that is three times the bytes, and 100 members may lag or die without anyone waiting for them. It was 101, until [cold starts](cold-start.md#what-it-took) took one |
 
-## One message and one sync a round
-Homes do not talk to members. Each sends a hub one *piece*, the fragments for that hub's cell, and the hub joins all
-shards' pieces into one *bundle* for each member. A member so gets one packet, makes one aligned write and sends one
-answer, however many shards there are. If a write is under way, the bundles that arrive meanwhile share the next.
+What remains is to make 600 syncs an epoch affordable, to keep the log short, and to know which disks can be believed.
 
-Because a bundle holds every shard, a round has a single count of acknowledgements, and cannot be durable for one shard
+## One message and one sync an epoch
+Whoever makes a block does not talk to members. It sends each hub the fragments for that hub's cell, and the hub joins all
+blocks' fragments into one batch for each member. A member so gets one packet, makes one aligned write and sends one
+answer, however many blocks there are. If a write is under way, the batches that arrive meanwhile share the next.
+
+Because a batch holds every block, an epoch has a single count of acknowledgements, and cannot be durable for one shard
 and not for another. Hubs tell each other their counts, and each works out the watermark for itself; among many hubs,
 [one in each site](scaling.md#tellers) does.
 
 Telling wakes other hubs, so a hub cannot do it at each acknowledgement. It tells at once when its cell
-is complete. At its proportional share of k + f it waits a twelfth of the round pace for the rest, and below that a third.
+is complete. At its proportional share of the write quorum it waits a twelfth of the epoch interval for the rest, and below that a third.
 At first it told at both points, which doubled the packets.
 
-A member that does not keep up is sent 16 rounds and then nothing. It simply misses what became durable without it.
+A member that does not keep up is sent 16 epochs and then nothing. It simply misses what became durable without it.
 
 ## Coding in strips
 The code works on columns of 64 bytes. We round fragments up to whole columns, which wastes 32 bytes a block on average
@@ -39,41 +43,40 @@ and lets us choose how much each call is given (`results/ledger-coding.csv`):
 
 Encoding hardly cares, so long as it stays in the cache: the main job's costs an eighth of one core. Decoding small
 blocks one by one costs ten times too much, so recovery lays many end to end and decodes 8 KiB of each fragment at a
-time. A block of 64 bytes or less is replicated, as is everything at k = 1. Only homes ever build the coder's tables.
+time. A block of 64 bytes or less is replicated, as is everything at k = 1. Only hubs ever build the coder's tables.
 
-## Checkpoints are ordinary writes
+## Checkpoints go in the same log
 A separate checkpoint would need its own coding, its own count, its own files and its own recovery. We log old objects
-again instead, in the same blocks. Once nothing before some round is the only record of an object, that round is the
-log's new *base*. The question is what to log again. We modelled three rules on the main job's writes
+again instead, in the same blocks. Once nothing before some epoch is the only record of an object, that epoch is the
+log's new start. The question is what to log again. We modelled three rules on the main job's writes
 (`results/ledger-trimming.csv`; a length of 3 means three times the table):
 
 | Rule | Peak length of the log | Bytes added |
 |---|---|---|
 | The whole table, round and round | 10.0 | 25% |
 | | 4.0 | 100% |
-| The same, less what was written since the pass began | 5.1 | 25% |
+| The same, less what was written since the checkpoint began | 5.1 | 25% |
 | | 3.1 | 100% |
 | Only what the log's old end still holds | 2.8 | 25% |
 | | **3.3** | **16%** |
 | | 4.2 | 8% |
 
-The design called for the second. The third wins everywhere, because the old end is where most objects have already
-been overwritten; it costs a round number in each table entry. Our estimate on paper was about 10% at a length of 2.5.
+We had planned on the second. The third wins everywhere, because the old end is where most objects have already
+been overwritten; it costs an epoch's number in each table entry. Our estimate on paper was about 10% at a length of 2.5.
 The model says 25%, as objects that are logged again lengthen the log too, so we settled on 3. A longer log is cheaper
 still, but a cold start must replay it.
 
-A pass leaves out objects with a write on its way. The table's value is older than that write, and would follow it
-into the log.
+At first a checkpoint's entries were ordinary writes, and left out objects with a write on its way. Now [each entry names its epoch](log-by-origin.md#checkpoints).
 
-An idle cluster logs nothing. It makes rounds of its own only to make a member whole, or after a mass deletion.
+An idle cluster logs nothing. It makes epochs of its own only to let a member catch up, or after a mass deletion.
 
 ## Believing a disk
-A restarted node cannot know whether its disk is old. It assumes that it acknowledged every round that its hub had sent
-it, and is *whole* when it holds all of those that are still needed. If it missed none, that is as soon as it has read
-them back. Otherwise the homes hurry the base past what it lacks. We did not build the alternative, fetching the missing
+A restarted node cannot know whether its disk is old. It assumes that it acknowledged every epoch that its hub had sent
+it, and has *caught up* when it holds all of those that are still needed. If it missed none, that is as soon as it has read
+them back. Otherwise the homes hurry a checkpoint, to move the log's start past what it lacks. We did not build the alternative, fetching the missing
 fragments: each would have to be decoded from k others and coded again, by a node that otherwise needs no coder.
 
-A hurried pass adds a quarter to a busy round, and fills an idle one. It is gentler while few members need it.
+A hurried checkpoint adds a quarter to a busy epoch, and fills an idle one. It is gentler while few members need it.
 
 ## Files
 Segments are 2 MiB, zeroed ahead and recycled, since overwriting is the cheap kind of sync ([syncing](syncing.md)).
@@ -96,29 +99,29 @@ writes, and the segments that it frees. So we sampled the device twice a second,
 | Half a second of | Writes | MB written | MB discarded | The lone writer's slowest sync, ms | p99 of a transaction, ms |
 |---|--:|--:|--:|--:|--:|
 | Steady work | 19,000 | 290 | 0 | 12 to 53 | 110 to 135 |
-| The hurried pass, at its heaviest | 14,000 to 18,000 | 330 to 550 | 0 | 32 to 71 | 160 to 250 |
+| The hurried checkpoint, at its heaviest | 14,000 to 18,000 | 330 to 550 | 0 | 32 to 71 | 160 to 250 |
 | The trim that followed | 9,200, then 3,300 | 161, then 92 | 714, then 1,167 | 123, then 210 | 605, as the run ended |
 
-**It was the removals.** All 600 members trim in the same round, and each removed all its surplus at once. This file system discards a file's blocks as it is
-removed, about a thousand segments a second, and writes wait meanwhile. The pass itself costs a tenth of a second, so we left its pace alone.
+**It was the removals.** All 600 members trim in the same epoch, and each removed all its surplus at once. This file system discards a file's blocks as it is
+removed, about a thousand segments a second, and writes wait meanwhile. The checkpoint itself costs a tenth of a second, so we left its pace alone.
 
 | | Verdict |
 |---|---|
 | Never remove a segment | A mass deletion would never give the disk back |
 | Keep as many as the log's budget | Only homes know the budget, and a mass deletion would still stall the disk. Not built |
 | Truncate, or remove on a thread of low priority | The discards reach the same device. Not built |
-| **One at a time, after a random pause, if it is still surplus then** | The pause grows with the pace of rounds, and so with the nodes that share a disk: half a minute on average at 600, and a sixth of a second at three |
+| **One at a time, after a random pause, if it is still surplus then** | The pause grows with the epoch interval, and so with the nodes that share a disk: half a minute on average at 600, and a sixth of a second at three |
 
 A log that is busy grows back into most of its surplus first, which saves zeroing too. The whole `holder-fails` then discarded at most 20 MB of its own in any half second,
 and no other node's transaction waited over 0.31 s ([data](../results/stalls.csv)). Any other program that removes gigabytes from the same disk can still stall it.
 
 ## A bare majority
-With 301 of 600 up, k is 1 and everyone stores everything. Rounds then shrink in proportion (`round_allowance`), which
+With 301 of 600 up, k is 1 and everyone stores everything. Epochs then shrink in proportion (`epoch_allowance`), which
 holds transactions back at the hubs, and the log's budget grows in proportion, which puts checkpoints off.
 
 ## What it is bad at
-- Every round costs every member a wake-up and a page, however little it holds. In `minority.toml`, at 2,000
+- Every epoch costs every member a wake-up and a page, however little it holds. In `minority.toml`, at 2,000
   transactions a second on 600 nodes, we measured 3.8 ms of processor time a commit.
-- A round of nothing but reads is logged like any other.
 - Rot may go unseen for a day, until [the scrub](scrubbing.md) comes by.
 - Damage to the last records of a one-node cluster looks like a torn write, and is taken for one.
+- An epoch of nothing but reads was logged like any other. Now [a roll call](roll-calls.md) takes its place.

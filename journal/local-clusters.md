@@ -1,5 +1,7 @@
 # A thousand processes on one machine, with no daemon
 
+**Decision.** `harbor cluster` has no supervisor: a cluster is its directory. Ports are claimed in a shared folder, processes are signalled through pidfds, and the faults in force are a file.
+
 ## The problem
 
 Every benchmark and fault test stands on `harbor cluster`. Several clusters run at once. Their nodes are killed by

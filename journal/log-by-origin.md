@@ -1,7 +1,7 @@
 # The log by origin
 
 **Decision.** Each hub codes and logs the writes that it accepted, as soon as it closes an epoch. Homes get the same writes, and merge and apply them off the commit path.
-Epochs, k + f, the watermark and [the eight points of recovery](recovery.md#why-it-is-safe) are unchanged. [Traps 22 to 36](../docs/traps.md) list what could go wrong.
+Epochs, the write quorum, the watermark and [the eight points of recovery](recovery.md#why-it-is-safe) are unchanged. [Traps 22 to 36](../docs/traps.md) list what could go wrong.
 
 ## The problem
 Writes used to go to their shard's home, which waited for every hub, coded the shard's block, and sent its fragments to every hub, which waited for every home. That is two waits for the slowest of 24,
@@ -31,7 +31,7 @@ to the *next* recovery, which then rebuilds without those objects. Trap 35 shows
 ## Rebuilding
 [A later entry](rebuilding.md) makes this quicker, and lets other shards serve meanwhile.
 
-Any block may hold writes to any shard, so even one shard needs the whole log decoded. The root therefore deals batches of epochs to all hubs in turn. Each decodes its batch, merges it as the homes did,
+Any block may hold writes to any shard, so even one shard needs the whole log decoded. The root therefore gives batches of epochs to all hubs in turn. Each decodes its batch, merges it as the homes did,
 and sends each home its shard's part. A block says nothing of who made it, so the numbers of hubs and shards may change freely, and the loader no longer knows of old shards' blocks.
 
 A batch is about 8 MiB of fragments whatever k is, and the decoder's strips are wider in small clusters. Both had been sized for k = 150, and at k = 2 a rebuild spent most of its time on the decoder's fixed cost.

@@ -1,7 +1,6 @@
 # Lua against its advisories
 
-## Decision
-Scripts run on stock Lua 5.1.5, as in Redis, and **we compile it ourselves with `-fwrapv`** (`crates/redis/build.rs`). Scripts get
+**Decision.** Scripts run on stock Lua 5.1.5, as in Redis, and **we compile it ourselves with `-fwrapv`** (`crates/redis/build.rs`). Scripts get
 none of the functions that load code, steer the collector or look inside the machine. JSON, MessagePack, `bit` and patterns are Rust.
 
 ## The problem

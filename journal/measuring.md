@@ -1,5 +1,9 @@
 # Measuring without disturbing
 
+**Decision.** Load comes from a timer on each node's own loop, and follows from the seed. A wait counts from when the transaction was due, whether or not its node submitted it then.
+Histories are kept in memory that outlives the node. So a node can improve its figures only by answering.
+
+## The problem
 The benchmark shares 32 cores and one disk with the 600 processes that it measures. Whatever it spends, Harbor
 appears to spend. And it must not flatter: a generator that stalls with its node hides the very delay that we
 are after.
@@ -14,16 +18,16 @@ of all samples.
 
 The timer has *slack*: a due transaction may wait a little for a wake-up that the node would have had anyway.
 The wait counts toward its latency. We gave 48 nodes the main job's 250 transactions a second each, and the
-paces of 600 nodes on one machine (3.55 ms a link), on the same machine, very busy. Three runs of each:
+intervals of 600 nodes on one machine (3.55 ms a link), on the same machine, very busy. Three runs of each:
 
 | Slack | A plain member's processor time a transaction | Mean wait |
 |---|---|---|
 | None | 136, 127, 128 µs | 0.1 to 0.2 ms |
-| Half the link's pace | 119, 115, 114 µs | 0.9 to 1.1 ms |
-| The whole pace | 115, 111, 124 µs | 1.3 to 1.5 ms |
+| Half the link's interval | 119, 115, 114 µs | 0.9 to 1.1 ms |
+| The whole interval | 115, 111, 124 µs | 1.3 to 1.5 ms |
 
 We had expected more than this tenth, and the effect on the whole latency was lost in the noise. Later, two
-clusters run side by side showed another tenth at **1.3 paces**, where the hub's next packet nearly always comes
+clusters run side by side showed another tenth at **1.3 intervals**, where the hub's next packet nearly always comes
 first. That is the default, and `--slack-us` changes it.
 
 ## Offered load comes from the seed

@@ -1,5 +1,8 @@
 # Seeing a cluster: ask every node, from outside
 
+**Decision.** Whoever wants to know asks every node at once, over HTTP, and puts the answers together. So it works without a quorum, and costs nothing while nobody looks.
+Each node keeps its own last five minutes of latencies. The library serves the port too.
+
 ## The problem
 
 `harbor status` must answer in two seconds with 1,000 nodes, with or without a quorum, and with some of the nodes
@@ -9,7 +12,7 @@ paused. It matters most exactly when the protocol is stuck. And all of observati
 
 | | Without a quorum | While nobody looks | |
 |---|---|---|---|
-| Nodes report to the leader, through the protocol | Silent: there is no leader | 1,000 wake-ups for each round of reports | Not built |
+| Nodes report to the leader, through the protocol | Silent: there is no leader | 1,000 wake-ups for each set of reports | Not built |
 | Gossip | Works, but stale by seconds | Every node wakes, for ever | Not built |
 | **The asker contacts every node at once** | Works | Nothing | Built |
 
@@ -18,7 +21,7 @@ a pure function of the answers (`crates/harbor/src/http/monitor`). A paused node
 kernel does that, so only a timeout can tell. Asking all at once makes that one timeout, however many are paused.
 The view lists every member, so it is not part of each report: it is fetched afterwards, from two nodes.
 
-`why` and `top` ask only role holders, about 50 of 600 nodes: a hub knows what its members keep and wait for.
+`why` and `top` ask only role holders, about 50 of 600 nodes: a hub knows what its members cache and wait for.
 But role holders know objects by hash alone. Sending names up the tree would tax every transaction for the sake of a
 rare look. So `top` asks a hub who waits, and asks those nodes for the name. An object whose waiters all finish in
 between is shown by its hash. In one look at a storm on 1,000 nodes that was 4 of the top 12, none with over 3 waiters.
@@ -105,5 +108,5 @@ That replaced the differences. A node that has died takes its share of the unwat
 ## Memory over time
 
 Five nodes were filled with 500,000 values of 500 bytes and flushed, seven times over. Each time the tables went back to nothing, and the disks
-from about 310 MB to 12. The hub's process did not: it went from 533 MB to 898, and ended at 657. That is no leak in seven rounds, but an operator
+from about 310 MB to 12. The hub's process did not: it went from 533 MB to 898, and ended at 657. That is no leak in seven cycles, but an operator
 will not see memory come back. With 1.4 million values, the hub held only 493,000 of them beside its table, and sent the rest home.

@@ -14,7 +14,7 @@ Shorter epochs filled the machines' tunnels, and were slower.
 | The flat job | Quiet hosts | Slow hosts | Packets between machines, a second |
 |---|--:|--:|--:|
 | Before: an epoch every 15.4 ms | 62, 62, 62 | 83, 83, 87 | 192,000 |
-| No pace, nap or slack inside a cell | 59, 59, 58 | 84, 129, 85 | 200,000 |
+| No interval, poll delay or slack inside a cell | 59, 59, 58 | 84, 129, 85 | 200,000 |
 | and one tick of 11 ms | 53, 57, 56 | 140, 165, 97 | 187,000 |
 | and [the log by origin](log-by-origin.md) | 49, 51, 50 | 67, 66, 68 | 143,000 |
 | **and a tick that follows the load, and the tree paced by fan-out** | **49, 43, 46** | **64, 65, 65** | 153,000 |
@@ -51,7 +51,7 @@ No fixed tick is right. With the log by origin, for one seed:
 | **As long as epochs have lately taken to become durable, less the widest round trip** | Every hub measures that alike, and it shows a full tunnel as well as a full processor. A longer tick lightens the load, so the delay does not feed itself |
 
 It stays between `epoch_interval` and eight link intervals: 7 to 19 ms on the reference cluster. A machine that is not crowded has no link interval, so small clusters close epochs at once, as before.
-With 600 nodes on one machine the disk still sets the tick, at 32 ms, so objects keep an interval of their own there, and cells keep their pace and naps.
+With 600 nodes on one machine the disk still sets the tick, at 32 ms, so objects keep an interval of their own there, and cells keep their interval and poll delay.
 
 ## The tree
 A site's vertex has nine links, and its machine was the first to fill. Its links to hubs now take 1.9 ms where they took 1, and the root's 0.7. On quiet hosts that changes nothing. On slow ones it gave

@@ -1,10 +1,10 @@
-# Partial partitions: ask before dealing
+# Partial partitions: ask before assigning roles
 
-**Decision.** Before it deals on complaints, or merely to improve a view, the leader has a sample of the members call each other. If any link is dead, roles go only to
+**Decision.** Before it assigns roles on complaints, or merely to improve a view, the leader takes a *probe*: a sample of the members call each other. If any link is dead, roles go only to
 nodes that reach everybody. The code is `crates/core/src/views/leader/connectivity.rs`, and the stories are in `crates/sim/tests/partial_partitions.rs`.
 
 ## The problem
-[The audit's third reader](audit.md#the-third-reader) cut two halves from each other, but not from the leader. The leader sees only its own links, so it guessed: the
+[One of our audits](audit.md#the-third-reader) cut two halves from each other, but not from the leader. The leader sees only its own links, so it guessed: the
 same roles again, then without the most blamed node, then in its own site, at last all on itself. Each wrong guess took up to 2.8 s to fail. And after a calm spell it spread the roles
 again, across the same cut. Each of those views also told a cut-off node that it was in touch, so that it held its clients for longer than we promise.
 
@@ -12,23 +12,23 @@ again, across the same cut. Each of those views also told a cut-off node that it
 | | Verdict |
 |---|---|
 | Guess faster | The 2.8 s is what lets a link queue behind a backlog. And an improving view would still be a guess |
-| Route all data round dead links, for good | [Detours](detours.md) keep a tenth of a second of packets, and only between role holders. This would be a new transport. Not built |
+| Route all data round dead links, for good | [Reroutes](detours.md) keep a tenth of a second of packets, and only between role holders. This would be a new transport. Not built |
 | Everybody tests every link, all the time | 180,000 connections at 600 nodes |
 | Rehearse the drafted view, and draft again without what failed | With two halves, it tries the far side's nodes one by one. Not built |
 | Measure, and then solve for the largest set that can work together | Each member must then be matched to a hub that it reaches, and most members were never measured. Not built |
-| **Measure a sample, and give roles only to nodes with no dead link** | Any layout of them works, so dealing needs no change. Both ends of a dead link lose their roles, where one would do |
+| **Measure a sample, and give roles only to nodes with no dead link** | Any layout of them works, so placement needs no change. Both ends of a dead link lose their roles, where one would do |
 
 ## The rules
-- A *sounding* takes the role holders and 32 to 63 others, evenly spread: everybody, in a cluster of under 64. If all reply, it is over in a few round trips.
+- A probe takes the role holders and 32 to 63 others, evenly spread: everybody, in a cluster of under 64. If all reply, it is over in a few round trips.
 - **A link is dead only if both ends say so.** A node that was merely busy is missed by others, but misses nobody. The wait for replies grows if any node has lately been slow.
 - It begins only once every holder is known to be alive. A killed hub draws complaints too, and its replacement must not wait.
 - One node that reaches only the leader would leave nobody else fit. So a few nodes that miss over two thirds of the sample are *given up*: they are cut off, and say so.
-- While links are dead, the sounding is repeated every 4 s. So a view improves when the network has, and not before.
-- One that finds a member parted from its hub ends the view. While a recovery waits for absentees, a sounding also [names the best leader](simulator.md#bug-21-leaders-that-kept-giving-way).
-- The old guessing remains, shortened, for faults that calls do not show, such as a link that passes small packets only (`retreat.rs`).
+- While links are dead, the probe is repeated every 4 s. So a view improves when the network has, and not before.
+- One that finds a member parted from its hub ends the view. While a recovery waits for absentees, a probe also [names the best leader](simulator-bugs.md#bug-21-leaders-that-kept-giving-way).
+- The old guessing remains, shortened, for faults that calls do not show, such as a link that passes small packets only (`fallback.rs`).
 
 ## Measured
-The simulator: 3 to 150 nodes, nine shapes of cut, 4 to 12 seeds each, detours on in half. All nodes write in turn for 30 s. The table has the worst run on 9 to 60 nodes: the
+The simulator: 3 to 150 nodes, nine shapes of cut, 4 to 12 seeds each, reroutes on in half. All nodes write in turn for 30 s. The table has the worst run on 9 to 60 nodes: the
 views, and the longest wait for *any* answer. A wait of 8.1 s is the promised refusal, by a node that stays cut off.
 
 | Cut | Views: before | after | Longest wait, s: before | after |
@@ -53,19 +53,19 @@ the third site, and one more spread them again. Nothing was refused, the longest
 
 ## What our first version hid
 It had those figures. Then we added a second fault, a restart of a role holder or of the leader within 6 s of the cut, and waits reached 24 s.
-- **It gave up nodes that recovery needed.** A restarted node is up but not whole, and the leader cannot know that. Now half the margin over a majority is kept back.
-- **A view dealt for a death takes no sounding,** so it may never open. It still welcomes a cut-off node, which the next view then gave up: 8 s more. Now a view that never
+- **It gave up nodes that recovery needed.** A restarted node is up but has not caught up, and the leader cannot know that. Now half the margin over a majority is kept back.
+- **A view made for a death takes no probe,** so it may never open. It still welcomes a cut-off node, which the next view then gave up: 8 s more. Now a view that never
   opened is followed by one that gives up nobody. The improving view after that may.
-- **A new leader knew nothing of the cut.** Such views now bear the reason `DeadLinks`, and whoever inherits one takes a sounding before dealing.
+- **A new leader knew nothing of the cut.** Such views now bear the reason `DeadLinks`, and whoever inherits one takes a probe before assigning roles.
 
 With a holder's restart, the longest wait is now 8.6 s. With the leader's it is 11.2 s, where the leader was the only node between the halves and the cluster had to start cold.
 
-**A long sounding was thrown away.** A reader saw that the leader renewed an old survey in the very step in which its sounding ended, which made that stale. With a role holder
+**A long probe was thrown away.** A second reader saw that the leader renewed an old survey in the very step in which its probe ended, which made that stale. With a role holder
 that had paused twice, the one pause of two halves took up to 7.5 s in the simulator, close to where the majority would give up. It now takes 5.5 s.
 
 ## Still weak
-- **The one pause is 3.3 s,** of which 2.8 go to noticing, unless detours carry the link until TCP breaks it. A sounding at the first doubt could save about a second,
+- **The one pause is 3.3 s,** of which 2.8 go to noticing, unless reroutes carry the link until TCP breaks it. A probe at the first doubt could save about a second,
   but would open thousands of connections whenever data queues. Not built.
 - If only the leader reaches everybody, it holds every role and all the data. That serves, but at one hub's speed, and a large cluster's data may not fit.
-- A plain member that cannot reach its hub prompts no sounding, and stays cut off until one is taken.
-- If the only node between two halves restarts, there is no majority until a cold start, and that needs [the convener to reach everybody](views.md#limits).
+- A plain member that cannot reach its hub prompts no probe, and stays cut off until one is taken.
+- If the only node between two halves restarts, there is no majority until a cold start, and that needs [the coordinator to reach everybody](views.md#limits).

@@ -41,7 +41,7 @@ still over 1,024 connections, so we show its earlier figures.
 - **Bodies that fit in a script, on data that fits one machine.** Redis with Lua nearly matches our library on the storm, and ends it twice as soon as
   our Lua. It does so with one copy, which is a weaker promise; but if that promise is enough, use Redis.
 - **`WATCH`.** On one hot key Harbor hardly retries (0.02 a commit, against Redis's 13.6 with 3,000 connections), but is three times slower
-  than Redis at its best, and nearly twice as slow as PostgreSQL. Use a script or the library there. See [watch.md](watch.md#what-a-loop-costs).
+  than Redis at its best, and nearly twice as slow as PostgreSQL. Use a script or the library there. See [WATCH](watch.md#what-a-loop-costs).
 
 ## Why not ten times
 
@@ -70,8 +70,8 @@ The noise was larger than any one change. So we ran two clusters at the same tim
 | One unit of code generation for each of `harbor` and `harbor-core` | 12% |
 | Instead of that, optimizing the whole program at once. It took 6 minutes to build, against 3 | 12% |
 
-With their files on the disk, `cache = false`, `handoff = false` and nine hubs made no difference. Before the new allocator, the busiest hub's thread went like this: its own lines and turns 17%, the kernel 15%, allocation 14%,
-copying 11%, routing messages 11%, encoding them 8%, and 6% each for its site's vertex and its deputy's table. Nothing is large. Ten times needs the idle cores, so a second thread for a node's sockets and
+With their files on the disk, `cache = false`, `handoff = false` and nine hubs made no difference. Before the new allocator, the busiest hub's thread went like this: its own wait queues and turns 17%, the kernel 15%, allocation 14%,
+copying 11%, routing messages 11%, encoding them 8%, and 6% each for its site's vertex and its standby's table. Nothing is large. Ten times needs the idle cores, so a second thread for a node's sockets and
 encoding. We did not build that: it would cost a lone transaction two wake-ups a hop, unless it were used only under load.
 
 ## How it is measured

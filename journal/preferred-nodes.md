@@ -25,7 +25,7 @@ None was timed: they differ in what an operator can get wrong.
 A group with no preferred node borrows a spare one from its site, so the large machines may share a rack.
 
 ## Moving a home
-A shard that moves cold is rebuilt from the log while its objects wait. So a preferred *heir* is first made the standby, even in the home's own rack, and the view that
+A shard that moves cold is rebuilt from the log while its objects wait. So a preferred successor is first made the standby, even in the home's own rack, and the view that
 evens out lopsided homes hands it the shard. That reuses the wait for warm standbys, and adds no timer.
 
 The danger is two rules that undo each other, with a view change each time. A test draws 1,000 clusters with failures and changing preferences, and demands that
@@ -34,7 +34,7 @@ each comes to rest within eight views, and that no living home's shard moves col
 | Seed | The loop | The rule now |
 |--:|---|---|
 | 31 | Groups borrowed the nodes that were hubs already, so each view changed the next one's groups | Lending depends on the preference alone |
-| 23,391 | An heir and the evening of loads moved two shards to one group, and then both back | Loads are reckoned as they will be after the heirs |
+| 23,391 | A successor and the evening of loads moved two shards to one group, and then both back | Loads are reckoned as they will be after the successors |
 | 135,300 | The old root was kept as its group's hub, so the root had to move, in every view | A hub with no shard is its group's first preferred node |
 
 Of 300,000 seeds, all now come to rest within 16 views. A few need more than eight, such as one with 58 cells of two nodes. Two random fault runs in thirteen have preferred nodes.

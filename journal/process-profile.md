@@ -1,5 +1,11 @@
 # Role holders and plain members ask different things of their machine
 
+**Decision.** `harbor node` allocates with mimalloc, behind stacks of lately freed blocks. While it holds a role it uses huge pages, keeps freed memory for a while, and asks for a `nice` of −12.
+A plain member does none of those three. A program that embeds the library gets neither this allocator nor the priority.
+
+## The problem
+A hub does the work of twenty members, and every commit waits for it. But there are hundreds of members, and each must stay small. One setting cannot suit both.
+
 ## The allocator
 In the first profile of 600 nodes, glibc's `malloc` and its helpers took about 15% of the nodes' time. But the median node
 must stay under 30 MB, of which the program's own shared pages are 13.
@@ -37,7 +43,7 @@ Later, a busy hub of nine nodes still spent an eighth of its time in `malloc`, n
 `crates/alloc` keeps a stack of lately freed blocks for each small size, in front of mimalloc. Two clusters side by side committed 5 to 19% more with it, in eight pairs of eight.
 At 600 nodes, where every wake-up finds a cold cache anyway, it saved 3%, which is within the noise, for 1 MB a member. We tried no other library for this. [The stacks changed later](processor-time.md).
 
-## The scheduler's share
+## Priority
 When other work filled the machine, a 600-node run fell seconds behind in the directory while its root got only 0.3 of a core.
 Linux shares processors equally among threads that want one, and a hub does the work of twenty members.
 
@@ -54,7 +60,7 @@ that those can do. Other work came and went on the same cores, so compare only w
 | | 67 → 62 | 228 → 168 |
 
 So `harbor node` asks for a lower `nice` while it holds a role: −12, which did better still at 600 nodes
-([one-machine.md](one-machine.md)). That needs root or `LimitNICE`, and is silently done without otherwise.
+([one machine](one-machine.md)). That needs root or `LimitNICE`, and is silently done without otherwise.
 Making members nicer would need no privilege, but could not be undone when one of them becomes a hub. `SCHED_BATCH` needs
 none either and helps a little; we left it out because it delays each member's wake-up, and we have not measured what that
 does to a hot object's tour. A shorter time slice for role holders did not help, [then or later](pacing.md#what-we-tried).

@@ -1,5 +1,7 @@
 # Raft at 1,000 voters
 
+**Decision.** Every node votes, and we use TiKV's `raft` library for it. We drive its clock, encode its messages and store its log ourselves. At 1,000 voters a view change costs the leader about 40 ms.
+
 ## The problem
 Any minority of all nodes may be lost, so all nodes vote. Raft libraries are used with three to seven voters. We had to learn
 early whether TiKV's `raft` (0.7) could serve, since the alternative was to write consensus ourselves. `openraft` needs an
@@ -12,10 +14,10 @@ that was very busy (load average over 100); we give the range of two runs.
 
 | Event | Voters | Messages | MB | Leader, ms | Median node, ms |
 |---|---|---|---|---|---|
-| Founding, to the first cut | 100 | 3,780 | 0.4 | 4-7 | 0.1-0.2 |
+| Founding, to the first recovery point | 100 | 3,780 | 0.4 | 4-7 | 0.1-0.2 |
 | | 600 | 22,938 | 11.8 | 79-149 | 0.9-1.3 |
 | | 1,000 | 38,247 | 32.1 | 257-258 | 2.3-2.5 |
-| A hub killed: survey, view and cut | 100 | 1,215 | 0.06 | 1-2 | 0.05-0.08 |
+| A hub killed: asking who is left, the view, and its recovery point | 100 | 1,215 | 0.06 | 1-2 | 0.05-0.08 |
 | | 600 | 6,217 | 1.3 | 16-17 | 0.3 |
 | | 1,000 | 10,349 | 3.4 | 39-44 | 0.5 |
 | The leader killed | 600 | 10,740 | 0.3 | 40-94 | 0.1 |
@@ -24,7 +26,7 @@ that was very busy (load average over 100); we give the range of two runs.
 | One second of idling | 600 | 4,484 | 0.14 | 4 | 0.005 |
 | | 1,000 | 5,910 | 0.19 | 7 | 0.006 |
 
-It serves. The library sorts all voters on each acknowledgement and counts them on each vote, so the leader's time is quadratic; at
+The library sorts all voters on each acknowledgement and counts them on each vote, so the leader's time is quadratic; at
 1,000 that is 40 ms of a view change. We would look again at 3,000.
 
 ## How we use it
@@ -36,7 +38,7 @@ It serves. The library sorts all voters on each acknowledgement and counts them 
   for 600, 9.3 ms for 1,000, on every node at once after a power cut. We start it with one voter and change to all the others.
 - **The whole log is one value.** It is the state and at most a few entries beyond the last eight applied; about 20 kB at 600 nodes. It is
   written whole, to one of two files in turn, and sent whole to a node that needs a snapshot. So there is no log file to compact or repair.
-- **An entry holds only what is new.** A view names its members and the last cut, each with 600 addresses. Every node has those already, so
+- **An entry holds only what is new.** A view names its members and the last recovery point, each with 600 addresses. Every node has those already, so
   the entry is just the roles: a view change is 2 kB a node, all messages included.
 
 ## Left undone

@@ -1,11 +1,11 @@
 # Redis connections in the simulator
 
-**Three random seeds in seven also run Redis clients, against the real sessions, commands and keyspace.** What the clients saw must
+**Decision.** Three random seeds in seven also run Redis clients, against the real sessions, commands and keyspace. What the clients saw must
 be explained by one order of commands on a single server. Two use strings; the third uses lists, sets, sorted sets and blocking pops. The code is in `crates/sim/src/random/redis/`.
 
 ## The problem
 Two ways to lose an update with `WATCH` went unseen through all our campaigns. The simulator ran imitations of bodies, and knew nothing of marks. The
-tests of the Redis layer ran on real threads, where a fault hits a window of one round only if somebody has thought of it.
+tests of the Redis layer ran on real threads, where a fault hits a window of one epoch only if somebody has thought of it.
 
 ## Choices
 **The real code, and no imitation.** Both bugs were in the layer that an imitation would have replaced. So a session is a future that
@@ -39,7 +39,7 @@ Each bug was put back, and counted on seeds that have Redis clients.
 | A refused `EXEC` forgets its `WATCH`: real faults only | 0 of 242 |
 | and one transaction in 30 is refused, or its answer lost, in some waves | 27 of 242 |
 
-We had taken bug 1 to need a lost round. It needs no fault: a turn that is revoked as it ends has already relayed its write, and commits it later.
+We had taken bug 1 to need a lost epoch. It needs no fault: a turn that is revoked as it ends has already relayed its write, and commits it later.
 That window is one trip to the hub, which no dice hit.
 
 A seed with Redis clients takes 171 ms (median of 856; mean 393, worst 29 s). One without takes 66 ms (of 358; mean 163).

@@ -70,15 +70,15 @@ Its stack may refer to thread-locals, so moving it would be unsound. A long body
 
 - A worker that has lost the lead finishes its own runs, and starts no others unless threads are short. So most runs are held up once at most. [Python](python.md#the-gil) is the exception.
 - A run that has waited 100 ms for its thread starts over on another, if it has not been retried yet. Otherwise thirty bodies that each discover a key and then work
-  for 150 ms would take 4.5 s. After a retry it waits 5 s first, or long chains among long bodies would all end at the pin token.
-- Starting over is a retry. So the run that holds the pin token has a thread to itself, for which a 33rd may be made.
+  for 150 ms would take 4.5 s. After a retry it waits 5 s first, or long chains among long bodies would all end at the priority token.
+- Starting over is a retry. So the run that holds the priority token has a thread to itself, for which a 33rd may be made.
 
 ## Waiting for a thread
 The driver tells the node when a thread takes a run up, and the 5 seconds count only from there. The oldest transaction goes first. Meanwhile the run holds its turn, which may be revoked like
 any other. So that the longest turn is never revoked, it lasts for twice the limit, and a run that has not started within the limit stands aside: it gives up its objects, and asks again
 when a thread comes to it. Its body has not been called, so that is no retry.
 
-The simulator had endless threads, which is why it saw none of this. It now deals them out as the driver does, and four random runs in seven have only 1 to 4. Of 6,000 seeds, a run started over
+The simulator had endless threads, which is why it saw none of this. It now shares them out as the driver does, and four random runs in seven have only 1 to 4. Of 6,000 seeds, a run started over
 in 933, and stood aside in 362. With the old rules planted (`WaitOnThreads`), seed 0 fails.
 
 ## What it costs the user
@@ -93,9 +93,9 @@ Measured as two 48-node clusters side by side, so that both saw the same noise; 
 
 | change | processor time a commit |
 |---|---|
-| a busy node naps 200 µs between wake-ups, as a network card coalesces interrupts | 183 → 181 µs |
+| a busy node sleeps 200 µs between wake-ups, as a network card coalesces interrupts | 183 → 181 µs |
 | members run under `SCHED_BATCH`, so as not to preempt hubs | 175 → 173 µs |
 
 We had expected the first to be worth a tenth of a hub. What did pay was giving timers a window (`Internal::at`), so that
-they ride on a wake-up that happens anyway: a window a little longer than the pace of the link, in place of half of it,
+they ride on a wake-up that happens anyway: a window a little longer than the interval of the link, in place of half of it,
 took members from 1.30 to 1.17 cores at the same latency.

@@ -1,10 +1,10 @@
-# A page of a scan waits for a round, as a reader does
+# A page of a scan waits for an epoch
 
-Every page, live or of a snapshot, reflects a round that its hub had not yet closed when the question came. So it has all that was
+**Decision.** Every page, live or of a snapshot, reflects an epoch that its hub had not yet closed when the question came. So it has all that was
 acknowledged anywhere, and a node that is cut off gets none. A scan waits and gives up exactly as its node's transactions do.
 
 ## The problem
-A live page came from the last durable round that the hub knew. A hub that had been cut off for 20 s still served its old table.
+A live page came from the last durable epoch that the hub knew. A hub that had been cut off for 20 s still served its old table.
 The Redis layer hid that with a transaction before each command, and the library's callers had nothing. The simulator took live
 scans only while nothing was written, and asked no more of a snapshot than what its own node had acknowledged.
 
@@ -17,16 +17,16 @@ said `Unavailable`, on healthy nodes. A change of view ended `KEYS` with it, and
 | Each caller runs a transaction first | What we had. The next caller forgets |
 | Only the first page waits | A cursor can be taken to any node, so the second page may be the stale one |
 | A lease, or a poll of a majority | A new mechanism; and a lease puts a clock into an answer |
-| **Every page waits for a new round** | Snapshots did so already. Free on a busy cluster, and a sync on every disk of an idle one |
+| **Every page waits for a new epoch** | Snapshots did so already. Free on a busy cluster, and a sync on every disk of an idle one |
 
-With a round for each page, a walk over few keys would have cost one for each shard. So a page that has room goes on from home to home.
+With an epoch for each page, a walk over few keys would have cost one for each shard. So a page that has room goes on from home to home.
 
 The expirer needs no freshness, and could have kept the old kind of scan. We preferred one kind, and made its pages ten times larger and rarer.
 An idle cluster of 9 used to write nothing. Now each node syncs 4 KiB every 2 s (45 syncs in 10 s; 32-core Xeon, loaded by other work).
 
 ## Waiting
 The asker keeps its open questions across views, and puts them again in each new session with a hub, since any lost message ends a session. They
-fail only when the member's patience runs out. What is over a limit waits at the hub. A snapshot is freed when it is dropped, or when its
+fail only when the member's [lease](link-health.md#one-lease) runs out. What is over a limit waits at the hub. A snapshot is freed when it is dropped, or when its
 node's link breaks. One that a change of view ends says so (`SnapshotLost`), and `KEYS` and `DBSIZE` start over.
 A cluster whose views change more often than a walk takes still finishes none.
 
@@ -39,4 +39,4 @@ no such fault, for they decide inside their transactions. But their batches, lik
 ## How we know
 The random runs begin walks on any node, before faults and during them. Each object in a live page's range enters the history as a reader between the
 question and its answer, so a missing object shows too. A refusal on a node that stayed with the majority fails the run. With the
-wait for the round taken out (`ScanWithoutRound`), seed 1 failed with a stale read.
+wait for the epoch taken out (`ScanWithoutEpoch`), seed 1 failed with a stale read.

@@ -1,22 +1,25 @@
 # Scrubbing the log
 
+**Decision.** Each node reads its whole log once a day, a little at a time. If it finds damage it does as a restarted node does: it counts among the failed until a checkpoint has made that part needless.
+The code is `log/store/scrub.rs`.
+
 ## The problem
 A running node never reads its own log: homes answer from memory. So rot was found only at a start, or when a recovery fetched the
 fragment, which is the worst moment. On a busy cluster that hardly matters, since the log is rewritten within minutes. But a quiet
-one keeps the same fragments for years, and its disks can rot one after another while all count as whole. The story
+one keeps the same fragments for years, and its disks can rot one after another while all count as sound. The story
 `every_disk_may_rot_in_turn` does that; without a scrub, the cluster cannot start again after its power cut.
 
 ## Options
 | To find it | |
 |---|---|
 | Rewrite the whole log now and then | Needs no reading, but an idle cluster would write for ever, and nobody would learn that a disk is bad |
-| Repeat the start's audit | It reads whole segments, and skips the open one, which on a quiet cluster is the one that lasts |
+| Repeat the check that a start makes | It reads whole segments, and skips the open one, which on a quiet cluster is the one that lasts |
 | **Walk the index, 256 KiB at a time** | Reads only what is needed, the open segment too. A write to that segment may wait behind one such read |
 
 | To mend it | |
 |---|---|
 | Fetch k fragments, and code the lost one again | A new protocol, and a coder on every member |
-| **Do as a restarted node does** | It is not whole, and says which round it lacks. The homes log again, from memory, all that only the log up to there held |
+| **Do as a restarted node does** | It is no longer caught up, and says which epoch it lacks. The homes log again, from memory, all that only the log up to there held |
 
 We chose by reasoning, and built one of each. Mending so can cost a whole checkpoint for one flipped bit, which we accept for an
 event so rare. It also works with a single node, which has no other disk but still has its memory.

@@ -42,7 +42,7 @@ that took it. There it runs `fdatasync`, which sleeps for the inode and again fo
 
 ## Then the wait was for cores
 Shared flushes alone took p99 from 171 to 140 ms. Timing each step then showed a cell's writes counted after 15 ms on average, but the epoch durable only after 35: it waits for the slowest of 24 hubs, on a machine that is nine tenths full.
-So above eight nodes a core, a hub now holds packets for its members for up to 7.5 ms, where it was 2.5, and its naps grow with that. Neither change is enough alone:
+So above eight nodes a core, a hub now holds packets for its members for up to 7.5 ms, where it was 2.5, and its poll delay grows with that. Neither change is enough alone:
 
 | One machine, one run each | p50 / p99, ms | From first to last hub's fragments, ms | µs a commit |
 |---|--:|--:|--:|

@@ -1,5 +1,7 @@
 # Sixteen bugs
 
+**Decision.** Tests and audits are not enough. After each batch of changes, one of us who did not write the code also reads it, with intent to break it.
+
 Reading the code at 07b6fc3 and attacking it broke each of the five promises, while all our tests passed. It gave sixteen bugs and five
 suspicions, and all five were true. Each is fixed at its cause, and has a test. The *kin* are further bugs that we found by looking near the first.
 [A second reading](review-of-fixes.md) then attacked the fixes.
@@ -26,7 +28,7 @@ suspicions, and all five were true. Each is fixed at its cause, and has a test. 
 | 15 | A nested `atomically` committed once for each run of the outer body | Nothing told a body's call from any other | `Error::Nested`; and `Error::WouldBlockNode` for a callback that would wait for a node ([running bodies](running-bodies.md)) | No test or simulated body ever submitted | [`harbor/tests/library/bodies.rs`](../crates/harbor/tests/library/bodies.rs): `a_body_can_neither_submit_nor_wait_for_its_node`, `a_callback_may_submit_but_not_wait` |
 | 16a | A change of view ended `KEYS` on healthy nodes, with an untrue reason | A lost snapshot was reported as `Unavailable`, and scans had timeouts of their own | Scans share the member's session and give-up timer; `SnapshotLost`; `KEYS` starts over ([scans](scans.md)) | The simulator let any scan fail | [`redis/tests/redis/faults.rs`](../crates/redis/tests/redis/faults.rs): `a_change_of_view_ends_no_command_over_all_keys_on_a_node_that_stays`; [`sim/tests/log/scans.rs`](../crates/sim/tests/log/scans.rs): `a_page_waits_out_a_change_of_view_and_a_snapshot_says_that_it_is_lost` |
 | 16b | `WATCH` loops starved behind clients that timed out | A dead connection's turn stayed in line, and its client joined again at the end | The client's next connection takes the turn over ([WATCH](watch.md)) | No test's client timed out | [`redis/tests/redis/watch.rs`](../crates/redis/tests/redis/watch.rs): `a_client_that_keeps_timing_out_keeps_one_place_in_line` |
-| Suspicion 1 | True: an overheard admin token let anyone restore, back up or command | One fixed token both looked and acted | The token only looks; a change is signed over a challenge ([strangers](strangers.md)) | We tested wrong credentials, never replayed right ones | [`cli/tests/operate/strangers.rs`](../crates/cli/tests/operate/strangers.rs): `what_is_overheard_of_the_harbor_command_changes_nothing`; [`admin/src/access.rs`](../crates/harbor/src/http/access.rs): `a_signature_is_good_for_one_node_challenge_path_and_body` |
+| Suspicion 1 | True: an overheard admin token let anyone restore, back up or command | One fixed token both looked and acted | The token only looks; a change is signed over a challenge ([strangers](strangers.md)) | We tested wrong credentials, never replayed right ones | [`cli/tests/operate/strangers.rs`](../crates/cli/tests/operate/strangers.rs): `what_is_overheard_of_the_harbor_command_changes_nothing`; [`harbor/src/http/access.rs`](../crates/harbor/src/http/access.rs): `a_signature_is_good_for_one_node_challenge_path_and_body` |
 | Suspicion 2 | True: a recorded conversation on plain TCP was accepted again | The fingerprint was a constant | Hellos are signed, and on plain TCP answer a challenge ([strangers](strangers.md)) | The same | [`harbor/src/net/tests.rs`](../crates/harbor/src/net/tests.rs): `a_conversation_that_was_overheard_cannot_be_replayed` |
 | Suspicion 3 | True: idle connections kept peers out | A full port stopped accepting | It closes its oldest stranger ([strangers](strangers.md)) | Only the HTTP port had such a test | [`harbor/src/net/tests.rs`](../crates/harbor/src/net/tests.rs): `silent_strangers_make_way_for_a_peer` |
 | Suspicion 4 | True: a block sent again after `TRYAGAIN` or `UNKNOWN` ran without its `WATCH` | Any reply to `EXEC` ended the attempt | The connection keeps its marks; the documents say to begin again from `WATCH` ([WATCH](watch.md)) | Tests resent only unwatched commands | [`redis/tests/redis/faults.rs`](../crates/redis/tests/redis/faults.rs): `nor_when_it_is_sent_again_after_a_refusal`; [`sim/tests/planted.rs`](../crates/sim/tests/planted.rs): `forgetting_a_watch_when_its_exec_is_refused` |

@@ -5,7 +5,7 @@ something asks its home to begin again, within the view. It never shares its hom
 The code is `crates/core/src/log/standby.rs` and `views/leader/detector.rs`; the stories are in `crates/sim/tests/log/standbys.rs`.
 
 ## The problem
-Nothing ever waited for a standby, yet its death stopped everybody, since one list of role holders served for everything. And a killed hub cost 300 ms at any patience.
+Nothing ever waited for a standby, yet its death stopped everybody, since one list of role holders served for everything. And a killed hub cost 300 ms at any timeout.
 
 ## Options
 | For a lost standby | Verdict |

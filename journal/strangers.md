@@ -1,6 +1,7 @@
 # Strangers, descriptors and greedy clients
 
-## Decisions
+**Decision.** Nobody who has not proved who they are can exhaust a node, and no client that has can make it buffer without bound.
+
 - **Descriptors are shared out once**, from the process's real limit (`config/descriptors.rs`). The disk and the links come first. Of the rest,
   the Redis port gets half, and the HTTP port and the peer port's strangers an eighth each.
 - **A full port closes its oldest stranger**, and lets the newcomer in. A stranger is a connection that has not yet proved who it is.

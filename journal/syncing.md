@@ -1,9 +1,10 @@
 # Syncing through Linux AIO
 
-Where a hundred nodes share a disk, their hubs now [flush for them](shared-flushes.md).
+**Decision.** A plain member makes its synced writes through Linux AIO, which costs the kernel a third of what threads do. A role holder uses a pool of threads, since AIO can stall its loop, and delays the news of its death.
+Where a hundred nodes share a disk, their hubs [flush for them](shared-flushes.md). A test cuts the power of disks that really forget.
 
 ## The problem
-Every member makes one write of 4 to 32 KB durable in every round. With 600 processes on one disk that is about 17,000 a
+Every member makes one write of 4 to 32 KB durable in every epoch. With 600 processes on one disk that is about 17,000 a
 second, and at 400 µs of processor each it would take 7 of the 32 cores. The loop must not wait for it either.
 
 ## Options
@@ -50,7 +51,7 @@ not others is left to the simulator.
 ## What went wrong
 - **"Asynchronous" calls sleep.** Nearly half of all submissions slept, through io_uring too, in `blk_mq_get_tag`: the disk has
   256 slots and 600 processes want one. So a plain member submits as it runs a body, under the alarm that hands its loop to
-  another thread after 2 ms ([running-bodies.md](running-bodies.md)). A role holder's stall would show in everyone's
+  another thread after 2 ms ([running bodies](running-bodies.md)). A role holder's stall would show in everyone's
   latency, so it pays for a wake-up, and writes and syncs on the pool.
 - **Our first figures were too good**: 46 µs for io_uring, and 1 µs for a process that only woke up. The period was exactly
   36 ms, in step with the tick on which the kernel samples processor time. The table uses 36.17 ms.

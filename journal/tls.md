@@ -1,8 +1,10 @@
 # TLS between nodes
 
-## Decisions
+**Decision.** Each cluster has one authority, and each node a certificate of its own. We use rustls. It costs about a fifth more processor time for a commit, mostly on plain members.
+
+## The choices
 - **One authority for each cluster, one certificate for each node**, named `node-7.harbor`. A caller says in its greeting
-  which node it is, and must hold that node's certificate. A certificate shared by all would have been simpler to deal out,
+  which node it is, and must hold that node's certificate. A certificate shared by all would have been simpler to hand out,
   but then any one node could vote as all the others. The name is the node's id and not its host, so addresses can change.
 - **rustls with ring.** Its default provider, aws-lc, is a far larger C build. The price is no post-quantum key exchange.
 - **No session resumption.** Links last for days, and a cache in each of a thousand processes would buy nothing.

@@ -1,7 +1,7 @@
 # How a Rust value is stored
 
-**Integers, strings and byte strings are stored as Redis stores them. All else is CBOR, by `ciborium`, with named fields.
-`set` reads its bytes back, and `get` writes its value out again; either fails if the value changed on the way.**
+**Decision.** Integers, strings and byte strings are stored as Redis stores them. All else is CBOR, by `ciborium`, with named fields.
+`set` reads its bytes back, and `get` writes its value out again; either fails if the value changed on the way.
 The results of idempotency tokens go the same way. The code is in `crates/harbor/src/encoding/typed`.
 
 ## The problem

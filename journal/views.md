@@ -1,10 +1,13 @@
 # Views: agreeing when no disk can be trusted
 
+**Decision.** Raft's voters are single lives of nodes, and not nodes. A restart is a change of Raft's configuration, so no voter ever comes back with a disk that may be old.
+If too few voters are left, a [cold start](cold-start.md) founds a new Raft group.
+
 The code is `crates/core/src/views`. [Raft at 1,000 voters](raft.md) has the costs, and
 [noticing failures](failure-detection.md) the timeouts and the stalls that we measured.
 
 ## The problem
-All nodes must agree on a sequence of views, and on each view's cut. Raft does that, if every server remembers its
+All nodes must agree on a sequence of views, and on each view's recovery point. Raft does that, if every server remembers its
 votes and its log. Ours may not: the first promise lets any minority of disks be emptied or put back to an older
 state, and a node cannot tell that its disk is old. One such node, voting again, is enough to elect a leader that
 lacks a committed entry.
@@ -14,29 +17,29 @@ lacks a committed entry.
 |---|---|---|
 | Trust a disk that looks sound | Plain Raft; a majority restarts the cluster | Wrong. We keep it as a planted bug, and the simulator catches it |
 | Raft's ids are nodes, and a restarted node stays mute until it has caught up | No change of configuration for a restart | An acknowledgement from before the crash can still complete a quorum. Published recovery protocols have been wrong in just this way, and the library could not help us |
-| **Raft's ids are single lives of nodes ("seats"), and a restart is a change of configuration** | Raft's own proof applies as it stands, since no server ever comes back | Two entries for each batch of restarts. A majority restarting ends the group |
+| **Raft's ids are single lives of nodes, and a restart is a change of configuration** | Raft's own proof applies as it stands, since no server ever comes back | Two entries for each batch of restarts. A majority restarting ends the group |
 
 We built only the third. Its cost is small: 192 nodes restarting at once are readmitted with 27,500 messages.
-It has one gain that we had not looked for. A vote dies with its seat, so **terms and votes are never written to disk**,
+It has one gain that we had not looked for. A vote dies with its voter id, so **terms and votes are never written to disk**,
 and an election needs no sync until the winner's first entry.
 
 ## Why it is safe
-1. **Within an era** (the life of one Raft group), a seat is drawn at random, taken once, and never taken again. So this
+1. **Within one Raft group,** a voter id is drawn at random, taken once, and never taken again. So this
    is Raft with crash-stop servers and joint consensus. The leader proposes only when its whole log is applied.
    A follower may get a log second-hand, but only one whose last term is no older than its own: a late message from that term's leader.
-2. **A view is entered only once committed,** and its id is the last one's plus one. A cut is applied only if it names the
-   newest view, and that view has none. So a later view always knows every cut before it, and no cut can follow it.
-3. **A restarted node gets no event until an entry names its new seat.** That entry was made after the node started, and
+2. **A view is entered only once committed,** and its id is the last one's plus one. A recovery point is applied only if it names the
+   newest view, and that view has none. So a later view always knows every recovery point before it, and none can follow it.
+3. **A restarted node gets no event until an entry names its new voter id.** That entry was made after the node started, and
    so follows every view that an earlier life of it can have entered or sealed. That life [need not be dead](generations.md).
 4. **Every committed entry is on a majority of disks.** A follower answers only after its sync. A returning node takes a
    leader's log only if it ends no earlier than its own, so readmission never destroys a copy.
-5. **A cold start** opens a new era when too few seats are left. It asks *all* members twice. At the first asking each
-   leaves its seat and draws one that only the convener learns; at the second, each confirms that it still has that
+5. **A cold start** opens a new group when too few voters are left. It asks *all* members twice. At the first asking each
+   gives up its voter id and draws one that only the coordinator learns; at the second, each confirms that it still has that
    one. So between the two there was a moment when no group existed and every log was as reported. By 4, and since only a
-   minority of disks is lost, the log that ends furthest holds every committed entry. Only then are the seats filled.
-6. **Blank disks are counted.** Every founder writes to its disk before the first era can begin, so a blank disk is
-   always a lost one. If half or more are blank, and anything at all shows that there was a cluster, the convener refuses.
-7. **A change of membership** is a view with other members. Its cut commits under the old voters; then the voters change;
+   minority of disks is lost, the log that ends furthest holds every committed entry. Only then do the new ids vote.
+6. **Blank disks are counted.** Every founder writes to its disk before the first group can begin, so a blank disk is
+   always a lost one. If half or more are blank, and anything at all shows that there was a cluster, the coordinator refuses.
+7. **A change of membership** is a view with other members. Its recovery point commits under the old voters; then the voters change;
    and only then is the view live. So nothing is ever acknowledged under a membership whose minority could stop Raft.
 
 [Since then](cold-start.md), "all" has become all but one in an even cluster, less those that the operator writes off.
@@ -47,7 +50,7 @@ M answer. One disk was lost, all three have answered, and no answer has the entr
 A forced start skips the waiting and the counting, and so voids all of this. It jumps the view's id to the next million.
 If a majority is absent, those present become the whole cluster.
 
-## What we got wrong
+## Wrong guesses
 - **"The change is done once the joint configuration is left."** The leader knows that a message before anybody else does.
   We grew 3 to 5 and wiped two of the first three at that instant: the other three had the entry, but not the news that it was
   committed, and waited for ever for a majority of the old voters. Now one more entry follows, and the view opens with that.
@@ -57,9 +60,9 @@ If a majority is absent, those present become the whole cluster.
   such a node from a true one-node cluster. Its configuration file can: a cold start now also waits for every node there that
   the log has never heard of, and `harbor cluster add` rewrites the file.
 - **A voter must be able to answer a candidate that it has never heard of.** Requests for votes now carry an address.
-- **A new leader greeted only members.** Nodes that had just been removed still had seats, heard nothing, and deposed it, again
+- **A new leader greeted only members.** Nodes that had just been removed still had votes, heard nothing, and deposed it, again
   and again. This showed in 4 of the first 6,000 random runs of the control plane.
-- **A removed node that is elected could not readmit its heir,** since the new seating had no place for itself. The old voters now stay until it has
+- **A removed node that is elected could not readmit its successor,** since the new configuration had no place for itself. The old voters now stay until it has
   handed over.
 - **Commands had no order.** An operator repeats a `Remove` through several nodes. One copy could wait in a paused node or a blocked link, and
   undo a later `Add`. A deadline would not do, since a paused node's clock proves nothing. Now orders are numbered in the log; a command carries the
@@ -75,6 +78,6 @@ panics on nonsense. `crates/sim/tests/views.rs` has the traps, with real transac
 - If all of an earlier, smaller membership lose their disks *and* have configuration files from that time, they start a
   cluster of their own. If their disks were empty, each cluster notices that the other is foreign, and neither is overwritten.
 - Nor does the configuration file help if every node that it adds had once been removed, before the old disk was copied.
-- The convener is the member with the lowest id, and must reach all others. A partial partition can so delay a cold start.
-- Adding a node while a minority of the *old* membership is being lost is safe only until the cut: from there on, "minority"
+- The coordinator is the member with the lowest id, or the second if that is missing. It must reach all others. A partial partition can so delay a cold start.
+- Adding a node while a minority of the *old* membership is being lost is safe only until the recovery point: from there on, "minority"
   is counted among the new members.

@@ -1,7 +1,7 @@
 # WATCH loops that end
 
-**After a failed `EXEC`, a loop runs inside one transaction, which holds its keys. No answer leaves that transaction until all that it read and wrote is durable,
-not even the marks of a `WATCH`.**
+**Decision.** After a failed `EXEC`, a loop runs inside one transaction, which holds its keys. No answer leaves that transaction until all that it read and wrote is durable,
+not even the marks of a `WATCH`.
 
 Measured on a 32-core Xeon virtual machine with one virtio disk, which was very busy (load 100 to 250).
 Counts of retries hardly depend on that; seconds do.
@@ -30,7 +30,7 @@ Our first sketch gave each attempt a transaction of its own. It has no bound for
 counter, then write `order:<counter>`. That key is new each time, so the body must let go of its turn to fetch
 it, somebody else gets in, and the next attempt starts from nothing. So the transaction outlives the attempt.
 When the library runs the body again, the new run fails the pending `EXEC` and *stays* for the next attempt.
-The loop thereby climbs the library's own ladder to the pin token, and inherits its bound: one optimistic
+The loop thereby climbs the library's own ladder to the priority token, and inherits its bound: one optimistic
 attempt and seven retries. With 15 connections the tests saw at most 1 failure for a plain loop, and exactly 8
 for that one. So it is bounded but slow, and a script does it far better.
 
@@ -44,12 +44,12 @@ That is harmless while results wait for the commit. But a `GET` inside a turn mu
 | Option | Verdict |
 |---|---|
 | Answer at once | A dirty read: a change of view can undo what the client saw |
-| First commit an empty transaction through the same hub | Unsound with relays: the writer's record may not have reached the hub |
+| First commit an empty transaction through the same hub | Unsound with handoffs: the writer's record may not have reached the hub |
 | Commit the read, with a second turn queued behind it | Nothing keeps the two turns adjacent |
 | Turns on separate lock objects; all commands as ordinary transactions | Sound, but three commits a turn, and every writer must learn of the locks |
 | `Tx::confirm`: a record with no writes that keeps the turn | Chosen. One commit a turn, and a small addition to the core |
 
-The price is a durable round for each reply in a turn, 2 to 5 ms in the runs above. A command that writes ends the turn, and is answered after the commit.
+The price is a durable epoch for each reply in a turn, 2 to 5 ms in the runs above. A command that writes ends the turn, and is answered after the commit.
 
 ### Marks are answers too
 We first exempted `WATCH`, since "marks that never become durable can only fail the `EXEC`". That lost updates in two ways, with one cause:
@@ -60,18 +60,18 @@ a run that loses its turn goes on later if its objects *look* the same.
 | Option for a mark that `WATCH` must write | Verdict |
 |---|---|
 | Commit it, which ends the turn | A loop on a missing key, such as a lock, loses its bound |
-| Start the run over if its turn is ever interrupted | A loop with a new key in each attempt would fail until it had the pin token, even alone |
+| Start the run over if its turn is ever interrupted | A loop with a new key in each attempt would fail until it had the priority token, even alone |
 | A lease that every write hands on, so that a deletion leaves a placeholder | Every writer must know of it, the library too |
 | `Tx::commit_retaining`: a confirmation that carries writes | Chosen. Expiries go the same way, and no longer end the turn |
 
 From its record on, such a run is compared with what it *wrote*. So if the record is lost it starts over, and no mark is ever recorded twice.
 
-**It halves what a hot key can do,** for a client that waits for `WATCH`'s `OK` before it reads: a turn holds its keys for two rounds, where it held them for one. In the setting below, with no timeouts, 829 loops
+**It halves what a hot key can do,** for a client that waits for `WATCH`'s `OK` before it reads: a turn holds its keys for two epochs, where it held them for one. In the setting below, with no timeouts, 829 loops
 ended in 20 s before, and 432 after (a release build against a development build). The tables further down are from before. A way back, not tried: never record a run that drew marks twice. Then a `WATCH` that writes nothing need not wait.
 
 ### A turn must end
 Each confirmation began the hub's deadline afresh, so a client that polled `GET` kept a writer out for 5 s, and in one run for 51. Never stopping the clock would
-take turns from honest loops wherever rounds are slow. So it stands still for 8 confirmations, and then runs, also for a library body's time limit. The writer now waits 0.3 s.
+take turns from honest loops wherever epochs are slow. So it stands still for 8 confirmations, and then runs, also for a library body's time limit. The writer now waits 0.3 s.
 
 A client that timed out left its turn in line, and joined again at the end. Nine processes in three sites 30 ms apart, 240 clients with a 2 s timeout, 24 accounts, 20 s, on a loaded 32-core Xeon:
 
@@ -83,7 +83,7 @@ A client that timed out left its turn in line, and joined again at the end. Nine
 | The dead turn ends at once, and its keys are remembered; twice | 289, 323 | 1, 1 | over 31: about 100 were still waiting when we stopped |
 | **The next connection takes over the dead turn**; twice | 361, 371 | 2, 1 | 32, and over 31 |
 
-Ending a dead turn at once did not help: its objects must still travel to it. Now timeouts cost a loop little. But every wait is longer than before, by the second round in each turn.
+Ending a dead turn at once did not help: its objects must still travel to it. Now timeouts cost a loop little. But every wait is longer than before, by the second epoch in each turn.
 
 ### An `EXEC` that is sent again
 `TRYAGAIN` ended the attempt, and our own advice was to send the command again: the block then ran unguarded. Answering nil would have hidden the outage, and is no answer to `UNKNOWN`.
@@ -114,8 +114,8 @@ Nine nodes under [the comparison with peers](peers.md), on its AMD EPYC machine.
 - **`WATCH` was a commit of its own.** It now shares one with the reads of its keys that arrive with it. A client that waits for the `OK` first gains nothing.
 - **`WATCH` fetched copies,** and `EXEC` then fetched the originals. A connection whose last block wrote all that it watched now fetches originals at once.
 
-A hot key still serves one loop for each durable round and trip to the client. No loop may be shown a value before it is durable, so the rounds cannot overlap.
-Redis has the same chain, with one sync on one machine in place of our round.
+A hot key still serves one loop for each durable epoch and trip to the client. No loop may be shown a value before it is durable, so the epochs cannot overlap.
+Redis has the same chain, with one sync on one machine in place of our epoch.
 
 ## What went wrong
 The first storm ended in `TRYAGAIN`. A node judged itself overloaded when even its quickest commit took a
