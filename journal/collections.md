@@ -89,13 +89,17 @@ Any write can drop a collection: `SET`, `RENAME` over it, an expiry that a reade
 | Scan all objects for parts with no owner | Needs an owner's record that follows `RENAME`, and an hour for ten million objects at the expirer's pace |
 | **At its end, a run compares the roots that it found with those it leaves** | One place, with no history to undo |
 
-The list is one object. The root of the view looks at it every 5 s, by a snapshot, and deletes 48 parts to a transaction. `LTRIM` puts whole subtrees there unread. A root is padded to 96 bytes, so that a deletion never grows the data, and a full cluster allows it.
+The list is one object. The root of the view looks at it every 5 s, by a snapshot, and then deletes 48 parts in a transaction, and twice as many in each next, up to 4,096. `LTRIM` puts whole subtrees there unread. A root is padded to 96 bytes, so that a deletion never grows the data, and a full cluster allows it.
 
 **A restore gives every collection a new id.** Otherwise, in a cluster that had dropped the collection since the backup, the collector would delete the restored parts.
 
 **`COPY` copies every part,** and fails beyond what a transaction holds. Sharing parts would need counts of references, and a leaf would no longer prove by its name whose it is. We did not build it.
 
 ## Wrong guesses
+- The collector first took 48 parts at a time, as that always fits. But it waits for the list among all who drop a collection. Ten clients that each wrote and deleted a hash of 200 fields outran it for good: 62 MiB in 12 s, and rising.
+  With large steps the same load leaves 15 MiB at most, the garbage of one pause.
+- A Redis command that made a large collection first fetched each new part as it split. A trip asks for all objects so far, so that was quadratic: `ZUNIONSTORE` of 20,000 members took 1.5 s, and of 270,000 over two minutes.
+  Now a new collection's parts come in one trip at the end: 0.4 s. A long command on an old collection, or a loop in the library, still takes a trip for each split.
 - New parts were first named by the splitting node's *parent*. But other nodes change the parent, so the remembered name was nearly always stale, and a split took two trips or more. Now a node names its own pieces, and a test counts the trips.
   On real processes the gain was within the noise: 70 to 77 µs before, and 60 to 80 after.
 - We expected smaller leaves to help inserts. They do not: a split in a pipeline costs as much as some twenty commands, since all the pipeline's objects are asked for again.

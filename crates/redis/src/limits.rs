@@ -6,6 +6,8 @@ const MIB: usize = 1 << 20;
 
 /// How long a connection may stay without a password, where one is needed.
 pub const LOGIN_TIME: Duration = Duration::from_secs(10);
+/// A connection that is silent for so long is probed, and closed if its machine does not answer for as long again.
+pub const SILENCE: Duration = Duration::from_secs(300);
 /// One request before login.
 pub const LOGIN_BYTES: usize = 16 << 10;
 /// What a connection may send and be sent before login, whatever the others do...

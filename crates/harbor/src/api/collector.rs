@@ -6,9 +6,11 @@
 use super::local_node::LocalNode;
 use super::transaction::Transaction;
 use crate::body::Tx;
+use crate::error::Error;
 use crate::runtime::Input;
-use crate::tree::{Parts, garbage};
-use harbor_core::client::Mode;
+use crate::tree::Parts;
+use crate::tree::garbage::{self, FEWEST_AT_ONCE, MOST_AT_ONCE};
+use harbor_core::client::{Failure, Mode};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,24 +18,28 @@ const PAUSE: Duration = Duration::from_secs(5);
 
 pub(super) fn schedule(node: &Arc<LocalNode>) {
     let (from, weak) = (node.runtime.clock.now() + PAUSE, Arc::downgrade(node));
-    let callback = Box::new(move || step(weak, Mode::Read));
+    let callback = Box::new(move || step(weak, 0));
     node.runtime.inbox.post(Input::Timer { from, until: from + PAUSE / 5, callback });
 }
 
-/// A mere look is a snapshot, which costs an idle cluster no sync.
-fn step(weak: Weak<LocalNode>, mode: Mode) {
+/// Deletes so many parts. With 0 it only looks, by a snapshot, which costs an idle cluster no sync.
+///
+/// A step waits its turn among all who drop collections, so small ones would never catch up. But only trying tells how
+/// many parts fit in a transaction.
+fn step(weak: Weak<LocalNode>, at_once: usize) {
     let Some(node) = weak.upgrade() else { return };
     if node.runtime.view().is_none_or(|view| view.root != node.runtime.id) {
         return schedule(&node);
     }
     let mut transaction = Transaction::new(&node);
-    transaction.declare(garbage::LIST.key(), mode);
-    let finds_work = move |tx: &mut Tx| match mode {
-        Mode::Read => Ok(tx.part(garbage::LIST, mode)?.is_some()),
-        Mode::Write => garbage::collect_some(tx),
+    transaction.declare(garbage::LIST.key(), if at_once == 0 { Mode::Read } else { Mode::Write });
+    let finds_work = move |tx: &mut Tx| match at_once {
+        0 => Ok(tx.part(garbage::LIST, Mode::Read)?.is_some()),
+        _ => garbage::collect_some(tx, at_once),
     };
     transaction.submit(finds_work, move |found, _| match found {
-        Ok(true) => step(weak, Mode::Write),
+        Ok(true) => step(weak, (2 * at_once).clamp(FEWEST_AT_ONCE, MOST_AT_ONCE)),
+        Err(Error::Failed(Failure::TooLarge)) if at_once > FEWEST_AT_ONCE => step(weak, FEWEST_AT_ONCE),
         _ => weak.upgrade().iter().for_each(schedule),
     });
 }

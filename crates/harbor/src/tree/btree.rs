@@ -4,7 +4,7 @@ use super::garbage;
 use super::node::{Child, Node};
 use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
 use super::path::{Path, Shape, Step, Target};
-use super::root::{Holding, Root, fresh_id};
+use super::root::{Holding, Root};
 use crate::error::Result;
 use harbor_core::client::{Failure, Mode};
 use std::ops::Range;
@@ -178,7 +178,7 @@ impl Tree {
         while top.is_overfull(self.usual_bytes(&top)) {
             let pieces = self.split(&top)?;
             if self.root.is_small() {
-                self.root.set(Holding::Large(fresh_id(parts)));
+                self.root.set(Holding::Large(parts.fresh_id()));
                 let first =
                     (0..pieces.len() as u32).map(|nth| fresh_number(TOP, top.header.named.wrapping_add(nth)));
                 let first = first.chain(TOP..=1);

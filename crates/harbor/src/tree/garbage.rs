@@ -3,8 +3,8 @@
 //! A transaction that drops more parts than it could touch adds their tops to this list. It is an object like any
 //! other, so that is atomic and durable. Later transactions delete a few parts each, and list their children instead.
 //!
-//! Each entry is a collection's id, with the numbers of some of its parts. A long list moves into a part of the
-//! collection 0, and lists that.
+//! Each entry is a collection's id, with the numbers of some of its parts. A long list moves into parts of the
+//! collection 0, and lists those.
 
 use super::node::Node;
 use super::parts::{PartId, Parts, TALLIES, TOP};
@@ -16,9 +16,12 @@ use crate::error::Result;
 use harbor_core::client::Mode;
 
 pub(crate) const LIST: PartId = PartId::new(0, TOP);
-const LIST_BYTES: usize = 16 << 10;
+/// The entries in one part of a long list. The list itself may have twice as many.
+const PAGE: usize = 1024;
 /// Few enough for one transaction, even if each is as large as an object can be.
-const PARTS_AT_ONCE: usize = 48;
+pub(crate) const FEWEST_AT_ONCE: usize = 48;
+/// Whoever drops a collection waits for such a step, and so cannot make garbage faster than it goes.
+pub(crate) const MOST_AT_ONCE: usize = 4096;
 
 /// Adds all of a collection.
 pub(crate) fn add_collection(parts: &mut dyn Parts, id: u64) -> Result<()> {
@@ -31,14 +34,18 @@ pub(super) fn add(parts: &mut dyn Parts, id: u64, numbers: &[u64]) -> Result<()>
     store(parts, doomed)
 }
 
-/// Deletes some parts. Returns whether there were any.
-pub(crate) fn collect_some(parts: &mut dyn Parts) -> Result<bool> {
+/// Deletes about so many parts. Returns whether there were any.
+pub(crate) fn collect_some(parts: &mut dyn Parts, at_once: usize) -> Result<bool> {
     let mut doomed = load(parts)?;
     let mut now = Vec::new();
-    while let Some(id) = doomed.pop_if(|_| now.len() < PARTS_AT_ONCE) {
+    while let Some(id) = doomed.pop_if(|_| now.len() < at_once) {
         // A top takes the fixed parts with it, so that no step adds more to the list than it frees.
         let last = if id.number() == TOP { TALLIES } else { id.number() };
         now.extend((id.number()..=last).map(|number| PartId::new(id.collection(), number)));
+        // More pages would only have to be written back.
+        if id.collection() == 0 {
+            break;
+        }
     }
     parts.prefetch_parts(&Vec::from_iter(now.iter().map(|&id| (id, Mode::Write))))?;
     for &id in &now {
@@ -83,11 +90,14 @@ fn load(parts: &mut dyn Parts) -> Result<Vec<PartId>> {
 }
 
 fn store(parts: &mut dyn Parts, mut doomed: Vec<PartId>) -> Result<()> {
-    if doomed.len() > LIST_BYTES / 8 {
-        let overflow = PartId::new(0, parts.draw().max(TOP + 1));
-        let kept = doomed.split_off(doomed.len() - PARTS_AT_ONCE);
-        parts.set_part(overflow, Some(encode(&doomed)))?;
-        doomed = [&[overflow], &kept[..]].concat();
+    if doomed.len() > 2 * PAGE {
+        let kept = doomed.split_off(doomed.len() - PAGE);
+        let pages = Vec::from_iter(doomed.chunks(PAGE).map(|_| PartId::new(0, parts.draw().max(TOP + 1))));
+        parts.prefetch_parts(&Vec::from_iter(pages.iter().map(|&id| (id, Mode::Write))))?;
+        for (&id, page) in pages.iter().zip(doomed.chunks(PAGE)) {
+            parts.set_part(id, Some(encode(page)))?;
+        }
+        doomed = [pages, kept].concat();
     }
     parts.set_part(LIST, (!doomed.is_empty()).then(|| encode(&doomed)))
 }

@@ -29,7 +29,7 @@ impl MemoryParts {
 
     /// Deletes all that is on the garbage list.
     pub fn collect_garbage(&mut self) -> Result<()> {
-        while garbage::collect_some(self)? {}
+        while garbage::collect_some(self, garbage::MOST_AT_ONCE)? {}
         Ok(())
     }
 }

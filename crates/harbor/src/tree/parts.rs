@@ -30,6 +30,11 @@ pub trait Parts {
 
     /// Draws a number.
     fn draw(&mut self) -> u64;
+
+    /// Draws the id of a collection that is becoming large. It has no parts yet.
+    fn fresh_id(&mut self) -> u64 {
+        self.draw().max(1)
+    }
 }
 
 impl PartId {
@@ -50,7 +55,8 @@ impl PartId {
         Key { name: &self.0, hidden: true }
     }
 
-    pub(crate) fn collection(self) -> u64 {
+    /// The id of its collection.
+    pub fn collection(self) -> u64 {
         (u128::from_be_bytes(self.0) >> 64) as u64
     }
 

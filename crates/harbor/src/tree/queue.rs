@@ -9,7 +9,7 @@ use super::node::{Node, Pair};
 use super::parts::{Parts, TOP};
 use super::path::{End, Shape, Target};
 use super::range::Query;
-use super::root::{Holding, Root, fresh_id};
+use super::root::{Holding, Root};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
 use harbor_core::client::Mode;
@@ -158,7 +158,7 @@ impl RawQueue {
     }
 
     fn make_large(&mut self, parts: &mut dyn Parts, all: &Node) -> Result<()> {
-        self.0.root.set(Holding::Large(fresh_id(parts)));
+        self.0.root.set(Holding::Large(parts.fresh_id()));
         parts.prefetch_parts(&[TOP, 1, 2].map(|number| (self.0.part(number), Mode::Write)))?;
         self.0.store(parts, TOP, Node::empty(0))?;
         let halves = [0..all.len() / 2, all.len() / 2..all.len()];

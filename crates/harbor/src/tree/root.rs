@@ -94,10 +94,6 @@ impl Root {
     }
 }
 
-pub(super) fn fresh_id(parts: &mut dyn Parts) -> u64 {
-    parts.draw().max(1)
-}
-
 pub(super) fn large_root(id: u64) -> Bytes {
     let mut bytes = [0; LARGE_ROOT_BYTES];
     bytes[0] = LARGE;
@@ -122,7 +118,7 @@ pub fn is_large(kind: Kind, value: &[u8]) -> bool {
 
 /// Copies all the parts of a large collection, and returns the copy's root. So it must fit in a transaction twice over.
 pub fn copy(parts: &mut dyn Parts, root: &[u8]) -> Result<Bytes> {
-    let (from, to) = (large(root).ok_or_else(malformed)?, fresh_id(parts));
+    let (from, to) = (large(root).ok_or_else(malformed)?, parts.fresh_id());
     let (mut level, mut height) = (Vec::from_iter(TOP..=TALLIES), u8::MAX);
     while !level.is_empty() {
         let both =

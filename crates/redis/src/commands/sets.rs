@@ -25,6 +25,7 @@ fn names(entries: Entries) -> Vec<Arg> {
 }
 
 pub fn members(keyspace: &mut Keyspace, set: &RawMap) -> Outcome<Vec<Arg>> {
+    keyspace.check()?;
     fields::all(keyspace, set).map(names)
 }
 
@@ -37,6 +38,7 @@ fn fetch(keyspace: &mut Keyspace, set: &RawMap, members: &[Arg], mode: Mode) -> 
 
 /// Whether the set has each of them.
 pub fn contains(keyspace: &mut Keyspace, set: &RawMap, members: &[Arg]) -> Outcome<Vec<bool>> {
+    keyspace.check()?;
     let keys = fetch(keyspace, set, members, Mode::Read)?;
     keys.iter().map(|key| Ok(set.get(keyspace, key)?.is_some())).collect()
 }

@@ -41,6 +41,10 @@ impl Keyspace<'_> {
         Ok(Entry { data: Data::Stored(raw::copy(self, &entry.data)?), ..entry })
     }
 
+    pub(super) fn is_new(&self, part: PartId) -> bool {
+        self.founded.contains(&part.collection())
+    }
+
     fn root(&mut self, kind: Kind, key: &[u8]) -> Outcome<Root> {
         let stored = self.get_as(kind, key)?.map(|entry| match entry.data {
             Data::Stored(bytes) => bytes,
@@ -60,6 +64,7 @@ impl Parts for Keyspace<'_> {
         self.tx.check()?;
         match self.layers.iter().rev().find_map(|layer| layer.parts.get(&id)) {
             Some(written) => Ok(written.clone()),
+            None if self.is_new(id) => Ok(None),
             None => self.tx.part(id, mode),
         }
     }
@@ -70,14 +75,23 @@ impl Parts for Keyspace<'_> {
     }
 
     fn prefetch_parts(&mut self, wanted: &[(PartId, Mode)]) -> harbor::Result<()> {
-        self.tx.prefetch_parts(wanted)
+        if self.founded.is_empty() {
+            return self.tx.prefetch_parts(wanted);
+        }
+        self.tx.prefetch_parts(&Vec::from_iter(wanted.iter().copied().filter(|&(id, _)| !self.is_new(id))))
     }
 
     fn has_part_at_hand(&self, id: PartId) -> bool {
-        self.tx.has_part_at_hand(id)
+        self.tx.has_part_at_hand(id) || self.layers.iter().any(|layer| layer.parts.contains_key(&id))
     }
 
     fn draw(&mut self) -> u64 {
         self.tx.random()
+    }
+
+    fn fresh_id(&mut self) -> u64 {
+        let id = self.tx.fresh_id();
+        self.founded.insert(id);
+        id
     }
 }

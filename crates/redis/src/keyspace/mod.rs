@@ -19,7 +19,7 @@ use crate::error::{Outcome, WRONG_TYPE};
 use crate::limits;
 use harbor::collections::raw::{Hints, PartId, Parts};
 use harbor::{Bytes, MAX_OBJECT_BYTES, Mode, Tx};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -42,6 +42,8 @@ pub struct Keyspace<'a> {
     pub hints: Option<Arc<Hints>>,
     /// Writes that the library has not been given yet: one layer, and one more for each open `attempt`.
     layers: Vec<Layer>,
+    /// The collections that it has made large. All their parts are in the layers, so none is fetched before the end.
+    founded: BTreeSet<u64>,
 }
 
 #[derive(Default)]
@@ -63,6 +65,7 @@ impl<'a> Keyspace<'a> {
             budget: None,
             hints: None,
             layers: vec![Layer::default()],
+            founded: BTreeSet::new(),
         }
     }
 
@@ -144,6 +147,11 @@ impl<'a> Keyspace<'a> {
         self.tx.prefetch_each(keys)
     }
 
+    /// Fails once the run is abandoned. Nothing else ends a loop over values that have been read.
+    pub fn check(&self) -> harbor::Result<()> {
+        self.tx.check()
+    }
+
     pub fn has_at_hand(&self, key: &[u8]) -> bool {
         self.tx.has_at_hand(key)
     }
@@ -168,7 +176,9 @@ impl<'a> Keyspace<'a> {
 
     /// Gives the writes to the library. Returns whether any of them is a command's own, and not just a mark or an expiry.
     pub fn finish(mut self) -> harbor::Result<bool> {
-        let Layer { writes, parts, noticeable, .. } = std::mem::take(self.top());
+        let Layer { writes, mut parts, noticeable, .. } = std::mem::take(self.top());
+        parts.retain(|id, bytes| bytes.is_some() || !self.is_new(*id));
+        self.tx.prefetch_parts(&Vec::from_iter(parts.keys().map(|&id| (id, Mode::Write))))?;
         for (key, entry) in writes {
             self.tx.set_stored(key, entry.as_ref().map(|entry| (entry.envelope(), &*entry.data)))?;
         }

@@ -8,6 +8,7 @@ use crate::allowance::Allowance;
 use crate::host::Output;
 use crate::limits;
 use harbor::tls::rustls::{ServerConfig, ServerConnection};
+use rustix::net::sockopt;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::mem::MaybeUninit;
@@ -39,8 +40,11 @@ impl<'a> Socket<'a> {
         allowance: Allowance,
     ) -> io::Result<Socket<'a>> {
         stream.set_nodelay(true)?;
-        // A client whose machine died must not keep its slot for ever.
-        rustix::net::sockopt::set_socket_keepalive(stream, true)?;
+        // A client whose machine died must not keep its slot, or wait for an item that would then be lost.
+        sockopt::set_socket_keepalive(stream, true)?;
+        sockopt::set_tcp_keepidle(stream, limits::SILENCE)?;
+        sockopt::set_tcp_keepintvl(stream, limits::SILENCE / 3)?;
+        sockopt::set_tcp_keepcnt(stream, 3)?;
         let tls = tls.map(ServerConnection::new).transpose().map_err(io::Error::other)?.map(Box::new);
         // SAFETY: a borrowed descriptor stays open for as long as the borrow.
         let events = unsafe { AsyncFd::register(stream.as_fd()) }?;

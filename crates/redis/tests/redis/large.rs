@@ -6,6 +6,7 @@ use crate::security::users;
 use crate::tools::RealRedis;
 use fastrand::Rng;
 use harbor::backup::{Draft, Reader};
+use harbor_core::Rare;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -129,6 +130,38 @@ fn every_way_of_losing_a_key_frees_its_parts() {
     assert_eq!(strings(&client.ask("HGETALL kept")).len(), 1000);
     client.converse("FLUSHALL -> +OK");
     eventually("all is gone", || parts(&cluster) == 0);
+}
+
+/// Each of its steps waits among all who drop a collection, so with a step for every few it would fall behind for good.
+#[test]
+fn the_collector_frees_many_collections_in_a_step_but_also_parts_of_the_largest_size() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    (0..1000).for_each(|number| fill(&mut client, &format!("hash{number}"), 0..130, 16));
+    let commits = || cluster.nodes[0].internal().counters().committed;
+    let before = commits();
+    client.converse("FLUSHALL -> +OK");
+    eventually("all is gone", || parts(&cluster) == 0);
+    assert!(commits() - before < 100, "{} transactions", commits() - before);
+
+    (0..120).for_each(|_| assert!(client.call(&["RPUSH", "list", &"x".repeat(1_000_000)]).starts_with(':')));
+    client.converse("DEL list -> :1");
+    eventually("all is gone", || parts(&cluster) == 0);
+}
+
+/// Each trip asks for all the objects so far, so one for each split would take minutes for the largest.
+#[test]
+fn a_command_that_makes_a_large_one_takes_few_trips() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    let members = (0..20_000).map(|number| number.to_string());
+    let words = Vec::from_iter(["SADD".into(), "set".into()].into_iter().chain(members));
+    assert_eq!(client.call(&words), ":20000");
+    client.converse("ZUNIONSTORE sorted 1 set -> :20000");
+    let trips = cluster.nodes[0].internal().counters().times(Rare::BodyAsksForMoreObjects);
+    assert!(trips < 20, "{trips} trips");
+    client
+        .converse("SCARD set -> :20000 \n ZRANK sorted 9999 -> :19999 \n ZINTERCARD 2 set sorted -> :20000");
 }
 
 #[test]

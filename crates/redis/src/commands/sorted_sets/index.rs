@@ -46,6 +46,7 @@ impl<'a> SortedSet<'a> {
         members: &[impl AsRef<[u8]>],
         mode: Mode,
     ) -> Outcome<Vec<Option<f64>>> {
+        keyspace.check()?;
         let keys = Vec::from_iter(members.iter().map(|member| by_name(member.as_ref())));
         self.map.prefetch(keyspace, &keys, mode)?;
         let stored = keys.iter().map(|key| self.map.get_in_mode(keyspace, key, mode));
@@ -72,6 +73,7 @@ impl<'a> SortedSet<'a> {
 
     /// The members that have these ranks.
     pub fn slice(&self, keyspace: &mut Keyspace, ranks: Range<usize>) -> Outcome<Vec<Scored>> {
+        keyspace.check()?;
         let entries = if ranks.is_empty() { Vec::new() } else { self.map.slice(keyspace, ranks)? };
         let parts = entries.iter().map(|(key, _)| split(key.get(BY_SCORE.len()..).unwrap_or_default()));
         Ok(parts.map(|(score, member)| (member.to_vec(), from_ordered(score))).collect())
