@@ -4,18 +4,18 @@
 in which it was first admitted. Its packets carry that, and a peer that has heard a later one ignores them. Once it sees a later one
 itself, it answers `Unknown` to what is in doubt, and stops with exit code 3.
 
-The code is `views/consensus/generations.rs`, `views/joining.rs` and `Post::is_replaced`. The stories are `crates/sim/tests/twins.rs`.
+The code is `views/consensus/generations.rs`, `views/joining.rs` and `Outbox::is_replaced`. The stories are `crates/sim/tests/twins.rs`.
 
 ## The problem
 We took a restart for the death of one process and the birth of the next. But a machine can freeze, be replaced, and wake up.
-Raft was safe, since [a seat is taken only once](views.md). What the old process *remembered* was not, and it was readmitted with all of it:
+Raft was safe, since [a voter id is taken only once](views.md). What the old process *remembered* was not, and it was readmitted with all of it:
 
 - The log has one outcome for each id. The stand-in overwrote it, the old process read that as "none of mine committed", and ran its
   transactions again: 10 and 11 of 32 counters, in two runs on real processes.
 - It still took itself for caught up, though it lacked what the stand-in had acknowledged. One lost disk of three then lost 200 writes.
 
 Reading further showed a third way. Replacing a plain member ends no view, and a hub listened to whoever spoke under the id. So the old process could
-acknowledge rounds and overwrite the outcome *without* being readmitted, and the stand-in was then the one that was wrong.
+acknowledge epochs and overwrite the outcome *without* being readmitted, and the stand-in was then the one that was wrong.
 
 ## Options
 | | Against |
@@ -34,12 +34,12 @@ Let A be replaced by B, whose voter id is in entry e.
 1. **A enters no view after e.** A view comes only from a log that has been applied, and A first checks that the log names it, in the same generation.
    That is part of the state, so a snapshot, a cold start, a spell outside the cluster, or any number of other processes cannot hide it.
 2. **B does nothing before e,** and enters only the view that is newest then, or later ones. Until it is admitted, a process has no view, and so no hub.
-3. **So they share at most one view.** There they have the same hub, which hears nothing of A after B's first packet. B's horizon is
+3. **So they share at most one view.** There they have the same hub, which hears nothing of A after B's first packet. B's acknowledgement bound is
    what that hub had sent by then, so it covers all that A has acknowledged. A's outcome never follows B's.
 4. **In older views A is like any member that has not sealed.** B has not caught up until a recovery point has ended them, so the id counts among the f.
 5. **A reads an outcome only on entering a view,** and in a session that B's attaching ends. So it never sees B's.
 6. **If A holds a role** in the shared view, B sits that view out, as after any restart.
-7. **A's seat** votes only in configurations that still have it. That is Raft's own case of a server that has been removed.
+7. **A's voter id** votes only in configurations that still have it. That is Raft's own case of a server that has been removed.
 
 A process that froze before it was ever admitted remembers nothing. It wakes as a restart on an old disk, and replaces the stand-in.
 

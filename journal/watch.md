@@ -73,7 +73,7 @@ ended in 20 s before, and 432 after (a release build against a development build
 Each confirmation began the hub's deadline afresh, so a client that polled `GET` kept a writer out for 5 s, and in one run for 51. Never stopping the clock would
 take turns from honest loops wherever epochs are slow. So it stands still for 8 confirmations, and then runs, also for a library body's time limit. The writer now waits 0.3 s.
 
-A client that timed out left its turn in line, and joined again at the end. Nine processes in three sites 30 ms apart, 240 clients with a 2 s timeout, 24 accounts, 20 s, on a loaded 32-core Xeon:
+A client that timed out left its turn in the wait queue, and joined again at the end. Nine processes in three sites 30 ms apart, 240 clients with a 2 s timeout, 24 accounts, 20 s, on a loaded 32-core Xeon:
 
 | | Loops ended | Most failures | Longest loop, s |
 |---|--:|--:|--:|
@@ -112,15 +112,15 @@ Nine nodes under [the comparison with peers](peers.md), on its AMD EPYC machine.
 - **A turn held its new keys only for reading.** It took the modes from the attempt that had failed. A loop with other keys beside the hot one then lost its turn
   at `EXEC`, every time. Keys that the failed attempt did not use are now taken for writing.
 - **`WATCH` was a commit of its own.** It now shares one with the reads of its keys that arrive with it. A client that waits for the `OK` first gains nothing.
-- **`WATCH` fetched copies,** and `EXEC` then fetched the originals. A connection whose last block wrote all that it watched now fetches originals at once.
+- **`WATCH` fetched shared copies,** and `EXEC` then fetched the exclusive ones. A connection whose last block wrote all that it watched now fetches exclusive copies at once.
 
 A hot key still serves one loop for each durable epoch and trip to the client. No loop may be shown a value before it is durable, so the epochs cannot overlap.
 Redis has the same chain, with one sync on one machine in place of our epoch.
 
 ## What went wrong
 The first storm ended in `TRYAGAIN`. A node judged itself overloaded when even its quickest commit took a
-second, and then admitted 32 transactions; it had 33 or 34 connections, all in one line. A wait for a hot object
-says nothing about the node, and no longer counts.
+second, and then admitted 32 transactions; it had 33 or 34 connections, all in one wait queue. A wait for a hot object
+says nothing about the node. Now [overload refuses nobody](push-back.md).
 
 A client that pipelines `WATCH` with its block would have run the block unguarded if the `WATCH` was refused.
 Redis never refuses one for load, so no client expects that. Such an `EXEC` is now refused too.
