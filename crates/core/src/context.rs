@@ -118,8 +118,7 @@ impl Context {
     pub fn end_poll(&mut self) -> Time {
         let before = std::mem::replace(&mut self.handled_before, self.counters.messages_handled);
         if self.handled_before - before >= self.longest_recent_poll() {
-            self.longest_poll =
-                (self.handled_before - before, self.now + self.settings.timing.suspect_after / 4);
+            self.longest_poll = (self.handled_before - before, self.now + self.settings.timing.suspect_after);
         }
         let is_done = self.may_copy();
         self.copied = 0;
