@@ -119,7 +119,7 @@ Some entries still use older words, which [a table](structure.md#words-that-olde
 | [Views](views.md), [Raft](raft.md) | Agreeing among 1,000 voters when no disk can be trusted |
 | [Recovery](recovery.md), [rebuilding a shard](rebuilding.md) | Which epochs count, and why nothing is lost |
 | [Cold starts](cold-start.md), [generations](generations.md) | Starting without every member; two processes under one id |
-| [Noticing failures](failure-detection.md), [standbys](standbys.md), [the stall at a view change](stalls.md) | Where a failover's time goes |
+| [Noticing failures](failure-detection.md), [standbys](standbys.md), [the stall at a view change](stalls.md), [on real machines](failovers.md) | Where a failover's time goes |
 | [Link health](link-health.md), [reroutes](detours.md), [indirect heartbeats](hails.md) | Links that stand still, and one lease for giving up |
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before assigning roles |
 | [Slow nodes](slow-nodes.md), [slow role holders](slow-holders.md) | Nodes that are late, but never silent |

@@ -20,7 +20,7 @@ Real processes on a 32-core virtual machine with one disk, shared with other wor
 | The release build, whole file, two seeds | 1.9, 2.3 | 68 to 87 | |
 | The debug build again, on a busy machine | 2.3, 2.3, 2.4, 2.4, 2.8, 3.8 | 50 to 73 | |
 
-So the target of 2 s was met in the one run that had cores to spare, and missed in all but one of those that did not. There the hubs often waited for a core as long as they ran.
+On a machine of 8 cores with nothing else to do, four later runs took 1.2 to 1.6 s. Here the target of 2 s was met in the one run that had cores to spare, and missed in all but one of those that did not. There the hubs often waited for a core as long as they ran.
 The run of 3.8 s had one view more, and we do not know why. At 1.33 s the one disk gave 1.1 to 2.1 GB/s. The simulated machines are bound by their network, at 400 MB/s each. There, dropping the spares without choosing near fragments gave 3.2 s.
 
 **Wrong guess:** that copying was the limit. A first profile, taken over the wrong seconds, showed little else, and saving bytes gained nothing on real processes. Over the right ones, 55% was the decoder.

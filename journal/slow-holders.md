@@ -10,7 +10,7 @@ Every epoch waits for every hub. In `limp.toml` one hub's links turn 30 ms slowe
 ## The rules
 - A node's *lag* is its round trip less twice the usual one, averaged over periods of 200 ms. Four periods in a row make a verdict. A stall spoils one, however long it is.
 - A role holder may lag by 20 ms and `widest_rtt_ms`, plus four times what most role holders do. So noise or load that they share raises the limit, up to the old 100 ms.
-- Each answer says how late [the node's own work](#busy-is-not-slow) may have made it: 20 µs for each message in its longest recent poll, and without limit while it moves large values or tables. That much is not lag.
+- Each answer says how late [the node's own work](#busy-is-not-slow) may have made it: 20 µs for each message in its longest poll of the last 0.4 s, and without limit while it moves large values or tables. That much is not lag.
 - No node is judged during a recovery, or for 0.8 s after.
 - A role may itself be the cause. So after the second handover in a row the next waits 4 s, and then 12, 28 and 60.
 - Each answer to a heartbeat says how long the node's disk takes. No commit waits for any one disk, but a view change waits for a role holder's, so that verdict can take its time.
@@ -34,6 +34,10 @@ It took 5,000 to 17,000 messages in one poll, and answers no heartbeat until a p
 | **Excuse what a sound machine would need for the poll's messages** | A node is then slow only if it is slow *for each message* |
 
 In one such run the root's worst lag over four periods was 65 ms, against a limit of 24. Excusing 10 µs a message left 24. The root really takes about 7, and a hub 10 to 20, so we chose 20.
+**Our first version remembered a poll for only 0.1 s,** and a root's poll can take longer than that. One of four overloaded runs still lost its root, twice. We did not trace that run, so this cause is a guess.
+With 0.4 s, three roots in one overloaded run lagged by 32 to 51 ms, and by under 1 once excused, even at half the price. That run also had a rule that spared a busy root altogether; the figures show no need for it, so it went.
+In [`limp.toml` on real machines](failovers.md#against-the-targets) all 16 slow holders still handed over, with the first version. The second does as well as the first in the simulator.
+
 The price: a role holder under full load whose processor is only two or three times slower than its peers' keeps its role.
 
 ## Measured
@@ -50,7 +54,7 @@ The price: a role holder under full load whose processor is only two or three ti
 
 Nothing failed, and there were two view changes in each run. The slow node stays a member: its own transactions are 0.7% of all, and keep their objects for a slow round trip. We take that to be why the simulated p99 stays at twice the usual.
 
-On modelled machines, one that turns 4 to 24 times slower hands over within 2 s, and from 32 times it is taken for dead.
+Before work was excused, on modelled machines, one that turns 4 to 24 times slower hands over within 2 s, and from 32 times it is taken for dead.
 
 **False alarms.** No view changed in `shift-peak` on noisy machines, in that job at twice its rate on slow ones (p99 8 s), or in `limp` at eight times its rate on noisy ones (7 s). Those runs were of 3 to 6 simulated seconds.
 Nor did one in `shift-peak` on uneven machines, in `overload` on noisy ones, or in ten minutes of 48 nodes on those at 3,000 a second. The main job costs what it did: p99 45 and 49 ms before, 48 and 47 after.

@@ -37,6 +37,8 @@ Under `shift-peak` a killed hub costs 633 ms and a paused root 1,415, and p99 is
 
 **The first row was a wait for nothing.** After a broken link the leader gave the node a quarter of its timeout to answer. Its second dial had been refused within 10 ms, and it ignored that.
 
+[Real machines](failovers.md) are slower, mostly after the pause.
+
 ## A paused node
 It looks like a busy one, so only the timeout tells. To meet 0.35 s that would have to be 110 ms, heartbeat included. We left it at 400:
 a role holder has [answered 331 ms late](stalls.md) with no fault, and a stalled link's [indirect heartbeats](hails.md) need a try or two. The leader now counts each silence
