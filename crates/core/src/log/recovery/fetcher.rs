@@ -36,6 +36,9 @@ pub(super) struct Fetcher {
     /// Whether it works for rebuilds in the live view, and when it last asked for anything.
     is_rebuilding: bool,
     asked_at: Time,
+    /// The next repeat comes though links are still busy. They may just be slow, and a new view would only begin
+    /// again, so it counts as no attempt.
+    may_be_slow: bool,
 }
 
 impl Fetcher {
@@ -43,13 +46,11 @@ impl Fetcher {
     /// more.
     pub fn note_headway(&mut self, cx: &Context) {
         let timeout = cx.settings.timing.suspect_after;
-        let mut longest = timeout * LONGEST_WAIT;
-        if !self.is_rebuilding {
-            // Before the view is live, the links may simply be slow, and a new view would only begin again.
-            (longest, self.attempts) = (longest * (1 << self.misses.min(8)), 0);
-        }
-        if cx.now - self.asked_at < longest {
+        let doublings = if self.is_rebuilding { 0 } else { self.misses.min(8) };
+        if cx.now - self.asked_at < timeout * (LONGEST_WAIT << doublings) {
             self.deadline = cx.now + timeout * 2;
+        } else {
+            self.may_be_slow = !self.is_rebuilding;
         }
     }
 
@@ -76,7 +77,7 @@ impl Fetcher {
         } else if cx.now >= self.deadline {
             cx.reached(Rare::FetchTimedOut);
             self.batches.clear();
-            (self.misses, self.attempts) = (self.misses + 1, self.attempts + 1);
+            (self.misses, self.attempts) = (self.misses + 1, self.attempts + u32::from(!self.may_be_slow));
             if self.attempts >= ATTEMPTS {
                 cx.complain(Complaint::Stalled);
             }
@@ -102,6 +103,7 @@ impl Fetcher {
             }
             self.batches.push_back(epochs.last);
         }
+        self.may_be_slow = false;
         (self.asked_at, self.deadline) = (cx.now, cx.now + cx.settings.timing.suspect_after * 2);
         self.deadline
     }
