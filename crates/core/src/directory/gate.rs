@@ -97,7 +97,8 @@ impl Gate {
         if climbs {
             return Some(self.climb(cx.now, request));
         }
-        match self.scheduler.offer(cx, request) {
+        let has_reservations = self.reservations.is_reserver(&request);
+        match self.scheduler.offer(cx, request, has_reservations) {
             Offer::Admit(request) => Some(self.admit(cx.now, request, Some(self.level))),
             Offer::Uncounted(request) => Some(self.admit(cx.now, request, None)),
             Offer::Parked => None,
@@ -178,6 +179,9 @@ impl Gate {
     /// That member's link has recovered.
     pub fn wake(&mut self, now: Time, member: NodeId) {
         self.scheduler.wake(now, member);
+        // Otherwise these would go on to rest, and nobody would wake them.
+        let held = self.reservations.held().filter(|request| request.member == member);
+        held.for_each(|request| request.lag_us = 0);
     }
 
     /// Whether a member with this round trip has its contended requests rest.

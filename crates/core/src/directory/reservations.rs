@@ -190,6 +190,12 @@ impl Reservations {
         self.released.pop_first().map(|(seniority, request)| request.aged(seniority, now))
     }
 
+    /// The requests that wait, or have yet to be handed out.
+    pub fn held(&mut self) -> impl Iterator<Item = &mut Box<Request>> {
+        let waiting = self.objects.values_mut().flat_map(|object| &mut object.waiting);
+        waiting.map(|(_, request)| request).chain(self.released.values_mut())
+    }
+
     pub fn is_reserver(&self, request: &Request) -> bool {
         self.reserver_of(request).is_some()
     }

@@ -407,6 +407,7 @@ impl Hub {
             self.fence(cx, member_index);
         }
         self.turns.revoke_overdue(cx, &mut self.sessions);
+        self.turns.retry_visitors();
         self.stop_late_runs(cx);
         self.waiters.end_long_rounds(cx);
         for Waiting { member_index, request, .. } in self.admission_queue.take_expired(cx.now) {

@@ -46,6 +46,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use wait_queues::{QueueEstimate, QueueEstimates};
 
+/// A body that has lost this many runs to conflicts no longer parks: each lap would cost it another.
+const URGENT_PRIORITY: u8 = 4;
 /// Counting a turn costs table entries and a message, so of those with no hot object most are not counted. Up to this
 /// many under way all are, and so is whoever meets one. That finds the objects that have queues though they are seldom written.
 const ALWAYS_COUNTED: usize = 128;
@@ -92,23 +94,27 @@ impl TourScheduler {
         }
     }
 
-    /// An urgent request is never parked.
-    pub fn offer(&mut self, cx: &mut Context, mut request: Box<Request>) -> Offer {
+    /// Others wait for a request that `has_reservations` here, so it is never parked.
+    pub fn offer(&mut self, cx: &mut Context, mut request: Box<Request>, has_reservations: bool) -> Offer {
         if !self.is_on {
             return Offer::Uncounted(request);
         }
         if self.lags(&request) {
             return self.offer_slow(cx, request);
         }
-        let (mut obstacle, mut meets_a_cold_writer) = (None, false);
+        let (mut obstacle, mut meets_a_cold_writer, mut would_break_a_tour) = (None, false, false);
         for claim in &mut request.claims {
             let queue = self.wait_queues.get(claim.object);
-            claim.hot =
-                self.hot.note(cx.now, claim) || queue.is_some_and(|queue| queue.is_long(&self.scales));
+            let is_written_often = self.hot.note(cx.now, claim);
+            would_break_a_tour |= is_written_often;
+            claim.hot = is_written_often || queue.is_some_and(|queue| queue.is_long(&self.scales));
             meets_a_cold_writer |= queue.is_some_and(QueueEstimate::has_cold_writer);
             obstacle = obstacle.max(self.obstacle(claim, queue));
         }
-        let may_park = !request.is_urgent && self.ring.has_cell(request.ticket.cell);
+        let is_exempt = has_reservations
+            || request.priority >= URGENT_PRIORITY
+            || request.is_urgent && !would_break_a_tour;
+        let may_park = !is_exempt && self.ring.has_cell(request.ticket.cell);
         let is_counted = meets_a_cold_writer
             || request.reserved.is_some()
             || self.wait_queues.cold_turns() < ALWAYS_COUNTED;

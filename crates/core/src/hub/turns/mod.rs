@@ -3,6 +3,7 @@
 mod gathering;
 mod handoffs;
 mod hosted;
+mod slow_members;
 
 use super::flow_control::ByteWindow;
 use super::object_table::{Cleared, ObjectTable};
@@ -33,6 +34,8 @@ pub(super) struct Turns {
     handoffs: VecDeque<(Time, GrantId, ObjectId)>,
     /// Turns whose deadline is paused until a cutoff is acknowledged.
     confirming: VecDeque<(Cutoff, u64)>,
+    /// Slow members' turns that wait for the next check of timeouts.
+    visitors: Vec<u64>,
     gathering: Gathering,
 }
 
@@ -245,31 +248,6 @@ impl Turns {
             TurnStage::Reported(Report { record: Some(record), .. }) if record.confirms => Next::Confirm,
             TurnStage::Reported(_) | TurnStage::Returned { .. } | TurnStage::Dropped => Next::Finish,
         }
-    }
-
-    /// The scheduler will take that member's requests for a quick one's from now on.
-    pub fn note_recovered(&mut self, member_index: MemberIndex) {
-        let own = self.turns.values_mut().filter(|turn| turn.member_index == member_index);
-        own.filter(|turn| turn.uncleared.is_none()).for_each(|turn| turn.slowness_us = 0);
-    }
-
-    /// Lets a turn that is ready run empty, if its member's link has turned slow since it was let in: the scheduler
-    /// might have made it rest. Returns its request, to be made anew.
-    pub fn give_way(
-        &mut self,
-        cx: &mut Context,
-        number: u64,
-        sessions: &mut SessionTable,
-    ) -> Option<(MemberIndex, TurnRequest)> {
-        let turn = self.turns.get(&number).filter(|turn| turn.attempt == 0)?;
-        let was_mistaken = turn.slowness_us == 0 && !sessions.slowness(cx, turn.member_index).is_zero();
-        if !was_mistaken || !turn.request.is_for_client() || turn.request.uses_token {
-            return None;
-        }
-        cx.reached(Rare::SlowMemberTurnGivesWay);
-        let again = (turn.member_index, TurnRequest { age_us: turn.age_us(cx.now), ..turn.request.clone() });
-        self.drop_turn(cx, number, sessions);
-        Some(again)
     }
 
     /// Grants a turn that is ready, if its objects fit on the link to its member.

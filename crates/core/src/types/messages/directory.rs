@@ -27,7 +27,7 @@ pub(crate) struct Request {
     pub token_id: Option<Ticket>,
     /// Set if its body discovers objects and has lost a run. The vertices that it comes to then reserve its objects.
     pub reserved: Option<TxnId>,
-    /// Others wait for its reservations, here or below. So it must not wait for a tour.
+    /// Others wait for its reservations, here or below. So it parks only for an object that is written often.
     pub is_urgent: bool,
 }
 
