@@ -52,6 +52,10 @@ fn a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised()
             fleet.check(&samples, &bank);
             if is_new_format {
                 fleet.cluster.refuses("cluster upgrade", "first give nodes 3, 4 a release");
+                let backup = in_repository(&format!("formats/{}.backup", new.newest_format));
+                fleet
+                    .cluster
+                    .refuses(&format!("restore --overwrite {}", backup.display()), "does not use yet");
             }
         }
     }
