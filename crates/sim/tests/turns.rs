@@ -130,6 +130,36 @@ fn trap_7_what_was_run_on_a_handed_off_write_falls_with_it() {
 }
 
 #[test]
+fn a_handed_off_write_is_not_confirmed_before_its_hub_has_it() {
+    let mut story = Story::with(port());
+    let (hub, [alice, bob]) = cell(&story, 0);
+    story.hold_from(alice, hub, MessageKind::Record);
+    story.submit(alice, txn().add("berth", 1).work(ms(30)));
+    story.run_for(ms(15));
+    let watcher = story.submit(bob, txn().add("berth", 10).reveal("berth"));
+    story.run_until("alice has handed off the berth", |story| story.counters().handoffs > 0);
+    story.run_for(ms(80));
+    story.kill(alice);
+    story.release(alice, hub);
+    assert_eq!(story.expect_commit(watcher).body.revealed, [0]);
+    assert!(story.reached(Rare::HandedOffTurnFallsWithOneBefore) > 0);
+}
+
+#[test]
+fn a_slow_body_that_was_handed_its_object_has_its_turn_revoked_like_any_other() {
+    let mut story = Story::with(port());
+    let (_, [alice, bob, carol]) = cell(&story, 0);
+    story.submit(alice, txn().add("berth", 1).work(ms(30)));
+    story.run_for(ms(15));
+    let slow = story.submit(bob, txn().add("berth", 10).work(ms(900)));
+    story.run_until("alice has handed off the berth", |story| story.counters().handoffs > 0);
+    assert_eq!(story.commit(carol, txn().add("berth", 100)).body.saw("berth"), 1);
+    assert!(story.outcome(slow).is_none() && story.counters().revocations > 0);
+    story.expect_commit(slow);
+    story.expect("berth", 111);
+}
+
+#[test]
 fn a_handoff_that_is_lost_is_made_up_for_by_the_hub() {
     let mut story = Story::with(port());
     let (_, [alice, bob]) = cell(&story, 0);

@@ -43,7 +43,7 @@ impl Judge<'_> {
                     && !self.chaos.has_spared(node)
                     && self.chaos.struck.contains_key(&Kind::ClockJump);
                 let is_over = |span| ended.ended_at - ended.submitted_at >= span || has_jumped;
-                ended.body.within().is_some_and(is_over) || ended.is_cancelled
+                ended.body.within().is_some_and(is_over) || ended.is_cancelled && waits > 0
             }
             Outcome::Failed(Failure::TimeLimit) => overruns || !(is_calm || self.chaos.has_spared(node)),
             Outcome::Failed(Failure::Unknown | Failure::Unavailable) | Outcome::Lost => !is_spared,
@@ -56,7 +56,8 @@ impl Judge<'_> {
         // The rivals promise no bound.
         if is_calm && matches!(self.settings.scheduler, Scheduler::Ring | Scheduler::Fifo) {
             // The bound holds afresh after each wait.
-            let retries = runs.div_ceil(waits + 1).saturating_sub(1).max(ended.trace.retries.into());
+            let runs = if waits == 0 { runs } else { ended.most_runs_in_a_row };
+            let retries = runs.saturating_sub(1).max(ended.trace.retries.into());
             assert!(
                 retries <= MAX_RETRIES.into(),
                 "too many retries: {retries}, for {ticket:?} on node {node}"

@@ -108,6 +108,8 @@ pub struct Ended<B> {
     pub runs: u32,
     /// How many of those runs ended by asking to wait.
     pub waits: u32,
+    /// The most runs that it had with no wait between them.
+    pub most_runs_in_a_row: u32,
     pub is_cancelled: bool,
     pub trace: Trace,
 }
@@ -122,6 +124,8 @@ pub(crate) struct Open<B> {
     pub taken_at: Time,
     runs: u32,
     pub waits: u32,
+    runs_before_last_wait: u32,
+    most_runs_in_a_row: u32,
     pub is_cancelled: bool,
     run: Option<Run>,
     has_result: bool,
@@ -167,6 +171,8 @@ impl<B: Body> Open<B> {
             taken_at: submitted_at,
             runs: 0,
             waits: 0,
+            runs_before_last_wait: 0,
+            most_runs_in_a_row: 0,
             is_cancelled: false,
             run: None,
             has_result: false,
@@ -181,6 +187,7 @@ impl<B: Body> Open<B> {
     pub fn begin_run(&mut self, id: RunId) {
         assert!(self.run.is_none(), "{id:?} starts, but the run before was not abandoned");
         self.runs += 1;
+        self.most_runs_in_a_row = self.most_runs_in_a_row.max(self.runs - self.runs_before_last_wait);
         self.run = Some(Run { id, state: RunState::Working, worked: Duration::ZERO, confirmed: 0 });
     }
 
@@ -215,14 +222,27 @@ impl<B: Body> Open<B> {
             && let Some(run) = open.run_with(played.run)
         {
             run.state = played.next;
-            open.waits += u32::from(matches!(played.step, Step::Wait { .. }));
+            if matches!(played.step, Step::Wait { .. }) {
+                (open.waits, open.runs_before_last_wait) = (open.waits + 1, open.runs);
+            }
         }
         (played.run, played.step)
     }
 
     pub fn end(self, node: NodeId, now: Time, outcome: Outcome, trace: Trace) -> Ended<B> {
-        let Open { ticket, body, real, submitted_at, taken_at, runs, waits, is_cancelled, run, has_result } =
-            self;
+        let Open {
+            ticket,
+            body,
+            real,
+            submitted_at,
+            taken_at,
+            runs,
+            waits,
+            is_cancelled,
+            run,
+            has_result,
+            ..
+        } = self;
         let finished = has_result || matches!(run, Some(Run { state: RunState::Finished, .. }));
         assert!(
             finished || outcome != Outcome::Committed,
@@ -239,6 +259,7 @@ impl<B: Body> Open<B> {
             ended_at: now,
             runs,
             waits,
+            most_runs_in_a_row: self.most_runs_in_a_row,
             is_cancelled,
             trace,
         }
