@@ -202,12 +202,12 @@ fn hundreds_of_backlogs_leave_places_at_the_hub_for_other_work() {
     let (_, [busy, calm]) = cell(&story, 3);
     let lift = |number: usize| txn().add(&format!("crane {}", number % 200), 1).work(ms(20));
     let lifts = Vec::from_iter((0..8000).map(|number| story.submit(busy, lift(number))));
-    story.run_for(ms(2000));
-    let wait = calm_wait(&mut story, calm);
-    // Turns that queue behind others, and are not parked, may fill the window. None stays there for over 200 ms.
-    assert!(wait < ms(250), "{wait:?}");
-    let open = lifts.iter().filter(|&&ticket| story.outcome(ticket).is_none()).count();
-    assert!(open > 4000, "only {open} are left of the backlog");
+    story.run_for(ms(1500));
+    let tugs =
+        Vec::from_iter((0..3000).map(|number| story.submit(calm, txn().add(&format!("tug {number}"), 1))));
+    let longest = tugs.into_iter().map(|ticket| took(&mut story, ticket)).max().unwrap();
+    // Lifts that queue behind others, and are not parked, still take half the window. With a floor this is 2.5 s.
+    assert!(longest < ms(1500), "{longest:?}");
     lifts.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
 }
 
