@@ -67,9 +67,11 @@ Seeds differ by more than the last row does. Without rule 2 cold requests are wi
 | Raising a waiting member's priority | It would help, if the member knew when the object comes. Under a whole lap's lead nearly all members wait at all times. Not run |
 
 ## What is left
+[A later search](convoys.md) found the causes of this, and mended most of it.
+
 **With a lasting backlog on hundreds of objects, cold requests wait at the hub.** The hot ones fill its 1,600 places in the directory, and those that remain are each taken for longer. In the set's worst quarter of an hour,
 when the flat job too had up to 1.9 s, cold requests had 2.5 to 4.8 s. With stalls of 16 ms in the simulator they had 2,074 ms, and 553 with a window of 800 in place of 400.
 But that also enlarges a slow member's share, and `a_link_that_turns_slow_costs_others…` then fails, by 1%. So the window is as it was.
 
 We then counted four parked requests as one place. On a second set cold requests still had 4.5 s, and 4.6 with a window of 800 as well; each run also had a view change. So that is not the whole cause, and it is not in the code.
-We have not found what is. The machines are 54 to 83% busy there, those of the root and one site most.
+We had not found what was. The machines are 54 to 83% busy there, those of the root and one site most.
