@@ -60,10 +60,12 @@ A lap takes about 125 ms however small it is, for its 24 steps between cells. A 
 
 | At 0.8 of the rate, two runs each | **4,800** | 9,600 | 19,200 |
 |---|--:|--:|--:|
-| All | 124 / 1,292; 133 / 1,867 | 264 / 2,313; 252 / 1,909 | 488 / 3,407 |
-| Cold | 79 / 333; 83 / 345 | 127 / 513; 120 / 502 | 337 / 908 |
+| All | 124 / 1,292; 133 / 1,867 | 264 / 2,313; 252 / 1,909 | 488 / 3,407; 471 / 2,922 |
+| Cold | 79 / 333; 83 / 345 | 127 / 513; 120 / 502 | 337 / 908; 337 / 837 |
 
-A queue may now hold a quarter of what is under way, besides its 20 ms of bodies. In a long lap the hottest object was otherwise taken for full, and passed over.
+Smaller laps help cold work, and not the rest: in a quieter minute 2,400, 3,300 and 4,800 gave all 970, 1,128 and 757 ms, and cold 181, 240 and 312. On the model's slow machines 2,400 is too few (151 ms for 128).
+
+A queue may now hold a quarter of what is under way, besides its 20 ms of bodies. In a long lap the hottest object was otherwise taken for full, and passed over. One pair, at 0.8 of the rate: a p99 of 757 ms with that rule, and 1,433 without.
 
 ## The window
 The flat job has a convoy of its own, once too many turns hold their objects. So a wide window, which rides out a noisy minute, loses under overload.

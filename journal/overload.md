@@ -1,6 +1,6 @@
 # Overload: a window at each hub
 
-**Decision.** A hub fetches objects for only 400 requests at once, and the rest wait in its lobby. Nobody is refused any more:
+**Decision.** A hub fetches objects for only 600 requests at once, and the rest wait in its admission queue (the *lobby*, below). It was [400 at first](convoys.md#the-window), as in all runs here. Nobody is refused any more:
 [push-back](push-back.md) supersedes the last two sections here, and the figures are of the code that still refused. Offered twice what it can do, Harbor now keeps 91 to 95% of its best rate, where it kept 74.
 
 All runs: 600 processes on a 32-core Xeon virtual machine with one disk, verified, on fresh seeds. Other work came and went, and the host slowed

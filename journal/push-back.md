@@ -16,10 +16,11 @@ always. A hub planted to refuse half of all requests passed 1,000 seeds of 1,000
 | The caller | Its own threads or futures. `submit`, which leaves only a callback, blocks from 65,536 on | Each caller waits by itself |
 | The member's admission | The callers | A queue for each backlogged object |
 | The hub's admission queue | The members' places | Members take turns; a queue for each backlogged object |
-| The directory | Four windows for each hub | Parked requests leave the window |
+| The directory | Eight windows for each hub | Parked requests leave the window |
 
 **How many places may one object have?** A fixed share of an eighth lets eight backlogs fill the node. One budget for all contended work makes unrelated hot spots wait for each other.
 We took the rule by which switches share a buffer: a quarter of what is *free*. One backlog then gets a fifth of the places, n of them get 1 / (4 + n) each, and some are always left.
+At a hub it is now [a sixteenth, with no floor](convoys.md).
 We did not build the first two. What a body discovers is [counted too](stability.md).
 A transaction waits for one object's share at most, and is not charged to the shares of its other objects. When it was, two backlogs that read the same object shut out all its other readers.
 
@@ -48,7 +49,7 @@ Our first version bounded only each member. On 600 real processes (a noisy 32-co
 2,000 a second committed. We infer that parked requests, which leave their hub's window, piled up at the root until all had missed their deadlines; the largest node had up to 554 MB. The refusals had been bounding that.
 A hundred simulated nodes on slow machines did not show it, since their root was idle.
 
-Now a hub has at most four windows of requests in the directory, parked or not, and one object has its share of those by the same rule as at a member. On 24 machines of 4 EPYC cores, the surge of 400,000 a second
+So a hub has at most four windows (now eight) of requests in the directory, parked or not, and one object has its share of those by the same rule as at a member. On 24 machines of 4 EPYC cores, the surge of 400,000 a second
 then commits a steady 215,000 to 245,000 once deadlines bite. We did not run the first version on those machines.
 
 **Waiting has a price after the surge.** Ten seconds' backlog must be worked off, so p99 was still 2.9 s ten seconds later. The code that refused was back to normal in one. A caller who prefers that sets a short deadline.

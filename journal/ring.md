@@ -2,7 +2,7 @@
 
 **Decision.** The ring replaced [the sweep](scheduler.md). It has four rules, and learns no window from measured delays.
 
-1. An object is hot if it is written 50 times a second, or has a long wait queue. Both limits fall as sites lie further apart.
+1. An object is hot if it is written 50 times a second, or has a long wait queue. Both limits fall as sites lie further apart. [Three hot turns](convoys.md) make a queue long.
 2. A request is parked if it wants a hot object, or any object of a hot request under way.
 3. The ring goes round the cells, and admits each one's parked requests as one batch, sorted by member, with [readers last](popular-reads.md). At most one lap is under way, of at most 4,800 visits.
 4. The ring neither waits for a full wait queue nor adds to it. A queue is full if it holds a turn that is late or at a slow member, or 20 ms of bodies.
@@ -11,7 +11,7 @@ On simulated slow and noisy machines it holds `shift-peak` with a p99 of about 1
 transactions with no hot object wait a little longer. Handoffs within a cell stay; [remote handoffs](leaps.md), the priority boost and the tour backlog are gone.
 The code is `crates/core/src/directory/scheduler/`, and the sweep is [a patch](../experiments/sweep).
 
-**Real machines [changed three of its rules](ring-on-real-machines.md),** after the runs below. Every figure here is from the simulator, on [modelled machines](machines.md). The runs are short, 1 to 7 s, with 200,000 to 500,000 objects. That flatters whoever falls behind.
+**Real machines [changed three of its rules](ring-on-real-machines.md), and [then three more](convoys.md),** after the runs below. Every figure here is from the simulator, on [modelled machines](machines.md). The runs are short, 1 to 7 s, with 200,000 to 500,000 objects. That flatters whoever falls behind.
 
 ## The problem
 The sweep admitted only some 20 ms ahead of each hot object, so that cold objects were not held for long. But then the tour's work lies on a few machines at a time, and on slow ones
