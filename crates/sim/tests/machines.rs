@@ -1,6 +1,5 @@
 //! Modelled machines: they repeat exactly, and what they charge is really waited for.
 
-use harbor_core::Rare;
 use harbor_sim::experiment::{setup_for, simulate};
 use harbor_sim::{MachineModel, Setup, Story, ms, txn};
 use harbor_workload::{Report, Workload};
@@ -104,11 +103,4 @@ fn new_intervals_do_not_undo_a_new_time_to_wait_for_a_majority() {
     let ticket = story.submit(member, txn().add("berth", 1));
     let ended = story.wait_for(ticket);
     assert!(ended.ended_at - ended.submitted_at > ms(19_000));
-}
-
-#[test]
-fn grants_wait_for_the_packets_of_an_epoch_but_not_for_a_late_one() {
-    let report = run(Some(MachineModel::NOISY), 1, "rate = 5000", "");
-    assert!(report.counters[Rare::GrantsWaitInVain.text()] > 0, "{report}");
-    assert_eq!(report.problems, [""; 0], "{report}");
 }

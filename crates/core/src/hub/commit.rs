@@ -100,9 +100,7 @@ impl Hub {
             }
             Next::Grant => {
                 self.admission_queue.leave(number);
-                if self.turns.put_off(cx.now, number, &self.table)
-                    || !self.waiters.is_empty() && self.keeps_waiting(cx, number)
-                    || self.try_to_host(cx, number)
+                if !self.waiters.is_empty() && self.keeps_waiting(cx, number) || self.try_to_host(cx, number)
                 {
                     return;
                 }

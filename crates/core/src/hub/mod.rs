@@ -249,8 +249,6 @@ impl Hub {
             self.admission_queue.wait(waiting);
         }
         self.admission_queue.expire(cx);
-        let until = self.epochs.awaits_packets_until(cx, log);
-        self.turns.gather_grants(cx, until);
         self.run_until_idle(cx);
         if cx.now >= self.next_check {
             self.next_check = Time::NEVER;
@@ -265,7 +263,7 @@ impl Hub {
         {
             self.next_check = cx.now + cx.settings.timing.turn_deadline / 8;
         }
-        let supplies = self.turns.supply_late(cx, &self.table, &self.sessions).min(self.turns.grants_due());
+        let supplies = self.turns.supply_late(cx, &self.table, &self.sessions);
         let eviction = self.eviction.tick(cx, &mut self.table, &self.sessions, self.parent);
         let head_count = self.head_count.tick(cx, &mut self.epochs, &self.sessions);
         let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count);

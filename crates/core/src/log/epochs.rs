@@ -201,14 +201,6 @@ impl Epochs {
         if self.is_full() { cx.now } else { self.next_close }
     }
 
-    /// While objects ride on the tick, and some hub's packet of the last epoch has yet to come: until when a grant
-    /// may wait for it, and still leave its member time to make the next.
-    pub fn awaits_packets_until(&self, cx: &Context, log: &Log) -> Time {
-        let awaits = cx.settings.timing.transfer_interval.is_none() && log.merged().next() < self.open;
-        let margin = cx.outbox.pace.tick * 2 / 5;
-        if awaits { Time(0) + (self.next_close - (Time(0) + margin)) } else { Time(0) }
-    }
-
     pub fn close(&mut self, cx: &mut Context) {
         for (member_index, outcome) in std::mem::take(&mut self.member_indexes) {
             self.append(

@@ -209,11 +209,6 @@ impl Log {
         self.writer().and_then(LogWriter::epochs).map_or(Epoch(0), |epochs| epochs.applied)
     }
 
-    /// On a hub: the packets of all hubs have come, for every epoch through this one.
-    fn merged(&self) -> Epoch {
-        self.writer().and_then(LogWriter::epochs).map_or(Epoch(0), |epochs| epochs.merged)
-    }
-
     /// On a hub: whether the log wants another epoch for its own upkeep, though no transaction does.
     pub fn wants_epoch(&self) -> bool {
         let Some((roles, writer)) = self.roles.as_ref().zip(self.writer()) else { return false };

@@ -44,7 +44,6 @@ pub(super) struct EpochProgress {
     /// Durable, and applied to this hub's shards. Other cells can make an epoch durable before that.
     pub applied: Epoch,
     pub closed: Epoch,
-    pub merged: Epoch,
 }
 
 enum WriterPhase {
@@ -93,12 +92,7 @@ impl LogWriter {
 
     pub fn epochs(&self) -> Option<EpochProgress> {
         let WriterPhase::Live(closed) = self.phase else { return None };
-        Some(EpochProgress {
-            durable: self.fanout.durable(),
-            applied: self.applied,
-            closed,
-            merged: self.home.merged(),
-        })
+        Some(EpochProgress { durable: self.fanout.durable(), applied: self.applied, closed })
     }
 
     pub fn is_rebuilding(&self, shard: usize) -> bool {

@@ -26,7 +26,6 @@ rare_events! {
     WriterWaitsForReservation: "directory: a writer waits for a reservation",
     PriorityTokenPassesDownQueue: "directory: the priority token passes down its queue",
     FencedMemberTokenReleased: "hub: a fenced member's priority token is released",
-    GrantsWaitInVain: "hub: grants wait in vain for an epoch's last packet",
     HandedOffTurnFallsWithOneBefore: "hub: a handed-off turn falls with the one before",
     RecordOnCachedObjectsWaitsForRoomInEpoch: "hub: a record on cached objects waits for room in an epoch",
     ReaderLeftShortTakesTurn: "hub: a reader that is left short takes a turn",

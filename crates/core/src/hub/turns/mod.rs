@@ -1,6 +1,5 @@
 //! Each request of this cell, from its arrival until its turn is over.
 
-mod gathering;
 mod handoffs;
 mod hosted;
 mod slow_members;
@@ -17,7 +16,6 @@ use crate::types::messages::{
     Allowance, Claim, Cutoff, Grant, GrantId, Level, Record, Report, ToMember, TurnRequest,
 };
 use crate::types::{MemberIndex, ObjectId, Time, Value};
-use gathering::Gathering;
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -36,7 +34,6 @@ pub(super) struct Turns {
     confirming: VecDeque<(Cutoff, u64)>,
     /// Slow members' turns that wait for the next check of timeouts.
     visitors: Vec<u64>,
-    gathering: Gathering,
 }
 
 pub(super) struct Turn {
@@ -66,7 +63,6 @@ pub(super) struct Turn {
     /// What its member's link adds to its deadline: as of when it was let in, and then of its grant.
     slowness_us: u32,
     last_arrival: Time,
-    was_put_off: bool,
 }
 
 enum TurnStage {
@@ -161,7 +157,6 @@ impl Turns {
             granted: Time(0),
             slowness_us: slowness.as_micros() as u32,
             last_arrival: Time(0),
-            was_put_off: false,
         };
         self.turns.insert(number, turn);
     }
@@ -212,7 +207,6 @@ impl Turns {
         if let Some(ahead) = after {
             turn.after.push((object, ahead));
             self.get(ahead).followers.push(number);
-            self.ready.extend(self.turns[&ahead].was_put_off.then_some(ahead));
         }
     }
 
