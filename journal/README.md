@@ -122,7 +122,7 @@ Some entries still use older words, which [a table](structure.md#words-that-olde
 | [Noticing failures](failure-detection.md), [standbys](standbys.md), [the stall at a view change](stalls.md), [on real machines](failovers.md) | Where a failover's time goes |
 | [Link health](link-health.md), [reroutes](detours.md), [indirect heartbeats](hails.md) | Links that stand still, and one lease for giving up |
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before assigning roles |
-| [Slow nodes](slow-nodes.md), [slow role holders](slow-holders.md) | Nodes that are late, but never silent |
+| [Slow nodes](slow-nodes.md), [slow role holders](slow-holders.md), [slow members](slow-members.md) | Nodes that are late, but never silent |
 | [Preferred nodes](preferred-nodes.md) | Letting an operator say which nodes hold roles |
 
 | Under load | |

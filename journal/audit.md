@@ -107,7 +107,7 @@ Times are the longest waits. The audit allows 12 s, which is more than any promi
 ### Not fixed when last measured
 | | Finding | Evidence | Where it stands |
 |--:|---|---|---|
-| 1 | **A minority that turns very slow can hold up healthy nodes** (`crawl`) | [At first](#the-fifth-audit), over 20 s. [Later](#after-the-sixteen-bugs), 14.8 and 12.9 s on nodes that were not slowed. [Under the ring](#after-the-ring), 3 of 13 runs failed on an overfull machine, and [then four](#after-snapshots-procedures-and-the-lease) while another test flooded the disk | Eased several times: [slow nodes](slow-nodes.md#a-minority-that-turns-very-slow-at-once), [stability](stability.md#the-crawl). It passes on a quiet machine. Not shown to be cured on an overfull one |
+| 1 | **A minority that turns very slow can hold up healthy nodes** (`crawl`) | [At first](#the-fifth-audit), over 20 s. [Later](#after-the-sixteen-bugs), 14.8 and 12.9 s on nodes that were not slowed. [Under the ring](#after-the-ring), 3 of 13 runs failed on an overfull machine, and [then four](#after-snapshots-procedures-and-the-lease) while another test flooded the disk | Eased several times: [slow nodes](slow-nodes.md#a-minority-that-turns-very-slow-at-once), [stability](stability.md#the-crawl), [slow members](slow-members.md). It passes on a quiet machine. Not shown to be cured on an overfull one |
 | 2 | **Undeclared bodies on hot keys wait long under overload** | [1,500 clients on 3 nodes](#after-the-sixteen-bugs): 16.1 s. Most of the late requests were such bodies. They committed, unless their node was killed first, and no library body had over 6 retries | No promise bounds that wait |
 | 3 | **A few bodies that discover hot keys hold up all who want those keys** | [On 120 nodes](#the-fourth-audit), declared transactions on the ten keys waited about 0.1 s at most in a calm second. Beside 100 discovering bodies a second they waited 7.7 s with no fault, and 32 s with faults on a busier machine. The bound on retries held | [Eased](discovery.md#hot-keys). After a storm, some still waited 6 to 11 s |
 | 4 | **Two faults in a row between distant sites make requests wait over 12 s** | [Seven requests](#the-sixth-audits-repeats) on two nodes that were isolated for some 7 s, too short to give up. Within 1.5 s of the healing three others were killed: 13.4 s, and 12.9 s later. Across two cuts, 18.4 s. They committed | The promises allow it. It is the price of a hub in each site: every node holds a role, so nearly every fault pauses everyone. On `50d1c95` the same kill paused nobody |

@@ -67,7 +67,7 @@ Three later pairs on a quiet 32-core EPYC settle it. They are of 5 s on 1 millio
 | Four queued writers make an object hot, not two | 166 / 288 | 51,000 |
 | Twice the rate of writes does | 169 / 316 | 113,000 |
 
-With 40 ms between sites, [the ring](ring.md#wrong-guesses) takes lukewarm objects for hot, and each such request waits for a lap. Those low limits are what `far` needs, so we have not simply raised them. It is not mended.
+With 40 ms between sites, [the ring](ring.md#wrong-guesses) takes lukewarm objects for hot, and each such request waits for a lap. Those low limits are what `far` needs, so we did not simply raise them. It has [since been mended in the simulator](ring.md#lukewarm-objects-between-distant-sites).
 
 ## The last runs on the Xeon
 On the Xeon, from 813efad to 99f9b54; nothing between those touches this job. These are all our whole runs. "Busy" means that builds and simulations ran beside it, which stretches [the paces](pacing.md).

@@ -55,6 +55,8 @@ then commits a steady 215,000 to 245,000 once deadlines bite. We did not run the
 **Waiting has a price after the surge.** Ten seconds' backlog must be worked off, so p99 was still 2.9 s ten seconds later. The code that refused was back to normal in one. A caller who prefers that sets a short deadline.
 
 ## Members on slow links
+**[One rule at the root](slow-members.md) has since replaced what follows.**
+
 A turn on such a member keeps its objects for a round trip, so in a jam its hub [used to refuse it](slow-nodes.md). Now the request goes back to the lobby, and the member never hears of it.
 The question was how to keep it from starving. The longest wait on a *quick* node, in seconds, median and worst of 24 seeds of `slow_minority.rs`:
 

@@ -4,7 +4,7 @@
 
 1. An object is hot if it is written 50 times a second, or has a long wait queue. Both limits fall as sites lie further apart. [Three hot turns](convoys.md) make a queue long.
 2. A request is parked if it wants a hot object, or any object of a hot request under way.
-3. The ring goes round the cells, and admits each one's parked requests as one batch, sorted by member, with [readers last](popular-reads.md). At most one lap is under way, of at most 4,800 visits.
+3. The ring goes round the cells, and admits each one's parked requests as one batch, sorted by member, with [readers last](popular-reads.md) and [long bodies in layers](stability.md#long-bodies-in-layers). At most one lap is under way, of at most 4,800 visits.
 4. The ring neither waits for a full wait queue nor adds to it. A queue is full if it holds a turn that is late or at a slow member, or 20 ms of bodies.
 
 On simulated slow and noisy machines it holds `shift-peak` with a p99 of about 130 ms, where the sweep fell behind. It is 820 lines, for 1,300. It is **worse** under Zipf 0.8, and
@@ -62,8 +62,7 @@ It stands for the sweep's separate tours, its blame, and its setting aside for s
 - The ring does not wait for an object with a backlog even while its queue has room. When it did, the storm stood still after every four cells, and took 330 ms.
 - A request steps aside for a late queue only once. With three tries its waits added up: under a very slow minority the worst of 12 seeds was 10.4 s, against 8.0.
 
-**It did not replace two other rules.** Slow members' hot requests still rest between visits, for 32 round trips. And without [the hubs' throttle](slow-nodes.md) a slow minority made the others wait 21 to 32 s:
-only a hub can take back a turn that is already in a queue.
+**It is not enough for slow members.** With rule 4 and a rest between visits, a slow minority made the others wait 21 to 32 s. They have [a rule of their own](slow-members.md): their requests keep off the ring.
 
 ## What pays
 `shift-peak`'s p99 in ms, with one mechanism off at a time, in a late draft of the ring. Each column is one seed.
@@ -85,10 +84,25 @@ In the simulator, remote handoffs paid only for objects written over 400 times a
 | | |
 |---|---|
 | Rate alone says what is hot | Not with 80 ms between sites, where an object has a queue at 6 writes a second: 1,550 ms, against 593 if two queued writers also make it hot |
-| Then two writers should do everywhere | Delay feeds that. At 1.5 times the peak the cold stream had 360 ms, not 166. But five, with 30 ms between sites, gave one drawn workload 1,982 ms, not 234. So the limit is 24 at 4 ms, and 2 from about 20 ms |
+| Then two writers should do everywhere | Delay feeds that. At 1.5 times the peak the cold stream had 360 ms, not 166. But five, with 30 ms between sites, gave one drawn workload 1,982 ms, not 234. So the limit is 24 at 4 ms, and [falls with distance](#lukewarm-objects-between-distant-sites) to 2 at 80 |
 | Rule 2 should spread to whoever meets a parked cold request | Half as many more were parked, and the cold stream had 470 ms, not 224 |
 | Less than a lap under way protects cold requests | With at most 500 requests, hot ones had 1,098 ms, and cold ones still 203 |
-| A member's requests must be sorted into layers, as in the sweep | No difference under Zipf 0.8 |
+| A member's requests must be sorted into layers, as in the sweep | No difference under Zipf 0.8, whose bodies are empty. [Long ones do need it](stability.md#long-bodies-in-layers) |
+
+## Lukewarm objects between distant sites
+In `wide`, 50,000 objects are each written 6 times a second, and arrival order serves them well. But by chance a few in a hundred crossed one of the two limits for *hot*, and each such request waited for a lap.
+In `far` the same objects do need the ring. p99 in ms, of both files cut to a twentieth (72 nodes in 24 cells), one seed:
+
+| A long queue; writes over the rate that make an object hot | At 40 ms | At 80 ms |
+|---|--:|--:|
+| No ring | 150 | 1,245 |
+| 2; 8, as it was | 202 | 428 |
+| 3; 8 | 176 | 434 |
+| 3; 12 | 159 | 515 |
+| **24 divided by the distance, so 3 and 2; 12** | 159 | 451 |
+| 3; 8, with a higher rate | 156 | 498, and 888 for 562 in the whole file on 200,000 objects |
+
+The whole of `wide`, on a million objects, had 207 ms, where arrival order has 157. It now has 159. We have not timed it again on real processes.
 
 ## What is missed
 - **Zipf 0.8.** Its laps must be far larger than 3,600. With 20,000 it holds on ideal machines at 263 ms, but after the pause on slow ones *all* requests then stay at over 1 s. We chose the cold requests.

@@ -2,7 +2,7 @@
 
 The code is `crates/core/src/views/leader/{watch,lag}.rs` and `crates/core/src/hub/{curfew,roster}.rs`, and the stories are in `crates/sim/tests/slow_{links,minority}.rs`.
 
-A slow member is no longer refused: its requests [wait](push-back.md#members-on-slow-links). It is called slow after 0.2 s now, and [the throttle](stability.md#the-crawl) is stricter. Role holders now [hand over much sooner](slow-holders.md), and lag need not be steady. The rest stands.
+A slow member is no longer refused, and the hubs' curfew is gone: its requests [rest at the root](slow-members.md). Role holders now [hand over much sooner](slow-holders.md), and lag need not be steady. The rest stands.
 
 ## The problem
 [The audit](audit.md#the-repeat) adds up to 300 ms to the links of a minority. With the leader among them, the healthy majority
