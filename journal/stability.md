@@ -71,7 +71,8 @@ It still parks for an object that is written often. Without that exception draw 
 
 ## The worst ten of 300
 Seeds 20000 to 20299, which we had not seen ([all](../results/stability.csv)). The code from before those two rules fails 20 of them, and 5 collapse. Between the two, [the ring changed](ring-on-real-machines.md) in other ways too. On average the p99 afterwards is the same: 11 draws are better by a fifth, and 16 worse.
-Only the new code fails 20134, 20137, 20147, 20249 and 20277, and only the old 20227 and 20247. p99 in ms.
+Only the new code fails 20134, 20137, 20147, 20249 and 20277, and only the old 20227 and 20247. 20137 and 20249 showed that [the limit for a long queue](ring.md#lukewarm-objects-between-distant-sites) had risen too far at 10 ms.
+They pass since it was put back there; we ran only six of the 300 again. p99 in ms.
 
 | Seed | Nodes | Sites apart, ms | Disturbance | Busy | Before | After | What it has |
 |--:|--:|--:|---|--:|--:|--:|---|

@@ -10,9 +10,9 @@ const USUAL_TRIP: Duration = Duration::from_millis(10);
 /// objects for longer.
 const LAP: f32 = 4800.0;
 /// So many writers make a long wait queue. Delay lengthens queues, so a low limit feeds itself. But where moves are
-/// slow, an object has a queue before its rate can be told from chance: so the limit falls with distance.
+/// slow, an object has a queue before its rate can be told from chance: so the limit falls steeply with distance.
+/// But two writers often meet by chance, so it stays at three until sites are some 50 ms apart.
 const LONG_QUEUE: f32 = 24.0;
-const SHORTEST_LONG_QUEUE: u32 = 2;
 
 pub(super) struct Scales {
     /// An object is hot if its writes come closer together than this.
@@ -35,7 +35,7 @@ impl Scales {
         let moves = if level == Level::Root { distance } else { 1.0 };
         Scales {
             hot_gap: USUAL_TRIP.mul_f32(moves) * 2,
-            long_queue: ((LONG_QUEUE / moves) as u32).max(SHORTEST_LONG_QUEUE),
+            long_queue: ((LONG_QUEUE / moves.powi(2)) as u32).max(((LONG_QUEUE / moves) as u32).clamp(2, 3)),
             batch: (LAP * distance / cells as f32).ceil() as usize,
             work: trip * 2,
             lag: trip * 2 + USUAL_TRIP,
