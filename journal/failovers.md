@@ -39,7 +39,7 @@ Each was timed as a step. Whole runs vary too much to show their sum.
 | Not done | Why |
 |---|---|
 | A shorter timeout for role holders | They were silent for up to 244 ms with no fault. At 160 ms, a paused root still cost 1.8 s, in the aftermath |
-| Fence a silent member sooner than 200 ms | Healthy members left a probe unanswered for 100 ms or more about once a minute |
+| Fence a silent member sooner than 200 ms | Healthy members left a probe unanswered for up to 84 ms, of the 150 that it gets. Too little is left to gain |
 | Begin a view's epochs at the longest interval, not the shortest | Simulated, it was better in three seeds of four on uneven machines, and worse on quiet ones |
 | Open the hubs' windows over 0.8 s, not 0.2 | Simulated, the longest wait was the same, and the median twice as long |
 | Elect a new leader as soon as the old one's port refuses a dial | It would save 100 ms when the leader dies with a hub. Not built |
@@ -52,11 +52,12 @@ Each was timed as a step. Whole runs vary too much to show their sum.
 | A hub: killed; paused | 0.35 s | 0.84 to 0.94; 1.4 to 1.7 s, in the two runs with no slow machine. Otherwise 0.9 to over 10 s: **missed** |
 | The root: killed; paused | 0.35 s | 0.67; 1.2 to 1.8 s in those two. Otherwise 0.46 to over 10 s: **missed** |
 | The same under `shift-peak` | And p99 normal in 5 s | At 0.6 of its rate, 3.7 to 7.5 s, and p99 took 6 s or more. The third set did not hold that rate even before a fault: **missed** |
+| Ten minutes of the flat job, with no fault | No view change | None, in 90 million transactions with a p99 of 377 ms (seed 749167076): met. The longest silence of a role holder was 222 ms. The build was 9d56f0e with tracing and [both late changes](slow-holders.md#busy-is-not-slow) to the slow-holder rule |
 | `limp.toml`, eight runs on 6 machines | Nothing given up; p99 normal in 2 s | Nothing given up, and each slow holder handed over. p99 was back within twice its usual in 2 to 3 s: **missed** narrowly. The busy berth waits up to 3.5 s behind the slow member |
 | `rolling.toml` | Nothing fails; 0.35 s | At 0.6 of the rate nothing failed, and a rack cost 0.6 to 1.0 s, and twice up to 1.9: **missed**. At full rate the backlog grew from rack to rack, and 10 transactions gave up |
 | A bare majority, at 7,500 a second | No growing backlog | Held for the 25 s that we ran, with p99 at 83 to 156 ms, and highest at the end. The loss itself cost 1.6 s. One run |
 | `rebuild.toml`, on one machine of 8 cores | 2 s | 1.23, 1.29, 1.41 and 1.61 s: met |
-| Power cuts | Nothing lost | [Met](audit.md) |
+| Power cuts | Nothing lost | [Met](audit.md#power-cuts) |
 
 The two runs with no slow machine had a window of 1,200; one had `fifo`, and the other the shorter timeout. Simulated on quiet machines with that window, a killed hub costs 0.29 s, a paused member 0.25 and a paused root 0.72.
 

@@ -34,7 +34,7 @@ It took 5,000 to 17,000 messages in one poll, and answers no heartbeat until a p
 | **Excuse what a sound machine would need for the poll's messages** | A node is then slow only if it is slow *for each message* |
 
 In one such run the root's worst lag over four periods was 65 ms, against a limit of 24. Excusing 10 µs a message left 24. The root really takes about 7, and a hub 10 to 20, so we chose 20.
-**Our first version remembered a poll for only 0.1 s,** and a root's poll can take longer than that. One of four overloaded runs still lost its root, twice. We did not trace that run, so this cause is a guess.
+**Our first version remembered a poll for only 0.1 s,** and a root's poll can take longer than that. One of two overloaded runs of the peak still lost its root, twice. We did not trace that run, so this cause is a guess.
 With 0.4 s, three roots in one overloaded run lagged by 32 to 51 ms, and by under 1 once excused, even at half the price. That run also had a rule that spared a busy root altogether; the figures show no need for it, so it went.
 In [`limp.toml` on real machines](failovers.md#against-the-targets) all 16 slow holders still handed over, with the first version. The second does as well as the first in the simulator.
 
