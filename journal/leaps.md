@@ -16,6 +16,8 @@ Strain, helpings and the lead, which are also below, went with [the ring](ring.m
 | At the full rate, on a draft of the scheduler | 103 / 2,744 | 73 / 1,679 |
 | At the full rate, on a draft again | 1,037 / 6,073 | 504 / 3,972 |
 
+`one-berth`'s storm took 1.01 s with them, and 1.00 without, in one pair.
+
 [Three earlier pairs](ring-on-real-machines.md) had shown nothing, and we had kept leaps on the simulator's word. That was the wrong guess.
 The simulator still favours them, but for uneven machines. Its p99 with and without: 70 and 74 ms on quiet machines, 133 and 156 on slow ones, 1,449 and 1,294 on uneven ones.
 We think that it underprices packets between machines, and members' links to other machines. We have not shown that. Real machines decide.

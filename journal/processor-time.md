@@ -1,7 +1,7 @@
 # Processor time: a node pays for cold wake-ups, and not for copies
 
-**Decision.** A commit is made cheaper by waking processes less often. A role holder on any crowded machine lets packets gather for a seventh of a link interval (`pacer.rs`).
-That saves a tenth of the processor time on one machine, and a twentieth on 24, at the same p99. Grants that wait to share a packet with the log's fragments [did not pay](#on-24-machines).
+**Decision.** What a commit costs is mostly wake-ups, but we do not save them by waiting, unless [the machine is very crowded](pacing.md). Two ways of doing so saved a sixth of the processor time on one machine.
+[On 24 machines](#on-24-machines) they saved 6%, and lengthened the waits, so they are [an experiment](../experiments/wake-ups).
 The allocator keeps stacks of freed blocks, linked through the blocks, and prefetching stays. Removing copies and allocations gained nothing that we could measure.
 
 ## Fewer wake-ups
@@ -15,7 +15,7 @@ All runs were verified ([data](../results/wake-ups.csv), [how](../experiments/wa
 |---|--:|--:|--:|--:|--:|
 | `shift-change`, before | 6 | 374 to 380 | 4.8 | 28.2 to 30.8 | 35 to 45 |
 | Grants share a packet | 3 | 364 to 366 | 4.2 | 28.8 to 29.7 | 41 to 43 |
-| **Role holders wait 0.34 ms** | 3 | **333 to 337** | 4.5 | 29.5 to 29.7 | 37 to 43 |
+| Role holders wait 0.34 ms | 3 | 333 to 337 | 4.5 | 29.5 to 29.7 | 37 to 43 |
 | Both | 6 | 309 to 321 | 4.0 | 28.9 to 29.7 | 38 to 40 |
 | Grants share, and hubs wait only once the tick has stretched | 3 | 359 to 362 | 4.3 | 28.2 to 28.9 | 37 to 40 |
 | `shift-peak`, before | 3 | 382 to 384 | 4.8 | 30.6 to 31.5 | 94, 107, 106 |
@@ -24,7 +24,7 @@ All runs were verified ([data](../results/wake-ups.csv), [how](../experiments/wa
 In one set of three rounds the flat job's p99 fell by 3 to 5 ms, and in the other it rose by 3 or 4. The hottest object had a third of its full rate, and the network's delay was injected, with timers that a waiting hub saves too.
 
 **The simulator disagrees in part.** It prices a wake-up at 12 µs, where a real member spends about 70 on each, with its work. So it shows a saving of only 6 to 10%, and more of the price: up to 3 ms more in the flat job's median,
-and in the peak a p99 of 77 ms for 67 on quiet hosts, and (with the wait that follows the tick) 165 for 141 on slow ones. On uneven hosts the peak had 580 and 731 ms, against 759 and 896. We went by the real processes.
+and in the peak a p99 of 77 ms for 67 on quiet hosts, and (with the wait that follows the tick) 165 for 141 on slow ones. On uneven hosts the peak had 580 and 731 ms, against 759 and 896. We went by the real processes at first, and that was the wrong guess.
 
 - **A grant can wait for nothing.** Its record need only be in the epoch that is open, and its objects leave on the next tick anyway. It waits for the last hub's packet, and for three fifths of a tick at most.
   It does not wait if others want its objects, if none had to travel, or if its body discovers objects.
@@ -39,7 +39,14 @@ and in the peak a p99 of 77 ms for 67 on quiet hosts, and (with the wait that fo
 | Grants share a packet | 239, 241, 244 | 23, 32, 23 | 211, 340, 207 |
 | And role holders wait | 227, 229, 242 | 21, 30, 34 | 160, 307, 408 |
 
-Shared packets saved 2 to 4% there, and kept objects for longer, which is [how convoys begin](convoys.md#the-window). So we took them out again. The wait saved 1 to 5%; its effect on p99 is lost in the noise.
+Shared packets saved 2 to 4% there, and kept objects for longer, which is [how convoys begin](convoys.md#the-window). Then the role holders' wait alone, on the flat job, in four pairs:
+
+| | µs a commit | p50, ms | p99, ms |
+|---|---|---|---|
+| **Without** | 260, 250, 246, 251 | 63, 60, 61, 60 | 105, 94, 111, 99 |
+| With | 244, 241, 240, 241 | 65, 84, 72, 62 | 96, 204, 155, 91 |
+
+On the model's quiet machines it also took the peak's p99 from 74 ms to 106. So we took both out again.
 
 ## What is left in the profile
 A hub's `alloc` is 4 to 8% of it, and 92% of that is one load: the link in a block that is no longer in this core's cache. Clusters of 50 or 75 nodes ran side by side, on that kind of machine, busy with other work.

@@ -21,7 +21,6 @@ const POLLS_IN_AN_INTERVAL: u32 = 7;
 pub struct Pacer {
     /// `None` if there is no batching, or the operator has set the intervals.
     usual: Option<Timing>,
-    link_interval: Duration,
     cell_interval: Duration,
     stretch: f64,
     /// When it last looked, with the node's wake-ups until then.
@@ -31,8 +30,7 @@ pub struct Pacer {
 impl Pacer {
     pub fn new(timing: &Timing, fixed: bool) -> Pacer {
         let usual = (!fixed && !timing.link_interval.is_zero()).then(|| timing.clone());
-        let Timing { link_interval, cell_interval, .. } = *timing;
-        Pacer { usual, link_interval, cell_interval, stretch: 1.0, looked: Default::default() }
+        Pacer { usual, cell_interval: timing.cell_interval, stretch: 1.0, looked: Default::default() }
     }
 
     /// How long a role holder lets packets gather between two looks at its sockets.
@@ -40,7 +38,7 @@ impl Pacer {
     /// On a crowded machine each wake-up finds the caches cold, and costs more than the packet that caused
     /// it. Unchecked, a hub would have thousands a second.
     pub fn poll_delay(&self) -> Duration {
-        self.link_interval.max(self.cell_interval) / POLLS_IN_AN_INTERVAL
+        self.cell_interval / POLLS_IN_AN_INTERVAL
     }
 
     pub fn cell_interval(&self) -> Duration {
@@ -56,7 +54,7 @@ impl Pacer {
         // Only half way, or the relief that it brings would make it oscillate.
         self.stretch = f64::midpoint(self.stretch, stretch_for(busy()?));
         let timing = usual.stretched(self.stretch);
-        (self.link_interval, self.cell_interval) = (timing.link_interval, timing.cell_interval);
+        self.cell_interval = timing.cell_interval;
         Some(timing)
     }
 }
