@@ -65,5 +65,6 @@ After 20,000 pops that timed out or were hung up on, no object was left. Hostile
 | Random runs: Redis clients on a seventh more of the seeds; the last power cut among waiters | Additions. A session may now hang up, but only on a client that has gone |
 | The simulator's graceful stop; two hubs that share a connection; the greeting; the disk's model | They follow the code, and keep their assertions |
 | `every_acknowledged_write_was_flushed` | Unchanged, but role holders now sync on threads. It fails when their sync is removed, and a new twin covers the other members |
+| Random runs: the last walk | Wrong, and changed by this reading. Seed 77001621 of `--waiting` had "Snapshot never ends": all 66 pages came, but the harness itself dropped nine slow walks in a row, each page with a chance of 1 in 16. It no longer drops the last walk. The limit and the checks are the same |
 | The attacks on Lua | Stricter: `bit` and `cmsgpack` are attacked, where they were expected to be absent |
 | The audit | Additions. Blocking pops have a limit of their own, and all other requests keep theirs |

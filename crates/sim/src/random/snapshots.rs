@@ -22,6 +22,8 @@ pub(super) struct Snapshots {
     pub completed: u64,
     /// Parts of collections, on any page.
     pub parts_seen: usize,
+    /// Otherwise it drops some snapshots halfway.
+    pub walks_to_the_end: bool,
 }
 
 struct Walk {
@@ -38,7 +40,15 @@ struct Walk {
 
 impl Snapshots {
     pub fn new(rng: Rng, objects: u32, shadowed: u32) -> Snapshots {
-        Snapshots { rng, objects, shadowed, walks: Vec::new(), completed: 0, parts_seen: 0 }
+        Snapshots {
+            rng,
+            objects,
+            shadowed,
+            walks: Vec::new(),
+            completed: 0,
+            parts_seen: 0,
+            walks_to_the_end: false,
+        }
     }
 
     pub fn is_walking(&self) -> bool {
@@ -112,7 +122,9 @@ impl Snapshots {
         let Some(cursor) = page.cursor else { return self.finish(walk, now, clients) };
         match walk.scan {
             Scan::Live { .. } => (walk.scan, walk.since) = (Scan::Live { cursor }, now),
-            _ if self.rng.one_in(16) => return world.end_snapshot(walk.node, cursor),
+            _ if self.rng.one_in(16) && !self.walks_to_the_end => {
+                return world.end_snapshot(walk.node, cursor);
+            }
             _ => walk.scan = Scan::SnapshotFrom { cursor },
         }
         walk.asked = world.scan(walk.node, walk.scan.clone(), self.page_size());

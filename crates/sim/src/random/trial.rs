@@ -366,7 +366,7 @@ impl Trial {
         }
         assert!(self.take_census(), "stuck: the census got no answer\n{}", self.world.describe());
         self.finish_scans();
-        self.snapshots.parts_seen = 0;
+        (self.snapshots.parts_seen, self.snapshots.walks_to_the_end) = (0, true);
         let (before, node) = (self.snapshots.completed, self.rng.pick(&self.chaos.living()));
         let (scan, end) = (self.rng.pick(&[Scan::Snapshot, Scan::Live { cursor: 0 }]), self.deadline());
         while self.snapshots.completed == before {
