@@ -70,6 +70,7 @@ with or without a fault. `NeverSplit` and `OverfillEpoch` put the two faults bac
 
 A quarter of the seeds with small workloads set a memory limit: more than the workload can hold, and less than one further object, which comes and goes among the faults. So the check knows whether the limit is
 reached without asking Harbor. Of 250 seeds, a limit that came at a quarter of its size failed 9, and one that never lifted failed 28. One that never came failed over 50. It does not check the last kilobytes of the accounting.
+Seed 301140316, one of 48,000, found that a new view's hubs told their members that there was room before any home had said so. A stall's backlog could then pass the limit. A hub now says so only once its view's first epoch is durable.
 
 ## What it costs, and does not cure
 - While a member's link is busy, its turns are not revoked. A slow body there can hold its objects until its own time limit.

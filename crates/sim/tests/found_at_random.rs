@@ -173,3 +173,28 @@ fn a_forced_start_asks_everybody_even_after_waiting_for_a_log_that_never_came() 
     story.start(survivor);
     story.run_until("the last disk is part of the cluster", |story| story.serves_newest(survivor));
 }
+
+/// One home is full, and its news of that comes late in the new view.
+#[test]
+fn a_view_change_lets_no_backlog_past_the_memory_limit() {
+    let refused = Outcome::Failed(Failure::OutOfMemory);
+    for slow_cell in 0..3 {
+        let mut story =
+            Story::with(Setup::new(30).spread(3, 1).with(|settings| settings.memory_limit = Some(4000)));
+        let members = story.plain_members();
+        let mut fill = (0..).map(|number| txn().add(&format!("box {number}"), 1));
+        for body in fill.by_ref() {
+            let ticket = story.submit(members[0], body);
+            if story.wait_for(ticket).outcome == refused {
+                break;
+            }
+        }
+        story.run_for(ms(500));
+        let (root, hub) = (story.view().root, story.view().cells[slow_cell].hub);
+        story.slow(hub, ms(20));
+        story.kill(root);
+        let backlog =
+            Vec::from_iter(members.iter().zip(fill).map(|(&member, body)| story.submit(member, body)));
+        backlog.into_iter().for_each(|ticket| assert_eq!(story.wait_for(ticket).outcome, refused));
+    }
+}

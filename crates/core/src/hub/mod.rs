@@ -76,6 +76,7 @@ pub(crate) struct Hub {
     head_count: HeadCount,
     sessions: SessionTable,
     epochs: Epochs,
+    first_epoch: Epoch,
     postponed: Postponed,
     procedures: Procedures,
     awaiting_rebuild: AwaitingRebuild,
@@ -102,6 +103,7 @@ impl Hub {
             head_count: HeadCount::new(view.clone(), cell),
             sessions: SessionTable::new(cx, &view.cells[usize::from(cell)].members),
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
+            first_epoch,
             postponed: Postponed::default(),
             procedures: Procedures::default(),
             awaiting_rebuild: AwaitingRebuild::new(view.clone()),
@@ -243,7 +245,7 @@ impl Hub {
             cx.reached(Rare::ReaderLeftShortTakesTurn);
             self.take_request(cx, left_short);
         }
-        self.sessions.tell_memory(cx, log.memory_full());
+        self.follow_memory(cx, log);
         self.turns.resume_confirmed(cx, acknowledged);
         for waiting in self.awaiting_rebuild.follow(log.rebuilding()) {
             self.admission_queue.wait(waiting);
@@ -270,6 +272,15 @@ impl Hub {
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         let reminders = self.sessions.remind_fenced(cx);
         self.next_check.min(reminders).min(admissions).min(supplies).min(eviction).min(epochs)
+    }
+
+    /// A home says whether it is full once it has loaded its shard, and so before it closes the view's first epoch.
+    fn follow_memory(&mut self, cx: &mut Context, log: &Log) {
+        if log.watermark() >= self.first_epoch || log.memory_full() {
+            self.sessions.tell_memory(cx, log.memory_full());
+        } else if self.sessions.memory_full().is_none() && self.epochs.open() == self.first_epoch {
+            self.epochs.want();
+        }
     }
 
     /// Closes the epoch or calls the roll. Returns when it next needs a call. Both send this hub messages, which bring one.

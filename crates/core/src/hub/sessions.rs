@@ -24,7 +24,8 @@ const REMIND_AFTER: u32 = 5;
 pub(super) struct SessionTable {
     /// Sorted by id.
     members: Vec<MemberSession>,
-    memory_full: bool,
+    /// `None` until the homes have been heard in this view. Members meanwhile go by what they were last told.
+    memory_full: Option<bool>,
     next_reminder: Time,
 }
 
@@ -83,7 +84,7 @@ impl SessionTable {
                 .iter()
                 .map(|&id| MemberSession { id, link: cx.outbox.health.speed(id), ..MemberSession::default() })
                 .collect(),
-            memory_full: false,
+            memory_full: cx.settings.memory_limit.is_none().then_some(false),
             next_reminder: Time::NEVER,
         }
     }
@@ -112,7 +113,7 @@ impl SessionTable {
         self.at(member_index).accepted.result_bytes()
     }
 
-    pub fn is_memory_full(&self) -> bool {
+    pub fn memory_full(&self) -> Option<bool> {
         self.memory_full
     }
 
@@ -131,7 +132,9 @@ impl SessionTable {
         member.attached = true;
         let (accepted, durable) = (Box::new(member.accepted.clone()), Box::new(member.durable.clone()));
         cx.send_now(member.id, ToMember::Attached { attempt, accepted, durable });
-        cx.send_now(member.id, ToMember::MemoryFull(memory_full));
+        if let Some(full) = memory_full {
+            cx.send_now(member.id, ToMember::MemoryFull(full));
+        }
     }
 
     /// Ends the session, if there is one, and returns what the member still owed.
@@ -174,7 +177,7 @@ impl SessionTable {
     }
 
     pub fn tell_memory(&mut self, cx: &mut Context, full: bool) {
-        if std::mem::replace(&mut self.memory_full, full) != full {
+        if self.memory_full.replace(full) != Some(full) {
             for member in self.members.iter().filter(|member| member.attached) {
                 cx.send(member.id, ToMember::MemoryFull(full));
             }
