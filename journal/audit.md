@@ -3,7 +3,7 @@
 **Decision.** Besides the simulator, we test [the promises](../docs/promises.md) on real processes, with a program that shares no code with Harbor (`crates/audit`).
 We repeat it after each batch of changes. These audits are our own: most were run by one of us who had not written the code, and nobody outside the project has audited Harbor.
 
-**Outcome.** No history that the audit recorded had a wrong answer, unless we had planted the bug. It found long waits, needless refusals, and faults in our tools: [27 findings](#findings), of which some still stand.
+**Outcome.** No history that the audit recorded had a wrong answer, unless we had planted the bug. It found long waits, needless refusals, and faults in our tools: [28 findings](#findings), of which some still stand.
 That is weaker evidence than it sounds. After six such audits, one reading of the code with intent to break it found [sixteen bugs](sixteen-bugs.md), five of them wrong answers. So we now do both.
 
 ```sh
@@ -98,6 +98,17 @@ run of 5 nodes; if that found nothing, one of 9 nodes.
 | Skip the sync | By [power loss](#power-cuts) only |
 | Skip the seal; accept a fenced record | **Not found** |
 
+The checks on waiting and collections had planted bugs of their own, on 9 nodes, with no other clients but the probes.
+
+| Planted | Found |
+|---|---|
+| `LoseWatchedCopy`; `WakeOnlyOne`; `SleepThroughLostSession` | Each: a pop that slept for 120 s beside an item |
+| A timeout is halved | 435 early nils |
+| A pop sometimes drops a second item | 19 items lost |
+| A scan shows hidden keys | In 12 listings |
+| `COPY` shares its original's parts | A cycle, and errors once those parts were freed |
+| `WriteDespiteCopies`; `MixSnapshotWithTable` | **Not found** by these clients, in four short runs of 9 to 24 nodes and in one |
+
 Narrow races are the simulator's to find. The audit also missed a real one, a late revocation that applied a transaction twice, which a reading of the code found.
 After the sixteen bugs it gained the checks on refusals and deadlines, `stand-in`, and three kinds of client. Against `07b6fc3` it now finds 1,436 refusals in two crawls, a replaced process that goes on, and a `WATCH` that misses a lock.
 
@@ -116,6 +127,7 @@ Times are the longest waits. The audit allows 12 s, which is more than any promi
 | 7 | **A rebuild of large values lost its new homes** | [Twice](#after-the-sixteen-bugs), three views in a row ended after 1 to 2 s, each with a role holder taken for lost while it recovered. Commits paused for 10 s and more. We think that a home did too much in one poll: a fresh 128 MiB of huge pages took up to 0.7 s to touch, and a role holder may be silent for 0.4 | Not seen since `67be50e`. But we had not written its episodes down, and our later ones also pass four times of four on the code before. So it is not shown to be fixed |
 | 8 | **Bursts of large values on 4 of 7 distant nodes cost a view change** | [Once](#after-snapshots-procedures-and-the-lease), at a load of 85. Nothing was refused or lost | Cause unknown. Five later runs had none |
 | 9 | **Cut-off nodes gave up late** | [The whole machine stalled](#the-sixth-audits-repeats) for some 7 s, probably on its disk. A node does not count time for which it did not run, so they gave up after 12.8 s in the default plan, and 9.3 to 9.9 s in the flaps | That cause is inferred from the timing. One failure on 9 nodes, at 9.09 s against a limit of 9, was at another time, and is unexplained |
+| 28 | **`KEYS` is slow beside hidden data, so a node that is cut off meanwhile refuses it late** | [Three minutes of large collections](#after-waiting-and-collections) leave some 200 MB on each disk, probably most of it tokens' replies. A listing then takes 1 to 8 s on a busy machine. Two had run for 4 and 5 s when their node lost its majority, and got `TRYAGAIN` 8 s later: 12.2 and 13.0 s | No promise bounds it: the lease counts from the fault, and `KEYS` reads every value. We left the audit's limit as it is, so a long run with `--collectors` can fail on this |
 
 ### Fixed
 | | Finding | Evidence | Fix |
@@ -498,3 +510,22 @@ Findings 1, 8, 26 and 27, on a 32-core virtual machine.
 The failed crawls ran beside a script that writes gigabytes. In all four, the waits over 12 s span the same quarter of a minute by the wall clock, in one before any fault. Outside it, none was over 9.9 s. We infer that the disk stalled them.
 
 Between those commits, a throwaway client killed a hub and all standbys eight times under reads, counters and `KEYS`. Five shards were rebuilt in a live view, and every answer was right. Of 10,700 fresh random runs, two failed (26, 27).
+
+### After waiting and collections
+Finding 28. By one of us who wrote none of Harbor, on the 32-core EPYC, in the development profile. The rows were chosen beforehand, and each was run once, with up to 11 clusters side by side.
+*New clients* are `--clients 12 --queues 12 --collectors 6`. Times are the longest waits. **No history had a wrong answer, a lost wake-up, or a refusal on the majority's side.**
+
+| Run | `b3d0867`, seed 482913\*, load 45 to 135 |
+|---|---|
+| The default plan on 3, 5, 9 and 24 nodes, with lockers, and library clients or chasers | All kept; 9.7 s |
+| The default plan with new clients, on 3, 5, 9 and 36 nodes | **9 nodes failed (28):** 13.0 s. The others 10.9 s. Of 164,000 pops, none was over 8.9 s late |
+| Stand-ins with new clients, on 3, 5 and 9 nodes; lulls on 9; large values on 5 | All kept; 6.2, 2.8 and 8.1 s |
+| An upgrade from format 26 with new clients, on 5 and 9 nodes: ten episodes, in which 14 restarts each draw a build, and then the format is raised | All kept; 8.1 s |
+| Five crawls on 15 nodes, with 600 clients and 8 chasers; the same with seed 205590; with 100 clients and new ones | All kept; 11.5, 8.0 and 5.4 s |
+| Python members, 3, 5 and 9: `or_else` on two queues, maps, and `follow`. Ten kills, wipes, pauses and blackouts | All kept |
+| The sixteen bugs' Python scripts. Bug 2's second is adapted, since the old process now stops | No anomaly |
+
+\* One more for the default plan with new clients.
+
+The pops that were 8 s late had their node cut off, and got their error then. While the checks were being written, one run of the default plan on 3 nodes (seed 41) also failed on finding 28.
+The Python client is a throwaway, and had no planted bug. It is all that tried the library's waiting and collections here. No Python member was cut off, but by freezing the majority.
