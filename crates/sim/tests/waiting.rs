@@ -72,7 +72,7 @@ fn ten_thousand_idle_waiters_send_nothing_and_outlast_the_lease_and_eviction() {
     story.run_for(MINUTE / 2);
     let after = story.counters();
     assert_eq!((after.packets_sent, after.messages_handled), (before.packets_sent, before.messages_handled));
-    assert_eq!((waiting(&story), after.wakeups), (10_000, 0));
+    assert_eq!((waiting(&story), after.waiters_woken), (10_000, 0));
     story.commit(root, (0..101).fold(txn(), |load, number| load.set(&format!("berth {number}"), 2)));
     tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
     // Now that nobody waits for them, they are evicted.
@@ -92,7 +92,7 @@ fn one_item_runs_one_body_of_a_thousand_on_sixty_nodes() {
     for (pushed, ship) in (1..=20).zip(story.nodes().into_iter().step_by(3)) {
         story.commit(ship, txn().add("jobs", 1));
         story.run_for(ms(200));
-        assert_eq!((story.counters().wakeups, waiting(&story)), (pushed, 1000 - pushed as usize));
+        assert_eq!((story.counters().waiters_woken, waiting(&story)), (pushed, 1000 - pushed as usize));
     }
     story.commit(story.view().root, txn().add("jobs", 980));
     assert!(tickets.into_iter().all(|ticket| story.expect_commit(ticket).runs == 2));
@@ -108,7 +108,7 @@ fn a_waiter_that_goes_on_to_discover_wakes_one_more_in_each_cell_at_most() {
     story.commit(story.view().root, txn().add("jobs", 1));
     story.run_for(ms(500));
     assert_eq!(waiting(&story), 999);
-    assert!(story.counters().wakeups <= story.view().cells.len() as u64, "{:?}", story.counters());
+    assert!(story.counters().waiters_woken <= story.view().cells.len() as u64, "{:?}", story.counters());
 }
 
 #[test]
@@ -207,7 +207,7 @@ fn trap_58_the_hub_loses_its_copy_to_a_writer_that_changes_nothing() {
         // Nor do two hubs take it from each other for ever.
         let packets = story.counters().packets_sent;
         story.run_for(ms(3000));
-        assert_eq!((story.counters().packets_sent, story.counters().wakeups), (packets, 0));
+        assert_eq!((story.counters().packets_sent, story.counters().waiters_woken), (packets, 0));
         story.commit(ship, txn().add("jobs", 2));
         let wake =
             story.happens_within(ms(5000), |story| jobs.iter().all(|&job| story.outcome(job).is_some()));
@@ -318,5 +318,5 @@ fn waiters_keep_up_with_a_steady_stream_at_a_few_runs_an_item() {
     story.run_for(ms(150));
     let served = tickets.iter().filter(|&&ticket| story.outcome(ticket).is_some()).count();
     assert_eq!(served, 3000);
-    assert!(story.counters().wakeups <= 4 * 3000, "{:?}", story.counters());
+    assert!(story.counters().waiters_woken <= 4 * 3000, "{:?}", story.counters());
 }

@@ -75,7 +75,7 @@ impl LocalMember {
     /// The hub has something to say of this request. If there is a place for its transaction, that can act on it.
     pub(super) fn wake_for(&mut self, cx: &mut Context, ask: Ask) {
         if self.suspended.txns.get(&ask.txn).is_some_and(|(txn, _)| txn.has_asked(ask)) {
-            cx.counters.wakeups += 1;
+            cx.counters.waiters_woken += 1;
             self.reopen(cx, ask.txn);
         }
     }

@@ -15,7 +15,7 @@ pub struct Counters {
     pub failed: u64,
     pub retries: u64,
     /// Times that the hub has woken a transaction that waited for a change. They are not retries.
-    pub wakeups: u64,
+    pub waiters_woken: u64,
     /// Commits that ran on cached objects, with no turn.
     pub local_commits: u64,
     /// Calls of procedures that it committed as a hub, for its members.

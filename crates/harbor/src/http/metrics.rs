@@ -63,7 +63,7 @@ fn transactions(page: &mut MetricsPage, harbor: &Harbor, status: &Status) {
             "Calls of procedures that this node, as a hub, ran for its members.",
             counters.hosted_calls,
         ),
-        ("wakeups_total", "Wakings of transactions that waited for a change.", counters.wakeups),
+        ("waiters_woken_total", "Wakings of transactions that waited for a change.", counters.waiters_woken),
         ("snapshot_commits_total", "Commits of readers that ran on a snapshot.", counters.snapshot_commits),
         ("roll_calls_total", "Attempts to acknowledge reads with no sync.", counters.roll_calls),
         (

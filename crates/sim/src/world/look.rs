@@ -177,7 +177,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.retries += more.retries;
     total.local_commits += more.local_commits;
     total.hosted_calls += more.hosted_calls;
-    total.wakeups += more.wakeups;
+    total.waiters_woken += more.waiters_woken;
     total.snapshot_commits += more.snapshot_commits;
     total.roll_calls += more.roll_calls;
     total.snapshot_bytes += more.snapshot_bytes;
