@@ -27,7 +27,7 @@ So a member talks to one node, its rack's **hub**, and hubs trade objects with e
 With every node its own hub, a sixth of the job [could not be held](hubs.md). With one for each rack it had a p99 of 44 to 48 ms.
 
 The hub also makes most failures cheap. It grants a member a **turn** on its objects, and no write counts until the hub has accepted it.
-So if the member dies, the hub shuts it out and [carries on from its own copies](custody.md). Nobody votes, and nothing is rolled back.
+So if the member dies, the hub shuts it out and [carries on from its own copies](turns.md). Nobody votes, and nothing is rolled back.
 
 ## One order, so nothing deadlocks
 Published directories find one object at a time. A transaction wants several, and separate queues deadlock. One must then take the objects in a fixed order, which multiplies the wait, or abort somebody.
@@ -43,11 +43,11 @@ Served in order of arrival, an object usually crosses between sites at each move
 Worse, each of those waiters holds its place in four other queues. So the jam spreads to transactions that never wanted the hot object.
 
 The scheduler therefore **parks** such requests, holding nothing, and sends the object round the racks in order. Each visit serves all who wait there, and neighbours hand the value straight on.
-In the simulator, 3,000 transactions on one key [took 175 ms](scheduler.md#five-schedulers) that way. Retrying with back-off had finished 34 of them when its run ended.
+In the simulator, 3,000 transactions on one key [took 175 ms](sweep.md#five-schedulers) that way. Retrying with back-off had finished 34 of them when its run ended.
 
-This is the part that we got wrong most often. The [first scheduler](scheduler.md) learnt its limits from measured delays, and on real machines those delays fed themselves.
-[The ring](ring.md) replaced it with four rules, and [real machines changed it again](ring-on-real-machines.md). [A higher priority for waiting members](haste.md) and [handoffs between racks](leaps.md) each won on one machine, and each is gone.
-A sharp peak at full rate is still what Harbor is worst at.
+This is the part that we got wrong most often. The [first scheduler](sweep.md) learnt its limits from measured delays, and on real machines those delays fed themselves.
+[The ring](ring.md) replaced it with four rules, and [real machines changed it again](ring-on-real-machines.md). [A higher priority for waiting members](sweep.md#the-priority-boost) and [handoffs between racks](remote-handoffs.md) each won on one machine, and each is gone.
+Past its limit the peak used to [hold up cold work too](convoys.md), and now costs mainly the hottest objects. But a sharp peak at full rate is still what Harbor is worst at.
 
 Not every body can name its objects first. One that [discovers](discovery.md) them may lose a run, and then gets reservations, [at its hub](local-conflicts.md) first and then higher up. That bounds its retries at 8.
 A transaction that only reads takes no turn at all, but [a snapshot](snapshots.md).
@@ -55,14 +55,14 @@ A transaction that only reads takes no turn at all, but [a snapshot](snapshots.m
 ## Every disk holds a little of everything
 Three copies are not enough for the promise: when 299 of 600 disks go, they lose an eighth of all objects. And 300 copies would be 33 GB a second.
 
-So [the log](ledger.md) is erasure-coded. Each hub codes [its own writes](log-by-origin.md) into 600 **fragments**, one for each member, and any 200 rebuild them. Once 500 are synced, any 299 disks may go.
+So [the log](log.md) is erasure-coded. Each hub codes [its own writes](log-by-origin.md) into 600 **fragments**, one for each member, and any 200 rebuild them. Once 500 are synced, any 299 disks may go.
 That writes three times the bytes, as three copies would. [The real price](three-copies.md) is eight times as many syncs.
 
 A hot object cannot wait for a disk at every move. So objects move on at once, and only the caller waits. All that is accepted within a few milliseconds, anywhere, forms one **epoch**, which becomes durable as a whole.
-Nobody can read from a later epoch than its own, so whatever prefix of epochs survives a crash is consistent. [That needs no clock](stamps.md).
+Nobody can read from a later epoch than its own, so whatever prefix of epochs survives a crash is consistent. [That needs no clock](epochs.md).
 
 Every commit therefore waits for every hub, and for every link between hubs. Much of our work on speed went into that: [one packet a link in each epoch](one-tick.md),
-[a way round a link that stalls](detours.md), and [replacing a hub that is slow](slow-holders.md).
+[a way round a link that stalls](stalled-links.md), and [replacing a hub that is slow](slow-holders.md).
 
 ## No disk is trusted
 Raft assigns the roles, and one assignment is a **view**. No transaction passes through Raft. When a hub, a site or the root fails, all commits pause, and a new view begins.
@@ -86,20 +86,21 @@ The simulator had been kinder than the world, and our test clients had been poli
 ## What we learnt
 - **Wake-ups cost more than bytes.** Removing copies gained nothing that we could measure. [Waking less](processor-time.md) saved a sixth of the processor time.
 - **Choose in the simulator, and confirm on real machines.** It [comes within 15%](machines.md) on the flat job, and flatters the peaked one.
-- **Run a control.** Our first power cuts kept every write. [So did a build that never synced](audit.md#power-cuts).
+- **Run a control.** Our first power cuts kept every write. [So did a build that never synced](audit-runs.md#power-cuts).
 - **An excuse in a check is a place where a bug can live.** So a fault test changes only [under a second reader's eye](changed-tests.md).
 - **Take out what does not pay.** The designs that lost are in [`experiments/`](../experiments), and their entries stay here.
 
 ## The entries
 An entry's figures are of the code of its day, and name their machine. Their data, and the commands that repeat them, are in [`results/`](../results/README.md). [The README](../README.md#measured) has today's figures.
-Some entries still use older words, which [a table](structure.md#words-that-older-entries-use) translates. Some tell of transactions that were *refused*: that was before overload made callers wait.
+A few entries, and files of results, still use older words, which [a table](structure.md#words-that-older-entries-use) translates. Some tell of transactions that were *refused*: that was before overload made callers wait.
 
 | Who goes first | |
 |---|---|
 | [The directory](directory.md) | One tree and all objects at once, against Arrow, Ivy and a home per object |
 | [Hubs](hubs.md), [small clusters](small-clusters.md) | Why objects do not go node to node, and how many hubs there should be |
-| [Turns](custody.md) | What a record names, what a member caches, and how a handoff can fail |
+| [Turns](turns.md) | What a record names, what a member caches, and how a handoff can fail |
 | [The ring](ring.md), [on real machines](ring-on-real-machines.md) | The scheduler's four rules, and what traces showed that the simulator had not |
+| [Convoys](convoys.md) | Why the peak held up cold work on real machines |
 | [Discovery](discovery.md), [local conflicts](local-conflicts.md) | Bodies that name nothing ahead, and the bound on retries |
 | [Snapshots](snapshots.md), [roll calls](roll-calls.md) | Readers that lock nothing, and sync nothing |
 | [Popular reads](popular-reads.md) | Transactions that write their own objects, and only read a busy one |
@@ -108,8 +109,8 @@ Some entries still use older words, which [a table](structure.md#words-that-olde
 
 | Durability | |
 |---|---|
-| [Epochs](stamps.md), [one tick](one-tick.md) | Group commit with no clock, and how often it happens |
-| [The log](ledger.md), [by origin](log-by-origin.md) | Erasure coding over every node, checkpoints, and who codes what |
+| [Epochs](epochs.md), [one tick](one-tick.md) | Group commit with no clock, and how often it happens |
+| [The log](log.md), [by origin](log-by-origin.md) | Erasure coding over every node, checkpoints, and who codes what |
 | [Three copies](three-copies.md) | What the first promise costs, measured |
 | [Syncing](syncing.md), [shared flushes](shared-flushes.md) | What a sync costs, and how we know that it happened |
 | [Scrubbing](scrubbing.md) | Finding damage before the data is needed |
@@ -120,7 +121,7 @@ Some entries still use older words, which [a table](structure.md#words-that-olde
 | [Recovery](recovery.md), [rebuilding a shard](rebuilding.md) | Which epochs count, and why nothing is lost |
 | [Cold starts](cold-start.md), [generations](generations.md) | Starting without every member; two processes under one id |
 | [Noticing failures](failure-detection.md), [standbys](standbys.md), [the stall at a view change](stalls.md), [on real machines](failovers.md) | Where a failover's time goes |
-| [Link health](link-health.md), [reroutes](detours.md), [indirect heartbeats](hails.md) | Links that stand still, and one lease for giving up |
+| [Link health](link-health.md), [links that stand still](stalled-links.md) | One lease for giving up; and ways round a stalled link |
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before assigning roles |
 | [Slow nodes](slow-nodes.md), [slow role holders](slow-holders.md), [slow members](slow-members.md) | Nodes that are late, but never silent |
 | [Preferred nodes](preferred-nodes.md) | Letting an operator say which nodes hold roles |
@@ -155,13 +156,13 @@ Some entries still use older words, which [a table](structure.md#words-that-olde
 | [The simulator](simulator.md), [modelled machines](machines.md), [Redis in it](redis-simulation.md) | Random runs, planted bugs, and how near it comes to a real cluster |
 | [The bugs that it found](simulator-bugs.md) | Twenty-two, and the campaigns of seeds |
 | [The checker](checker.md) | Verifying every answer of a benchmark |
-| [Our audit](audit.md), [changed tests](changed-tests.md) | The promises, checked on real processes |
+| [Our audit](audit.md), [its runs](audit-runs.md), [changed tests](changed-tests.md) | The promises, checked on real processes |
 | [Sixteen bugs](sixteen-bugs.md), [a second reading](review-of-fixes.md) | What reading found, and why our checks had missed it |
 | [Fuzzing](fuzzing.md) | Clients, peers and disks that lie |
 | [The structure of the core](structure.md), [crates](crates.md) | One folder for each part, and no cycles |
 
 | Superseded or removed | |
 |---|---|
-| [The sweep](scheduler.md), [slow tours](slow-tours.md), [the priority boost](haste.md) | The scheduler before the ring, its four rivals, and why it collapsed on real machines |
-| [Remote handoffs](leaps.md) | Real machines are quicker without |
+| [The sweep](sweep.md) | The scheduler before the ring, its four rivals, and why it collapsed on real machines |
+| [Remote handoffs](remote-handoffs.md) | Real machines are quicker without |
 | [Slices](slices.md) | Splitting the root gained too little |

@@ -19,7 +19,7 @@ which we put down to stores into cold lists of messages.
 | A 32-core EPYC, in turn, the quietest of three pairs: before | 0.48 | | 10.60 | 12.86 |
 | After | 0.35 | | 10.31 | 13.71 |
 | 24 machines, `shift-peak` while it refuses: before | 0.69 | 1.06 | 11.63 | 16.00 |
-| After, with [remote handoffs](leaps.md) | 0.50 | 0.75 | 9.98 | 15.50 |
+| After, with [remote handoffs](remote-handoffs.md) | 0.50 | 0.75 | 9.98 | 15.50 |
 
 Members pay for a further buffer with each packet, and on the EPYC that took back all the gain. We kept both changes because the root and the hubs are where work is serial.
 
@@ -27,4 +27,4 @@ Prefetching alone, measured later in pairs, [saves the root a tenth or more](pro
 
 ## Wrong guesses
 We expected the root to become three times cheaper. The prefetches themselves now take an eighth of its time, we think for walks of a virtual machine's page tables. The rest is spread thinly over encoding and decoding.
-And a cheaper root did not end the collapse: [the tour was the limit](leaps.md#the-problem).
+And a cheaper root did not end the collapse: [the tour was the limit](remote-handoffs.md#the-problem).

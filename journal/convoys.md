@@ -84,7 +84,7 @@ The flat job has a convoy of its own, once too many turns hold their objects. So
 | Fewer hot visits when there are many followers | The convoy fed itself with no hot request at all: 57,000 turns, beside 2,300 hot ones a second |
 | No followers (the ring's rule 2 off) | 1,163 / 1,996, with the same convoy |
 | Followers last in a batch; two writers make a queue long | No clear difference |
-| [Remote handoffs](leaps.md) shorten the lap | In all five real pairs they lengthened the tail. They are gone |
+| [Remote handoffs](remote-handoffs.md) shorten the lap | In all five real pairs they lengthened the tail. They are gone |
 
 ## What is left
 - **The hottest objects take all the loss.** When a lap is full, each object gets about one visit in each cell. So at 0.8 of the rate the median is 130 ms, and p99 over a second.

@@ -97,7 +97,7 @@ nearest neighbour, so the object tours a rack, then a site, with no scheduler at
 proved as much. In arrival order, the object crosses between sites on two moves of three. Our tree gives that property
 away: a request for several objects must climb to the root, where it is ordered by arrival.
 
-A scheduler is how we buy it back: it parks such requests and admits them in tree order. These runs had [the sweep](scheduler.md), which [the ring](ring.md) has since replaced. It carries the full peaked job,
+A scheduler is how we buy it back: it parks such requests and admits them in tree order. These runs had [the sweep](sweep.md), which [the ring](ring.md) has since replaced. It carries the full peaked job,
 where no rival finishes with a bounded wait: past their limit the greedy ones collapse, with more than half of the
 transactions still waiting ten seconds after the last was due. But on the storm it was still well behind Arrow when we
 measured it (at the commit named in `results/directories-real.csv`), partly because each visit goes by way of a hub.

@@ -1,13 +1,15 @@
 # Discovery: bodies that find their objects as they run
 
 **Decision.** A body that wants one more object hands its turn back and asks for the larger set. If what it has read changed
-meanwhile, it starts over inside the new turn. After such a loss it is a **ward** (in the code, a reservation holder): the directory **guards** what it has read against
-writers, [first at its hub and then higher up](local-conflicts.md). The sections on guards below are of when only the root had them. At its sixth retry it takes the one **pin token**, under which it cannot lose. A Redis script first gets a *dry run*, so that
+meanwhile, it starts over inside the new turn. After such a loss it is a *holder*: the directory **reserves** what it has read against
+writers, [first at its hub and then higher up](local-conflicts.md). At its sixth retry it takes the one **priority token**, under which it cannot lose. A Redis script first gets a *dry run*, so that
 most fetch all their keys in one trip. For bodies that walk the same list, a member *reads ahead*. A `get` fetches for writing if that call is usually followed by a write.
+
+The figures below are from when only the root held reservations, and [the sweep](sweep.md) was the scheduler. The plot calls reservations *guards*.
 
 ## The problem
 
-A declared transaction joins all its lines in one step, so it cannot deadlock and never retries. A body that computes each
+A declared transaction joins all its queues in one step, so it cannot deadlock and never retries. A body that computes each
 key from the last value cannot do that. If it held one object while waiting for the next, it could deadlock. If it holds
 nothing, someone may write in between. We chose to hold nothing, and to compare values at each new turn, so a body never sees
 two objects from different moments.
@@ -20,52 +22,52 @@ retries a commit, and transactions piled up for the token, which served 25 a sec
 We had assumed that a rising priority protects a body. It only let it skip parking. The chance of losing depends on the time
 between its two turns, and priority did nothing about that, so the seventh attempt was as likely to fail as the first.
 
-## Guards
+## Reservations
 
-While a guarded body's turn lasts, the root holds back transactions that would write its objects. The body's next request
-leaves its hub before the news that the turn is over, so the guards pass from turn to turn without a gap, and need no timer.
+While a holder's turn lasts, the root holds back transactions that would write its objects. The body's next request
+leaves its hub before the news that the turn is over, so the reservations pass from turn to turn without a gap, and need no timer.
 Those who wait claim nothing, and wait only for someone of higher rank, which goes by age. That is the Greedy manager's rule, with waiting in place of aborts.
-The figures in this section are of our first guards, which [failed where they were needed most](#hot-keys).
+The figures in this section are of our first reservations, which [failed where they were needed most](#hot-keys).
 
-![Discovery with and without guards](../results/plots/discovery.svg)
+![Discovery with and without reservations](../results/plots/discovery.svg)
 
 `chase.toml` at full rate in the simulator ([data](../results/discovery.csv)), with hops slowed by pacing the links. Each
 cell is p99 in ms; retries a commit; uses of the token in about 8,000 transactions; and the *declared* stream's p99.
 
-| Guarded after | no pacing | 4 ms | 10 ms |
+| Reserving after | no pacing | 4 ms | 10 ms |
 |---|---|---|---|
 | never | 110; 0.29; 6; 19 | 519; 0.59; 65; 25 | 9,861; 0.95; 226; 33 |
 | 3 losses | 111; 0.28; 0; 19 | 278; 0.56; 0; 48 | 913; 1.18; 14; 160 |
 | **2 losses** | 105; 0.26; 0; 20 | 287; 0.55; 0; 58 | 925; 1.25; 8; 225 |
 | 1 loss | 110; 0.26; 0; 31 | 245; 0.49; 0; 69 | 962; 1.22; 4; 341 |
 
-Guards take away the collapse, and others pay for it. We expected the first loss to be the best moment, but it costs the declared
+Reservations take away the collapse, and others pay for it. We expected the first loss to be the best moment, but it costs the declared
 stream half again even on a quick network. We also expected fewer retries throughout. With the slowest hops there are more, and the
-target of one a commit is missed: a body that waits for a guard has given up its own objects meanwhile.
+target of one a commit is missed: a body that waits for a reservation has given up its own objects meanwhile.
 
 On 48 real processes (a 32-core Xeon virtual machine, 8 s at full rate) there were 0.30 retries a commit and 4 at most, with p99
 122 ms. The token was never used.
 
 ## Hot keys
 
-[The fourth audit](audit.md#the-fourth-audit) found that 100 bodies a second on ten hot keys held up all who declared those keys, for seconds. The simulator showed the same
+[The fourth audit](audit-runs.md#the-fourth-audit) found that 100 bodies a second on ten hot keys held up all who declared those keys, for seconds. The simulator showed the same
 (*hot* below). There were two causes, and each fed the other.
 
-- **Guards stood down just where they were needed.** None was posted against a crowd, lest it stop a tour. A guard barred only the younger, and a crowd that has queued is
-  older. And a writer whom its own hub or site could admit never came by the root, so in a cluster with one hub guards did nearly nothing. So every body that met a hot key ended at the token.
-- **The token broke the tour.** Those who had waited for one holder were all admitted at once, as they had come, so that the next holder could not overtake them. That is a line of hundreds of long moves (in a story,
+- **Reservations stood down just where they were needed.** None was made against a crowd, lest it stop a tour. A reservation barred only the younger, and a crowd that has queued is
+  older. And a writer whom its own hub or site could admit never came by the root, so in a cluster with one hub reservations did nearly nothing. So every body that met a hot key ended at the token.
+- **The token broke the tour.** Those who had waited for the token's holder were all admitted at once, as they had come, so that the next holder could not overtake them. That is a queue of hundreds of long moves (in a story,
   479 for 480 requests). The next holder stood at its end, with its pins down, while the next hundreds gathered. On real processes the token passed three times a second.
 
 | Option | Verdict |
 |---|---|
-| Keep the turn while fetching one more object, and give it up after a time-out | Not built. From one hot key to another it would nearly always deadlock, since the second line holds those who wait for the first |
-| Put a body at the head of a line | Not built. The directory knows where a line ends, and not where its object is |
-| Let the tour stand still at a guard | Not built. Every hot object would wait for every ward |
-| Several tokens | That is what wards are, once they have ranks |
-| **Guards that hold, and one way to wait** | Chosen |
+| Keep the turn while fetching one more object, and give it up after a time-out | Not built. From one hot key to another it would nearly always deadlock, since the second queue holds those who wait for the first |
+| Put a body at the head of a queue | Not built. The directory knows where a queue ends, and not where its object is |
+| Let the tour stand still at a reservation | Not built. Every hot object would wait for every holder |
+| Several tokens | That is what holders are, once they have ranks |
+| **Reservations that hold, and one way to wait** | Chosen |
 
-Now a body waits for its lap like anyone, and its guards go up when it is admitted. Its further requests skip the lobby and the tour. The vertices below send writers of its objects up to the root. A ward ranks as if it
-were a second older than it is. The token's holder is merely a ward that outranks all. Whoever has waited goes back to the scheduler, and the token rests until they have been admitted.
+Now a body waits for its lap like anyone, and its reservations begin when it is admitted. Its further requests skip the admission queue and the tour. The vertices below send writers of its objects up to the root. A holder ranks as if it
+were a second older than it is. The token's holder is merely one that outranks all. Whoever has waited goes back to the scheduler, and the token rests until they have been admitted.
 
 Simulated, seed 1, as p50 / p99 in ms. [*Hot*](../experiments/discovery/hot.toml) is the audit's load on 120 nodes, with no fault, for 7 s. *Six times* has 600 such bodies a second, for 5 s.
 
@@ -73,23 +75,23 @@ Simulated, seed 1, as p50 / p99 in ms. [*Hot*](../experiments/discovery/hot.toml
 |---|--:|--:|--:|--:|
 | With no such bodies | 27 / 214 | | | |
 | Before | 539 / 3,509 | 444 / 8,023 | 1,192 / never | 1,590 / 21,497 |
-| The token mended, and no guards at all | 29 / 141 | 28 / 742 | | |
-| Guards that hold | 28 / 106 | 28 / 186 | 373 / 3,706 | 174 / 6,441 |
+| The token mended, and no reservations at all | 29 / 141 | 28 / 742 | | |
+| Reservations that hold | 28 / 106 | 28 / 186 | 373 / 3,706 | 174 / 6,441 |
 | And no random delay from the third retry | 28 / 97 | 29 / 153 | 171 / 2,335 | 116 / 4,983 |
 | And *precedence* | 27 / 100 | 28 / 211 | 45 / 1,021 | 33 / 2,627 |
-| The present code, in which hot objects also leap between cells | 25 / 69 | 26 / 112 | 41 / 630 | 31 / 2,064 |
+| And [remote handoffs](remote-handoffs.md), since removed | 25 / 69 | 26 / 112 | 41 / 630 | 31 / 2,064 |
 
-- **Precedence** we had not foreseen. A writer of two hot objects needs both unguarded at once, and wards took turns on them until its age had beaten their head start. Now no younger body becomes a ward on what a delayed request would write.
-- **The head start** matters only near overload. With none, declared p50 at six times was 995 ms; with 0.4, 1 and 3 s, it was 608, 320 and 131, but at 3 s the p99 rose by half. (These had guards from the first loss on a hot object.)
-- **Guards from the first loss** help those bodies (p99 123 ms against 186), but cost `chase.toml`'s declared stream half again in p99 (31 ms against 20), as they did before. From the first stray, on hot objects only, they made the overloaded cases far worse.
+- **Precedence** we had not foreseen. A writer of two hot objects needs both unreserved at once, and holders took turns on them until its age had beaten their head start. Now no younger body becomes a holder on what a delayed request would write.
+- **The head start** matters only near overload. With none, declared p50 at six times was 995 ms; with 0.4, 1 and 3 s, it was 608, 320 and 131, but at 3 s the p99 rose by half. (These had reservations from the first loss on a hot object.)
+- **Reservations from the first loss** help those bodies (p99 123 ms against 186), but cost `chase.toml`'s declared stream half again in p99 (31 ms against 20), as they did before. From the first stray, on hot objects only, they made the overloaded cases far worse.
 - `chase.toml` itself went from 32 / 109 to 32 / 103 ms, and its declared stream from 16 / 20 to 16 / 19.
 - We cannot explain why the declared p99 is *lower* with these bodies than without. The storms end sooner, too.
 
 **Real processes gain less.** On 120 of them (a 32-core Xeon virtual machine, busy with other work), old and new in turn, the declared stream went from 1,545 / 10,170 to 186 / 5,337 ms, and in another run 85 / 3,362. Until a storm upsets it, the longest wait is about
-0.5 s, where it was over 3. But **after a storm some requests still waited 6 to 11 s.** With the audit's faults, the longest wait fell from 32 s to 6. The token is all but unused, so the cause is another. Hops are slower there, and so are wards. We suspect that each guard
+0.5 s, where it was over 3. But **after a storm some requests still waited 6 to 11 s.** With the audit's faults, the longest wait fell from 32 s to 6. The token is all but unused, so the cause is another. Hops are slower there, and so are holders. We suspect that each reservation
 on the stormed object sends its whole crowd back to the scheduler, where it loses its place in the lap, and have not shown it. The simulator has the like with 30 ms between sites (254 / 2,596 ms).
 
-Wards that have queued as long as the crowd outrank it, so we tried ranking a ward by when it became one. In two pairs of real runs that took the declared p99 from 5,690 to 2,872 ms, and from 3,158 to 877. But wards then lose more, and
+Holders that have queued as long as the crowd outrank it, so we tried ranking a holder by when it became one. In two pairs of real runs that took the declared p99 from 5,690 to 2,872 ms, and from 3,158 to 877. But holders then lose more, and
 go back to the token: the simulator's overloaded cases were two to six times worse for the declared (1,925 ms against 630, at six times). We did not keep it. It is a trade-off that deserves more runs.
 
 ## A dry run of a script
@@ -102,10 +104,10 @@ A script gets two dry runs at most, for 10 ms and 16 keys, and only if it has ru
 | | Commits a second | Scripts that declare nothing | Scripts that declare all |
 |---|--:|--:|--:|
 | Before, twice | 7,600; 7,000 | 285 / 2,432 / 4,106; 318 / 2,042 / 4,992 | 70 / 527 / 1,250; 72 / 492 / 979 |
-| Guards that hold, without precedence | 9,800 | 66 / 1,069 / 1,928 | 35 / 1,205 / 1,936 |
+| Reservations that hold, without precedence | 9,800 | 66 / 1,069 / 1,928 | 35 / 1,205 / 1,936 |
 | With precedence and dry runs | 9,600 | 63 / 618 / 1,264 | 70 / 635 / 1,282 |
 
-The two kinds now wait alike. The longest waits come when the audit's slow scripts hold a contended key for 150 to 260 ms, several in a row. One price is that the audit's scripts now seldom reach guards: only its slow scripts and `WATCH` loops do.
+The two kinds now wait alike. The longest waits come when the audit's slow scripts hold a contended key for 150 to 260 ms, several in a row. One price is that the audit's scripts now seldom reach reservations: only its slow scripts and `WATCH` loops do.
 
 ## Reading ahead
 
@@ -116,7 +118,7 @@ So a member notes which discovery followed which. When that has foretold a body'
 They are ordinary objects of an ordinary turn: a wrong guess costs a needless fetch, and never a retry. If a guess breaks the limit on size, it is dropped.
 
 That alone gained little. The crowd took each step together, just behind whoever had bought the last seat, so there was never anything ahead to read.
-Now a writer that has followed others for eight objects becomes a ward, and wards go one after the other.
+Now a writer that has followed others for eight objects becomes a holder, and holders go one after the other.
 
 Seconds, for 1,000 buyers, on a 32-core Xeon loaded by other work:
 
@@ -124,14 +126,14 @@ Seconds, for 1,000 buyers, on a 32-core Xeon loaded by other work:
 |---|--:|--:|--:|--:|
 | Neither | 3.9 | 9.2 | | |
 | Reading ahead | 2.5; 2.6 | 3.6; 4.8 | 4.4 | 13.2 |
-| **And guards for followers** (7 runs; 3) | 0.30 to 0.90 | 0.74 to 1.03 | 0.32 to 0.40 | 0.65 to 0.72 |
+| **And reservations for followers** (7 runs; 3) | 0.30 to 0.90 | 0.74 to 1.03 | 0.32 to 0.40 | 0.65 to 0.72 |
 
 | Not built | Because |
 |---|---|
-| Steps that name only the new object | Wards would still take 100,000 round trips, one after the other |
+| Steps that name only the new object | Holders would still take 100,000 round trips, one after the other |
 | Handing a body the objects of another's last turn | They are stale just where it matters, and each such read costs a retry |
 | Making followers sleep until the leader ends | Bodies that share only their first few objects would wait for each other |
-| Serving the walk from kept copies | An object is kept only when nobody is in line for it |
+| Serving the walk from cached copies | An object is cached only when nobody waits for it |
 
 A walk that nobody has made before still costs n² / 2 claims: one body that discovered 9,990 objects one by one took 21 s, about 7% of it in its own `Tx`, which counts against its time limit.
 A thousand that only read, setting out together down a fresh list of 100, took 1.0 s on one node. `tx.prefetch` is the cure for both.
@@ -154,7 +156,7 @@ Redis scripts do not use this: their dry run shows the modes, unless a missing k
 
 A retry is a run beyond the first, or a turn taken away. Once failures stop there are five causes, all on one counter:
 
-1. **A relay fell** with the turn before it. Only a first try takes relays, so this happens once at most.
+1. **A handoff fell** with the turn before it. Only a first try takes handoffs, so this happens once at most.
 2. **The turn was revoked.** Each revocation earns a longer deadline. The third deadline, and every one from the fifth retry on,
    outlasts the body's time limit and its longest wait for a thread, so the body ends, fails or stands aside first. Later retries never have this cause.
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
@@ -172,13 +174,13 @@ failures, a request waits at most for these, each of them finite:
 
 | For | At most | Because |
 |---|---|---|
-| Guards, at each of three levels | The remaining turns of transactions born up to a second after it (4 s, if it would be a ward itself), and after each a lap | It never waits for a younger ward than that |
-| Precedence, if it would be a ward | Older requests' admission | It never waits for a younger one |
+| Reservations, at each of three levels | The remaining turns of transactions born up to a second after it (4 s, if it would be a holder itself), and after each a lap | It never waits for a younger holder than that |
+| Precedence, if it would be a holder | Older requests' admission | It never waits for a younger one |
 | Its member's rest, if that lags | 3 s | |
-| A tour | A lap, of at most *n* turns; again after each move to an exile's tour, and after each of up to 3 times that it is set aside | The cursor skips no stop, and takes only what was there when it came |
+| A tour | A lap, of at most *n* turns; again after each move to a separate tour, and after each of up to 3 times that it is set aside | The cursor skips no stop, and takes only what was there when it came |
 | A pin | One holder | Those who waited go before the next holder |
-| Its lines | *n* turns | All lines agree with one order, and nobody is put ahead |
+| Its queues | *n* turns | All queues agree with one order, and nobody is put ahead |
 
-So a declared transaction that meets no guard, pin or exile waits O(*nt*) at each of the three levels, and usually one lap or
+So a declared transaction that meets no reservation, pin or separate tour waits O(*nt*) at each of the three levels, and usually one lap or
 nothing. A body that discovers *m* objects makes at most *m* + 1 requests a run, in at most 9 runs. The token goes to the oldest, so
-it adds at most *n* holders' runs. These are worst cases, and far from tight: they show that nobody starves, and no more.
+it adds at most *n* holders' runs. The rows on rests and tours are as the sweep had them: [the ring](ring.md) and [slow members](slow-members.md) have today's rules. These are worst cases, and far from tight: they show that nobody starves, and no more.

@@ -57,7 +57,7 @@ Each was timed as a step. Whole runs vary too much to show their sum.
 | `rolling.toml` | Nothing fails; 0.35 s | At 0.6 of the rate nothing failed, and a rack cost 0.6 to 1.0 s, and twice up to 1.9: **missed**. At full rate the backlog grew from rack to rack, and 10 transactions gave up |
 | A bare majority, at 7,500 a second | No growing backlog | Held for the 25 s that we ran, with p99 at 83 to 156 ms, and highest at the end. The loss itself cost 1.6 s. One run |
 | `rebuild.toml`, on one machine of 8 cores | 2 s | 1.23, 1.29, 1.41 and 1.61 s: met |
-| Power cuts | Nothing lost | [Met](audit.md#power-cuts) |
+| Power cuts | Nothing lost | [Met](audit-runs.md#power-cuts) |
 
 The two runs with no slow machine had a window of 1,200; one had `fifo`, and the other the shorter timeout. Simulated on quiet machines with that window, a killed hub costs 0.29 s, a paused member 0.25 and a paused root 0.72.
 

@@ -1,4 +1,7 @@
-# Noticing failures, and dealing the next view
+# Noticing failures, and assigning the next view
+
+**Decision.** The Raft leader sends heartbeats to the role holders and its own likely successors every 50 ms, and to the rest every 500 ms. A role holder that is silent for 400 ms loses its role.
+At the first doubt the leader asks everybody, so that one view change covers all who are gone. The code is `views/leader/detector.rs` and `views/placement/`.
 
 ## The problem
 A role holder that stops must be replaced within about half a second. But 600 idle processes must use under one core, at 40 µs a
@@ -11,13 +14,13 @@ see no view change. None of this affects safety ([views](views.md)). Nodes that 
 | Raft's own heartbeats: everybody, every 50 ms | 24,000 messages a second at 600 nodes: about a core, by arithmetic. Not built |
 | Gossip (SWIM) | Every node ends up with a link to every other, and the leader still has to decide. Not built |
 | Hubs watch their cells, and report | Cheap, but blind exactly when a hub fails. Not built |
-| **The leader asks some 58 "officers" every 50 ms, and the rest every 500 ms** | 4,500 messages a second. An idle cluster of 600 real processes uses **0.3 cores** |
+| **The leader asks some 58 watched nodes every 50 ms, and the rest every 500 ms** | 4,500 messages a second. An idle cluster of 600 real processes uses **0.3 cores** |
 
-Officers are the role holders, and six successors to the leader. Three things make up for knowing little about the rest:
+The watched nodes are the role holders, and six successors to the leader. Three things make up for knowing little about the rest:
 - **A survey.** At the first doubt about a holder (a broken link, or half the timeout) the leader asks everybody. When the doubt is certain,
   it already knows who is left, so losing a site costs one view change, with the right k.
 - **Silence counts from an unanswered question, on a clock that stops while its own node does.** A leader that was paused accuses nobody.
-- **Patience adapts.** It is a quarter after a broken link, [next to none](standbys.md) if a second dial is refused, double during a recovery, half as much again after each failure, and up to four
+- **The timeout adapts.** It is a quarter after a broken link, [next to none](standbys.md) if a second dial is refused, double during a recovery, half as much again after each failure, and up to four
   times for a node whose answers have lately been slow.
 
 **Elections are ranked.** The leader numbers its followers, with neighbours in line far apart in the cluster, and each waits its turn. A
@@ -26,11 +29,11 @@ voter that still trusts the leader asks it first, so one deaf node deposes nobod
 ## Partitions that the leader cannot see
 Role holders probe the links that they use (`probes.rs`), and complain. At first the leader then guessed who was at fault, a view at a time. We had rejected
 measuring links, since that takes a connection for every pair. That was a mistake: [a sample is enough](partial-partitions.md). Links that only stand still for a
-moment are met by [hails](hails.md).
+moment are met by [indirect heartbeats](stalled-links.md#heartbeats).
 
-## Dealing
-A deputy that takes over must become a hub, in a rack that has one. We **split that rack's cell**, since the other ways cost more: replacing its hub
-would move a second shard, and making hubs each other's deputies would double one hub's load at every failure. When surplus hubs pile up, as
+## Assigning roles
+A standby that takes over must become a hub, in a rack that has one. We **split that rack's cell**, since the other ways cost more: replacing its hub
+would move a second shard, and making hubs each other's standbys would double one hub's load at every failure. When surplus hubs pile up, as
 after a site's absence, a planned view change moves the shards back, warm. A site or root vertex above a single cell stays on that cell's hub.
 
 A rack is not split until it has about 38 nodes. That favours latency in small clusters: on nine nodes in one rack a lone transaction took 1.1 and
@@ -52,9 +55,9 @@ No transaction was refused, and no view changed without cause.
 | All killed and started | 2,777-4,411 | 3,264-5,120 | 3,660 | 4,612 |
 
 Growing from 1 node to 3 stalled that client for 51 ms, from 3 to 50 for 81 ms, and shrinking to 3 for 20 ms. These clusters held next to no
-data, so the figures are the control plane's share; the ledger's grows with the data and the load.
+data, so the figures are the control plane's share; the log's grows with the data and the load.
 
-## What we got wrong
+## Wrong guesses
 - **We assumed that somebody would complain.** A silent partition between two hubs breaks no connection, and the leader reaches both. Nothing
   noticed, and the cluster stood still. The random runs had missed it because their partitions heal. Hence the probes.
 - **A first election opens 600 connections.** With TLS on the overloaded machine that took a candidate so long that a score of others joined in, and a

@@ -15,7 +15,7 @@ There is a second problem. When a node that holds 20,000 objects dies, somebody 
 It costs a hop on each side of every move.
 
 - **Batching.** A pair of hubs exchanges 1,300 objects a second, and a member's fragments of all shards come in one packet.
-- **Cheap failures.** All but [28 of 600 nodes](standbys.md) can die with [no vote and no rollback](custody.md). At first it was 547 that could.
+- **Cheap failures.** All but [28 of 600 nodes](standbys.md) can die with [no vote and no rollback](turns.md). At first it was 547 that could.
 - **Small members.** They have no arrows, no shard and no coder, and take about 20 MB.
 
 ## How many members to a hub
@@ -31,7 +31,7 @@ machines of 4 cores in 3 sites, three times each in turn ([data](../results/cell
 | 96: one cell | all, all, 18,500 | 27, 43, 2,700 | 64, 172, refused | 3 to 5 | 207 to 263 | 0.75 |
 
 With every node a hub, each epoch is 96² packets three times over, and the machines' networks give out. Some of that is
-our log's doing and not the directory's: [epochs](stamps.md) assume few hubs. At 600 nodes it would be a million
+our log's doing and not the directory's: [epochs](epochs.md) assume few hubs. At 600 nodes it would be a million
 packets an epoch, so we did not try. One cell is the cheapest by far, and the quickest on a good day, until its one thread is full.
 It was, at a sixth of the main job.
 
@@ -39,4 +39,4 @@ It was, at a sixth of the main job.
 - **On nine nodes, more hubs are better.** A hub is one thread, and a small cluster has cores to spare. So there,
   [every holder of a role is a hub](small-clusters.md).
 - **A hub's death stops everybody** for a view change, and sends every object home.
-- **A hot object pays for the extra hops on every visit,** which is why members [hand those off](custody.md#a-handoff-is-a-hint) directly.
+- **A hot object pays for the extra hops on every visit,** which is why members [hand those off](turns.md#a-handoff-is-a-hint) directly.

@@ -18,7 +18,7 @@ largest single cost of a node.
 If each sender held its own packets, a member would wake once to make a packet and again to send it. So a node with a
 role, which is awake anyway, serves both directions, and the member just marks its packet as still owing the delay.
 Between two role holders the receiver serves it, and so does a member that is told to hand off. A hub that sleeps between polls, or is in the middle of
-a batch, would otherwise hold the packet for longer than was asked ([measured](haste.md#what-we-changed)).
+a batch, would otherwise hold the packet for longer than was asked ([measured](sweep.md#the-priority-boost)).
 The sender decides packet by packet, so two ends that disagree about the view never serve it twice, or not at all.
 
 Our first version started the owed delay when the hub *read* the packet. A hub that was busy for 0.3 ms then added 0.1 ms

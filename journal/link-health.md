@@ -13,9 +13,9 @@ excuse for a link that is busy with large values. Now a part that waits for a pe
 | A hub's `RttProbe`, for members that wait | The probe. Every echo times its link |
 | The log's `Ping`, for a member that does not store | The probe |
 | `Probe` and `Echo`, between role holders | The probe |
-| Heartbeats; [indirect ones](hails.md); a follower's request for one | Stay. They have a lane of their own, so that no backlog delays them, and outlive views |
+| Heartbeats; [indirect ones](stalled-links.md#heartbeats); a follower's request for one | Stay. They have a lane of their own, so that no backlog delays them, and outlive views |
 | The calls of a [connectivity probe](partial-partitions.md) | Stay. They test links that nobody uses |
-| A [reroute's](detours.md) request for copies | Stays. It fetches data, by way of a third node |
+| A [reroute's](stalled-links.md) request for copies | Stays. It fetches data, by way of a third node |
 
 That leaves six. The code did not shrink: the table and its interface take about 90 lines more than what they replaced. Three meanings of "slow" are left beside the table's:
 what a link adds to a turn's deadline, the scheduler's, and [the leader's](slow-holders.md). The first two read the table's round trip.

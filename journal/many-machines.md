@@ -41,14 +41,14 @@ At commit c7d9c8b, on a quick set, one whole run each. None refused anything.
 | | Result | Target |
 |---|---|---|
 | `shift-change` | p50 40, **p99 59**, p99.9 92, longest 144 ms | p99 50 ms **missed**; the rest met |
-| `shift-peak` | p50 48, **p99 162**, p99.9 389, longest 842 ms. [The code before](leaps.md#whole-runs) did 105 | **missed** |
+| `shift-peak` | p50 48, **p99 162**, p99.9 389, longest 842 ms. [The code before](remote-handoffs.md#whole-runs) did 105 | **missed** |
 | `one-berth` | storms of 0.32, 0.26 and 0.28 s; the other stream's **p99 65 ms** | 0.5 s met; 50 ms **missed** |
 | `holder-fails`; `role-fails` | longest waits 0.27 s; 0.65 s | met |
 
 A slow set, a quarter of an hour earlier, gave the flat job 118 ms in a short run, and refused about a sixth of the peaked one whatever we tried. We did not keep those reports.
 
 ## Before leaps
-With [hails](hails.md), [haste](haste.md) and [the hubs' window](overload.md), no run had a view change that no fault asked for. Before them, four long runs in ten did.
+With [hails](stalled-links.md#heartbeats), [haste](sweep.md#the-priority-boost) and [the hubs' window](overload.md), no run had a view change that no fault asked for. Before them, four long runs in ten did.
 
 | | p50, ms | p99, ms | Refused |
 |---|--:|--:|--:|
@@ -79,8 +79,8 @@ All our runs of the whole 60 s before that, best first, on two other sets. The r
 | | 60 | 5,731 | 172 | 1 | 0.4% |
 | | 116 | never | never | 1 | 5.5% |
 
-What decides a whole run is [how often links stand still](detours.md), and whether that ends a view. No fault of ours asked for those view changes. The flat job is over one in seconds;
-the peaked job [has little speed to spare](slow-tours.md#what-was-left), and twice took 20 s or more.
+What decides a whole run is [how often links stand still](stalled-links.md), and whether that ends a view. No fault of ours asked for those view changes. The flat job is over one in seconds;
+the peaked job [has little speed to spare](sweep.md#what-was-left), and twice took 20 s or more.
 
 The machines are virtual, with 4 AMD EPYC cores and 25 nodes each, in 3 sites 4 ms apart. Their network is a tunnel that runs on those same cores, and takes
 about one of them. We had two sets of 24. The second had faster cores and more stalls; it gave the 613 ms and the 5.5%, with tracing built in. On one set, the same run's p50 moved between 43 and 56 ms within
@@ -107,14 +107,14 @@ Most of the difference is waiting for a pace, and the paces are long because the
    tree, 1.6 ms to members, 6 ms between hubs, and a round every 15 ms. Hubs tell each other their counts once a round, not two or three times. Packets a commit went from 7.5
    (at 60% of the rate) to 3.9.
 2. **The scheduler fed on its own delay.** After any stall, news of ended turns was late, all 50,000 lukewarm objects seemed to have lines, and parking them saturated the root.
-   `fifo` held the rate where the sweep did not. [The scheduler](scheduler.md) now passes most requests uncounted.
+   `fifo` held the rate where the sweep did not. [The scheduler](sweep.md) now passes most requests uncounted.
 3. **The root's cache misses,** a quarter of its time. A vertex now looks at all of a packet's objects before it handles any. Together with huge pages, the root went from 4.2 to under 2 µs a
    request. It is no longer the limit: it took 0.47 of a core at 300,000 a second, so we did not split it. On slower machines [it is the limit again](scaling.md).
 4. **Acknowledgements.** Hubs all dial each other as a view begins, so many pairs had a connection for each direction, and every packet drew a bare TCP acknowledgement. Now
    the higher id waits a moment before it dials. In one pair of runs p50 went from 68 to 54 ms.
 5. **Wake-ups.** [Naps, Unix sockets and a longer pace to members](pacing.md).
-6. **The tour,** for the peaked job: [slow tours](slow-tours.md).
-7. **Links that stand still:** [detours](detours.md). What they do not cover is where it stands.
+6. **The tour,** for the peaked job: [slow tours](sweep.md#the-collapse-on-real-machines).
+7. **Links that stand still:** [detours](stalled-links.md). What they do not cover is where it stands.
 
 ## What did not help
 | Guess | Result |

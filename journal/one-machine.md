@@ -87,7 +87,7 @@ To see whether our changes had cost the flat job anything, we ran 7b497a5 and 56
 Processor time a commit was the same. The bad runs were mostly those from which the host took most.
 
 ## With leaps
-With [leaps](leaps.md), on the Xeon, at commit c7d9c8b. These are all our whole runs of that code there, and the host was quick throughout. Older code also did 93 ms in a short run that day, so the flat job's gain is the host's.
+With [leaps](remote-handoffs.md), on the Xeon, at commit c7d9c8b. These are all our whole runs of that code there, and the host was quick throughout. Older code also did 93 ms in a short run that day, so the flat job's gain is the host's.
 
 | Workload | Result | Target |
 |---|---|---|
@@ -101,7 +101,7 @@ With [leaps](leaps.md), on the Xeon, at commit c7d9c8b. These are all our whole 
 | overload | 263,000 a second through the surge, 95% of its best five seconds; normal 2 s after | met (90%) |
 
 ## Before leaps
-With [haste](haste.md), [the hubs' window](overload.md) and a cheaper allocator, on the Xeon. Its host slowed just as the whole runs began: the flat job went from 25 cores to 28, at longer paces, on the same program.
+With [haste](sweep.md#the-priority-boost), [the hubs' window](overload.md) and a cheaper allocator, on the Xeon. Its host slowed just as the whole runs began: the flat job went from 25 cores to 28, at longer paces, on the same program.
 
 | | While the host was quick | Once it had slowed |
 |---|---|---|
@@ -113,8 +113,8 @@ With [haste](haste.md), [the hubs' window](overload.md) and a cheaper allocator,
 | role-fails at 90,000 a second | not run | None refused. Hub 0.84 s, root **1.27 s**, leader 0.36 s; 1.26 s in a stall far from any fault |
 
 **That stall is no accident of the host.** In three runs of holder-fails it came 5 to 9 s after the killed node returned. A lone writer beside the last of them waited 0.37 s for one sync just then,
-and never over 0.25 s in the next four minutes, so the disk is involved. The returning node [hurries a checkpoint](ledger.md#believing-a-disk), and when that ended all 600 members removed their old segments at once.
-They now [give space back slowly](ledger.md#giving-space-back), and [a view change is shorter](stalls.md#a-second-look). Both files have since met their targets.
+and never over 0.25 s in the next four minutes, so the disk is involved. The returning node [hurries a checkpoint](log.md#believing-a-disk), and when that ended all 600 members removed their old segments at once.
+They now [give space back slowly](log.md#giving-space-back), and [a view change is shorter](stalls.md#a-second-look). Both files have since met their targets.
 
 When a cell is saturated, its window is shared equally among its members. So holder-fails' two busy nodes got 250 transactions a second of their 4,000, where the earlier code served them in full and refused others.
 

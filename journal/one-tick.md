@@ -58,7 +58,7 @@ A site's vertex has nine links, and its machine was the first to fill. Its links
 67, 65 and 71 ms, against 67, 72 and 86. With those links at half a millisecond even quiet hosts collapsed (715 ms, one seed).
 
 ## Aggregators stay
-[They had gained nothing](scaling.md#tellers), because objects rode on the counts that they saved. Now objects ride on the tick.
+[They had gained nothing](scaling.md#aggregators), because objects rode on the counts that they saved. Now objects ride on the tick.
 
 | | With | Without |
 |---|--:|--:|

@@ -1,6 +1,6 @@
 # Overload: a window at each hub
 
-**Decision.** A hub fetches objects for only 600 requests at once, and the rest wait in its admission queue (the *lobby*, below). It was [400 at first](convoys.md#the-window), as in all runs here. Nobody is refused any more:
+**Decision.** A hub fetches objects for only 600 requests at once, and the rest wait in its admission queue. It was [400 at first](convoys.md#the-window), as in all runs here. Nobody is refused any more:
 [push-back](push-back.md) supersedes the last two sections here, and the figures are of the code that still refused. Offered twice what it can do, Harbor now keeps 91 to 95% of its best rate, where it kept 74.
 
 All runs: 600 processes on a 32-core Xeon virtual machine with one disk, verified, on fresh seeds. Other work came and went, and the host slowed
@@ -67,7 +67,7 @@ so that cure is not proved.
 | Too slow for this job even without a fault | 18 and 40% refused | 6, 10 and 27% refused |
 
 In the last row an untroubled stream of 3,000 a second waited 0.7 to 1.0 s in the lobbies for as long as the cluster was behind. Without a window it waited 1.4 to 2.4 s for three seconds, and then 0.15 s
-while the others were refused. A lobby cannot tell who will wait behind a toured request, so under overload all wait alike.
+while the others were refused. An admission queue cannot tell who will wait behind a toured request, so under overload all wait alike.
 
 **A machine with nothing to spare.** `role-fails`, shortened, at full rate. The longest wait on another node, in seconds, for a killed hub and a paused root:
 
@@ -88,7 +88,7 @@ This took three tries:
    commits in 0.4 s. With three half seconds, the start of a run on a busy machine set it off.
 
 ## Sparing cold transactions
-**Built, and not kept.** A member that narrows its intake refuses everybody, even if its whole queue waits for three hot keys ([the audit](audit.md#the-fifth-audit) found that).
+**Built, and not kept.** A member that narrows its intake refuses everybody, even if its whole queue waits for three hot keys ([the audit](audit-runs.md#the-fifth-audit) found that).
 So we had it note the objects that an eighth of its queue wants, and leave their crowd out of the count for a newcomer that declares none of them ([the patch](../experiments/crowds/)).
 
 The share that was refused, in pairs of runs, one straight after the other. The machine had other work at a lower priority.

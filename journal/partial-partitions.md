@@ -4,7 +4,7 @@
 nodes that reach everybody. The code is `crates/core/src/views/leader/connectivity.rs`, and the stories are in `crates/sim/tests/partial_partitions.rs`.
 
 ## The problem
-[One of our audits](audit.md#the-third-reader) cut two halves from each other, but not from the leader. The leader sees only its own links, so it guessed: the
+[One of our audits](audit-runs.md#the-third-reader) cut two halves from each other, but not from the leader. The leader sees only its own links, so it guessed: the
 same roles again, then without the most blamed node, then in its own site, at last all on itself. Each wrong guess took up to 2.8 s to fail. And after a calm spell it spread the roles
 again, across the same cut. Each of those views also told a cut-off node that it was in touch, so that it held its clients for longer than we promise.
 
@@ -12,7 +12,7 @@ again, across the same cut. Each of those views also told a cut-off node that it
 | | Verdict |
 |---|---|
 | Guess faster | The 2.8 s is what lets a link queue behind a backlog. And an improving view would still be a guess |
-| Route all data round dead links, for good | [Reroutes](detours.md) keep a tenth of a second of packets, and only between role holders. This would be a new transport. Not built |
+| Route all data round dead links, for good | [Reroutes](stalled-links.md) keep a tenth of a second of packets, and only between role holders. This would be a new transport. Not built |
 | Everybody tests every link, all the time | 180,000 connections at 600 nodes |
 | Rehearse the drafted view, and draft again without what failed | With two halves, it tries the far side's nodes one by one. Not built |
 | Measure, and then solve for the largest set that can work together | Each member must then be matched to a hub that it reaches, and most members were never measured. Not built |

@@ -3,7 +3,7 @@
 **Decision.** Overload refuses nobody. A member opens 8,192 transactions at once, and the rest wait for a place. A blocking call blocks, a future stays pending, and a
 socket is not read. On the majority's side only a *deadline* that the caller set turns a transaction away. That one rule replaced the six that raised `Overloaded`.
 
-The code is `crates/core/src/custody/{queue.rs,member/admission.rs}` and `crates/harbor/src/api/capacity.rs`. The stories are in `crates/sim/tests/overload.rs`.
+The code is `crates/core/src/admission/` and `crates/harbor/src/runtime/capacity.rs`. The stories are in `crates/sim/tests/overload.rs`.
 
 ## The problem
 The fifth promise is about every transaction that is *submitted*. We had written "accepted", and refused work even after accepting it: at a full member, at a member whose
@@ -57,7 +57,7 @@ then commits a steady 215,000 to 245,000 once deadlines bite. We did not run the
 ## Members on slow links
 **[One rule at the root](slow-members.md) has since replaced what follows.**
 
-A turn on such a member keeps its objects for a round trip, so in a jam its hub [used to refuse it](slow-nodes.md). Now the request goes back to the lobby, and the member never hears of it.
+A turn on such a member keeps its objects for a round trip, so in a jam its hub [used to refuse it](slow-nodes.md). Now the request goes back to the admission queue, and the member never hears of it.
 The question was how to keep it from starving. The longest wait on a *quick* node, in seconds, median and worst of 24 seeds of `slow_minority.rs`:
 
 | In a jam | 9 nodes | 15 nodes |

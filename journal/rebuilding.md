@@ -4,7 +4,7 @@
 the fragments that are nearest to it, with no spares and without the library's general decoder. The code is in `crates/core/src/log/recovery`, and the stories in `crates/sim/tests/log/rebuilding.rs`.
 
 ## The problem
-The second fault of `rebuild.toml` takes a home and its standby together, and 1.3 GB of fragments must be read. [Dealing the batches to all hubs](log-by-origin.md#rebuilding) had left a wait of 2.5 to 3 s, against a target of 2.
+The second fault of `rebuild.toml` takes a home and its standby together, and 1.3 GB of fragments must be read. [Sharing the batches among all hubs](log-by-origin.md#rebuilding) had left a wait of 2.5 to 3 s, against a target of 2.
 Everything stood still for that time, whichever shard it needed. And at k = 1, as with a bare majority, the whole log was read from the same two disks, twice.
 
 ## Making it quicker

@@ -9,7 +9,7 @@ We must keep all that may have been acknowledged, and what we drop must never co
 
 ## What happens
 1. **Seal and report.** A node that enters the view acknowledges nothing older, and tells the root which epochs it holds.
-2. **Plan.** The root waits until the missing, and at most f of those who have not [caught up](ledger.md#believing-a-disk), number no more than ⌊N/2⌋.
+2. **Plan.** The root waits until the missing, and at most f of those who have not [caught up](log.md#believing-a-disk), number no more than ⌊N/2⌋.
    D is the highest epoch that anyone knew to be durable. C is the last epoch up to which k members report every one. The epochs between them are the *tail*.
 3. **Load.** Each home brings its table to D: its own, or a copy of another node's. A shard with no table is [rebuilt from the log](rebuilding.md) while the others serve.
 4. **Log again.** The tail is logged again, as the first epochs of the new view, under the new k.

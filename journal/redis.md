@@ -1,5 +1,8 @@
 # The Redis protocol on top of the library
 
+**Decision.** Redis commands are ordinary transactions of the library, so any keys may go together, on any node. All that has arrived on a connection runs as one transaction, and connections share a few event loops.
+Lists, hashes, sets and sorted sets are the library's [collections](collections.md).
+
 Measured on a 32-core Xeon virtual machine with one virtio disk, which was very busy (load about 160), so we
 compare processor time: that of one whole `harbor node`, under `redis-benchmark` with 50 connections, one run each.
 `WATCH` has [an entry of its own](watch.md).

@@ -56,7 +56,7 @@ On `--machines uneven`, which we fitted to these runs. p99 and p99.9 in ms, one 
 
 Seeds differ by more than the last row does. Without rule 2 cold requests are within 1.5 times the flat job on slow machines, but with longer stalls they had 3,654 ms for 1,048. So it stays.
 
-**Remote handoffs stayed at first, on the simulator's word.** Three real pairs showed nothing: 1,884, 300 and 1,131 ms with them, and 593, 287 and 1,893 without. Later pairs were all against them, and [they are gone](leaps.md#why-they-went).
+**Remote handoffs stayed at first, on the simulator's word.** Three real pairs showed nothing: 1,884, 300 and 1,131 ms with them, and 593, 287 and 1,893 without. Later pairs were all against them, and [they are gone](remote-handoffs.md#why-they-went).
 
 ## What did not help
 | | |

@@ -1,6 +1,6 @@
 # The scheduler: a ring of sorted batches
 
-**Decision.** The ring replaced [the sweep](scheduler.md). It has four rules, and learns no window from measured delays.
+**Decision.** The ring replaced [the sweep](sweep.md). It has four rules, and learns no window from measured delays.
 
 1. An object is hot if it is written 50 times a second, or has a long wait queue. Both limits fall as sites lie further apart. [Three hot turns](convoys.md) make a queue long.
 2. A request is parked if it wants a hot object, or any object of a hot request under way.
@@ -8,14 +8,14 @@
 4. The ring neither waits for a full wait queue nor adds to it. A queue is full if it holds a turn that is late or at a slow member, or 20 ms of bodies.
 
 On simulated slow and noisy machines it holds `shift-peak` with a p99 of about 130 ms, where the sweep fell behind. It is 820 lines, for 1,300. It is **worse** under Zipf 0.8, and
-transactions with no hot object wait a little longer. Handoffs within a cell stay; [remote handoffs](leaps.md), the priority boost and the tour backlog are gone.
+transactions with no hot object wait a little longer. Handoffs within a cell stay; [remote handoffs](remote-handoffs.md), the priority boost and the tour backlog are gone.
 The code is `crates/core/src/directory/scheduler/`, and the sweep is [a patch](../experiments/sweep).
 
 **Real machines [changed three of its rules](ring-on-real-machines.md), and [then three more](convoys.md),** after the runs below. Every figure here is from the simulator, on [modelled machines](machines.md). The runs are short, 1 to 7 s, with 200,000 to 500,000 objects. That flatters whoever falls behind.
 
 ## The problem
 The sweep admitted only some 20 ms ahead of each hot object, so that cold objects were not held for long. But then the tour's work lies on a few machines at a time, and on slow ones
-it [has no speed to spare](slow-tours.md). A whole lap under way keeps all machines at work. It also holds cold objects for a lap, and rule 2 keeps that wait from spreading.
+it [has no speed to spare](sweep.md#the-collapse-on-real-machines). A whole lap under way keeps all machines at work. It also holds cold objects for a lap, and rule 2 keeps that wait from spreading.
 
 ## Against the sweep
 p99 in ms; two figures are two seeds. The sweep is that of 24f200d. *Cold* is a further stream of 2,000 a second that wants none of the hottest 1,000 objects.
@@ -71,7 +71,7 @@ It stands for the sweep's separate tours, its blame, and its setting aside for s
 |---|--:|--:|--:|--:|---|
 | All on | 126 | 127 | 150 | 185 | |
 | No handoffs of either kind | 235 | | 259 | | Stay |
-| No remote handoffs | 146 | 150 | 222 | 260 | [Gone later](leaps.md#why-they-went), on the word of real machines |
+| No remote handoffs | 146 | 150 | 222 | 260 | [Gone later](remote-handoffs.md#why-they-went), on the word of real machines |
 | No priority boost | 135 | 127 | 177 | 157 | [Gone](../experiments/priority-boost) |
 | No tour backlog | 126 | | 150 | 185 | [Gone](../experiments/tour-backlog) |
 

@@ -35,10 +35,10 @@ of some machines, so equal runs differ widely.
 
 | Offered a second | Change | Committed | Root, cores | Hubs, cores each |
 |--:|---|--:|--:|--:|
-| 300,000 | Tellers (below) | 292,000 | 0.68 | 0.41 |
+| 300,000 | Aggregators (below) | 292,000 | 0.68 | 0.41 |
 | 300,000 | The same, ten minutes later | 178,000 | 0.67 | 0.37 |
 | 300,000 | Root and sites ahead of all other processes, and reading in smaller pieces | 272,000 | 0.77 | 0.37 |
-| 400,000 | Rounds of 30 ms and hubs sending every 12, for about half the packets between hubs | 212,000 | 0.75 | 0.39 |
+| 400,000 | Epochs of 30 ms and hubs sending every 12, for about half the packets between hubs | 212,000 | 0.75 | 0.39 |
 | 500,000 | The same | 192,000 | 0.67 | 0.42 |
 | 400,000 | `fifo`, so that the root counts nothing | 177,000 | 0.65 | 0.43 |
 | 360,000 | [A window](overload.md) four times as large (4 s measured) | 26,000 | 0.87 | 0.33 |
@@ -50,12 +50,12 @@ The root never showed a whole core. It shares four with a hub, twenty members an
 
 In the last row requests waited a second before admission, we think in the hubs' lobbies. Their windows hold 19,200 in all, so each place would have been taken for 52 ms. We have not found whether the root is still what makes that so long.
 
-## Tellers
-Each hub used to tell every other how many of its members had synced a round. Among more than nine hubs it now tells one *teller* in each site, which passes the sum on. That is 93 packets
-a round for 552 at 24 hubs, and 189 for 2,256 at 48, at the price of one hop inside a site.
+## Aggregators
+Each hub used to tell every other how many of its members had synced an epoch. Among more than nine hubs it now tells one *aggregator* in each site, which passes the sum on. That is 93 packets
+an epoch for 552 at 24 hubs, and 189 for 2,256 at 48, at the price of one hop inside a site.
 
 We expected a quarter fewer packets between hubs, and a shorter wait. On 24 machines we got 3.9 packets a commit for 4.0, and a p99 of 55 ms for 53: nothing. Objects on the move had been riding with those counts,
-and now take packets of their own. We kept tellers because the counts no longer grow with the square of the hubs, and that is a guess about larger clusters than we have run.
+and now take packets of their own. We kept aggregators because the counts no longer grow with the square of the hubs, and that is a guess about larger clusters than we have run.
 Now that objects wait for [the tick](one-tick.md), they do pay.
 
 ## Not built

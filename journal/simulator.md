@@ -86,7 +86,7 @@ All were caught the first time that we tried, by these seeds. A seed names a run
 
 Two more put back the faults behind [large values](large-values.md#the-simulator).
 A later one let a turn that a remote handoff had fed fall with no word to other hubs. Ordinary seeds caught it only 3 times in 18,000, so we hunted it in storms.
-[That mechanism is gone](leaps.md). The same storms now hunt a hub that drops a turn and spares those that it handed off to.
+[That mechanism is gone](remote-handoffs.md). The same storms now hunt a hub that drops a turn and spares those that it handed off to.
 
 ### A bug that was caught by luck
 The hunt for a skipped seal came to take six minutes. We guessed that new kinds of fault had diluted the runs, or that another check now fired first.

@@ -17,7 +17,7 @@ The whole root used 0.43 to 0.63 of a core, and 0.15 to 0.19 when split.
 **Wrong guess:** that the root was the limit. We think that the first limit was the hubs' window: 400 requests, each taking about 45 ms.
 
 The rest records what we built, and what we believed then. With `root_shards = N`, N nodes (*slices*) hold the root's arrows, and the root orders whole *convoys* of requests without reading them.
-Where the directory's nodes are made the limit, six slices nearly double what a cluster commits. [The audit](audit.md#the-sixth-audit) ran it under faults on three machines.
+Where the directory's nodes are made the limit, six slices nearly double what a cluster commits. [The audit](audit-runs.md#the-sixth-audit) ran it under faults on three machines.
 All runs below: 600 nodes on a 32-core Xeon virtual machine, 1 million objects, fixed paces, verified, with other work beside them ([data](../results/slices.csv)).
 
 ## The problem
@@ -40,7 +40,7 @@ Slices number their orders alike, and a site carries one out when every slice ha
 
 Two things need the root to see requests, and they differ in kind.
 - **Tours are for speed.** A site sends a request by itself if its objects keep coming up, or the root lately called one hot. A wrong guess costs a long move. 95% of `shift-change` goes in convoys, and 75% of `shift-peak`.
-- **Guards are a promise:** [the bound on retries](discovery.md) rests on them. So no site guesses. While any guard stands, the root opens every convoy, and is then slower than a whole one.
+- **Reservations are a promise:** [the bound on retries](discovery.md) rests on them. So no site guesses. While any reservation stands, the root opens every convoy, and is then slower than a whole one.
 
 ## Measured
 Every node of the directory above the hubs is held to 0.15 of a core, and 250,000 a second are offered. Two runs each, in turn:
@@ -68,4 +68,4 @@ The last only keeps a site from learning what is hot.
 - A request takes one more hop, inside the root's site, and waits for the slowest slice. There are more role holders, whose loss ends a view.
 - Each slice tells each site how far it has got, so those packets grow with the square of the setting. Where packets are dear, as [in our tunnels](many-machines.md), that may show.
 - Work that stayed inside a site now climbs to the root if it spans two of that site's vertices.
-- A cluster that always has a guarded body gains nothing. Sites could be told which objects are guarded, at the price of a round trip before each guard holds.
+- A cluster that always has a body with reservations gains nothing. Sites could be told which objects are reserved, at the price of a round trip before each reservation holds.

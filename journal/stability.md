@@ -30,7 +30,7 @@ A step back drops the run, since a suspended body has a stack, and only places b
 
 ## The crawl
 The throttle has since given way to [rests and visits](slow-members.md).
-[The audit's crawl](audit.md#after-the-ring) failed its 12 s in 3 runs of 13. That entry names two holes in the throttle. We printed every slow member's turn, and found a third.
+[The audit's crawl](audit-runs.md#after-the-ring) failed its 12 s in 3 runs of 13. That entry names two holes in the throttle. We printed every slow member's turn, and found a third.
 In a jam a turn gave way only if somebody was queued behind it. But the ring parks whoever wants a slow member's object, where the hub cannot see them. So 197 of the 354 slow turns in one run ended in a jam and were not hot, and some lasted 3 s.
 Now each gives way, but for the period's one exception.
 

@@ -1,5 +1,8 @@
 # The stall at a view change
 
+**Decision.** Most of a view change's stall is its backlog, and not its protocol. So a new view lets the backlog in oldest first, through [a window](overload.md) that opens from an eighth.
+A hub closes no epoch once it knows that the view will end, and the leader runs at a role holder's priority. No timeout was shortened. These runs are of one machine; [real machines](failovers.md) are slower.
+
 ## The problem
 When a role holder fails under the main job (`role-fails.toml`), no transaction of another node should wait over 1 s, and p99 should be
 normal within 3 s. At full rate we had measured 1.8 s for a killed hub and 3.9 s for a paused root ([one machine](one-machine.md)).
@@ -16,8 +19,8 @@ We had every node print the time of each step. At full rate, in milliseconds:
 | Noticing: a broken link and a quarter of the timeout, or all of it | 115 | 415 |
 | Raft commits the view, and the median member enters it | 87 | 114 |
 | Seal and reports, until the root has its plan | 42 | 35 |
-| Homes load, and carry the tail (none; one round) | 10 | 52 |
-| Raft commits the cut, and the median member is live | 68 | 52 |
+| Homes load, and log the tail again (none; one epoch) | 10 | 52 |
+| Raft commits the recovery point, and the median member is live | 68 | 52 |
 | The median member attaches and settles | 52 | 8 (but the slowest tenth: 290) |
 | **From there to its first acknowledgement** | **305** | **491** |
 | ... and to the last that had waited, on the slowest members | 1,115 | 1,769 |
@@ -31,7 +34,7 @@ The burst also made ordinary objects look congested, and the scheduler parked th
 | | Verdict |
 |---|---|
 | A shorter timeout | No. With no fault, a holder's answer came 331 ms late in one run and 327 in the next, against a limit of 404 |
-| Serve before the cut commits | It would save 50 ms, and complicate the argument for safety. Not built |
+| Serve before the recovery point commits | It would save 50 ms, and complicate the argument for safety. Not built |
 | Replay the backlog at a fixed multiple of its rate of arrival | Too fast for a full machine and needlessly slow for an idle one. Not built |
 | A window alone | It could fill with transactions that wait for one hot object, and hold up all others. Not built |
 | **A window, oldest first, and for each transaction a time at which it goes anyway** | Built. [A window at the hub](overload.md) has since replaced it |
@@ -67,14 +70,14 @@ Milliseconds, as the range of three pauses of the root, and one kill of a hub:
 
 | Step | Root paused | Hub killed | The root's, with both changes below (7 pauses) |
 |---|--:|--:|--:|
-| Noticing: up to 50 until the next heartbeat, then 404 of patience, and 10 of the usual delay | 447 to 458 | 123 | the same |
+| Noticing: up to 50 until the next heartbeat, then 404 of timeout, and 10 of the usual delay | 447 to 458 | 123 | the same |
 | Raft commits the view; the median sync of its log takes 45 to 65 | 60 to 89 | 70 | 48 to 82 |
 | Seal and reports | 28 to 58 | 38 | 14 to 28 |
-| Homes load, and carry the tail | 50 to 57 | 10 | 10, or 44 to 53 |
-| Raft commits the cut | 48 to 67 | 55 | 49 to 62 |
+| Homes load, and log the tail again | 50 to 57 | 10 | 10, or 44 to 53 |
+| Raft commits the recovery point | 48 to 67 | 55 | 49 to 62 |
 | **From there until the oldest transactions end:** the median, and the last | 130 to 193, and 241 to 330 | 220, and 314 | 76 to 127, and 132 to 199 (once 604) |
 
-**The tail.** Without a root, sites still commit what is local, so the seal always caught a round on its way, which had to be rebuilt and logged again. Now a hub closes no round
+**The tail.** Without a root, sites still commit what is local, so the seal always caught an epoch on its way, which had to be rebuilt and logged again. Now a hub closes no epoch
 once the next view is in its Raft log, which is some 70 ms before it is committed. That is only a hint, and ends when the entry is committed or replaced. It spared the tail in
 21 of 30 view changes, against 1 of 9 without it.
 
@@ -84,8 +87,8 @@ gone a few hundredths of a second later. Half that pace was much the same.
 
 | Not done | Why |
 |---|---|
-| A shorter patience, or one that shrinks while answers are quick | It is over half of the wait. But a holder has answered 331 ms late with no fault, and a false view change stalls everybody. So no timeout changed |
-| Sync Raft's log through AIO, as the ledger does | A ledger's sync takes 25 to 30 ms, so it might save 40 in all. The file would need aligning and allocating ahead |
+| A shorter timeout, or one that shrinks while answers are quick | It is over half of the wait. But a holder has answered 331 ms late with no fault, and a false view change stalls everybody. So no timeout changed |
+| Sync Raft's log through AIO, as the log does | A sync of the log takes 25 to 30 ms, so it might save 40 in all. The file would need aligning and allocating ahead |
 
 The longest wait on another node, in seconds ([data](../results/stalls.csv)). Builds and simulations ran beside these at idle priority, and nothing was refused:
 

@@ -41,5 +41,5 @@ Under `shift-peak` a killed hub costs 633 ms and a paused root 1,415, and p99 is
 
 ## A paused node
 It looks like a busy one, so only the timeout tells. To meet 0.35 s that would have to be 110 ms, heartbeat included. We left it at 400:
-a role holder has [answered 331 ms late](stalls.md) with no fault, and a stalled link's [indirect heartbeats](hails.md) need a try or two. The leader now counts each silence
+a role holder has [answered 331 ms late](stalls.md) with no fault, and a stalled link's [indirect heartbeats](stalled-links.md#heartbeats) need a try or two. The leader now counts each silence
 of half the timeout that ends well (`a doubt about a role holder passed`). Where that stays at 0, `suspect_after_ms = 200` is safe.

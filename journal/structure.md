@@ -8,7 +8,7 @@
   A complaint or a protocol violation is a `Notice`, which the node takes after the call.
 - The rival schedulers are behind `member/contention.rs`. In the directory they only switch the tours off.
 - Each mechanism that only buys speed has its own files: `log/fanout/aggregators.rs`, and each `prefetch.rs`.
-  Their switches went with [remote handoffs](leaps.md): no operator could reach them, and only one test used any.
+  Their switches went with [remote handoffs](remote-handoffs.md): no operator could reach them, and only one test used any.
 
 The glossary keeps 35 terms, of 79. A test in `crates/tidy` checks every link in the documents and, outside the journal,
 every path and `file.rs::function` that they name, so that the map cannot go stale unnoticed.

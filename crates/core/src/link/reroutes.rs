@@ -2,7 +2,7 @@
 //!
 //! Every epoch waits for every link between hubs, and there are hundreds. One lost segment stops a TCP
 //! connection for 200 ms, and so would stop every commit. So a role holder that misses a busy peer asks it,
-//! by way of a third node, for copies of its packets, which come back the same way. `journal/detours.md` has
+//! by way of a third node, for copies of its packets, which come back the same way. `journal/stalled-links.md` has
 //! the measurements.
 //!
 //! Invariant: a copy is opened only if it is the very packet that is expected next on its link, and the

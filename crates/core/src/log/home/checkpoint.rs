@@ -20,7 +20,7 @@ use crate::types::recovery_point::ENDLESS;
 use crate::types::view::View;
 use crate::types::{Epoch, ObjectId};
 
-/// How large the log may grow, as a multiple of the objects in it. `journal/ledger.md` has the trade-off.
+/// How large the log may grow, as a multiple of the objects in it. `journal/log.md` has the trade-off.
 const LOG_GROWTH: f64 = 3.0;
 /// Roughly how many objects that need no logging a checkpoint may skip in one epoch.
 const SKIPS_PER_EPOCH: usize = 8192;

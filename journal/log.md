@@ -24,7 +24,7 @@ answer, however many blocks there are. If a write is under way, the batches that
 
 Because a batch holds every block, an epoch has a single count of acknowledgements, and cannot be durable for one shard
 and not for another. Hubs tell each other their counts, and each works out the watermark for itself; among many hubs,
-[one in each site](scaling.md#tellers) does.
+[one in each site](scaling.md#aggregators) does.
 
 Telling wakes other hubs, so a hub cannot do it at each acknowledgement. It tells at once when its cell
 is complete. At its proportional share of the write quorum it waits a twelfth of the epoch interval for the rest, and below that a third.

@@ -1,4 +1,4 @@
-# Leaps: handoffs between cells, built and removed
+# Remote handoffs: built and removed
 
 **Decision.** A handoff stays within its cell. Between cells an object goes from hub to hub, and its next turn waits for it.
 *Leaps*, later called *remote handoffs*, sent the hottest objects' values straight from a member of one cell to a member of the next, and the hubs checked afterwards.
@@ -44,7 +44,7 @@ So we logged every turn for 1.5 s, at the root, the hub and the member, and walk
 A step between cells cost 3.4 ms, ten times a relay. Its medians were half its means: a hub is busy with the tour's other work, and stops for about 5 ms in each round to code and spread it.
 
 ## The options
-First in [the model](scheduler.md#how-we-measured), given those stops. Each cell is the p99 of the wait for objects, in ms.
+First in [the model](sweep.md#how-we-measured), given those stops. Each cell is the p99 of the wait for objects, in ms.
 
 | | Quick hops | Slow | Slower |
 |---|--:|--:|--:|
@@ -62,7 +62,7 @@ Three cells bound a member's new links at 150. Objects asked for over 160 times 
 
 ## How it stays right
 The giver's hub *heralds* the object to the taker's, which grants that turn without it, and may herald it onward in its turn. The object still goes from hub to hub, and no record is accepted
-before it has come. So [stamps](stamps.md) are as they were, and a leap that is lost costs only time.
+before it has come. So [stamps](epochs.md) are as they were, and a leap that is lost costs only time.
 
 The hard case is a giver whose turn falls. Its taker must not commit, and must not even *see* its value beside a later one that came by way of a third cell. We weighed three ways:
 
@@ -88,11 +88,11 @@ The machines' speed drifts by the minute, so we switched settings every 2 or 3 s
 | In another run: with a lead of 1.5 turnarounds | 15 | 34 | 22 | |
 | With 1.1. We took 1.2 | 15 | 32 | 18 | |
 
-Hubs no longer nap less [in haste](haste.md). That now gained 2 ms on 32 cores, and lost more on 22.
+Hubs no longer nap less [in haste](sweep.md#the-priority-boost). That now gained 2 ms on 32 cores, and lost more on 22.
 
 ## Strain
 On a slower EPYC, leaps alone still refused 8 to 11%. A quarter of the critical path was then members that had their grant and waited for a core, although some cores were idle. With the paces
-stretched by hand it kept up. But stretching sooner for every job costs the flat one 20 ms, as [we had found](haste.md#what-did-not-help).
+stretched by hand it kept up. But stretching sooner for every job costs the flat one 20 ms, as [we had found](sweep.md#what-did-not-help).
 
 So a member counts its turns that waited long *and* took a relay, which a stall or a storm does not cause. As they reach 4%, [the pacer](pacing.md) leaves up to 30% more of the machine spare, and rounds come less often.
 In single runs the backlog then fell from 90,000 to 10,000 in 12 s, where it had stayed.
@@ -121,7 +121,7 @@ seldom used and must first be opened. We think that this takes back the gain, an
 | Pinning each hub to a core | 5% less processor time at hubs. Not worth its risks |
 
 ## What it costs elsewhere
-A [helping](slow-tours.md) is now 300 requests, not 600. On slow machines 150 let the tour serve a fifth more, since one machine of four cores cannot carry it alone. But the model then had Zipf 0.99 at 1.2 s, so we went half way.
+A [helping](sweep.md#the-collapse-on-real-machines) is now 300 requests, not 600. On slow machines 150 let the tour serve a fifth more, since one machine of four cores cannot carry it alone. But the model then had Zipf 0.99 at 1.2 s, so we went half way.
 [All told](../results/scheduling-model.csv), the model's `shift-peak` went from 96 to 48 ms. These got worse: Zipf 0.8 on slow hops, from 376 to 526 ms; Zipf 0.99, from 409 to 500; and 80 ms between sites, from 1.1 to 1.3 s.
 
 The first seconds of a peak are spent opening links. A heralded object's size is not known, so one that grows on its way is not counted against its member's link.
