@@ -84,7 +84,7 @@ That was not enough. With all of them passing, one reading of the code with inte
 The simulator had been kinder than the world, and our test clients had been polite.
 
 ## What we learnt
-- **Wake-ups cost more than bytes.** Removing copies gained nothing that we could measure. [Waking less](processor-time.md) saved a sixth of the processor time.
+- **Wake-ups cost more than bytes.** Removing copies gained nothing that we could measure. [Waking less](processor-time.md) saved a sixth of the processor time on one machine. On 24 it saved 6% and lengthened the waits, so we took it out.
 - **Choose in the simulator, and confirm on real machines.** It [comes within 15%](machines.md) on the flat job, and flatters the peaked one.
 - **Run a control.** Our first power cuts kept every write. [So did a build that never synced](audit-runs.md#power-cuts).
 - **An excuse in a check is a place where a bug can live.** So a fault test changes only [under a second reader's eye](changed-tests.md).

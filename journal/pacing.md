@@ -4,7 +4,7 @@
 all intervals stretch as the machine fills. The main job on one machine now holds its full rate on 16 cores, at 101 µs a commit where it took 172.
 On 32 cores it spends the saving on shorter intervals, and costs what it did.
 
-Poll delays and a interval inside the cell now begin only at eight nodes a core, or as the machine fills: see [one tick](one-tick.md).
+Poll delays and an interval inside the cell now begin only at eight nodes a core, or as the machine fills: see [one tick](one-tick.md).
 
 Figures are from a 32-core Xeon virtual machine: the main job at full rate on 1 million objects, 6 measured seconds, one verified
 run each. Builds and simulations ran beside it at idle priority, so differences of 5% are noise.

@@ -119,3 +119,25 @@ So on 600 nodes it is **2,000 a second within 100 ms, and 16,000 within 300.** M
 - **The view that takes a node back.** Putting it off would only move the stall out of the check's sight.
 - **One hub for sites under 5 ms apart,** in clusters of up to eight nodes.
 - **A burst on many objects** fills its own member, whose other callers wait in line. So do 32 long bodies at once, and 65,536 callbacks.
+
+## An earlier 300
+Seeds 10000 to 10299, which we had not seen. 22 of them failed. They ran before conflicts among neighbours were settled at their hub. p99 in ms.
+
+| Seed | Nodes | Sites apart, ms | Disturbance | Busy | Before | After | What it has |
+|--:|--:|--:|---|--:|--:|--:|---|
+| 10224 | 3 | 4 | Overload | 0.15 | 2,614 | 30,150 given up | One hub for three sites, and 20 objects for all |
+| 10113 | 8 | 4 | Stall | 0.50 | 2,476 | 8,255; 1,419 given up | One hub for two sites, and 36 objects for wide transactions |
+| 10211 | 130 | 80 | Cold start | 0.25 | 1,853 | 8,579 | Bursts of undeclared bodies from one node |
+| 10095 | 10 | 10 | Cold start | 0.36 | 2,301 | 8,314 | The same |
+| 10161 | 15 | 10 | View change | 0.25 | 2,436 | 4,132 | The same, from four nodes |
+| 10132 | 3 | 30 | Stall | 0.50 | 208 | 1,506 | Undeclared bodies; bursts of 20 ms bodies |
+| 10257 | 3 | 4 | Stall | 0.50 | 81 | 258 | One hub; undeclared bodies |
+| 10107 | 141 | 4 | Stall | 0.50 | 29 | 93 | Undeclared bodies under Zipf 0.9 |
+| 10180 | 3 | 80 | Stall | 0.40 | 710 | 934 | Bystanders had 1,030, for 270 alone, beside a later view |
+| 10131 | 5 | 80 | Cold start | 0.11 | 646 | 1,665 | Bursts of 5 ms bodies, on several of 47 objects each |
+
+Since then, 10211, 10095, 10161 and 10107 have become stable; we ran only nine of these again. The last column is read from the files, and not traced. All five that collapse were behind before their disturbance. Nine more recover too slowly. In eight the bystanders wait, and each of those has a later view change: no other draw fails them.
+
+These were missed then too, before [slow members rested at the root](slow-members.md):
+- **`limp`'s 0.5 s.** At full size, in four seeds, the berth's other users waited 188 to 340 ms at most, but the cold stream 378, 418, 500 and **623**. We think that it meets several of the slow member's turns in a row.
+- **A very slow minority.** Before the throttle was mended, 1 of 48 seeds had a wait of 9.5 s, and other drafts up to 10.2, where the story allows 9. We have not run as many since.
