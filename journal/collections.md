@@ -10,7 +10,7 @@ A list or a hash was one object, so each change moved and logged all of it. A qu
 A textbook tree of objects would not do. A body finds each level by [discovery](discovery.md), which costs a trip, and loses the run if what it has read changes meanwhile. So the design is mostly about what an operation need *not* read.
 
 ## What it costs
-All figures are from a 32-core AMD EPYC virtual machine at a load of 20 to 70 from other work. Rates swung threefold from one minute to the next, so most choices went by processor time. `scripts/bench-collections.sh` repeats them.
+All figures but [those of a quiet machine](#on-a-quiet-machine) are from a 32-core AMD EPYC virtual machine at a load of 20 to 70 from other work. Rates swung threefold from one minute to the next, so most choices went by processor time. `scripts/bench-collections.sh` repeats them.
 
 **A million items against a hundred**, on one durable node, a transaction for each operation. The aim was twice at most. These are the least and greatest ratios of three rounds.
 
@@ -32,9 +32,32 @@ That is met, with a handle that is kept. The disk was slow then, which flatters 
 | Pipelines of 16 | 117, 96, 269 | 39, 42, 86 | 31, 30, 90 | 20, 35, 64 | 261, 599, 1,055 | 142, 355, 496 |
 | As a share of `SET` | | 0.33, 0.44, 0.32 | 0.26, 0.32, 0.34 | 0.17, 0.36, 0.24 | | |
 
-**That is met without pipelines, narrowly in the worst round, and missed with them.** Earlier runs had single rounds as low as 0.38. It needs repeating on a quiet machine. The causes of the miss:
+**That is met without pipelines, narrowly in the worst round, and missed with them.** Earlier runs had single rounds as low as 0.38. The causes of the miss:
 - An `HSET` moves and logs a leaf of 1.5 KB, where a `SET` has 40 bytes. The profile is copying and the kernel's network code.
 - All pushes take turns on one end, and 50 pipelines hold more than an end does, so most of them meet a full one. Since a change to the scheduler (b459b7e), that costs 29 to 33 µs a command, where it was 18 to 24 (six pairs).
+
+### On a quiet machine
+807da58 on a 32-core AMD EPYC virtual machine with nothing else running. The verdicts are the same.
+
+A million items against a hundred, in three rounds ([data](../results/collections-library.csv)). A lone write took about 0.3 ms.
+
+| Elapsed | Push | Pop | Insert | Remove | Range of 10 |
+|---|--:|--:|--:|--:|--:|
+| One at a time | 0.98 to 1.02 | 0.97 to 1.03 | 1.08 to 1.13 | 1.03 to 1.07 | 0.97 to 1.23 |
+| Twenty at a time | 1.07 to 1.10 | 1.05 to 1.07 | 1.22 to 1.25 | 1.21 to 1.27 | 1.23 to 1.27 |
+
+No ratio of processor time was over 1.28. Against `SET`, in thousands a second ([data](../results/collections-redis.csv)):
+
+| | `SET` | `LPUSH` | `HSET` | `RPOP` |
+|---|--:|--:|--:|--:|
+| One command at a time, two runs | 29, 30 | 18, 18 | 22, 22 | 20, 21 |
+| As a share of `SET` | | 0.62, 0.61 | 0.79, 0.72 | 0.72, 0.71 |
+| Pipelines of 16, one run | 291 | 109 | 89 | 115 |
+| As a share of `SET` | | 0.37 | 0.31 | 0.39 |
+
+**Only one run of three finished.** We had allowed each 60 s, which was too little: the third needed all of it, and only 16 s of that were the timed commands. The first was stopped before it had printed a rate, and the second before its pipelined rates.
+So pipelined `LPUSH` and `RPOP` finished once, in under 2 s each. They have timed out on an overfull machine, and one run does not rule out a stall.
+The other 44 s seem to go to filling the collections. On a busy machine, a `ZADD` of 1,000 members took 23 ms on an empty set and 136 ms on one of 14,000, while an `RPUSH` of 1,000 stayed near 20. We have not looked for the cause.
 
 ## The shape
 | Question | Options | Chosen, and why |

@@ -1,7 +1,39 @@
 # 600 nodes on one machine
 
-The target is the main job at its full rate with a p99 of 100 ms, on 32 cores and one disk. **On the Xeon the peaked job meets its target. The flat one has met it only while the host was quick:** 96 ms then, and 117 in our last run.
-On the EPYC neither does, though the flat job's p99 there is now 0.6 of what it was.
+The targets are the main job at its full rate on 32 cores and one disk, with a p99 of 100 ms when flat and 500 ms when peaked. **On the EPYC this code misses both.**
+The flat job has 116 to 139 ms. The peaked one has 4.9 to 5.7 s, which is worse than the first version. At half its rate it has 202 to 245 ms, a third of the first version's.
+Older code met both targets on a quicker Xeon, the flat one only at times. This code has not run there.
+
+## The latest pairs
+The first version, 07b6fc3, and 807da58 in turn, on a 32-core AMD EPYC virtual machine with nothing else running. Default settings with the raised priority, 1 million objects, 2 s of warm-up, fresh seeds.
+These are all the runs. Each verified, with no view change or fencing ([data](../results/one-machine-latest.csv)).
+
+| p50 / p99, ms (time stolen) | 07b6fc3 | 807da58 | Ratio of p99s |
+|---|--:|--:|--:|
+| shift-change, 8 s | 103 / 144 (0.5%) | 77 / 116 (0.3%) | 0.81 |
+| | 100 / 163 (0.5%) | 85 / 135 (0.8%) | 0.83 |
+| | 102 / 160 (0.6%) | 73 / 139 (0.2%) | 0.87 |
+| shift-peak, 6 s | 135 / 3,433 (0.2%) | 208 / 5,690 (1.7%) | **1.66** |
+| | 134 / 3,494 (0.5%) | 207 / 5,566 (0.5%) | **1.59** |
+| | 128 / 4,128 (0.3%) | 194 / 4,927 (0.2%) | **1.19** |
+| ... a stream of 2,000 a second beside it, which avoids the 1,000 hottest objects | 121 / 209 | 134 / 473 | **2.26** |
+| | 121 / 214 | 126 / 459 | **2.14** |
+| | 115 / 206 | 124 / 439 | **2.13** |
+| shift-peak at half its rate, 6 s | 85 / 672 (0.1%) | 72 / 245 (2.6%) | 0.36 |
+| | 85 / 593 (0.3%) | 67 / 202 (0.0%) | 0.34 |
+| | 85 / 693 (0.4%) | 70 / 228 (1.2%) | 0.33 |
+| wide, 5 s | 224 / 315 (0.3%) | 190 / 363 (0.4%) | **1.15** |
+| | 244 / 439 (2.6%) | 189 / 373 (0.1%) | 0.85 |
+| | 217 / 299 (0.1%) | 184 / 332 (0.3%) | **1.11** |
+
+- **The flat job's gain is in the log:** 49 to 58 ms on average, against 80 or 81. A commit takes 170 µs, not 178, and the median node 23 MB, not 20.
+- **Neither code holds the peak at full rate, and the new one waits longer.** It committed everything, where the old gave up 0.1, 0.2 and 0.6%. But its median is half as long again, and it parks twice as many requests.
+  These runs are too short to say where either would settle.
+- **Cold transactions suffer from the peak twice as much as they did.** They spend 54 to 59 ms in the directory on average, against 15 to 17.
+- **`wide` has a better median, and still a worse p99,** by 11 and 15% in the two pairs where the host was quiet for both. [It was 24 to 34%](#wide-has-regressed-and-the-ring-is-why). It parks 32,000 to 39,000 requests, against 10,000.
+- one-berth, the workloads with faults, and runs of full length and size were not repeated here.
+
+The rest of this entry is of older code.
 
 ## Against 07b6fc3, on the EPYC
 07b6fc3 and 7a7b152 in turn, on a 32-core virtual machine with one disk and nothing else running. Default settings, 5 million objects, 20 s after 5 s of warm-up, all verified ([data](../results/one-machine-pairs.csv)).
@@ -35,7 +67,7 @@ The log by origin alone had gained nothing here. These are three pairs of 07b6fc
 | shift-peak at 0.6 | 86 / 611, 194 / 4,131 (1,066 refused), 100 / 586 | 95 / 814, 131 / 832, 90 / 521 |
 
 ## Short runs of one-berth, wide and the peak
-**`wide`'s p99 has regressed, as later pairs below show. One-berth and the peak show no regression,** but that is not proved, since only one of three pairs had a fairly quiet host.
+**`wide`'s p99 had regressed, as later pairs below show. One-berth and the peak show no regression,** but that is not proved, since only one of three pairs had a fairly quiet host.
 The runs are on the EPYC, on 1 million objects, for 6 or 8 s after 2 s of warm-up, each on a fresh seed. All that finished verified ([data](../results/one-machine-short-runs.csv)).
 db4e0b5 ran alone, since 07b6fc3 has no `--objects`. For the pairs, on another machine, we shrank the workload files instead. A percentage in bold is the share that did not commit.
 
@@ -62,12 +94,12 @@ Three later pairs on a quiet 32-core EPYC settle it. They are of 5 s on 1 millio
 | | p50 / p99, ms | Requests parked |
 |---|---|--:|
 | 07b6fc3 | 189 / 243, 189 / 243, 182 / 233 | 8,000 |
-| Now | 168 / **309**, 173 / **326**, 160 / **290** | 102,000 to 124,000 |
+| 229c045 | 168 / **309**, 173 / **326**, 160 / **290** | 102,000 to 124,000 |
 | With `--scheduler fifo` | 167 / 233 | 0 |
 | Four queued writers make an object hot, not two | 166 / 288 | 51,000 |
 | Twice the rate of writes does | 169 / 316 | 113,000 |
 
-With 40 ms between sites, [the ring](ring.md#wrong-guesses) takes lukewarm objects for hot, and each such request waits for a lap. Those low limits are what `far` needs, so we did not simply raise them. It has [since been mended in the simulator](ring.md#lukewarm-objects-between-distant-sites).
+With 40 ms between sites, [the ring](ring.md#wrong-guesses) takes lukewarm objects for hot, and each such request waits for a lap. Those low limits are what `far` needs, so we did not simply raise them. It has [since been mended in the simulator](ring.md#lukewarm-objects-between-distant-sites), and [about half of the loss is left](#the-latest-pairs) on real processes.
 
 ## The last runs on the Xeon
 On the Xeon, from 813efad to 99f9b54; nothing between those touches this job. These are all our whole runs. "Busy" means that builds and simulations ran beside it, which stretches [the paces](pacing.md).

@@ -36,7 +36,16 @@ Thousands of commits a second, in three runs of 4 s, taken in turn. A 32-core EP
 The target of 20,000 is met with asyncio and with `submit`. Blocking threads miss it in two runs of three: each commit wakes a thread, which then competes with the bodies for the GIL.
 Undeclared bodies miss it too; [hot keys should be declared](discovery.md#hot-keys).
 
-Against the first column, with asyncio, at a load of 30 to 40 ([the patch](../experiments/python/README.md)):
+**A quiet machine was slower.** These are three runs of 5 s of 807da58, from an installed wheel, on a 32-core EPYC virtual machine with nothing else running ([data](../results/python-hot-key.csv)). All verified.
+
+| Callers | Thousands a second | p99, ms |
+|---|---|---|
+| asyncio | 24, 39, 39 | 44, 31, 34 |
+| 200 blocking threads | 11, 15, 12 | 91, 71, 86 |
+
+So asyncio meets the target, and blocking threads miss it every time. We did not run the earlier code there, so we cannot say whether the machine or the code made the difference.
+
+Against the first column of the first table, with asyncio, at a load of 30 to 40 ([the patch](../experiments/python/README.md)):
 
 | | Thousands a second |
 |---|---|

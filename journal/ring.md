@@ -102,7 +102,7 @@ In `far` the same objects do need the ring. p99 in ms, of both files cut to a tw
 | **3 at 40 ms and 2 at 80; 12** | 159 | 451 |
 | 3; 8, with a higher rate | 156 | 498, and 888 for 562 in the whole file on 200,000 objects |
 
-Raising the limit at 10 ms as well, from 6 to 12, doubled the p99 of two fresh draws. The whole of `wide`, on a million objects, had 207 ms, where arrival order has 157. It now has 159. We have not timed it again on real processes.
+Raising the limit at 10 ms as well, from 6 to 12, doubled the p99 of two fresh draws. The whole of `wide`, on a million objects, had 207 ms, where arrival order has 157. It now has 159. On real processes its p99 is [still 11 to 15% above the first version's](one-machine.md#the-latest-pairs).
 
 ## What is missed
 - **Zipf 0.8.** Its laps must be far larger than 3,600. With 20,000 it holds on ideal machines at 263 ms, but after the pause on slow ones *all* requests then stay at over 1 s. We chose the cold requests.

@@ -68,6 +68,13 @@ Nine real processes in three cells, on one 32-core EPYC virtual machine at a loa
 | One waiter | 2.3, 2.3, 2.9 (7 to 8) | 0.9, 1.2, 1.1 (4 to 6) | 2.7, 2.8, 3.9 (8 to 13) |
 | 1,008 waiters | 2.2, 2.1, 7.9 (10 to 47) | 1.1, 1.0, 3.9 (2 to 14) | 2.6, 2.4, 10.2 (10 to 57) |
 
+And two runs of 807da58 on such a machine with nothing else running ([data](../results/wake-times.csv)):
+
+| | The push is durable | The waiter's body runs | The pop is durable |
+|---|--:|--:|--:|
+| One waiter | 2.5, 2.2 (3.4, 3.1) | 1.2, 1.0 (2.1, 1.9) | 3.0, 2.6 (4.3, 4.2) |
+| 1,008 waiters | 2.6, 2.4 (3.5, 3.2) | 1.2, 1.0 (1.8, 1.8) | 3.0, 2.8 (4.2, 4.2) |
+
 The waiter runs before the push is durable, since the objects move on at the commit point. Each run's 200 pushes ran 200 bodies.
 In 10 s the nodes sent 68 to 72 messages beside their heartbeats, with 11,000 idle waiters and with none: the root looks for dropped collections. In the simulator, 10,000 waiters send none in 30 s.
 
