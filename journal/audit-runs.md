@@ -346,20 +346,21 @@ The failed crawls ran beside a script that writes gigabytes. In all four, the wa
 Between those commits, a throwaway client killed a hub and all standbys eight times under reads, counters and `KEYS`. Five shards were rebuilt in a live view, and every answer was right. Of 10,700 fresh random runs, two failed (26, 27).
 
 ## After waiting and collections
-Finding 28. By one of us who wrote none of Harbor, on the 32-core EPYC, in the development profile. The rows were chosen beforehand, and each was run once, with up to 11 clusters side by side.
+Findings 1, 28 and 29. By one of us who wrote none of Harbor, on the 32-core EPYC, in the development profile. The rows were chosen beforehand, and each was run once, with up to 11 clusters side by side.
 *New clients* are `--clients 12 --queues 12 --collectors 6`. Times are the longest waits. **No history had a wrong answer, a lost wake-up, or a refusal on the majority's side.**
 
-| Run | `b3d0867`, seed 482913\*, load 45 to 135 |
-|---|---|
-| The default plan on 3, 5, 9 and 24 nodes, with lockers, and library clients or chasers | All kept; 9.7 s |
-| The default plan with new clients, on 3, 5, 9 and 36 nodes | **9 nodes failed (28):** 13.0 s. The others 10.9 s. Of 164,000 pops, none was over 8.9 s late |
-| Stand-ins with new clients, on 3, 5 and 9 nodes; lulls on 9; large values on 5 | All kept; 6.2, 2.8 and 8.1 s |
-| An upgrade from format 26 with new clients, on 5 and 9 nodes: ten episodes, in which 14 restarts each draw a build, and then the format is raised | All kept; 8.1 s |
-| Five crawls on 15 nodes, with 600 clients and 8 chasers; the same with seed 205590; with 100 clients and new ones | All kept; 11.5, 8.0 and 5.4 s |
-| Python members, 3, 5 and 9: `or_else` on two queues, maps, and `follow`. Ten kills, wipes, pauses and blackouts | All kept |
-| The sixteen bugs' Python scripts. Bug 2's second is adapted, since the old process now stops | No anomaly |
+| Run | `b3d0867`, seed 482913\*, load 45 to 135 | `53dc0c7`, seed 730651\*, load 20 to 90 |
+|---|---|---|
+| The default plan on 3, 5, 9 and 24 nodes, with lockers, and library clients or chasers | All kept; 9.7 s | All kept; 10.3 s |
+| The default plan with new clients, on 3, 5, 9 and 36 nodes | **9 nodes failed (28):** 13.0 s. The others 10.9 s. Of 164,000 pops, none was over 8.9 s late | **9 nodes failed (29):** 13.6 s. The others 9.4 s, and their pops 8.5 s |
+| Stand-ins with new clients, on 3, 5 and 9 nodes; lulls on 9; large values on 5 | All kept; 6.2, 2.8 and 8.1 s | All kept; 4.4, 3.1 and 8.2 s |
+| An upgrade from format 26 with new clients, on 5 and 9 nodes: ten episodes, in which 14 restarts each draw a build, and then the format is raised | All kept; 8.1 s | All kept; 8.1 s |
+| Five crawls on 15 nodes, with 600 clients and 8 chasers; the same with seed 205590; with 100 clients and new ones | All kept; 11.5, 8.0 and 5.4 s | **The first failed (1):** 15.4 s. The others 7.1 and 4.7 s |
+| Python members, 3, 5 and 9: `or_else` on two queues, maps, and `follow`. Ten kills, wipes, pauses and blackouts | All kept | All kept |
+| The sixteen bugs' Python scripts. Bug 2's second is adapted, since the old process now stops | No anomaly | Bug 2's first cried wolf; see below. No other anomaly |
 
 \* One more for the default plan with new clients.
 
 The pops that were 8 s late had their node cut off, and got their error then. While the checks were being written, one run of the default plan on 3 nodes (seed 41) also failed on finding 28.
+Bug 2's first script takes any counter that differs from the number of `INCR`s sent for one applied twice. It named 24, and the three that it printed were one *short*, after an `UNKNOWN`. A copy that allows just that found nothing in three runs.
 The Python client is a throwaway, and had no planted bug. It is all that tried the library's waiting and collections here. No Python member was cut off, but by freezing the majority.

@@ -3,7 +3,7 @@
 **Decision.** Besides the simulator, we test [the promises](../docs/promises.md) on real processes, with a program that shares no code with Harbor (`crates/audit`).
 We repeat it after each batch of changes. These audits are our own: most were run by one of us who had not written the code, and nobody outside the project has audited Harbor.
 
-**Outcome.** No history that the audit recorded had a wrong answer, unless we had planted the bug. It found long waits, needless refusals, and faults in our tools: [28 findings](#findings), of which some still stand.
+**Outcome.** No history that the audit recorded had a wrong answer, unless we had planted the bug. It found long waits, needless refusals, and faults in our tools: [29 findings](#findings), of which some still stand.
 That is weaker evidence than it sounds. After six such audits, one reading of the code with intent to break it found [sixteen bugs](sixteen-bugs.md), five of them wrong answers. So we now do both.
 
 ```sh
@@ -118,7 +118,7 @@ Times are the longest waits. The audit allows 12 s, which is more than any promi
 ### Not fixed when last measured
 | | Finding | Evidence | Where it stands |
 |--:|---|---|---|
-| 1 | **A minority that turns very slow can hold up healthy nodes** (`crawl`) | [At first](audit-runs.md#the-fifth-audit), over 20 s. [Later](audit-runs.md#after-the-sixteen-bugs), 14.8 and 12.9 s on nodes that were not slowed. [Under the ring](audit-runs.md#after-the-ring), 3 of 13 runs failed on an overfull machine, and [then four](audit-runs.md#after-snapshots-procedures-and-the-lease) while another test flooded the disk | Eased several times: [slow nodes](slow-nodes.md#a-minority-that-turns-very-slow-at-once), [stability](stability.md#the-crawl), [slow members](slow-members.md). It passes on a quiet machine. Not shown to be cured on an overfull one |
+| 1 | **A minority that turns very slow can hold up healthy nodes** (`crawl`) | [At first](audit-runs.md#the-fifth-audit), over 20 s. [Later](audit-runs.md#after-the-sixteen-bugs), 14.8 and 12.9 s on nodes that were not slowed. [Under the ring](audit-runs.md#after-the-ring), 3 of 13 runs failed on an overfull machine, and [then four](audit-runs.md#after-snapshots-procedures-and-the-lease) while another test flooded the disk | Eased several times: [slow nodes](slow-nodes.md#a-minority-that-turns-very-slow-at-once), [stability](stability.md#the-crawl), [slow members](slow-members.md). **Not cured.** With the new rule, [1 of 4 runs failed](audit-runs.md#after-waiting-and-collections), at a load of about 21: in its last crawl, 99 requests on nodes that were not slowed waited 12 to 15.4 s |
 | 2 | **Undeclared bodies on hot keys wait long under overload** | [1,500 clients on 3 nodes](audit-runs.md#after-the-sixteen-bugs): 16.1 s. Most of the late requests were such bodies. They committed, unless their node was killed first, and no library body had over 6 retries | No promise bounds that wait |
 | 3 | **A few bodies that discover hot keys hold up all who want those keys** | [On 120 nodes](audit-runs.md#the-fourth-audit), declared transactions on the ten keys waited about 0.1 s at most in a calm second. Beside 100 discovering bodies a second they waited 7.7 s with no fault, and 32 s with faults on a busier machine. The bound on retries held | [Eased](discovery.md#hot-keys). After a storm, some still waited 6 to 11 s |
 | 4 | **Two faults in a row between distant sites make requests wait over 12 s** | [Seven requests](audit-runs.md#the-sixth-audits-repeats) on two nodes that were isolated for some 7 s, too short to give up. Within 1.5 s of the healing three others were killed: 13.4 s, and 12.9 s later. Across two cuts, 18.4 s. They committed | The promises allow it. It is the price of a hub in each site: every node holds a role, so nearly every fault pauses everyone. On `50d1c95` the same kill paused nobody |
@@ -128,6 +128,7 @@ Times are the longest waits. The audit allows 12 s, which is more than any promi
 | 8 | **Bursts of large values on 4 of 7 distant nodes cost a view change** | [Once](audit-runs.md#after-snapshots-procedures-and-the-lease), at a load of 85. Nothing was refused or lost | Cause unknown. Five later runs had none |
 | 9 | **Cut-off nodes gave up late** | [The whole machine stalled](audit-runs.md#the-sixth-audits-repeats) for some 7 s, probably on its disk. A node does not count time for which it did not run, so they gave up after 12.8 s in the default plan, and 9.3 to 9.9 s in the flaps | That cause is inferred from the timing. One failure on 9 nodes, at 9.09 s against a limit of 9, was at another time, and is unexplained |
 | 28 | **`KEYS` is slow beside hidden data, so a node that is cut off meanwhile refuses it late** | [Three minutes of large collections](audit-runs.md#after-waiting-and-collections) leave some 200 MB on each disk, probably most of it tokens' replies. A listing then takes 1 to 8 s on a busy machine. Two had run for 4 and 5 s when their node lost its majority, and got `TRYAGAIN` 8 s later: 12.2 and 13.0 s | No promise bounds it: the lease counts from the fault, and `KEYS` reads every value. We left the audit's limit as it is, so a long run with `--collectors` can fail on this |
+| 29 | **A cold start that begins just before the lease ends makes requests wait over 12 s** | [Nine of 13 nodes](audit-runs.md#after-waiting-and-collections) were killed, five of them wiped. A view began some 7.6 s after the requests were sent, and took 5.2 s to recover: 13.6 s, and they committed. A blocking pop was among them | The fourth promise allows it, since a view that begins renews the lease |
 
 ### Fixed
 | | Finding | Evidence | Fix |

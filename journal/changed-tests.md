@@ -84,3 +84,11 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | A repaired disk ends a frozen twin; the Redis checker may search 16 times as long | Yes. No assertion changed, though a twin no longer returns after a repair |
 | Standbys and slow holders in the views' tests; exact counts of retries; the sites that get a hub; the split root's tests | They follow changes of design. No promise lost a check |
 | Calls in doubt; snapshots in stories; traps 35 and 38; the rot story; the starving writer; new random draws; the stability check | Yes, or stricter, by reading |
+
+### Up to `53dc0c7`
+[The third reading](review-of-fixes.md) judged the rest. These are its own changes.
+
+| Changed test | As strict? |
+|---|---|
+| Random runs: a waiter's retries, and `DeadlineMissed` after a cancel | Stricter, by reading |
+| Random runs: the last walk is never dropped | Yes, by reading. Its limit, checks and draws are the same, and earlier walks are still dropped |
