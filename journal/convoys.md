@@ -1,6 +1,6 @@
 # Convoys: why the peak held up cold work
 
-**Decision.** Past its limit `shift-peak` now costs only the hottest objects. Five rules changed.
+**Decision.** Past its limit `shift-peak` now costs mainly the hottest objects. Five rules changed.
 
 1. An object that three hot turns hold is hot itself.
 2. A *follower*, which wants no hot object but meets a hot turn, waits in a plain list, and the root does not count it.
@@ -9,7 +9,8 @@
 5. A hub's window is 600 requests. It was 400.
 
 At the full rate, cold work had a p99 of 4 to 7 s, and now has about 0.5 s. **The peak itself is still not held** on these machines: 137,000 of 150,000 a second commit.
-[Many machines](many-machines.md) has the pairs against the first version.
+Where hosts steal a seventh of all time, everything is overloaded, and cold work still waits for seconds. And the first version's cold work had 0.2 s, on quick hosts and on one machine.
+[Many machines](many-machines.md#the-latest-pairs) and [one](one-machine.md#the-latest-pairs) have the pairs against it.
 
 All runs are on 24 virtual machines of 4 EPYC cores in 3 sites, with 1 million objects, and last 3 to 5 s. Two sets of machines took part, and their hosts stole 0 to 18%, by the minute.
 Each row is one run, so trust only large differences. Runs that looked for causes skipped the check of the history; those of the chosen rules were verified.

@@ -1,6 +1,6 @@
 # Failovers on real machines
 
-**Outcome.** No fault gave a wrong answer, but **no role holder's failure meets the target of 0.35 s** on the machines that we had. A killed root costs 0.5 to 0.7 s, a killed hub 0.9 and a paused root 1.2 to 1.8,
+**Outcome.** No fault gave a wrong answer, but **no role holder's failure meets the target of 0.35 s** on the machines that we had. A killed root costs 0.5 to 0.7 s, a killed hub 0.6 to 0.9 and a paused root 1.1 to 1.8 (with [the latest pair](many-machines.md#the-latest-pairs)),
 where every machine has time to spare. Where one has not, the backlog of the pause lasts for many seconds. We cut four needless waits, and left the timeouts alone.
 
 Three sets of 24 virtual machines of 4 EPYC cores ran 600 nodes, mostly on a million objects. In every set some machines lost 15 to 25% of their time to their hosts, for minutes on end.

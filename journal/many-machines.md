@@ -1,9 +1,35 @@
 # The main job on 24 machines
 
-**Outcome.** 600 nodes hold the flat job's 150,000 transactions a second, and the peaked job's only where the machines are quick. We aimed at 0.7 times the first version's p99, and **missed**: it is 0.70 to 0.91 times.
+**Outcome.** 600 nodes hold the flat job's 150,000 transactions a second, and the peaked job's only where the machines are quick. We aimed at 0.7 times the first version's p99, and **missed**: it is 0.78 to 0.89 times.
 Which machines we are given matters more than any change of ours. We have had no quiet set since the redesign.
 
-## Against 07b6fc3
+## The latest pairs
+07b6fc3 and acedee0 in turn, for 8 s on 1 million objects, all verified ([data](../results/reference-pairs-latest.csv)). Figures are p50 / p99 in ms.
+At first the median machine lost under 1% of its time to its host, and the worst 10 to 20%. Ten minutes later it was 14% and 34%: those are the *bad* hosts.
+
+| | 07b6fc3 | acedee0 | Target |
+|---|---|---|---|
+| `shift-change` | 56 / 88, 72 / 133, 72 / 154 | 46 / 69, 60 / 119, 65 / 136 | 0.7 times: **missed** |
+| ... processor time a commit | 198 to 200 µs | 226 to 237 µs | |
+| `shift-peak` | 87 / 4,461, 1% refused; cold work 173 | No pair: a machine was lost. [A draft](convoys.md), half an hour before, gave up 3.8% in 20 s; cold work 522 | **Missed** |
+| ... on bad hosts | 79 and 61% refused | 15, 18 and 12% given up; cold work waits 8 s or more | **Missed** |
+| ... there, as procedures | | 10% given up | |
+| ... there, at 0.6 of the rate | 14 and 1.8% refused | 0.1% given up, twice; p99 7.8 s | |
+| `one-berth`'s storm, half an hour before | 0.58 s | Drafts: 0.69 s, and in noisier minutes 0.85 to 1.4 | 0.3 s: **missed** |
+
+So the new code is far steadier where hosts are bad. **On quick hosts the first version may do the peak better,** as it [does on one machine](one-machine.md#the-latest-pairs).
+Without the raised priority the flat job was not held on the bad hosts (1,044 / 3,053). We have no run with it from that time, so that says little.
+
+On the quick hosts, in one pair of `failovers.toml`, the longest waits were these. a57ce35 is the code before [the cuts](failovers.md#what-we-cut) and the wider window.
+
+| | A hub killed | The root paused | The root killed |
+|---|--:|--:|--:|
+| a57ce35 | 0.78 s | 1.43 s | 0.75 s |
+| acedee0 | 0.59 s | 1.12 s | 0.46 s |
+
+The overloaded peak had no view change in four runs at the full rate, and one in two runs at 0.6, on the bad hosts. We did not find out why.
+
+## Earlier pairs
 In turn on one slow set: 24 virtual machines of 4 EPYC cores, with round trips of 3 ms inside a site and 4 between. The median machine lost 0.1 to 2.4% of its time to its host, and the worst 2 to 18%.
 Runs are of 8 or 12 s, all verified, with the role holders' raised priority ([data](../results/reference-pairs.csv)). The new code is c7fe3fb or 229c045. Figures are p50 / p99 in ms.
 
@@ -29,7 +55,7 @@ The new code alone, one run each unless there are two figures:
 
 - **The gain is in the log,** which takes 34 to 58 ms where it took 50 to 65. Objects travel 2 to 6 ms longer, since they wait for the tick.
 - **A commit costs 250 µs of processor time, where it cost 220.** That is the price of more epochs, and of no pace inside a cell. On hosts like these it is also what the peak lacks: even as procedures it kept the machines 54 to 83% busy, with no one thread over 0.65 of a core.
-- **Past its limit the peak holds up cold work,** at the hubs' admission queues. [The ring's entry](ring-on-real-machines.md#what-is-left) has what we tried.
+- **Past its limit the peak held up cold work,** at the hubs' admission queues. [We found why](convoys.md) later.
 - **Views changed with no fault** in all three runs of the overloaded peak on drafts, and in none of the three above. Each time [a role holder was taken for slow](slow-holders.md).
 - On an earlier set, with round trips of 2 ms, the flat job had p99s of 162, 165, 216, 451, 166 and 233 ms under 07b6fc3. With the bugs fixed and the code rearranged it had 187, 243 and 174; with the log by origin too, 160, 102, 930 and 187.
 

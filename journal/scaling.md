@@ -2,6 +2,7 @@
 
 **Outcome.** We aim at 500,000 a second on 48 machines, and **miss** it: 300,000 is held, and about 380,000 is committed of 500,000. We blamed first the packets between hubs, and then the root.
 [Splitting the root](slices.md) gave only 1.03 to 1.18 times the rate, and is gone. The first limit is now the hubs' window, and behind it are hosts that steal time.
+The window has since gone from 400 to [600](convoys.md#the-window). We have not run 48 machines with that.
 
 ## The latest runs
 At db5dd96, with 5 s measured and a deadline of 3 s, on 2 million objects with the hot range grown with the rate. The hosts stole up to 15%. One run each, all verified.
@@ -14,7 +15,7 @@ At db5dd96, with 5 s measured and a deadline of 3 s, on 2 million objects with t
 | 500,000 | 800 | 415,000 | behind | 0.63 | 0.53 |
 
 No node is full. A request keeps its place in the window for about 50 ms on these hosts, so 400 places pass 8,000 a second at each hub, which is 384,000. With 800 places objects took 37 ms to travel, not 23, and the log 100, not 63.
-We [kept 400](ring-on-real-machines.md#what-is-left). [A slower set](many-machines.md#against-07b6fc3) held 75,000 on 6 machines, and neither 150,000 on 12 nor 300,000 on 24.
+We [kept 400](ring-on-real-machines.md#what-is-left) then. [A slower set](many-machines.md#earlier-pairs) held 75,000 on 6 machines, and neither 150,000 on 12 nor 300,000 on 24.
 
 ## Few nodes on each of 102 machines
 The reference cluster hides the hop from member to hub. Here the flat job's 600 nodes were six to a machine, on 48 machines of 4 cores and 54 of 2, with 1 million objects. One run of 5 or 6 s each, all verified.
