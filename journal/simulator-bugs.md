@@ -177,3 +177,15 @@ To see that the mend for 50062700 was as strict, we planted faults, and let all 
 The old check and the new differ in two seeds. In each a one-way cut came 0.2 s before the first partial one, and the node refused 7.01 s after it, just past the 7 s that the check has always asked for.
 With nothing planted, 50062700, those 6,000 skewed seeds and those 1,000 ordinary ones pass.
 After the later mends, the counts for giving up 1, 2 and 4 s early were the same: 21 for 23, 77 and 124 of 1,500.
+
+## The campaigns after waiting and collections
+Of every eight batches of seeds, three were ordinary, two had `--waiting`, and one each `--collections`, `--long-partitions` or `--stand-ins`. Batches that were still running when a campaign ended have no verdict, and are not counted.
+Of 48,250 seeds on 151f48b one failed, and of 29,800 on 53dc0c7 one. None had a wrong answer.
+
+| Seed | What happened | The rule now |
+|---|---|---|
+| 113102168, from an earlier run | A recovery hung. Its fetch met rot, and was never repeated, since members' repeated reports were longer than a packet and kept the links busy | A busy link puts off a repeat for 32 timeouts at most. The first mend hung seed 260250854 |
+| 320820203 | A recovery hung in the same way. A new home was copying a table from a node that restarted, and whose reports then kept that link busy | The same bound. The home then rebuilds from the log |
+| 301140316 | A stall's backlog passed [the memory limit](large-values.md) as a new view began | A hub says that there is room only once the homes have been heard |
+
+The two hangs have one cause: a report that is repeated counts as traffic that something awaited may be behind. With the usual window a report must be over 1 MiB for that. We bounded both waits, and left the cause.

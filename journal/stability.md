@@ -2,6 +2,7 @@
 
 **Decision.** Stability is a property that the simulator checks on drawn workloads: [`harbor sim --stability`](../docs/workloads.md#stability). It and the stories of
 `crates/sim/tests/isolation.rs` found the six holes below. **The property does not hold yet:** 23 of 300 fresh draws break it, and 7 of those collapse. [Their causes](#why-draws-fail) are known, and not mended. None had a wrong answer.
+On 53dc0c7, of seeds 30000 to 30299, 20 of the 287 that finished in our time broke it, and 4 gave transactions up.
 
 Figures are from the simulator, on ideal machines, unless they say otherwise. The code is `crates/sim/src/stability/`.
 

@@ -4,6 +4,7 @@ use crate::*;
 use harbor_core::MessageKind;
 use harbor_core::Rare;
 use harbor_core::client::Failure;
+use harbor_core::views::Command;
 use harbor_sim::{Outcome, ms};
 
 fn trouble(story: &Story) -> String {
@@ -266,4 +267,25 @@ fn clients_are_not_held_for_ever_by_views_that_all_fail() {
     story.heal();
     story.settle();
     story.expect("berth", 0);
+}
+
+#[test]
+fn a_copy_is_given_up_though_its_restarted_source_keeps_the_link_busy_with_reports() {
+    let mut story = Story::with(Setup::new(5).spread(2, 3).with(|settings| {
+        settings.limits.segment_bytes = 8 << 10;
+        settings.limits.window_bytes = 1024;
+    }));
+    let (view, shard) = (story.view().id, story.view().shards[0].clone());
+    let (home, source) = (shard.standby.unwrap(), shard.home);
+    fill(&mut story, home, 2000);
+    // With one holder of the table removed and the other restarted, a new home must copy it from the first.
+    story.command(home, Command::Remove(vec![source]));
+    story.run_until("the change begins", |story| story.view().id > view);
+    let view = story.view().id;
+    story.restart(home);
+    story.run_until("another home is chosen", |story| story.view().id > view);
+    story.run_for(ms(100));
+    story.restart(source);
+    assert!(story.happens_within(ms(20_000), |story| story.reached(Rare::TableSourceFellSilent) > 0));
+    expect_filled(&mut story, 2000);
 }

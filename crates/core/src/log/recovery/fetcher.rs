@@ -20,7 +20,7 @@ const BATCH_SEGMENTS: u64 = 4;
 const ATTEMPTS: u32 = 3;
 /// Transactions, or the members' repeated reports, may keep links busy for ever. So that puts off a repeat for only
 /// so many timeouts.
-const LONGEST_WAIT: u32 = 32;
+pub(super) const LONGEST_WAIT: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct Fetcher {

@@ -7,6 +7,7 @@
 //! loaded at first, and it is *rebuilt* in the live view. New updates wait beside it until then.
 
 use super::decoder::Decoder;
+use super::fetcher::LONGEST_WAIT;
 use crate::context::Context;
 use crate::log::home::Home;
 use crate::log::objects::overlapping;
@@ -45,7 +46,7 @@ struct Copying {
     /// The old shards still to copy, with who has them; the current one last.
     sources: Vec<(usize, NodeId)>,
     from: ObjectId,
-    asked: bool,
+    asked_at: Option<Time>,
     /// When to ask for the next page or, having asked, to give up.
     until: Time,
 }
@@ -95,7 +96,9 @@ impl Loader {
         copied: Copied,
     ) {
         let copying = self.copying.get_mut(&copied.shard);
-        let Some(copying) = copying.filter(|copying| copying.asked && copying.source().1 == from) else {
+        let Some(copying) =
+            copying.filter(|copying| copying.asked_at.is_some() && copying.source().1 == from)
+        else {
             return;
         };
         let Some(through) = copied.through.filter(|through| through.next() >= self.plan.log_start) else {
@@ -106,7 +109,7 @@ impl Loader {
         replica.through = replica.through.min(through);
         replica.fill(copied.objects);
         // The source may be this very node, which must get back to its loop between pages.
-        (copying.asked, copying.until) = (false, cx.now + Duration::from_micros(1));
+        (copying.asked_at, copying.until) = (None, cx.now + Duration::from_micros(1));
         copying.from = copied.next.unwrap_or_default();
         if copied.next.is_none() && copying.sources.pop().is_some() && copying.sources.is_empty() {
             self.copying.remove(&copied.shard);
@@ -186,7 +189,7 @@ impl Loader {
         let Some(sources) = sources else { return self.start_empty(cx, view, replicas, shard) };
         cx.reached(Rare::HomeCopiedTable);
         replicas.reset(cx, shard, shards, log_id, self.plan.durable);
-        self.copying.insert(shard, Copying { sources, from: ObjectId(0), asked: false, until: cx.now });
+        self.copying.insert(shard, Copying { sources, from: ObjectId(0), asked_at: None, until: cx.now });
     }
 
     fn start_empty(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, shard: usize) {
@@ -212,9 +215,11 @@ impl Loader {
         let now = cx.now;
         for (&shard, copying) in self.copying.iter_mut().filter(|(_, copying)| copying.until <= now) {
             let (old, source) = copying.source();
-            if copying.asked {
-                // The page may be behind others on a busy link.
-                copying.until = cx.outbox.busy_at(source) + cx.settings.timing.suspect_after * 2;
+            if let Some(asked_at) = copying.asked_at {
+                // The page may be behind others on a busy link. But a source that has restarted may keep it busy for good.
+                let timeout = cx.settings.timing.suspect_after;
+                copying.until =
+                    (cx.outbox.busy_at(source) + timeout * 2).min(asked_at + timeout * LONGEST_WAIT);
                 given_up.extend((copying.until <= now).then_some(shard));
                 continue;
             }
@@ -223,7 +228,7 @@ impl Loader {
                 source,
                 CopyRequest { shard, source: table, from: copying.from, durable: self.plan.durable },
             );
-            (copying.asked, copying.until) = (true, now + cx.settings.timing.suspect_after * 2);
+            (copying.asked_at, copying.until) = (Some(now), now + cx.settings.timing.suspect_after * 2);
         }
         for shard in given_up {
             cx.reached(Rare::TableSourceFellSilent);
