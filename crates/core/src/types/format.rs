@@ -16,11 +16,13 @@ impl Format {
     pub const FIRST: Format = Format(26);
     /// A checkpoint's entry in a block may leave out its epoch.
     pub const SHORT_CHECKPOINTS: Format = Format(27);
+    /// The messages and values that the fixes in `journal/bugs/` added.
+    pub const FIXES: Format = Format(28);
 
     /// The oldest that a cluster may use, if this build is to be one of its nodes.
     pub const OLDEST: Format = Format(26);
     /// The newest that this build speaks. A new cluster begins with it.
-    pub const NEWEST: Format = Format(27);
+    pub const NEWEST: Format = Format(28);
 
     /// For a build that speaks formats up to `newest`: why it cannot be part of a cluster in this one.
     pub fn objection(self, newest: Format) -> Option<String> {
