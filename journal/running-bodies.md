@@ -2,7 +2,7 @@
 
 **Decision.** The thread that runs a node's loop runs bodies too, under an alarm. Each run has a stack of its own, and is suspended
 while it waits, so it holds no thread. Threads are only for bodies that run long or block, and a node has 32 for those. A body is
-charged only while it has one.
+charged only while it computes or blocks.
 
 ## The problem
 A body is the user's code. It may take a microsecond, block while it discovers an object, or never return, and the
@@ -30,6 +30,7 @@ a millisecond at most before it looks at its sockets again. A `timerfd` is set t
 after the last. A watchdog thread sleeps on that timer. If it rings, the watchdog takes the loop, and passes it to another worker
 when there is a job. It runs no body itself, so the loop goes on even when every worker is taken.
 
+- Each takeover reads the sockets and the disk once, since the next poller may be lost in its first job too. If a run overran, callbacks have the next time slice.
 - Idle workers leave after two seconds, so a member normally has one, and the watchdog.
 - Submitting from a callback or timer is a push onto a list: the loop is signalled only if it is asleep.
 - A body may not submit. The inner transaction would commit once for each run of the outer, even if that failed; we saw seven times.
@@ -80,6 +81,22 @@ when a thread comes to it. Its body has not been called, so that is no retry.
 
 The simulator had endless threads, which is why it saw none of this. It now shares them out as the driver does, and four random runs in seven have only 1 to 4. Of 6,000 seeds, a run started over
 in 933, and stood aside in 362. With the old rules planted (`WaitOnThreads`), seed 0 fails.
+
+## What a body is charged
+By the wall clock, 32 bodies that share one core or one GIL each pay for all, and all fail together. So the driver tells the node what to charge (`runtime/charging.rs`).
+
+- **Computing** is measured by the thread's processor clock, while the body's own code runs. A script's second is counted by the same stopwatch, and by nothing else.
+- **Blocking** is sampled, 10 to 25 times a second. If `/proc` shows the thread asleep, the body pays for the time since the last look. A thread that waits for a core is not asleep.
+- **A wait for the GIL** is a sleep on an address inside CPython's `_PyRuntime`, and `/proc` shows that address. It is not charged.
+- Without `/proc`, a body that is found running at a look pays by the wall clock. So do waits for the GIL where the C library is not a 64-bit glibc.
+
+| Option | Verdict |
+|---|---|
+| Processor time alone | A body that blocks for ever is never given up |
+| The wall clock, less the kernel's count of waits for a core | It misses the GIL, a stopped process and a stalled host |
+| Start no body while those that run are short of a core | Then one endless script on a busy machine stops every short command |
+
+A turn is still timed by the wall clock. A body that is starved of a core for longer than the longest turn loses that turn, and runs again if what it read has changed.
 
 ## What it costs the user
 A body must hold no lock across a call on its `Tx`, and the compiler cannot say so. Another body on that thread may want the lock, and then both are stuck for good.

@@ -10,6 +10,7 @@ mod body;
 mod collections;
 mod errors;
 mod fork;
+mod gil;
 mod interpreter;
 mod node;
 mod requests;
@@ -27,4 +28,10 @@ mod native {
     use crate::interpreter::{is_in_body, prepare_for_exit};
     #[pymodule_export]
     use crate::node::{Node, log_to_stderr};
+
+    #[pymodule_init]
+    fn init(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        crate::gil::locate();
+        Ok(())
+    }
 }

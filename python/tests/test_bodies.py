@@ -1,6 +1,7 @@
 """Bodies: their results and exceptions, and what they keep while they are suspended."""
 
 import asyncio
+import contextlib
 import contextvars
 import gc
 import sys
@@ -156,6 +157,37 @@ def test_a_body_that_swallows_its_end_commits_nothing(node: Harbor, stubborn: bo
     while ended.acquire(timeout=0.5):
         pass
     assert node.atomically(add_one) == 1
+
+
+def test_a_body_is_not_charged_while_it_waits_for_the_gil(node: Harbor) -> None:
+    all_began = threading.Barrier(30)
+
+    def plan(number: int, tx: Tx) -> None:
+        with contextlib.suppress(threading.BrokenBarrierError):
+            all_began.wait(timeout=2)
+        end = time.thread_time() + 0.25
+        while time.thread_time() < end:
+            pass
+        tx.set(f"plan:{number}", 1)
+
+    for pending in [node.submit(partial(plan, n), writes=[f"plan:{n}"]) for n in range(30)]:
+        pending.wait()
+
+
+def test_a_body_that_blocks_is_given_up_while_another_thread_has_the_gil(node: Harbor) -> None:
+    never, is_over = threading.Event(), threading.Event()
+
+    def compute() -> None:
+        while not is_over.is_set():
+            pass
+
+    threading.Thread(target=compute).start()
+    try:
+        with pytest.raises(harbor.TimeLimit):
+            node.atomically(lambda tx: never.wait())
+    finally:
+        is_over.set()
+        never.set()
 
 
 def test_a_deadline_turns_away_one_that_waits(node: Harbor) -> None:

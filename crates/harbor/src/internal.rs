@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-pub use crate::body::interpreter_lock::keep_interpreter_lock;
+pub use crate::body::handle::RunHandle;
+pub use crate::body::interpreter_lock::{keep_interpreter_lock, locate_interpreter_lock};
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
 pub use harbor_core::ObjectId;

@@ -33,7 +33,8 @@
 //!   meanwhile. So, as across an `.await`, **a body must hold no lock across a call on its [`Tx`]**.
 //! - One that blocks or runs long holds up the node for two milliseconds at most, but takes one of its
 //!   [`MAX_BUSY_BODIES`] threads until it returns, and bodies that were suspended there wait or start over. Past the
-//!   time limit (five seconds by default) its transaction fails with [`Failure::TimeLimit`].
+//!   time limit (five seconds by default) its transaction fails with [`Failure::TimeLimit`]. Waiting for an object,
+//!   a thread or a core does not count.
 //! - A body whose condition does not hold yet calls [`Tx::retry`], and runs again once something that it read is different.
 //!   [`Tx::or_else`] composes alternatives, and [`Harbor::follow`] gives a key's values as they change.
 //! - A body cannot submit a transaction ([`Error::Nested`]). A callback can, but cannot wait for one

@@ -48,7 +48,7 @@ pub const BATCH_TIME: Duration = Duration::from_millis(5);
 /// Compiling cannot be interrupted, and its worst case is quadratic.
 pub const SCRIPT_BYTES: usize = 128 << 10;
 pub const SCRIPT_MEMORY: usize = 64 * MIB;
-/// Not counting time spent waiting for objects.
+/// Of processor time.
 pub const SCRIPT_TIME: Duration = Duration::from_secs(1);
 /// How often a script gets a dry run to find its undeclared keys, for how long, and how many it may guess each time.
 pub const DRY_RUNS: usize = 2;
@@ -56,7 +56,7 @@ pub const DRY_RUN_TIME: Duration = Duration::from_millis(10);
 pub const DRY_RUN_KEYS: usize = 16;
 /// Of a script's result, of JSON and MessagePack, and of a pattern's backtracking.
 pub const NESTING: usize = 128;
-/// How long `EVALSHA` knows a script that was only given to `EVAL`. `SCRIPT LOAD` is for good.
+/// How long, at least, `EVALSHA` knows a script after its last `EVAL`. `SCRIPT LOAD` is for good.
 pub const SCRIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
 
 /// A `WATCH` on a missing key holds for at least half of this. After that its `EXEC` may fail without cause.

@@ -30,10 +30,9 @@ impl LocalMember {
         }
     }
 
-    pub fn excuse_body(&mut self, cx: &Context, id: RunId, span: Duration) {
+    pub fn charge_body(&mut self, cx: &Context, id: RunId, span: Duration) {
         if let Some(run) = self.run(id) {
-            run.book_time(cx);
-            run.spent = run.spent.saturating_sub(span);
+            run.charge(cx, span);
         }
     }
 

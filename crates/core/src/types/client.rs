@@ -10,7 +10,7 @@
 //!
 //! After a `Run` or a `Resume`, the driver says when a thread takes the body up
 //! ([`Node::body_begins`](crate::Node::body_begins)). Only from then until its next step is the body charged
-//! for its time.
+//! for its time: by the clock, unless the driver knows better ([`Node::charge_body`](crate::Node::charge_body)).
 //!
 //! A body may end with `Step::Wait` instead. `Abandon` follows, and some time later another `Run`.
 //!

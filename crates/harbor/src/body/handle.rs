@@ -1,5 +1,6 @@
 //! How a run and its driver reach each other: the run pauses, and the driver abandons or wakes it.
 
+use super::stopwatch::Stopwatch;
 use crate::encoding::keys::Names;
 use harbor_core::client::{Objects, Step};
 use std::sync::Arc;
@@ -9,15 +10,15 @@ use std::time::Duration;
 /// Why a body is suspended.
 pub enum Pause {
     /// It waits for the node's answer to this step, for which it has named these keys.
-    /// The body itself has run for so long since its last step, if this is not its first.
-    Step(Step, Names, Option<Duration>),
+    Step(Step, Names),
     /// It waits in [`Tx::block_on`](crate::Tx::block_on). Its handle will say when to resume it, with no objects.
     Waker,
 }
 
-/// Lets other threads abandon a run, or wake it.
+/// Lets other threads abandon a run, wake it, or time it.
 pub struct RunHandle<F: ?Sized = dyn Fn() + Send + Sync> {
     abandoned: AtomicBool,
+    pub(super) stopwatch: Stopwatch,
     on_wake: F,
 }
 
@@ -26,7 +27,7 @@ pub(super) type Yielder = corosensei::Yielder<Objects, Pause>;
 impl RunHandle {
     /// `on_wake` is called, from any thread and perhaps needlessly, when a [`Pause::Waker`] may be over.
     pub fn new(on_wake: impl Fn() + Send + Sync + 'static) -> Arc<RunHandle> {
-        Arc::new(RunHandle { abandoned: AtomicBool::new(false), on_wake })
+        Arc::new(RunHandle { abandoned: AtomicBool::new(false), stopwatch: Stopwatch::default(), on_wake })
     }
 
     /// Makes every further call on the run's [`Tx`](crate::Tx) fail.
@@ -36,6 +37,16 @@ impl RunHandle {
 
     pub fn is_abandoned(&self) -> bool {
         self.abandoned.load(Ordering::Relaxed)
+    }
+
+    /// What the body's own code has used so far.
+    pub fn processor_time(&self) -> Duration {
+        self.stopwatch.read()
+    }
+
+    /// Whether the body keeps its thread asleep just now, by its own doing.
+    pub(crate) fn is_blocked(&self) -> bool {
+        self.stopwatch.is_blocked()
     }
 
     pub(super) fn waker(self: &Arc<RunHandle>) -> std::task::Waker {

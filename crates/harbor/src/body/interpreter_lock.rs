@@ -2,7 +2,12 @@
 //!
 //! No body of Rust's takes one, and so none of this affects them.
 
+use crate::os::{Activity, OsThread};
 use std::cell::Cell;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+static ADDRESSES: OnceLock<Range<usize>> = OnceLock::new();
 
 thread_local! {
     static RELEASE: Cell<Option<fn()>> = const { Cell::new(None) };
@@ -11,6 +16,20 @@ thread_local! {
 /// Has `release` called on this thread once it has no more bodies to run, or must see to its sockets.
 pub fn keep_interpreter_lock(release: fn()) {
     RELEASE.set(Some(release));
+}
+
+/// Says where in memory the lock lies. A body is not charged while its thread sleeps on one of these addresses.
+pub fn locate_interpreter_lock(addresses: Range<usize>) {
+    ADDRESSES.get_or_init(|| addresses);
+}
+
+/// For a thread that was just found asleep: whether that may have been for the lock.
+pub(super) fn may_keep_waiting(thread: OsThread) -> bool {
+    ADDRESSES.get().is_some_and(|addresses| match thread.activity() {
+        Some(Activity::Asleep { first_argument }) => addresses.contains(&first_argument),
+        Some(Activity::Runnable) => true,
+        None => false,
+    })
 }
 
 pub(crate) fn is_held() -> bool {

@@ -10,6 +10,7 @@ mod object;
 mod parts;
 pub(crate) mod run;
 pub(crate) mod stack;
+mod stopwatch;
 mod tx;
 mod values;
 mod waiting;

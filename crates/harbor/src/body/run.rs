@@ -40,16 +40,13 @@ impl<T> Run<T> {
         let for_tx = handle.clone();
         let coroutine = Coroutine::with_stack(stack, move |yielder: &Yielder, objects| {
             // SAFETY: `tx` is only lent to the body, and ends within this call.
-            let mut tx = unsafe { Tx::new(yielder, hasher, for_tx, objects) };
+            let mut tx = unsafe { Tx::new(yielder, hasher, for_tx.clone(), objects) };
+            for_tx.stopwatch.start();
             let result = catch_unwind(AssertUnwindSafe(|| body(&mut tx)));
             let result = result.unwrap_or_else(|panic| Err(Error::Panicked(panic_message(&*panic))));
-            match result {
-                Err(Error::Retry) => return (tx.wait(), result),
-                Err(_) => tx.rollback(),
-                Ok(_) => {}
-            }
-            let listed = tx.list_garbage().inspect_err(|_| tx.rollback());
-            (tx.finish(), listed.and(result))
+            let end = conclude(tx, result);
+            for_tx.stopwatch.stop();
+            end
         });
         Run { coroutine: Some(coroutine), handle }
     }
@@ -79,6 +76,17 @@ impl<T> Run<T> {
             coroutine.force_unwind();
         }
     }
+}
+
+/// The last step of a body that has returned.
+fn conclude<T>(mut tx: Tx, result: Result<T>) -> (Step, Result<T>) {
+    match result {
+        Err(Error::Retry) => return (tx.wait(), result),
+        Err(_) => tx.rollback(),
+        Ok(_) => {}
+    }
+    let listed = tx.list_garbage().inspect_err(|_| tx.rollback());
+    (tx.finish(), listed.and(result))
 }
 
 impl<T> Drop for Run<T> {

@@ -5,6 +5,7 @@ mod cpu_load;
 mod epoll;
 mod pool;
 mod private_file;
+mod thread;
 mod wakeup;
 
 #[cfg(feature = "faults")]
@@ -14,4 +15,5 @@ pub(crate) use cpu_load::CpuLoad;
 pub(crate) use epoll::{EACH_SIGNAL, Epoll, Events, READABLE, Readiness, WRITABLE};
 pub(crate) use pool::BlockingPool;
 pub(crate) use private_file::write_private;
+pub(crate) use thread::{Activity, OsThread};
 pub(crate) use wakeup::{EventFd, TimerFd};

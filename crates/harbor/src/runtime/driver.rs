@@ -23,6 +23,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::SyncSender;
+use std::time::Duration;
 
 pub(crate) struct Driver {
     pub node: Node,
@@ -35,6 +36,7 @@ pub(crate) struct Driver {
     pub scans: FxHashMap<ScanId, SyncSender<Result<Page, ScanFailure>>>,
     config: Arc<Config>,
     clock: Clock,
+    pub(super) turn_deadline: Duration,
     pub(super) inbox: Arc<Inbox>,
     pub(super) procedures: Arc<Procedures>,
     timers: Timers,
@@ -106,6 +108,7 @@ impl Driver {
             stats: TransactionStats::new(config.settings.slow_after()),
             scans: FxHashMap::default(),
             clock,
+            turn_deadline: timing.turn_deadline,
             inbox: inbox.clone(),
             procedures: procedures.clone(),
             timers: Timers::default(),
@@ -214,6 +217,7 @@ impl Driver {
         if now < self.poll_at {
             return;
         }
+        self.charge_running_bodies(now);
         let mut effects = std::mem::take(&mut self.effects);
         self.poll_at = self.node.poll(now, &mut effects);
         self.note_format();
@@ -276,7 +280,7 @@ impl Driver {
         let Ok(Resources { net, disk, .. }) = &mut self.resources else { return };
         net.flush(self.clock.now());
         // Submitting a write seldom blocks, so a plain member does it on this thread, and saves waking another.
-        disk.start(|task| self.workers.call(task));
+        disk.start(|task| self.workers.call_first(task));
     }
 
     /// Adapts the batch intervals to the load on the machine.

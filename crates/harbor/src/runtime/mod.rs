@@ -8,6 +8,7 @@
 
 mod cancel;
 mod capacity;
+mod charging;
 mod driver;
 mod inbox;
 mod procedures;

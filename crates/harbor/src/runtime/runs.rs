@@ -8,6 +8,7 @@ use harbor_core::Time;
 use harbor_core::client::{Objects, RunId, TxnId};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 #[derive(Default)]
 pub(crate) struct Runs {
@@ -42,13 +43,20 @@ pub(super) struct Running {
     pub handle: Arc<RunHandle>,
     /// The worker that has its stack. `None` until it starts.
     pub worker: Option<WorkerId>,
-    /// When that worker last came to it.
-    pub taken_up: Time,
+    pub account: Account,
     /// What it is to go on with.
     pub objects: Objects,
     pub waits_for_waker: bool,
     /// Its waker has been called since it last waited for that.
     pub woken: bool,
+}
+
+/// What a run has been [charged](super::charging) for.
+#[derive(Default)]
+pub(super) struct Account {
+    computed: Duration,
+    /// When its thread was last looked at, or took it up.
+    pub looked_at: Time,
 }
 
 /// What a worker needs to start a run, or to resume it.
@@ -95,5 +103,14 @@ impl Running {
             Some(worker) => workers.resume(worker, self.id),
             None => workers.withdraw(self.id),
         }
+    }
+}
+
+impl Account {
+    /// How much of `computed`, the run's total, is new.
+    pub fn settle(&mut self, computed: Duration) -> Duration {
+        let new = computed.saturating_sub(self.computed);
+        self.computed += new;
+        new
     }
 }

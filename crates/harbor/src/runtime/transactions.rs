@@ -2,7 +2,7 @@
 
 use super::driver::Driver;
 use super::inbox::Input;
-use super::runs::{Open, Running, Task};
+use super::runs::{Account, Open, Running, Task};
 use super::submission::{Returned, Submission};
 use super::workers::WorkerId;
 use crate::body::handle::{Pause, RunHandle};
@@ -33,11 +33,11 @@ impl Driver {
 
     pub(super) fn handle_call(&mut self, now: Time, call: Call) {
         match call {
-            Call::Run(id, objects, thread) => self.start_run(now, id, objects, thread),
+            Call::Run(id, objects, thread) => self.start_run(id, objects, thread),
             Call::Host(id, call, objects) => match self.procedures.host(call) {
                 Some(body) => {
                     self.runs.open.insert(id.txn, Open::new(Submission::hosted(body), now));
-                    self.start_run(now, id, objects, Thread::Shared);
+                    self.start_run(id, objects, Thread::Shared);
                 }
                 None => self.node_mut().hosted_run_ended(now, id, HostedRun::Refused),
             },
@@ -73,7 +73,7 @@ impl Driver {
         }
     }
 
-    fn start_run(&mut self, now: Time, id: RunId, objects: Objects, thread: Thread) {
+    fn start_run(&mut self, id: RunId, objects: Objects, thread: Thread) {
         let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
         let inbox = self.inbox.clone();
         let handle = RunHandle::new(move || inbox.post(Input::Wake(id)));
@@ -81,7 +81,7 @@ impl Driver {
             id,
             handle,
             worker: None,
-            taken_up: now,
+            account: Account::default(),
             objects,
             waits_for_waker: false,
             woken: false,
@@ -118,7 +118,7 @@ impl Driver {
         self.runs.running(run)?;
         self.guarded(|driver| driver.node_mut().body_begins(now, run)).filter(|&goes_on| goes_on)?;
         let Open { submission, running: Some(running), .. } = self.runs.open_with(run)? else { return None };
-        running.taken_up = now;
+        running.account.looked_at = now;
         let starts = running.worker.replace(worker).is_none();
         let start = starts.then(|| (submission.body.clone(), running.handle.clone()));
         Some(Task { start, objects: std::mem::take(&mut running.objects) })
@@ -129,23 +129,22 @@ impl Driver {
         if run.is_hosted() {
             return self.end_hosted(now, run, progress);
         }
+        let running = open.running.as_mut().expect("it has this run");
+        let computed = running.account.settle(running.handle.processor_time());
         let step = match progress {
+            // The node goes by the wall clock here, so no body can block unseen between endless short pauses.
             Progress::Paused(Pause::Waker) => {
-                let running = open.running.as_mut().expect("it has this run");
                 running.waits_for_waker = true;
                 if running.woken {
                     self.wake(now, run);
                 }
                 return;
             }
-            Progress::Paused(Pause::Step(step, names, ran)) => {
+            Progress::Paused(Pause::Step(step, names)) => {
                 // A waiter may run for ever.
                 if open.waiter.is_none() {
                     names.iter().for_each(|name| open.submission.names.push(name));
                 }
-                // Each step goes over all objects so far. For thousands of discoveries that comes to seconds.
-                let took = now - open.running.as_ref().expect("it has this run").taken_up;
-                self.node_mut().excuse_body(now, run, took.saturating_sub(ran.unwrap_or(took)));
                 step
             }
             Progress::Finished(step, outcome) => {
@@ -161,6 +160,7 @@ impl Driver {
             self.node_mut().ignore_memory_limit(run.txn);
         }
         let waits = matches!(step, Step::Wait { .. });
+        self.node.charge_body(now, run, computed);
         self.guarded(|driver| driver.node_mut().body_stepped(now, run, step));
         if waits {
             self.note_wait(now, run.txn);

@@ -9,6 +9,7 @@ mod large_values;
 mod overload;
 mod procedures;
 mod processes;
+mod threads;
 mod transactions;
 mod waiting;
 

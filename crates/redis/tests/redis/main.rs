@@ -14,6 +14,7 @@ mod large;
 mod library;
 mod other_clients;
 mod readers;
+mod script_time;
 mod scripts;
 mod security;
 mod sets;

@@ -22,6 +22,7 @@ use caller::Caller;
 use dry_run::DryRun;
 use harbor::Mode;
 use sandbox::Sandbox;
+use std::time::Duration;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 
@@ -42,7 +43,7 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         false => args[1].clone().into(),
     };
     if !by_digest && !keyspace.read_only {
-        remember(keyspace, &source, Some(keyspace.after(limits::SCRIPT_RETENTION)))?;
+        remember(keyspace, &source, Some(limits::SCRIPT_RETENTION))?;
     }
     let read_only = keyspace.read_only || never_writes(&source) || command.ends_with(b"_ro");
     let outcome = DryRun::around(keyspace, |keyspace, dry_run| {
@@ -62,12 +63,14 @@ pub fn load(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     remember(keyspace, &args[2], None).map(|()| Reply::bulk(digest(&args[2])))
 }
 
-/// Stores a script that compiles. It writes only if it must, since every node may hold a copy.
-fn remember(keyspace: &mut Keyspace, source: &[u8], expires: Option<i64>) -> Outcome<()> {
-    let key = key_of(source);
-    if keyspace.get(&key)?.is_some_and(|known| known.expires.is_none() || expires.is_some()) {
+/// Stores a script that compiles, for `at_least` or for good. It writes only if it must, since every node may hold a
+/// copy. So it stores the script for twice as long, and renews it once half of that is over.
+fn remember(keyspace: &mut Keyspace, source: &[u8], at_least: Option<Duration>) -> Outcome<()> {
+    let (key, needed_until) = (key_of(source), at_least.map_or(i64::MAX, |span| keyspace.after(span)));
+    if keyspace.get(&key)?.is_some_and(|known| known.expires.is_none_or(|expires| expires >= needed_until)) {
         return Ok(());
     }
+    let expires = at_least.map(|span| keyspace.after(2 * span));
     Sandbox::with(|sandbox| sandbox.compile(source).map(drop))?;
     keyspace.put(&key, Entry::new(Kind::String, source.to_vec(), expires))
 }

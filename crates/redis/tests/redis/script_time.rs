@@ -1,0 +1,73 @@
+//! What a script's time limit counts, and for how long its text is kept.
+
+use crate::client::encode;
+use crate::cluster::Cluster;
+use harbor::NodeId;
+use harbor::internal::Fault;
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+use std::time::Duration;
+
+#[test]
+fn a_script_is_not_charged_while_it_waits_for_a_core() {
+    // The node's threads inherit this.
+    let mut one_core = CpuSet::new();
+    one_core.set(sched_getcpu());
+    sched_setaffinity(None, &one_core).unwrap();
+    let cluster = Cluster::start(1);
+    let script = "for i = 1, 1e7 do end return redis.call('incr', KEYS[1])";
+    let mut clients = Vec::from_iter((0..32).map(|_| cluster.client(0)));
+    clients[0].call(&["SCRIPT", "LOAD", script]);
+    for (number, client) in clients.iter_mut().enumerate() {
+        client.send(&encode(&["EVAL", script, "1", &number.to_string()]));
+    }
+    clients.iter_mut().for_each(|client| assert_eq!(client.reply(), ":1"));
+}
+
+#[test]
+fn a_script_is_not_charged_while_it_waits_for_the_parts_of_a_collection() {
+    let cluster = Cluster::start_with(3, |config, _| config.settings.widest_rtt_ms = Some(100.0));
+    let fields = String::from_iter((0..20_000).map(|number| format!(" f{number} 0")));
+    assert_eq!(cluster.client(0).ask(&format!("HSET stock{fields}")), ":20000");
+    let slow = Fault::Slow { nodes: Vec::from([0, 1, 2].map(NodeId)), delay: Duration::from_millis(15) };
+    cluster.nodes.iter().for_each(|node| node.internal().inject(slow.clone()).unwrap());
+    let script = "for i = 1, 60 do redis.call('hincrby', KEYS[1], 'f' .. i * 300, 1) end return 1";
+    for node in 1..3 {
+        assert_eq!(cluster.client(node).call(&["EVAL", script, "1", "stock"]), ":1");
+    }
+}
+
+#[test]
+fn making_the_reply_counts_toward_the_time_limit() {
+    // The table is empty, but slow to walk, and the result names it a million times.
+    let script = "local empty, row, rows = {}, {}, {}
+        for i = 1, 2^18 do empty[i] = 1 end
+        for i = 1, 2^18 do empty[i] = nil end
+        local map = {map = empty}
+        for i = 1, 1000 do row[i], rows[i] = map, row end
+        return rows";
+    let reply = Cluster::start(1).client(0).call(&["EVAL_RO", script, "0"]);
+    assert!(reply.contains("time limit of 1 s"), "{reply:.200}");
+}
+
+#[test]
+fn each_eval_keeps_its_script_for_a_day() {
+    const DAY: i64 = 24 * 3600 * 1000;
+    let (cluster, script) = (Cluster::start(1), "return 1");
+    let mut client = cluster.client(0);
+    client.call(&["EVAL", script, "0"]);
+    let key = [b"\xffharbor:script:", sha1_smol::Sha1::from(script).hexdigest().as_bytes()].concat();
+    // Leaves the script so long to live, and returns how long it had.
+    let age = move |left: i64| {
+        let key = key.clone();
+        move |tx: &mut harbor::Tx| {
+            let ((envelope, text), now) = (tx.get_stored(&key)?.unwrap(), tx.unix_millis());
+            tx.set_stored(&key, Some((harbor::Envelope { expires: Some(now + left), ..envelope }, &text)))?;
+            Ok(envelope.expires.unwrap() - now)
+        }
+    };
+    for left in [DAY / 24, DAY / 2, DAY - DAY / 24] {
+        cluster.nodes[0].atomically(age(left)).unwrap();
+        assert_eq!(client.call(&["EVAL", script, "0"]), ":1");
+        assert!(cluster.nodes[0].atomically(age(DAY)).unwrap() > DAY - DAY / 48);
+    }
+}

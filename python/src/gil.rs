@@ -1,0 +1,31 @@
+//! Where the GIL lies in memory, so that the node can tell a body that waits for it from one that blocks.
+//!
+//! CPython has no call for that. But from 3.10 on the GIL is a part of the exported variable `_PyRuntime`, and no lock
+//! that a program can make is.
+
+use std::ops::Range;
+
+/// If the GIL is not found, waits for it count against a body's time limit.
+pub fn locate() {
+    if let Some(addresses) = addresses_of_runtime() {
+        harbor::internal::locate_interpreter_lock(addresses);
+    }
+}
+
+#[cfg(all(target_env = "gnu", target_pointer_width = "64"))]
+fn addresses_of_runtime() -> Option<Range<usize>> {
+    const RTLD_DL_SYMENT: libc::c_int = 1;
+    let (mut info, mut symbol) = (std::mem::MaybeUninit::uninit(), std::ptr::null_mut());
+    // SAFETY: the name ends in a zero. With this flag, `dladdr1` points `symbol` at an entry of a loaded symbol table.
+    unsafe {
+        let start = libc::dlsym(libc::RTLD_DEFAULT, c"_PyRuntime".as_ptr());
+        libc::dladdr1(start, info.as_mut_ptr(), &mut symbol, RTLD_DL_SYMENT);
+        let size = symbol.cast::<libc::Elf64_Sym>().as_ref()?.st_size;
+        Some(start.addr()..start.addr() + size as usize)
+    }
+}
+
+#[cfg(not(all(target_env = "gnu", target_pointer_width = "64")))]
+fn addresses_of_runtime() -> Option<Range<usize>> {
+    None
+}
