@@ -56,7 +56,8 @@ It used to leave a cluster that looked healthy and lacked keys. Only the runbook
 | Only `status` and `/ready` | Clients still read half a state |
 | Every transaction reads it | Exact, but one more object in every transaction, for ever |
 | Hubs refuse records, as at the memory limit | They would have to know before the first record of each view, so it would enter recovery |
-| **Each node looks once, when it starts or is told to** | One read-only commit a start, and then one flag. The restore must reach every running node |
+| Each node looks once, when it starts or the command tells it to | The command must reach every running node, and [could not](bugs/08-member-serves-half-a-restore.md) |
+| **Each node looks once, when it starts or enters a view that a restore asked for** | One read-only commit a start, and then one flag. A restore costs a change of view |
 
 The mark names the backup, so running the same restore again goes on, and another is refused. Each write of a restore reads the mark as
 well. That closed a hole that we had not seen: a write that timed out and was sent again could land late, over a client's.
@@ -78,7 +79,7 @@ It shuts every client out, so one that could not finish left a dead cluster. The
 | Fail halfway, and leave it to the operator | An outage, for a limit that is meant to prevent one |
 | **Refuse a backup that is over the limit by itself; let any other pass it** | At worst a cluster holds twice its limit, and then refuses to grow as usual |
 
-`restore --abort` removes the mark and nothing else. Emptying the cluster would give a clean state, but would also delete what `--overwrite` had spared.
+`restore --abort` removes the mark, and [the parts that have no root](bugs/21-aborted-restore-breaks-collections.md), but no key. Emptying the cluster would give a clean state, but would also delete what `--overwrite` had spared.
 
 ## What is left
 

@@ -2,7 +2,7 @@
 
 use crate::api::scan::Listing;
 use crate::api::{Harbor, Snapshot};
-use crate::backup::{Contents, Restore, restore, save};
+use crate::backup::{Contents, Restore, attempt, restore, save};
 use crate::config::NodeConfig;
 use crate::error::Result;
 use harbor_core::views::Command;
@@ -59,12 +59,11 @@ impl<'a> Admin<'a> {
         save::save(self.0, file.as_ref())
     }
 
-    /// Loads a backup into a cluster of one node, which refuses clients meanwhile. A larger cluster takes the
-    /// steps of [`Admin::restore`].
+    /// Loads a backup into the cluster. Every node refuses clients meanwhile.
     ///
     /// The cluster must be empty, unless `overwrite` is set. Then keys that are not in the backup stay.
     pub fn restore_backup(self, file: impl AsRef<Path>, overwrite: bool) -> Result<Contents> {
-        restore::restore_alone(self.0, file.as_ref(), overwrite)
+        restore::restore_file(self.0, file.as_ref(), overwrite)
     }
 
     /// Hands the bytes of a backup file to `sink`, as fast as it takes them, and stops if it fails. If the cluster
@@ -86,6 +85,12 @@ impl<'a> Admin<'a> {
 
     /// The id of the restore that has begun and not finished, if there is one. Blocks for a transaction.
     pub fn unfinished_restore(self) -> Result<Option<u64>> {
-        restore::unfinished_restore(self.0)
+        attempt::unfinished(self.0)
+    }
+
+    /// Gives up an unfinished restore, and returns whether there was one. Clients then see part of the backup: each key
+    /// is whole, and either as it was or as the backup has it. This walks over all keys.
+    pub fn abort_restore(self) -> Result<bool> {
+        attempt::abort(self.0)
     }
 }

@@ -48,6 +48,9 @@ pub enum Error {
     /// The cluster holds only part of a backup. See [`Restore`](crate::backup::Restore).
     #[error("the cluster holds only part of a backup; wait for the restore to end, or run it again")]
     Restoring,
+    /// A step of a restore came too late, and changed nothing.
+    #[error("this restore is no longer under way: it was aborted or finished, or another took its place")]
+    RestoreEnded,
     /// The [`Snapshot`](crate::Snapshot) has ended early. Take a new one.
     #[error("the snapshot ended, with a change of view, a broken link or a minute of disuse; take a new one")]
     SnapshotLost,

@@ -117,7 +117,14 @@ fn a_backup_outlives_a_change_of_view_and_the_death_of_its_node() {
     let (mut bank, file) = (Bank::open(&source, 0..3), source.scratch("backup"));
     // The hub's death ends the view. The death of all takes in the node that streams, whichever it is.
     for target in ["role:hub", "all"] {
-        let has_begun = || std::fs::metadata(format!("{file}.partial")).is_ok_and(|draft| draft.len() > 0);
+        let has_begun = || {
+            let mut beside =
+                std::fs::read_dir(std::path::Path::new(&file).parent().unwrap()).unwrap().flatten();
+            beside.any(|it| {
+                it.path().to_string_lossy().starts_with(&format!("{file}.partial"))
+                    && it.metadata().is_ok_and(|draft| draft.len() > 0)
+            })
+        };
         let backup = run_until(&source, &format!("backup {file}"), has_begun);
         source.run(&format!("cluster fault kill {target}"));
         signal(backup.id().into(), Signal::CONT);
@@ -229,4 +236,40 @@ fn an_aborted_restore_lets_clients_in_to_what_is_there() {
     assert!((1..SHIPS).contains(&target.redis(1, "DBSIZE").unwrap()));
     target.redis::<()>(2, "FLUSHALL").unwrap();
     assert_eq!(target.redis::<usize>(0, "DBSIZE").unwrap(), 0);
+}
+
+#[test]
+fn a_command_whose_restore_was_aborted_joins_no_other() {
+    let (source, target) = (Cluster::up("--nodes 1"), Cluster::up("--nodes 1"));
+    let file = source.scratch("backup");
+    load_ships(&source);
+    source.run(&format!("backup {file}"));
+    let keys = || target.json("status")["objects"].as_u64().unwrap();
+    let first = run_until(&target, &format!("restore {file}"), || keys() > 5);
+    target.run("restore --abort");
+    target.redis::<()>(0, "FLUSHALL").unwrap();
+    eventually(|| expect(keys() <= 5, || "the keys are still counted".into()));
+    let second = run_until(&target, &format!("restore {file}"), || keys() > 5);
+
+    let [first, second] = [first, second].map(|restore| {
+        signal(restore.id().into(), Signal::CONT);
+        restore.wait_with_output().unwrap()
+    });
+    let said = String::from_utf8_lossy(&first.stderr);
+    assert!(!first.status.success() && said.contains("no longer under way"), "it said: {said}");
+    assert!(second.status.success(), "{}", String::from_utf8_lossy(&second.stderr));
+    expect_ships(&target, 0);
+}
+
+#[test]
+fn a_restore_needs_no_answer_from_a_member_that_is_down() {
+    let cluster = Cluster::up("--nodes 3");
+    let file = cluster.scratch("backup");
+    cluster.redis::<()>(0, "SET berth Aurora").unwrap();
+    cluster.run(&format!("backup {file}"));
+    cluster.redis::<()>(0, "SET berth Borealis").unwrap();
+    // Its ports take calls and never answer, much like those of a host that is switched off.
+    cluster.run("cluster fault pause nodes:2-3");
+    cluster.run(&format!("restore {file} --overwrite"));
+    assert_eq!(eventually(|| cluster.redis::<String>(0, "GET berth")), "Aurora");
 }

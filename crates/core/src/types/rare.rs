@@ -115,6 +115,7 @@ rare_events! {
     AssignedOnComplaints: "views: assigned on complaints",
     AssignedToChangeMembership: "views: assigned to change the membership",
     AssignedToUpgrade: "views: assigned to use a newer format",
+    AssignedForRestore: "views: assigned for a restore",
     AssignedToImprove: "views: assigned to improve",
     AssignedToLowerK: "views: assigned to lower k",
     Campaign: "views: campaign",

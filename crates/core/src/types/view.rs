@@ -59,6 +59,8 @@ pub enum Reason {
     DeadLinks,
     /// The cluster has agreed on a newer format.
     Upgrade,
+    /// A restore has begun, and no node may serve until it knows.
+    Restore,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,6 +142,11 @@ impl Placement {
 }
 
 impl Reason {
+    /// Whether a restore may have asked for the view.
+    pub fn may_be_restore(self) -> bool {
+        matches!(self, Reason::Restore | Reason::DeadLinks)
+    }
+
     /// The counter of views assigned for this reason.
     pub(crate) fn rare(self) -> Rare {
         match self {
@@ -150,6 +157,7 @@ impl Reason {
             Reason::Complaints => Rare::AssignedOnComplaints,
             Reason::Membership => Rare::AssignedToChangeMembership,
             Reason::Upgrade => Rare::AssignedToUpgrade,
+            Reason::Restore => Rare::AssignedForRestore,
             Reason::Forced => Rare::AssignedByForce,
             Reason::Improvement => Rare::AssignedToImprove,
             Reason::DeadLinks => Rare::AssignedAroundDeadLinks,

@@ -15,7 +15,8 @@ pub(crate) struct LocalNode {
 
 impl LocalNode {
     pub fn new(runtime: Arc<Runtime>) -> LocalNode {
-        let (capacity, restore_check, cleanup) = Default::default();
+        let restore_check = Arc::new(RestoreCheck::new(runtime.driver.lock().restore_alerts.clone()));
+        let (capacity, cleanup) = Default::default();
         LocalNode { runtime, capacity, restore_check, cleanup }
     }
 }

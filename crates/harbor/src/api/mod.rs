@@ -3,6 +3,7 @@
 //! A transaction is described in [`transaction`], passes [`restore_check`], and is posted to the
 //! runtime's inbox. Its result comes back through a callback, or [`pending`].
 
+mod batches;
 mod collector;
 mod follow;
 mod handle;
@@ -16,6 +17,7 @@ pub(crate) mod scan;
 mod token;
 mod transaction;
 
+pub(crate) use batches::in_batches;
 pub use follow::Follow;
 pub use handle::Harbor;
 pub use pending::Pending;

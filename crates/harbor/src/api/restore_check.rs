@@ -1,8 +1,9 @@
 //! Keeps clients out of a half-restored cluster, at the cost of one flag to all others.
 //!
 //! While a restore is unfinished, the cluster holds a hidden key, its *marker*. A node must check for the marker when
-//! it starts, and when it is told that a restore has begun. Then each transaction first reads the marker, until one
-//! has found none and committed.
+//! it starts, and when it enters a view that a restore may have asked for. Then each transaction first reads the marker,
+//! until one has found none and committed. A restore writes nothing until there is such a view, so a node that has
+//! not heard of it can commit nothing and read nothing.
 
 use crate::body::Tx;
 use crate::encoding::keys::Key;
@@ -11,18 +12,26 @@ use harbor_core::client::Mode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-/// Its value is the id of the backup that is being restored, and then the [salt](crate::tree::garbage::salted).
+/// Its value begins with the id of the backup that is being restored.
 pub(crate) const MARKER: Key = Key { name: b"unfinished restore", hidden: true };
 
-#[derive(Default)]
 pub(crate) struct RestoreCheck {
     /// How often a new check has been required since the node started.
-    required: AtomicU64,
+    required: Arc<AtomicU64>,
     /// One more than `required` was, when the latest transaction that found no marker was submitted.
     passed: AtomicU64,
 }
 
 impl RestoreCheck {
+    pub fn new(required: Arc<AtomicU64>) -> RestoreCheck {
+        RestoreCheck { required, passed: AtomicU64::new(0) }
+    }
+
+    /// If it has changed, a restore may have begun meanwhile.
+    pub fn times_required(&self) -> u64 {
+        self.required.load(SeqCst)
+    }
+
     pub fn has_passed(&self) -> bool {
         self.passed.load(SeqCst) > self.required.load(SeqCst)
     }
@@ -37,13 +46,6 @@ impl RestoreCheck {
         let (check, required) = (self.clone(), self.required.load(SeqCst));
         move || _ = check.passed.fetch_max(required + 1, SeqCst)
     }
-}
-
-/// The salt, if the restore of this backup is under way.
-pub(crate) fn read_salt(tx: &mut Tx, backup: u64) -> Result<Option<u64>> {
-    let marker =
-        tx.read_record::<[[u8; 8]; 2]>(MARKER, Mode::Read)?.map(|marker| marker.map(u64::from_le_bytes));
-    Ok(marker.filter(|&[id, _]| id == backup).map(|[_, salt]| salt))
 }
 
 pub(crate) fn read_marker(tx: &mut Tx) -> Result<Option<u64>> {

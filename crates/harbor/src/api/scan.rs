@@ -55,6 +55,8 @@ pub(crate) enum Listing {
     /// Hidden keys too, but no placeholders. Expired keys go with their expiry, so that no clock has a say.
     /// Marks are left out: one that came back would tell a watcher that its key had not been written.
     Backup,
+    /// All that there is, even in a half-restored cluster.
+    Everything,
 }
 
 impl Listing {
@@ -63,7 +65,7 @@ impl Listing {
         for (_, bucket) in &page.objects {
             for entry in keys::entries(bucket) {
                 let (key @ Key { name, hidden }, envelope, place) = entry?;
-                if key == MARKER {
+                if key == MARKER && !matches!(self, Listing::Everything) {
                     return Err(Error::Restoring);
                 }
                 if self.shows(key, envelope) {
@@ -82,6 +84,7 @@ impl Listing {
             Listing::Values { now } => !key.hidden && is_value && !envelope.has_expired(now),
             Listing::Stored => !key.hidden,
             Listing::Backup => is_value,
+            Listing::Everything => true,
         }
     }
 }
@@ -111,13 +114,35 @@ impl Harbor {
     }
 
     pub(crate) fn live_page(&self, cursor: u64, count: usize, listing: Listing) -> Result<Page> {
-        let page = self.page(Scan::Live { cursor }, count.max(1))?;
+        let page = self.page(Scan::Live { cursor }, count.max(1), listing)?;
         Ok(Page { entries: listing.entries(&page)?, cursor: page.cursor })
     }
 
-    fn page(&self, scan: Scan, count: usize) -> Result<scan::Page> {
+    fn page(&self, scan: Scan, count: usize, listing: Listing) -> Result<scan::Page> {
         nesting::may_block()?;
-        self.check_for_restore(Duration::MAX)?;
+        if matches!(listing, Listing::Everything) {
+            return self.ask_for_page(&scan, count);
+        }
+        let check = &self.node().restore_check;
+        loop {
+            let required = check.times_required();
+            self.check_for_restore(Duration::MAX)?;
+            let page = self.ask_for_page(&scan, count)?;
+            // A question outlasts its view, so the answer may be from the middle of a restore.
+            if check.times_required() == required || matches!(scan, Scan::SnapshotFrom { .. }) {
+                return Ok(page);
+            }
+            if let (Scan::Snapshot, Some(cursor)) = (&scan, page.cursor) {
+                self.end_snapshot(cursor);
+            }
+        }
+    }
+
+    fn end_snapshot(&self, cursor: u64) {
+        self.runtime().with_driver(|driver, now| driver.node_mut().end_snapshot(now, cursor));
+    }
+
+    fn ask_for_page(&self, scan: &Scan, count: usize) -> Result<scan::Page> {
         loop {
             let (answer, answered) = std::sync::mpsc::sync_channel(1);
             self.runtime().with_driver(|driver, now| {
@@ -128,7 +153,7 @@ impl Harbor {
                 Ok(page) => return Ok(page),
                 Err(ScanFailure::Unavailable) => return Err(Failure::Unavailable.into()),
                 // Nobody has seen any of it.
-                Err(ScanFailure::SnapshotLost) if scan == Scan::Snapshot => {}
+                Err(ScanFailure::SnapshotLost) if *scan == Scan::Snapshot => {}
                 Err(ScanFailure::SnapshotLost) => return Err(Error::SnapshotLost),
             }
         }
@@ -150,7 +175,7 @@ impl Iterator for Snapshot {
     type Item = Result<Vec<Entry>>;
 
     fn next(&mut self) -> Option<Result<Vec<Entry>>> {
-        let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE);
+        let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE, self.listing);
         Some(page.and_then(|page| {
             self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
             self.listing.entries(&page).inspect_err(|_| self.end())
@@ -165,7 +190,7 @@ impl Snapshot {
 
     fn end(&mut self) {
         if let Some(Scan::SnapshotFrom { cursor }) = self.next.take() {
-            self.harbor.runtime().with_driver(|driver, now| driver.node_mut().end_snapshot(now, cursor));
+            self.harbor.end_snapshot(cursor);
         }
     }
 }

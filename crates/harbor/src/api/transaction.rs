@@ -42,8 +42,8 @@ pub struct Transaction<'a> {
     waits_until: Option<Instant>,
     /// The caller's, and that of its [`Pending`].
     cancels: [Option<Cancel>; 2],
-    /// Only a restore's own transactions may enter a half-restored cluster, or pass the memory limit.
-    is_restore: bool,
+    /// Only the library's own transactions may enter a half-restored cluster, or pass the memory limit.
+    is_exempt: bool,
     /// What another node would need to run its body.
     pub(super) call: Option<ProcedureCall>,
 }
@@ -59,13 +59,13 @@ impl<'a> Transaction<'a> {
             deadline: None,
             waits_until: None,
             cancels: [None, None],
-            is_restore: false,
+            is_exempt: false,
             call: None,
         }
     }
 
-    pub(crate) fn for_restore(self) -> Self {
-        Transaction { is_restore: true, ..self }
+    pub(crate) fn exempt(self) -> Self {
+        Transaction { is_exempt: true, ..self }
     }
 
     /// Declares keys that the body will only read.
@@ -189,12 +189,13 @@ impl<'a> Transaction<'a> {
             return done(Err(error), Trace::default());
         }
         let check = &self.node.restore_check;
-        let on_pass = (!self.is_restore && !check.has_passed()).then(|| check.begin());
+        let required = check.times_required();
+        let on_pass = (!self.is_exempt && !check.has_passed()).then(|| check.begin());
         let reads_marker = on_pass.is_some();
         if reads_marker {
             self.declare(MARKER, Mode::Read);
         }
-        let (check, most_objects) = ((!self.is_restore).then(|| check.clone()), MAX_OBJECTS + self.hidden);
+        let (check, most_objects) = ((!self.is_exempt).then(|| check.clone()), MAX_OBJECTS + self.hidden);
         let (waits_until, hidden) = (self.waits_until, self.hidden);
         self.node.runtime.inbox.submit(Submission {
             // A hub makes neither of the checks below for this node.
@@ -206,19 +207,21 @@ impl<'a> Transaction<'a> {
             id,
             permit: Some(self.node.capacity.take()),
             cancels: self.cancels,
-            ignores_memory_limit: self.is_restore,
+            ignores_memory_limit: self.is_exempt,
             body: Arc::new(move |tx| {
-                if reads_marker && read_marker(tx)?.is_some() {
+                // It may have waited for long, and a restore may have begun since it was submitted.
+                let is_alerted = || check.as_ref().is_some_and(|check| check.times_required() != required);
+                let late = usize::from(!reads_marker && is_alerted());
+                if (reads_marker || late > 0) && read_marker(tx)?.is_some() {
                     return Err(Error::Restoring);
                 }
                 tx.body_type = std::any::Any::type_id(&body);
                 let left = waits_until.map(|until| until.saturating_duration_since(Instant::now()));
-                let result = tx.with_patience(left, hidden, &body);
-                if tx.has_read_more_than(most_objects) {
+                let result = tx.with_patience(left, hidden + late, &body);
+                if tx.has_read_more_than(most_objects + late) {
                     return Err(Failure::TooLarge.into());
                 }
-                // It may have waited for long, and a restore may have begun since it was submitted.
-                if check.as_ref().is_some_and(|check| !check.has_passed()) && read_marker(tx)?.is_some() {
+                if is_alerted() && read_marker(tx)?.is_some() {
                     return Err(Error::Restoring);
                 }
                 Ok(Box::new(result?))

@@ -16,11 +16,17 @@
 //! itself, as those commands do, uses the parts: [`Admin::write_backup`](crate::Admin::write_backup) and a [`Draft`]
 //! to save one, and a [`Reader`] and the steps of a [`Restore`] to load it.
 
+pub(crate) mod attempt;
+mod draft;
 mod file;
 mod format;
+mod marker;
+mod orphans;
 pub(crate) mod restore;
 pub(crate) mod save;
 
-pub use file::{Contents, Draft, Reader, verify};
-pub use restore::{Obstacle, Restore};
+pub use attempt::Obstacle;
+pub use draft::Draft;
+pub use file::{Contents, Reader, verify};
+pub use restore::Restore;
 pub use save::MAX_ATTEMPTS;

@@ -1,9 +1,10 @@
 //! Taking a backup: walking a snapshot, and encoding it as the file.
 
-use super::file::{Contents, Draft};
+use super::draft::Draft;
+use super::file::Contents;
 use super::format::{Encoder, Frame};
 use crate::api::scan::Listing;
-use crate::api::{Harbor, Snapshot};
+use crate::api::{Entry, Harbor, Snapshot};
 use crate::error::{Error, Result};
 use std::path::Path;
 
@@ -34,7 +35,7 @@ pub(crate) fn write(harbor: &Harbor, mut sink: impl FnMut(Vec<u8>) -> Result<()>
         for entry in page.inspect_err(|error| _ = send(Frame::Failed(error.to_string())))? {
             bytes += entry.size();
             entries.push(entry);
-            if entries.len() == FRAME_ENTRIES || bytes >= FRAME_BYTES {
+            if is_full(entries.len(), bytes) {
                 bytes = 0;
                 send(Frame::Entries(std::mem::take(&mut entries)))?;
             }
@@ -44,4 +45,23 @@ pub(crate) fn write(harbor: &Harbor, mut sink: impl FnMut(Vec<u8>) -> Result<()>
         send(Frame::Entries(entries))?;
     }
     send(Frame::End)
+}
+
+/// Divides entries as a file does.
+pub(crate) fn frames(entries: Vec<Entry>) -> impl Iterator<Item = Vec<Entry>> {
+    let mut entries = entries.into_iter();
+    std::iter::from_fn(move || {
+        let (mut frame, mut bytes) = (Vec::new(), 0);
+        while !is_full(frame.len(), bytes)
+            && let Some(entry) = entries.next()
+        {
+            bytes += entry.size();
+            frame.push(entry);
+        }
+        Some(frame).filter(|frame| !frame.is_empty())
+    })
+}
+
+fn is_full(entries: usize, bytes: u64) -> bool {
+    entries == FRAME_ENTRIES || bytes >= FRAME_BYTES
 }

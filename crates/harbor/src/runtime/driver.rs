@@ -42,6 +42,8 @@ pub(crate) struct Driver {
     timers: Timers,
     /// The last view, and whether this node was its leader.
     view_noted: (ViewId, bool),
+    /// Counts the views that a restore may have asked for. It rises before any body runs in such a view.
+    pub restore_alerts: Arc<AtomicU64>,
     pub watchers: Watchers,
     state_log: StateLog,
     /// Dropped when the node stops.
@@ -113,6 +115,7 @@ impl Driver {
             procedures: procedures.clone(),
             timers: Timers::default(),
             view_noted: (ViewId(0), false),
+            restore_alerts: Arc::default(),
             watchers: Watchers::default(),
             state_log: StateLog::default(),
             on_stop: Vec::new(),
@@ -263,7 +266,11 @@ impl Driver {
         let Some(view) = self.node.view().filter(|view| (view.id, is_leader) != self.view_noted) else {
             return;
         };
-        self.view_noted = (view.id, is_leader);
+        let (ViewId(last), _) = std::mem::replace(&mut self.view_noted, (view.id, is_leader));
+        // A view that this node has missed may have had any reason.
+        if last > 0 && view.id.0 > last && (view.reason.may_be_restore() || view.id.0 > last + 1) {
+            self.restore_alerts.fetch_add(1, Ordering::SeqCst);
+        }
         if let Ok(resources) = &mut self.resources {
             resources.net.enter_view(view);
             resources.disk.set_holds_role(resources.net.holds_role);

@@ -14,6 +14,7 @@ use crate::encoding::envelope::Kind;
 use crate::encoding::keys::Key;
 use crate::error::Result;
 use harbor_core::client::Mode;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) const LIST: PartId = PartId::new(0, TOP);
 /// The entries in one part of a long list. The list itself may have twice as many.
@@ -82,6 +83,39 @@ pub(crate) fn add_restored(parts: &mut dyn Parts, salt: u64) -> Result<()> {
     match parts.part(PartId::new(0, salt), Mode::Read)? {
         Some(_) => add(parts, 0, &[salt]),
         None => Ok(()),
+    }
+}
+
+/// Is shown all keys of one state, and finds the parts that neither a root nor the list leads to.
+#[derive(Default)]
+pub(crate) struct Census {
+    rooted: BTreeSet<u64>,
+    parts: Vec<PartId>,
+    /// The list and its pages, each with the pages that it names.
+    pages: BTreeMap<PartId, Vec<PartId>>,
+}
+
+impl Census {
+    pub fn count(&mut self, key: Key, kind: Kind, value: &[u8]) {
+        match PartId::of(key) {
+            None => self.rooted.extend(id_of(kind, value)),
+            Some(page) if page.collection() == 0 => {
+                let list = Node::parse(value.into()).ok();
+                let named = list.iter().flat_map(decode).filter(|id| id.collection() == 0);
+                self.pages.insert(page, named.collect());
+            }
+            Some(part) => self.parts.push(part),
+        }
+    }
+
+    /// With the parts of dropped collections, which the collector will not miss.
+    pub fn orphans(mut self) -> Vec<PartId> {
+        let mut reached = vec![LIST];
+        while let Some(page) = reached.pop() {
+            reached.extend(self.pages.remove(&page).into_iter().flatten());
+        }
+        self.parts.retain(|part| !self.rooted.contains(&part.collection()));
+        self.parts.into_iter().chain(self.pages.into_keys()).collect()
     }
 }
 

@@ -1,8 +1,8 @@
 //! Backup files, saved and restored by a program that embeds Harbor.
 
-use crate::{Cluster, add, one_node, read};
-use harbor::Error;
+use crate::{Cluster, add, eventually, one_node, read};
 use harbor::backup::{Draft, verify};
+use harbor::{Entry, Error, Harbor, Queue};
 
 #[test]
 fn a_backup_of_three_nodes_is_restored_into_one_only_if_that_is_empty_or_may_be_overwritten() {
@@ -26,8 +26,9 @@ fn a_backup_of_three_nodes_is_restored_into_one_only_if_that_is_empty_or_may_be_
     assert_eq!(node.admin().restore_backup(&file, true).unwrap(), saved);
     assert_eq!(["0/1", "2/499", "crane"].map(|key| read(node, key)), [Some(1), Some(499), Some(7)]);
 
-    let refusal = old.nodes[0].admin().restore_backup(&file, true).unwrap_err();
-    assert!(refusal.to_string().contains("other nodes"), "{refusal}");
+    old.nodes[2].atomically(|tx| add(tx, "0/1", 7)).unwrap();
+    assert_eq!(old.nodes[0].admin().restore_backup(&file, true).unwrap(), saved);
+    assert_eq!(read(&old.nodes[2], "0/1"), Some(1));
 }
 
 #[test]
@@ -45,4 +46,69 @@ fn a_backup_that_fails_leaves_the_last_one_and_nothing_else() {
 
     assert_eq!(verify(&file).unwrap(), saved);
     assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn a_stalled_backup_neither_damages_nor_replaces_a_later_one() {
+    let (cluster, dir) = (one_node(), tempfile::tempdir().unwrap());
+    let (file, node) = (dir.path().join("backup"), &cluster.nodes[0]);
+    let (mut stalled, mut bytes) = (Draft::create(&file).unwrap(), Vec::new());
+    node.admin()
+        .write_backup(|more| {
+            bytes.extend(more);
+            Ok(())
+        })
+        .unwrap();
+
+    node.atomically(|tx| add(tx, "crane", 7)).unwrap();
+    let saved = node.admin().save_backup(&file).unwrap();
+    stalled.append(&bytes).unwrap();
+    assert!(stalled.commit().is_err());
+    assert_eq!(verify(&file).unwrap(), saved);
+    assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn a_restore_shuts_out_the_clients_of_nodes_that_nobody_told() {
+    let cluster = Cluster::start(3, |_, _| {});
+    cluster.nodes.iter().for_each(|node| assert_eq!(read(node, "crane"), None));
+    let restore = cluster.nodes[0].admin().restore(1);
+    restore.begin().unwrap();
+    for node in &cluster.nodes {
+        assert!(matches!(node.atomically(|tx| add(tx, "crane", 1)), Err(Error::Restoring)));
+        assert!(matches!(node.scan(0, 10), Err(Error::Restoring)));
+    }
+    restore.finish().unwrap();
+    cluster.nodes.iter().for_each(|node| assert_eq!(read(node, "crane"), None));
+}
+
+fn entries(node: &Harbor) -> Vec<Entry> {
+    node.admin().backup().flat_map(Result::unwrap).collect()
+}
+
+#[test]
+fn a_restore_that_is_given_up_leaves_each_collection_whole_and_no_stray_part() {
+    let (cluster, queue) = (one_node(), Queue::<u32>::new("ships"));
+    let (node, for_push) = (&cluster.nodes[0], queue.clone());
+    node.atomically(move |tx| (0..5000).try_for_each(|ship| for_push.push_back(tx, &ship))).unwrap();
+    let (backup, length) = (entries(node), || {
+        let queue = queue.clone();
+        node.atomically(move |tx| queue.range(tx, ..)).unwrap().len()
+    });
+    // The root, and every other part.
+    let half = backup.iter().zip(0..).filter(|(entry, place)| !entry.hidden || place % 2 == 0);
+    let half = Vec::from_iter(half.map(|(entry, _)| entry.clone()));
+
+    for is_replaced in [false, true] {
+        let (restore, other) = (node.admin().restore(1), node.admin().restore(2));
+        restore.begin().and_then(|()| restore.write(half.clone())).unwrap();
+        match is_replaced {
+            true => other.begin().and_then(|()| other.finish()).unwrap(),
+            false => assert!(node.admin().abort_restore().unwrap()),
+        }
+        assert!(matches!(restore.finish(), Err(Error::RestoreEnded)));
+        assert_eq!((length(), entries(node).len()), (5000, backup.len()));
+    }
+    node.atomically(|tx| tx.delete_raw("ships")).unwrap();
+    eventually(|| entries(node).is_empty());
 }

@@ -202,6 +202,8 @@ pub(crate) enum Complaint {
     Stalled,
     /// Recovery must wait for members that have not reported. Other hubs or another leader may reach them.
     Absentees,
+    /// A restore has begun, and every node must hear of it.
+    Restore,
 }
 
 impl Complaint {

@@ -198,7 +198,7 @@ impl ViewChanger {
         let ends_view = |complaint: &Complaint| match complaint {
             Complaint::Link(_) => true,
             Complaint::Stalled => had_its_chance,
-            Complaint::Absentees => false,
+            Complaint::Absentees | Complaint::Restore => false,
         };
         let judges_speed = self.judges_speed(cx, detector);
         if needed(state, detector).any(lost) {
@@ -223,6 +223,8 @@ impl ViewChanger {
             Some(Reason::Membership)
         } else if state.awaits_upgrade() {
             Some(Reason::Upgrade)
+        } else if state.is_live() && self.complaints.values().any(|all| all.contains(&Complaint::Restore)) {
+            Some(Reason::Restore)
         } else {
             self.improvable_since
                 .filter(|&since| cx.now - since >= cx.timeouts.calm)
@@ -271,7 +273,7 @@ impl ViewChanger {
         let (wait, joined_too) = match reason {
             // After a cold start everybody is about to answer, and a view without them would be a poor one.
             Reason::ColdStart => (4 * timeout, true),
-            Reason::Improvement | Reason::Membership | Reason::Upgrade => (timeout, false),
+            Reason::Improvement | Reason::Membership | Reason::Upgrade | Reason::Restore => (timeout, false),
             _ => (self.backed_off(cx.timeouts.grace), false),
         };
         let settled = |peer: &Peer| known(peer) && !(joined_too && peer.standing == Standing::Joined);

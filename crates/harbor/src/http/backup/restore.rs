@@ -1,24 +1,30 @@
-//! Restoring a backup: the command's end, and the node's. [`crate::backup::Restore`] keeps clients out meanwhile.
+//! Restoring a backup: the command's end, and the node's. The cluster itself keeps clients out meanwhile.
 
 use super::{RETRY_PAUSE, TIMEOUT};
+use crate::backup::attempt::{self, Attempt, take_roots};
+use crate::backup::save::frames;
 use crate::backup::{Contents, Obstacle, Reader};
-use crate::http::{Client, words};
-use crate::{Entry, Harbor, NodeId};
-use anyhow::{Context, Result, bail, ensure};
+use crate::config::random_bytes;
+use crate::http::Client;
+use crate::{Entry, Error, Harbor};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use std::io::ErrorKind;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const PATH: &str = "/api/restore";
 const WRITES_AT_ONCE: usize = 16;
+/// For a step that walks over all keys.
+const LONGEST_STEP: Duration = Duration::from_secs(3600);
+const UNFINISHED: &str = "the restore is unfinished, and the cluster refuses clients until you run it again, \
+                          or `harbor restore --abort`";
 
 /// Each may be repeated, so any failure is met by trying again.
 #[derive(Serialize, Deserialize)]
 enum RestoreStep {
+    // The first four are those of releases before format 28, which name no attempt.
     Begin {
         overwrite: bool,
         contents: Contents,
@@ -28,6 +34,13 @@ enum RestoreStep {
     Finish,
     /// Ends whichever restore is unfinished.
     Abort,
+    BeginAttempt {
+        overwrite: bool,
+        contents: Contents,
+        token: u64,
+    },
+    WriteIn(Attempt, Vec<Entry>),
+    FinishAttempt(Attempt),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +48,9 @@ enum StepOutcome {
     Taken,
     Refused(Obstacle),
     NothingToAbort,
+    Begun(Attempt),
+    /// By another command. No repeat can change that.
+    Ended,
 }
 
 /// Loads a file of which [`verify`](crate::backup::verify) returned `contents`. `progress` is told of bytes as those count them.
@@ -45,60 +61,69 @@ pub async fn restore(
     overwrite: bool,
     progress: impl Fn(u64),
 ) -> Result<()> {
-    match take_anywhere(client, contents.id, RestoreStep::Begin { overwrite, contents }).await? {
+    let begin = RestoreStep::BeginAttempt { overwrite, contents, token: u64::from_le_bytes(random_bytes()) };
+    let doubt = "no key was written, but `harbor status` says whether the cluster now refuses clients. \
+                 A restore needs nodes of this release";
+    match take_anywhere(client, contents.id, begin).await.context(doubt)? {
         StepOutcome::Refused(obstacle @ Obstacle::MemoryLimit { .. }) => {
             bail!("nothing was written: {obstacle}. Raise the limit, or add nodes")
         }
-        StepOutcome::Refused(obstacle @ Obstacle::NewerFormat(_)) => bail!("nothing was written: {obstacle}"),
+        StepOutcome::Refused(obstacle @ (Obstacle::NewerFormat(_) | Obstacle::OlderFormat(_))) => {
+            bail!("nothing was written: {obstacle}")
+        }
         StepOutcome::Refused(obstacle) => bail!("{obstacle}. Restore into a new cluster, or add --overwrite"),
-        StepOutcome::Taken | StepOutcome::NothingToAbort => {
-            let advice = "the restore is unfinished, and the cluster refuses clients until you run it again, \
-                          or `harbor restore --abort`";
-            load(client, file, contents.id, progress).await.context(advice)
+        StepOutcome::Begun(attempt) => match load(client, file, contents.id, attempt, progress).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::RestoreEnded)) => Err(error),
+            loaded => loaded.context(UNFINISHED),
+        },
+        StepOutcome::Taken | StepOutcome::NothingToAbort | StepOutcome::Ended => {
+            Err(Error::RestoreEnded.into())
         }
     }
 }
 
-/// Lets clients in to a half-restored cluster, as it is. Returns whether it was one.
+/// Lets clients in to a half-restored cluster. Returns whether it was one.
 pub async fn abort_restore(client: &Client) -> Result<bool> {
-    Ok(matches!(take_anywhere(client, 0, RestoreStep::Abort).await?, StepOutcome::Taken))
+    match take_anywhere(client, 0, RestoreStep::Abort).await? {
+        StepOutcome::Ended => {
+            bail!("another restore has begun meanwhile, and the cluster still refuses clients")
+        }
+        outcome => Ok(matches!(outcome, StepOutcome::Taken)),
+    }
 }
 
-async fn load(client: &Client, file: &Path, id: u64, progress: impl Fn(u64)) -> Result<()> {
-    warn_every_node(client, id).await?;
-    let mut reader = Reader::open(file)?;
-    let writes = stream::iter(&mut reader).map(|entries| async {
-        let entries = entries?;
+async fn load(client: &Client, file: &Path, id: u64, attempt: Attempt, progress: impl Fn(u64)) -> Result<()> {
+    let take = async |step| match take_anywhere(client, id, step).await? {
+        StepOutcome::Taken => anyhow::Ok(()),
+        _ => Err(Error::RestoreEnded.into()),
+    };
+    let write = async |entries: Vec<Entry>| {
         let bytes = entries.iter().map(Entry::size).sum();
-        take_anywhere(client, id, RestoreStep::Write(entries)).await.map(|_| progress(bytes))
+        take(RestoreStep::WriteIn(attempt, entries)).await.map(|()| progress(bytes))
+    };
+    let (mut reader, mut roots) = (Reader::open(file)?, Vec::new());
+    let writes = stream::iter(&mut reader).map(|mut entries| {
+        roots.extend(entries.iter_mut().flat_map(take_roots));
+        async { write(entries?).await }
     });
     writes.buffer_unordered(WRITES_AT_ONCE).try_collect::<()>().await?;
     reader.must_have_been(id)?;
-    take_anywhere(client, id, RestoreStep::Finish).await.map(drop)
-}
-
-/// A node that is not running will see for itself when it starts. One that may be running must hear it from us.
-async fn warn_every_node(client: &Client, id: u64) -> Result<()> {
-    let request = encode(id, RestoreStep::Expect);
-    let is_silent = async |node: NodeId| {
-        let error = client.post(node, PATH, request.clone(), TIMEOUT / 6).await.err()?;
-        let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
-        (kind != Some(ErrorKind::ConnectionRefused)).then_some(node)
-    };
-    let with_port = client.config().nodes.iter().filter(|node| node.metrics.is_some());
-    let silent =
-        Vec::from_iter(join_all(with_port.map(|node| is_silent(node.id))).await.into_iter().flatten());
-    ensure!(silent.is_empty(), "no answer from {}; first stop, mend or remove it", words::nodes(silent));
-    Ok(())
+    stream::iter(frames(roots)).map(&write).buffer_unordered(WRITES_AT_ONCE).try_collect::<()>().await?;
+    take(RestoreStep::FinishAttempt(attempt)).await
 }
 
 async fn take_anywhere(client: &Client, id: u64, step: RestoreStep) -> Result<StepOutcome> {
-    let (request, start) = (encode(id, step), Instant::now());
+    let may_walk = matches!(step, RestoreStep::BeginAttempt { .. } | RestoreStep::Abort);
+    let (request, mut start, mut patience) = (encode(id, step), Instant::now(), TIMEOUT / 3);
     loop {
-        let attempt =
-            async { client.post(client.serving_node().await?, PATH, request.clone(), TIMEOUT / 3).await };
-        match attempt.await {
+        let asked = Instant::now();
+        let answer =
+            async { client.post(client.serving_node().await?, PATH, request.clone(), patience).await };
+        match answer.await {
             Ok(answer) => return Ok(postcard::from_bytes(&answer)?),
+            Err(_) if may_walk && asked.elapsed() >= patience && patience < LONGEST_STEP => {
+                (start, patience) = (Instant::now(), 2 * patience)
+            }
             Err(error) if start.elapsed() > TIMEOUT => return Err(error),
             Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
         }
@@ -112,23 +137,31 @@ fn encode(id: u64, step: RestoreStep) -> Bytes {
 /// The node's end of [`restore`]. It blocks.
 pub(crate) fn take_step(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
     let (id, step) = postcard::from_bytes(request)?;
-    Ok(postcard::to_stdvec(&take_here(harbor, id, step)?)?)
+    let outcome = match take_here(harbor, id, step) {
+        Err(Error::RestoreEnded) => StepOutcome::Ended,
+        outcome => outcome?,
+    };
+    Ok(postcard::to_stdvec(&outcome)?)
 }
 
 fn take_here(harbor: &Harbor, id: u64, step: RestoreStep) -> crate::Result<StepOutcome> {
-    let restore = harbor.admin().restore(id);
     match step {
-        RestoreStep::Begin { overwrite, contents } => match restore.obstacle(contents, overwrite)? {
-            Some(obstacle) => return Ok(StepOutcome::Refused(obstacle)),
-            None => restore.begin()?,
-        },
-        RestoreStep::Expect => restore.expect(),
-        RestoreStep::Write(entries) => restore.write(entries)?,
-        RestoreStep::Finish => restore.finish()?,
-        RestoreStep::Abort => match harbor.admin().unfinished_restore()? {
-            Some(unfinished) => harbor.admin().restore(unfinished).finish()?,
-            None => return Ok(StepOutcome::NothingToAbort),
-        },
+        RestoreStep::BeginAttempt { overwrite, contents, token } => {
+            let begun = match attempt::obstacle(harbor, contents, overwrite)? {
+                Some(obstacle) => Err(obstacle),
+                None => Attempt::begin(harbor, id, overwrite, Some(token))?,
+            };
+            return Ok(begun.map_or_else(StepOutcome::Refused, StepOutcome::Begun));
+        }
+        RestoreStep::WriteIn(attempt, entries) => attempt.write(harbor, entries)?,
+        RestoreStep::FinishAttempt(attempt) => attempt.finish(harbor, true)?,
+        RestoreStep::Abort if attempt::abort(harbor)? => {}
+        RestoreStep::Abort => return Ok(StepOutcome::NothingToAbort),
+        // An older command has begun a restore through an older node.
+        RestoreStep::Expect => harbor.node().restore_check.require(),
+        RestoreStep::Begin { .. } | RestoreStep::Write(_) | RestoreStep::Finish => {
+            return Err(Error::Backup("this node needs the `harbor restore` of its own release".into()));
+        }
     }
     Ok(StepOutcome::Taken)
 }

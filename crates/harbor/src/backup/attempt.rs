@@ -1,0 +1,251 @@
+//! One attempt to load a backup. Its steps keep nothing in memory, so each may be taken on any node, and repeated.
+//!
+//! A restore is far too large for one transaction. So it first writes a hidden key, the [`Marker`], and removes it
+//! last. The marker is as durable as the data, and while it is there
+//! [no node lets a client in](crate::api::restore_check). Every step checks it, in the same transaction.
+//!
+//! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
+
+use super::file::Contents;
+use super::marker::{Marker, Phase};
+use super::orphans::delete_orphans;
+use crate::api::restore_check::MARKER;
+use crate::api::scan::Listing;
+use crate::api::{Entry, Harbor, in_batches};
+use crate::body::Tx;
+use crate::encoding::envelope::{Kind, unix_millis};
+use crate::error::{Error, Result};
+use crate::tree::{garbage, id_of};
+use harbor_core::Format;
+use harbor_core::client::{Failure, Mode};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+/// How long the cluster gets to begin the view that announces a restore.
+const ANNOUNCING_LIMIT: Duration = Duration::from_secs(60);
+const ANNOUNCING_PAUSE: Duration = Duration::from_millis(10);
+
+/// Its number is its marker's salt.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Attempt(u64);
+
+/// Why a backup should not be restored into a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Obstacle {
+    /// It holds keys already.
+    #[error("the cluster already holds keys, and a mixture would be no state that ever existed")]
+    Keys,
+    /// The restore of another backup is unfinished.
+    #[error(
+        "the cluster already holds part of another backup, and a mixture would be no state that ever existed"
+    )]
+    AnotherRestore,
+    /// The backup is larger than `memory_limit_mb` on all homes together.
+    #[error(
+        "the backup holds {needed_mb} MiB, and memory_limit_mb leaves room for {} ({limit_mb} on each home)",
+        limit_mb * homes
+    )]
+    MemoryLimit { needed_mb: u64, limit_mb: u64, homes: u64 },
+    /// Some of the cluster's nodes might not be able to read its values.
+    #[error("the backup is in format {0}, which the cluster does not use yet; upgrade the cluster first")]
+    NewerFormat(Format),
+    /// Some of the cluster's nodes might go on serving clients meanwhile.
+    #[error(
+        "the cluster still uses format {0}, in which it cannot shut its clients out; run `harbor cluster upgrade` \
+         first, or restore into a new cluster"
+    )]
+    OlderFormat(Format),
+}
+
+/// What stands in the way of a backup. With `overwrite`, data that the cluster already holds does not.
+pub(crate) fn obstacle(harbor: &Harbor, contents: Contents, overwrite: bool) -> Result<Option<Obstacle>> {
+    let format = harbor.inspect().format().ok_or(Failure::Unavailable)?;
+    if contents.format > format {
+        return Ok(Some(Obstacle::NewerFormat(contents.format)));
+    }
+    match cannot_announce(harbor)?.or_else(|| lack_of_memory(harbor, contents.bytes)) {
+        None if !overwrite => match unfinished(harbor)? {
+            Some(backup) => Ok((backup != contents.id).then_some(Obstacle::AnotherRestore)),
+            None => Ok(holds_keys(harbor)?.then_some(Obstacle::Keys)),
+        },
+        obstacle => Ok(obstacle),
+    }
+}
+
+/// The id of the backup whose restore has begun and not ended.
+pub(crate) fn unfinished(harbor: &Harbor) -> Result<Option<u64>> {
+    Ok(Marker::transaction(harbor, Mode::Read).run(Marker::read)?.map(|marker| marker.backup))
+}
+
+/// Lets clients in to what an unfinished restore has written. Returns whether there was one.
+pub(crate) fn abort(harbor: &Harbor) -> Result<bool> {
+    let stopped = Marker::transaction(harbor, Mode::Write).run(|tx| {
+        let Some(marker) = Marker::read(tx)? else { return Ok(None) };
+        marker.end_loading(tx)?;
+        match marker.phase {
+            Phase::Closing => tx.write(MARKER, None).map(|()| Some(marker)),
+            _ => Marker { phase: Phase::Aborting, ..marker }.write(tx).map(Some),
+        }
+    });
+    let Some(marker) = stopped? else { return Ok(false) };
+    if marker.phase == Phase::Aborting {
+        delete_orphans(harbor, marker)?;
+        if marker.advance(harbor, None)?.is_some() {
+            return Err(Error::RestoreEnded);
+        }
+    }
+    Ok(true)
+}
+
+/// Takes out the roots of large collections. They are to be written after all else, so that however the restore ends,
+/// no root lacks a part.
+pub(crate) fn take_roots(entries: &mut Vec<Entry>) -> Vec<Entry> {
+    entries.extract_if(.., |entry| id_of(entry.envelope.kind, &entry.value).is_some()).collect()
+}
+
+impl Attempt {
+    /// Shuts all clients out. An unfinished attempt at the same backup goes on. With a `token`, a late copy of the
+    /// call begins nothing.
+    pub fn begin(
+        harbor: &Harbor,
+        backup: u64,
+        overwrite: bool,
+        token: Option<u64>,
+    ) -> Result<Result<Attempt, Obstacle>> {
+        if let Some(obstacle) = cannot_announce(harbor)? {
+            return Ok(Err(obstacle));
+        }
+        let claim = move |tx: &mut Tx| {
+            let phase = match Marker::read(tx)? {
+                None => Phase::Closing,
+                Some(other) if other.backup != backup && !overwrite => return Ok(None),
+                Some(same) if same.backup == backup && same.phase != Phase::Aborting => {
+                    return Ok(Some(same.salt));
+                }
+                Some(other) if other.phase == Phase::Closing => Phase::Closing,
+                Some(other) => other.end_loading(tx).map(|()| Phase::Replacing)?,
+            };
+            Marker { backup, salt: tx.random().max(1), phase }.write(tx).map(|marker| Some(marker.salt))
+        };
+        let transaction = Marker::transaction(harbor, Mode::Write);
+        let salt = match token {
+            Some(token) => transaction.token(format!("restore {token:x} begins")).run(claim),
+            None => transaction.run(claim),
+        };
+        let Some(salt) = salt? else { return Ok(Err(Obstacle::AnotherRestore)) };
+        announce(harbor)?;
+        // Once this has committed, the views before the announcement are over.
+        let marker = Marker::transaction(harbor, Mode::Write).run(Marker::read)?;
+        let marker = marker.filter(|marker| marker.salt == salt).ok_or(Error::RestoreEnded)?;
+        let mut next = Some(Phase::Loading);
+        match marker.phase {
+            // A client, or a whole restore, may have written since `obstacle` looked.
+            Phase::Closing if !overwrite && holds_keys(harbor)? => next = None,
+            Phase::Closing | Phase::Loading => {}
+            Phase::Replacing => delete_orphans(harbor, marker)?,
+            Phase::Aborting => return Err(Error::RestoreEnded),
+        }
+        match marker.advance(harbor, next)? {
+            Some(now) if now == (Marker { phase: Phase::Loading, ..marker }) => Ok(Ok(Attempt(salt))),
+            None if next.is_none() => Ok(Err(Obstacle::Keys)),
+            _ => Err(Error::RestoreEnded),
+        }
+    }
+
+    /// It fails once the attempt is over, so that a late repeat cannot undo a client's write.
+    pub fn write(self, harbor: &Harbor, mut entries: Vec<Entry>) -> Result<()> {
+        let Attempt(salt) = self;
+        for entry in &mut entries {
+            if let Some((part, value)) =
+                garbage::salted(entry.as_key(), entry.envelope.kind, &entry.value, salt)
+            {
+                part.into_iter().for_each(|part| entry.key = part.key().name.into());
+                entry.value = value.to_vec();
+            }
+        }
+        let written = in_batches(&entries, |batch| {
+            let mut transaction = Marker::transaction(harbor, Mode::Read);
+            batch.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
+            transaction.run(move |tx| {
+                Marker::loading(tx, salt)?;
+                batch
+                    .iter()
+                    .map(|entry| tx.write(entry.as_key(), Some((entry.envelope, &entry.value))))
+                    .collect()
+            })
+        });
+        written.map(drop)
+    }
+
+    /// Lets clients in. For whoever has written all of the backup. If `may_repeat`, a repeat succeeds too.
+    pub fn finish(self, harbor: &Harbor, may_repeat: bool) -> Result<()> {
+        let Attempt(salt) = self;
+        let finish = move |tx: &mut Tx| {
+            Marker::loading(tx, salt)?.end_loading(tx)?;
+            tx.write(MARKER, None)
+        };
+        let transaction = Marker::transaction(harbor, Mode::Write);
+        match may_repeat {
+            true => transaction.token(format!("restore {salt:x} ends")).run(finish),
+            false => transaction.run(finish),
+        }
+    }
+}
+
+fn cannot_announce(harbor: &Harbor) -> Result<Option<Obstacle>> {
+    let view = harbor.runtime().view().ok_or(Failure::Unavailable)?;
+    Ok((view.members.len() > 1 && view.format < Format::FIXES).then_some(Obstacle::OlderFormat(view.format)))
+}
+
+/// For after the marker is written. Returns in a view in which no node serves before it has looked for the marker.
+fn announce(harbor: &Harbor) -> Result<()> {
+    let (runtime, start) = (harbor.runtime(), Instant::now());
+    let first = runtime.view().ok_or(Failure::Unavailable)?;
+    if first.members.len() == 1 {
+        harbor.node().restore_check.require();
+        return Ok(());
+    }
+    while start.elapsed() < ANNOUNCING_LIMIT {
+        let has_come = runtime.with_driver(|driver, _| {
+            let has_come =
+                driver.node.view().is_some_and(|it| it.id > first.id && it.reason.may_be_restore());
+            if !has_come {
+                driver.node_mut().announce_restore();
+            }
+            has_come
+        });
+        if has_come.ok_or(Failure::Unavailable)? {
+            return Ok(());
+        }
+        std::thread::sleep(ANNOUNCING_PAUSE);
+    }
+    Err(Failure::Unavailable.into())
+}
+
+/// Only the backup counts. How much of the present data it would replace is not known until it has.
+fn lack_of_memory(harbor: &Harbor, bytes: u64) -> Option<Obstacle> {
+    let (needed_mb, limit_mb) = (bytes.div_ceil(1 << 20), harbor.config().settings.memory_limit_mb?);
+    let view = harbor.runtime().view()?;
+    let homes = BTreeSet::from_iter(view.shards.iter().map(|shard| shard.home)).len() as u64;
+    (needed_mb > limit_mb.saturating_mul(homes)).then_some(Obstacle::MemoryLimit {
+        needed_mb,
+        limit_mb,
+        homes,
+    })
+}
+
+fn holds_keys(harbor: &Harbor) -> Result<bool> {
+    let (mut next, now) = (Some(0), unix_millis());
+    let is_key = |Entry { hidden, envelope, .. }: &Entry| {
+        !hidden && envelope.kind != Kind::Placeholder && !envelope.has_expired(now)
+    };
+    while let Some(cursor) = next {
+        let page = harbor.live_page(cursor, 1000, Listing::Everything)?;
+        if page.entries.iter().any(is_key) {
+            return Ok(true);
+        }
+        next = page.cursor;
+    }
+    Ok(false)
+}

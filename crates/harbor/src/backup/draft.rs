@@ -1,0 +1,111 @@
+//! Replacing a backup safely, though several are being written to one file.
+//!
+//! Each has a draft of its own, `FILE.partial.PLACE-RANDOM`, and holds a lock on it. Its place is after those of the drafts
+//! that were there when it began. Before it replaces the file it deletes those, so that no backup replaces a newer one.
+
+use super::file::{Contents, verify};
+use crate::config::random_bytes;
+use crate::error::{Error, Result};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+/// A backup that is being written, beside the file that it will replace. Dropping it leaves nothing behind.
+pub struct Draft {
+    file: File,
+    rank: Rank,
+    path: PathBuf,
+    target: PathBuf,
+}
+
+/// A draft's place, and a random number.
+type Rank = (u64, u64);
+
+impl Draft {
+    /// Only its owner may read it. The drafts of killed programs are deleted.
+    pub fn create(target: impl AsRef<Path>) -> Result<Draft> {
+        let target = target.as_ref();
+        let target = std::path::absolute(target).map_err(cannot_write(target))?;
+        let others = drafts_of(&target).map_err(cannot_write(&target))?;
+        for (_, other) in &others {
+            // An empty one may not have taken its lock yet.
+            let is_dead =
+                |file: File| file.metadata().is_ok_and(|it| it.len() > 0) && file.try_lock().is_ok();
+            if File::open(other).is_ok_and(is_dead) {
+                _ = fs::remove_file(other);
+            }
+        }
+        let place = others.iter().map(|((place, _), _)| place.saturating_add(1)).max().unwrap_or(0);
+        let rank = (place, u64::from_le_bytes(random_bytes()));
+        let path = target.with_added_extension(format!("partial.{}-{}", rank.0, rank.1));
+        let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
+        let file = file.map_err(cannot_write(&path))?;
+        // Where there are no locks, nobody takes it for dead either.
+        _ = file.lock();
+        Ok(Draft { file, rank, path, target })
+    }
+
+    /// Adds the next bytes of the backup.
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.write_all(bytes).map_err(cannot_write(&self.path))
+    }
+
+    /// Replaces the target, but only once the draft is on the disk, and has been read back complete. It fails if a
+    /// draft that began later has replaced the target first.
+    pub fn commit(self) -> Result<Contents> {
+        self.file.sync_all().map_err(cannot_write(&self.path))?;
+        let contents = verify(&self.path).map_err(|error| self.explain(error))?;
+        self.delete_earlier_drafts()
+            .and_then(|()| fs::rename(&self.path, &self.target))
+            .map_err(|error| self.explain(cannot_write(&self.target)(error)))?;
+        File::open(folder_of(&self.target))
+            .and_then(|it| it.sync_all())
+            .map_err(cannot_write(&self.target))?;
+        Ok(contents)
+    }
+
+    fn delete_earlier_drafts(&self) -> io::Result<()> {
+        let mut earlier = drafts_of(&self.target)?.into_iter().filter(|(rank, _)| *rank < self.rank);
+        earlier.try_for_each(|(_, path)| match fs::remove_file(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        })
+    }
+
+    fn explain(&self, error: Error) -> Error {
+        if self.path.exists() {
+            return error;
+        }
+        let target = self.target.display();
+        Error::Backup(format!("its draft was deleted, as happens when a later backup to {target} ends first"))
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.path);
+    }
+}
+
+fn drafts_of(target: &Path) -> io::Result<Vec<(Rank, PathBuf)>> {
+    let stem = target.with_added_extension("partial");
+    let rank_of = |path: &Path| {
+        let (place, random) = path.extension()?.to_str()?.split_once('-')?;
+        Some((place.parse().ok()?, random.parse().ok()?)).filter(|_| path.file_stem() == stem.file_name())
+    };
+    let mut drafts = Vec::new();
+    for entry in fs::read_dir(folder_of(target))? {
+        let path = entry?.path();
+        drafts.extend(rank_of(&path).map(|rank| (rank, path)));
+    }
+    Ok(drafts)
+}
+
+fn folder_of(target: &Path) -> &Path {
+    target.parent().unwrap_or(target)
+}
+
+fn cannot_write(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |cause| Error::Io { action: format!("cannot write {}", path.display()), cause }
+}

@@ -1,0 +1,13 @@
+# 89. A restore with a host switched off fails, and leaves clients shut out
+
+**Status:** fixed
+
+**How it showed.** One host of three answered no call. The restore wrote its marker and then failed, so a cluster that had served refused everybody.
+
+**Cause.** The command had to tell every node, and took only "connection refused" for stopped.
+
+**Fix.** That of [bug 8](08-member-serves-half-a-restore.md). The command needs only one node that serves.
+
+**Test.** `a_restore_needs_no_answer_from_a_member_that_is_down` in `crates/cli/tests/operate/backup.rs`.
+
+**Cost.** That of bug 8.
