@@ -72,11 +72,13 @@ The watchdog never needs the GIL. So a node that Python keeps busy still sends h
   The greenlet's first frame is now a guard that puts the thread to sleep. Our first guard did nothing: the compiler knew that the C function could not unwind, and left it out.
 - A forked child has the node's memory and descriptors, but no thread. It is refused any use of Harbor, even a new node, since a dead thread may hold a lock of the process.
   It closes the node's sockets and its directory's lock, or an orphaned worker would keep the node from restarting.
+  A fork waits for a node that is starting. What a node's thread drops goes on [a list of our own](bugs/50-forked-child.md), since a child would lock PyO3's.
+- greenlet's clean-up after a thread [is unsound](bugs/40-python-exception-corrupts-memory.md), so importing the package switches it off.
 - Only the main thread runs signal handlers, so while it waits for a transaction it wakes every 50 ms. No other thread does, and no event loop.
 
 ## Values
 The native half turns plain data into a `ciborium::Value`, which the library then stores [like any other](typed-values.md). So there is one encoder, and not two to keep alike.
-`msgspec` converts and checks dataclasses. What is stored is what it read back, so `11` in a `float` field is stored as `11.0`, which a Rust `f64` needs. Pickle was never an option: Rust cannot read it, and reading it runs code.
+`msgspec` converts and checks dataclasses. What is stored is what it read back, so `11` in a `float` field is stored as `11.0`, which a Rust `f64` needs. It is refused unless it is still the same value. Pickle was never an option: Rust cannot read it, and reading it runs code.
 
 ## How we know
 `scripts/test-python.sh` tests the installed wheel. Members under load are killed, paused, emptied and all killed at once, and every answer is replayed in order against a model.

@@ -24,6 +24,7 @@ from ._errors import (
     TooLarge,
     Unavailable,
     Unknown,
+    UnreadableResult,
     UsageError,
 )
 from ._native import log_to_stderr
@@ -53,6 +54,7 @@ __all__ = [
     "Tx",
     "Unavailable",
     "Unknown",
+    "UnreadableResult",
     "UsageError",
     "log_to_stderr",
 ]

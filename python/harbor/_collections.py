@@ -7,9 +7,9 @@ and logs only what it touches. Keep the handle: it remembers where things were, 
 from typing import Any, Generic, TypeVar, overload
 
 from . import _native
-from ._errors import EncodingError
+from ._keys import KeyCodec
 from ._tx import Tx
-from ._values import Codec, KeyCodec, Named
+from ._values import Codec, Named
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -84,18 +84,14 @@ class Queue(_Collection, Generic[T]):
         return [self._items.decode(item) for item in self._ask(tx, "range", start, end)]
 
     def _pop(self, tx: Tx, end: str) -> list[T]:
-        found = self._ask(tx, f"pop_{end}")
-        try:
-            return [self._items.decode(item) for item in found]
-        except EncodingError:
-            # An item that does not fit the type stays where it was.
-            self._ask(tx, f"push_{end}", *found)
-            raise
+        """An item that cannot be read stays where it was."""
+        return tx._all_or_nothing(lambda: [self._items.decode(item) for item in self._ask(tx, f"pop_{end}")])
 
 
 class Map(_Collection, Generic[K, T]):
     """An ordered map under a key. Its keys are of `int`, `float`, `bool`, `str`, `bytes`, or tuples of those.
 
+    Numbers are of one kind, so that they have one order: floats where the type says `float`, and otherwise ints.
     A range has no phantoms: it conflicts with whoever adds a key to it. In a large map, distant keys do not conflict.
     """
 
@@ -134,8 +130,10 @@ class Map(_Collection, Generic[K, T]):
     def remove(self, tx: Tx, key: K) -> T | None:
         """Returns the value that it had."""
         stored = self._keys.encode(key)
-        entry = self._removed(tx, [(stored, value) for value in self._ask(tx, "remove", stored)])
-        return None if entry is None else entry[1]
+        found = tx._all_or_nothing(
+            lambda: [self._values.decode(it) for it in self._ask(tx, "remove", stored)]
+        )
+        return next(iter(found), None)
 
     def range(
         self,
@@ -163,18 +161,14 @@ class Map(_Collection, Generic[K, T]):
         return next(iter(self.range(tx, limit=1, reverse=True)), None)
 
     def pop_first(self, tx: Tx) -> tuple[K, T] | None:
-        return self._removed(tx, self._ask(tx, "pop_first"))
+        return self._pop(tx, "first")
 
     def pop_last(self, tx: Tx) -> tuple[K, T] | None:
-        return self._removed(tx, self._ask(tx, "pop_last"))
+        return self._pop(tx, "last")
 
     def _entries(self, found: list[Any]) -> list[tuple[K, T]]:
         return [(self._keys.decode(key), self._values.decode(value)) for key, value in found]
 
-    def _removed(self, tx: Tx, found: list[Any]) -> tuple[K, T] | None:
-        try:
-            return next(iter(self._entries(found)), None)
-        except EncodingError:
-            # An entry that does not fit the types stays where it was.
-            self._ask(tx, "insert", *found[0])
-            raise
+    def _pop(self, tx: Tx, end: str) -> tuple[K, T] | None:
+        """An entry that cannot be read stays where it was."""
+        return next(iter(tx._all_or_nothing(lambda: self._entries(self._ask(tx, f"pop_{end}")))), None)

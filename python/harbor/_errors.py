@@ -13,6 +13,10 @@ class Unknown(Error):
     """The transaction may have committed. Send it again with its token to find out."""
 
 
+class UnreadableResult(Unknown):
+    """The token's transaction has committed, but its stored result does not fit `returns`."""
+
+
 class DeadlineMissed(Error, TimeoutError):
     """It still waited for objects at its `deadline`."""
 
@@ -22,7 +26,7 @@ class TimedOut(Error, TimeoutError):
 
 
 class Cancelled(Error):
-    """It was cancelled before it could commit."""
+    """It was cancelled in time. One that was cancelled too late gives its result instead."""
 
 
 class TimeLimit(Error):

@@ -26,17 +26,16 @@ class Harbor:
         if not isinstance(node, _native.Node):
             raise TypeError("use Harbor.open(directory) or Harbor.start(cluster_file, id)")
         self._node = node
-        _process.add(node)
 
     @classmethod
     def open(cls, directory: str | os.PathLike[str]) -> "Harbor":
         """Opens or creates a durable cluster of one node, with no sockets, and returns once it serves."""
-        return cls(_native.Node.open(directory))
+        return cls(_process.start(lambda: _native.Node.open(directory)))
 
     @classmethod
     def start(cls, cluster_file: str | os.PathLike[str], id: int) -> "Harbor":
         """Starts node `id` of a cluster, and returns without waiting for the others."""
-        return cls(_native.Node.start(cluster_file, id))
+        return cls(_process.start(lambda: _native.Node.start(cluster_file, id)))
 
     @property
     def id(self) -> int:
@@ -120,7 +119,10 @@ class Harbor:
         return Follow(self._node.follow(object.key), object._codec)
 
     def close(self) -> None:
-        """Refuses new transactions, finishes the open ones, gives this node's roles to others, and stops."""
+        """Refuses new transactions, finishes the open ones, gives this node's roles to others, and stops.
+
+        It waits for as long as they keep finishing. If it has to leave some open, it raises `Unknown`.
+        """
         _process.stop(self._node, gracefully=True)
 
     def halt(self) -> None:

@@ -4,6 +4,8 @@ import atexit
 import contextlib
 import os
 import re
+import threading
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from . import _native
@@ -16,31 +18,34 @@ class _Holdings:
 
     epoll: int
     http_port: int | None
-    directory: str
+    directory: os.stat_result
 
     def close(self) -> None:
         """Closes the sockets, and the directory, which is what is locked."""
         with open(f"/proc/self/fdinfo/{self.epoll}") as info:
             inodes = [int(inode, 16) for inode in re.findall(r"^tfd:.* ino:(\w+)", info.read(), re.MULTILINE)]
-        ours = {self.directory, *(f"socket:[{inode}]" for inode in inodes)}
+        ours = {f"socket:[{inode}]" for inode in inodes}
         for descriptor in map(int, os.listdir("/proc/self/fd")):
             with contextlib.suppress(OSError):
                 is_ours = os.readlink(f"/proc/self/fd/{descriptor}") in ours
+                is_ours = is_ours or os.path.samestat(os.fstat(descriptor), self.directory)
                 if is_ours or (self.http_port and _native.local_port(descriptor) == self.http_port):
                     os.close(descriptor)
 
 
 # A node runs until it is closed, whether or not anything else refers to it.
 _running: dict[_native.Node, _Holdings] = {}
-_has_started_node = False
+# A fork waits for this, since it could not find the descriptors of a node that is still starting.
+_starting = threading.RLock()
 
 
-def add(node: _native.Node) -> None:
-    global _has_started_node
-    _has_started_node = True
-    epoll, http, directory = node.holdings()
-    http_port = int(http.rpartition(":")[2]) if http else None
-    _running[node] = _Holdings(epoll, http_port, os.path.realpath(directory))
+def start(launch: Callable[[], _native.Node]) -> _native.Node:
+    with _starting:
+        node = launch()
+        epoll, http, directory = node.holdings()
+        http_port = int(http.rpartition(":")[2]) if http else None
+        _running[node] = _Holdings(epoll, http_port, os.stat(directory))
+        return node
 
 
 def stop(node: _native.Node, *, gracefully: bool) -> None:
@@ -51,8 +56,10 @@ def stop(node: _native.Node, *, gracefully: bool) -> None:
         if gracefully and node in _running:
             node.shutdown()
     finally:
-        if _running.pop(node, None):
+        # It is listed for as long as it holds anything.
+        if node in _running:
             node.halt()
+            _running.pop(node, None)
 
 
 @atexit.register
@@ -69,12 +76,10 @@ def _disown_all() -> None:
     Left open, they would keep a dead parent's port and data directory from the process that is to replace it, and a
     live parent's connections from ever closing.
     """
-    if not _has_started_node:
-        return
-    _native.disown_nodes()
+    _starting.release()
     for holdings in _running.values():
         holdings.close()
     _running.clear()
 
 
-os.register_at_fork(after_in_child=_disown_all)
+os.register_at_fork(before=_starting.acquire, after_in_parent=_starting.release, after_in_child=_disown_all)

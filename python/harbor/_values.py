@@ -4,10 +4,12 @@ The native half knows only plain data. `msgspec` turns dataclasses, enums and th
 """
 
 import re
+import reprlib
 from typing import Any, Generic, TypeVar, overload
 
 import msgspec
 
+from ._compare import is_coerced, is_same
 from ._errors import EncodingError
 
 T = TypeVar("T")
@@ -34,7 +36,7 @@ class Codec(Generic[T]):
         self._what, self._type = what, type
 
     def encode(self, value: T) -> Any:
-        """Refuses a value that could not be read back."""
+        """Refuses a value that would not read back the same."""
         if self._type is bytes and isinstance(value, _BINARY):
             # Text is stored as its bare bytes, as is a Redis string or a `Vec<u8>`.
             try:
@@ -43,12 +45,8 @@ class Codec(Generic[T]):
                 return value
         if self._type is Any or (self._type in (int, str) and type(value) is self._type):
             return value
-        try:
-            plain = msgspec.to_builtins(value, builtin_types=_BINARY)
-            # What is stored is what was read back. So an `int` in the place of a `float` becomes one, as Rust needs.
-            return msgspec.to_builtins(self._convert(plain), builtin_types=_BINARY)
-        except (msgspec.MsgspecError, TypeError, RecursionError) as problem:
-            raise self._misfit(problem) from None
+        # What is stored is what was read back. So an `int` in the place of a `float` becomes one, as Rust needs.
+        return self._to_plain(self._unchanged(value, self._convert(self._to_plain(value))))
 
     def decode(self, plain: Any) -> T:
         value: Any = plain
@@ -60,9 +58,26 @@ class Codec(Generic[T]):
         elif self._type in (str, bytes) and type(plain) in (str, int):
             value = str(plain) if self._type is str else str(plain).encode()
         else:
-            value = self._convert(plain)
+            value = self._read(plain)
         result: T = value
         return result
+
+    def _unchanged(self, value: T, back: T) -> T:
+        if not is_same(value, back):
+            raise self._misfit(f"{reprlib.repr(value)} would read back as {reprlib.repr(back)}")
+        return back
+
+    def _read(self, plain: Any) -> T:
+        value = self._convert(plain)
+        if is_coerced(plain, self._to_plain(value)):
+            raise self._misfit("a number would be rounded, or an item dropped")
+        return value
+
+    def _to_plain(self, value: T) -> Any:
+        try:
+            return msgspec.to_builtins(value, builtin_types=_BINARY)
+        except (msgspec.MsgspecError, TypeError, RecursionError) as problem:
+            raise self._misfit(problem) from None
 
     def _convert(self, plain: Any) -> T:
         try:
@@ -71,25 +86,9 @@ class Codec(Generic[T]):
             raise self._misfit(problem) from None
         return value
 
-    def _misfit(self, problem: Exception) -> EncodingError:
+    def _misfit(self, problem: object) -> EncodingError:
         what = self._what.decode(errors="replace") if isinstance(self._what, bytes) else self._what
         return EncodingError(f"{what!r} does not fit its type: {problem}")
-
-
-class KeyCodec(Codec[T]):
-    """For the keys of a map, which must be plain already: as text, a `datetime` would sort wrongly."""
-
-    __slots__ = ()
-
-    def encode(self, value: T) -> Any:
-        return self._convert(value)
-
-    def decode(self, plain: Any) -> T:
-        return self._convert(_with_tuples(plain))
-
-
-def _with_tuples(plain: Any) -> Any:
-    return tuple(map(_with_tuples, plain)) if isinstance(plain, list) else plain
 
 
 class Named:

@@ -1,63 +1,123 @@
 //! Waiting for a node's answers, on a thread or in an event loop. The node wakes either without taking the GIL.
 
-use crate::errors::to_exception;
+use crate::errors::{Problem, to_exception};
 use crate::fork::ParentOnly;
+use crate::held::{Held, free_dropped};
 use crate::interpreter::is_in_body;
 use crate::requests::list;
-use crate::values::to_python;
+use crate::values::{duration, to_python};
 use ciborium::Value;
 use harbor::{Error, Failure, Follow, Pending};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use pyo3::{PyTraverseError, PyVisit};
 use rustix::event::{EventfdFlags, eventfd};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker, ready};
 use std::thread::Thread;
 use std::time::Duration;
 
 pub enum Source {
-    Transaction(Pending<Py<PyAny>>),
+    Transaction(Pending<Held>),
     /// One with a token, whose result is stored.
     Idempotent(Pending<Value>),
+    /// A transaction's answer is kept. A signal's handler may raise at any moment, and its caller then asks again.
+    Ended(Arc<Answer>),
     Follow(Follow<Value>),
 }
 
-/// A transaction's one result, or the values of a key that is followed. One caller at a time may wait for them.
-///
-/// Polling returns `(answer,)`, or `None` if there is none yet.
-#[pyclass(frozen, module = "harbor._native")]
-pub struct Answers(ParentOnly<Mutex<Source>>);
+pub enum Answer {
+    Object(Py<PyAny>),
+    /// A token's result.
+    Committed(Value),
+    Followed(Value),
+    Failed(Problem),
+}
 
-impl Answers {
-    pub fn new(source: Source) -> Answers {
-        Answers(ParentOnly::new(Mutex::new(source)))
-    }
-
-    fn poll_with(&self, py: Python, waker: &Waker) -> PyResult<Option<(Py<PyAny>,)>> {
-        let context = &mut Context::from_waker(waker);
-        // Python may switch threads whenever it makes an object, so none is made under the lock.
-        let answer = match &mut *self.0.get()?.lock() {
-            Source::Transaction(pending) => Pin::new(pending).poll(context).map_ok(Answer::Object),
-            Source::Idempotent(pending) => Pin::new(pending).poll(context).map_ok(Answer::Stored),
-            Source::Follow(follow) => {
-                let next = pin!(follow.next_async()).poll(context);
-                next.map(|next| Ok(Answer::Stored(list(next.ok_or(Failure::Unavailable)??))))
+impl Source {
+    fn poll(&mut self, py: Python, context: &mut Context) -> Poll<Arc<Answer>> {
+        let failed = |error| Answer::Failed(Problem::new(py, error));
+        let answer = Arc::new(match self {
+            Source::Transaction(pending) => ready!(Pin::new(pending).poll(context))
+                .map_or_else(failed, |object| Answer::Object(object.into_bound(py).unbind())),
+            Source::Idempotent(pending) => {
+                ready!(Pin::new(pending).poll(context)).map_or_else(failed, Answer::Committed)
             }
-        };
-        match answer {
-            Poll::Pending => Ok(None),
-            Poll::Ready(Ok(Answer::Object(object))) => Ok(Some((object,))),
-            Poll::Ready(Ok(Answer::Stored(value))) => Ok(Some((to_python(py, &value)?.unbind(),))),
-            Poll::Ready(Err(error)) => Err(to_exception(py, error)),
+            Source::Ended(answer) => return Poll::Ready(answer.clone()),
+            Source::Follow(follow) => {
+                let next = ready!(pin!(follow.next_async()).poll(context))
+                    .unwrap_or(Err(Failure::Unavailable.into()));
+                return Poll::Ready(Arc::new(next.map(list).map_or_else(failed, Answer::Followed)));
+            }
+        });
+        *self = Source::Ended(answer.clone());
+        Poll::Ready(answer)
+    }
+}
+
+impl Answer {
+    fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        match self {
+            Answer::Object(object) => Ok(object.bind(py).clone()),
+            Answer::Committed(value) => to_python(py, value).map_err(|problem| {
+                to_exception(py, Error::UnreadableResult { name: "token", problem: problem.to_string() })
+            }),
+            Answer::Followed(value) => to_python(py, value),
+            Answer::Failed(problem) => Err(problem.to_exception(py)),
         }
     }
 }
 
-enum Answer {
-    Object(Py<PyAny>),
-    Stored(Value),
+/// A transaction's one result, or the values of a key that is followed.
+///
+/// Polling returns `(answer,)`, or `None` if there is none yet.
+#[pyclass(frozen, module = "harbor._native")]
+pub struct Answers {
+    source: ParentOnly<Mutex<Source>>,
+    waiters: Arc<Waiters>,
+}
+
+impl Answers {
+    pub fn new(source: Source) -> Answers {
+        Answers { source: ParentOnly::new(Mutex::new(source)), waiters: Arc::default() }
+    }
+
+    fn poll_with(&self, py: Python, waker: &Waker) -> PyResult<Option<(Py<PyAny>,)>> {
+        let source = self.source.get()?;
+        self.waiters.add(waker);
+        // Python may switch threads whenever it makes an object, so none is made under the lock.
+        let answer = source.lock().poll(py, &mut Context::from_waker(&self.waiters.clone().into()));
+        free_dropped(py);
+        let Poll::Ready(answer) = answer else { return Ok(None) };
+        self.waiters.remove(waker);
+        // The source may have been dropped before it could wake the others.
+        self.waiters.wake_by_ref();
+        Ok(Some((answer.to_python(py)?.unbind(),)))
+    }
+}
+
+/// All who wait for one source, which itself remembers only one waker.
+#[derive(Default)]
+struct Waiters(Mutex<Vec<Waker>>);
+
+impl Waiters {
+    fn add(&self, waker: &Waker) {
+        self.remove(waker);
+        self.0.lock().push(waker.clone());
+    }
+
+    fn remove(&self, waker: &Waker) {
+        self.0.lock().retain(|other| !other.will_wake(waker));
+    }
+}
+
+impl Wake for Waiters {
+    fn wake(self: Arc<Waiters>) {
+        let wakers = std::mem::take(&mut *self.0.lock());
+        wakers.into_iter().for_each(Waker::wake);
+    }
 }
 
 #[pymethods]
@@ -76,10 +136,33 @@ impl Answers {
     }
 
     fn cancel(&self) -> PyResult<()> {
-        match &*self.0.get()?.lock() {
+        match &*self.source.get()?.lock() {
             Source::Transaction(pending) => pending.cancel(),
             Source::Idempotent(pending) => pending.cancel(),
-            Source::Follow(_) => {}
+            Source::Ended(_) | Source::Follow(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Of a key that is followed: drops the question that is open, and asks one with this timeout.
+    fn ask_again(&self, py: Python, timeout: Option<f64>) -> PyResult<()> {
+        let timeout = timeout.map(duration).transpose()?;
+        if is_in_body() {
+            return Err(to_exception(py, Error::Nested));
+        }
+        if let Source::Follow(follow) = &mut *self.source.get()?.lock() {
+            follow.ask_again(timeout);
+        }
+        Ok(())
+    }
+
+    /// A kept exception leads back here, through the frames in its traceback.
+    fn __traverse__(&self, visit: PyVisit) -> Result<(), PyTraverseError> {
+        if let Some(source) = self.source.in_parent().and_then(Mutex::try_lock)
+            && let Source::Ended(answer) = &*source
+            && let Answer::Object(object) | Answer::Failed(Problem::Raised(object)) = &**answer
+        {
+            visit.call(object)?;
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 use crate::collections;
 use crate::errors::{raised, to_exception};
+use crate::held::Held;
 use crate::interpreter::{enter, return_greenlet, take_greenlet};
 use crate::requests::{self, Request, RunState};
 use crate::values::to_python;
@@ -15,7 +16,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyString, PyTuple};
 
 enum Said<T> {
-    Request(Py<PyAny>, Request),
+    Request(Held, Request),
     End(Result<T>),
 }
 
@@ -23,15 +24,21 @@ enum Said<T> {
 pub type Convert<T> = fn(&Bound<PyAny>) -> PyResult<T>;
 
 /// Runs `function` in a greenlet, and carries out its requests.
-pub fn run<T>(tx: &mut Tx, function: &Py<PyAny>, convert: Convert<T>) -> Result<T> {
+pub fn run<T>(tx: &mut Tx, function: &Held, convert: Convert<T>) -> Result<T> {
     let mut state = RunState::default();
-    let mut said = enter(tx, |py| listen(py, take_greenlet(py)?, (function,), convert));
+    let mut said = enter(tx, |py| {
+        let said = take_greenlet(py).and_then(|greenlet| listen(py, greenlet, (function.bind(py),), convert));
+        said.map_err(|exception| raised(py, exception))
+    });
     loop {
-        match said.map_err(raised)? {
+        match said? {
             Said::End(result) => return result,
             Said::Request(greenlet, request) => {
                 let answer = request(tx, &mut state);
-                said = enter(tx, |py| listen(py, greenlet, reply(py, answer), convert));
+                said = enter(tx, |py| {
+                    listen(py, greenlet, reply(py, answer), convert)
+                        .map_err(|exception| raised(py, exception))
+                });
             }
         }
     }
@@ -47,7 +54,7 @@ fn reply(py: Python<'_>, answer: Result<Value>) -> (Option<Bound<'_, PyAny>>, Op
 /// Resumes the greenlet, until it says something that makes sense.
 fn listen<'py, T>(
     py: Python<'py>,
-    greenlet: Py<PyAny>,
+    greenlet: Held,
     arguments: impl pyo3::call::PyCallArgs<'py>,
     convert: Convert<T>,
 ) -> PyResult<Said<T>> {
@@ -56,8 +63,8 @@ fn listen<'py, T>(
     loop {
         let words = said.cast_into::<PyTuple>()?;
         let end = match words.get_item(0)?.cast::<PyString>()?.to_str()? {
-            "returned" => convert(&words.get_item(1)?).map_err(raised),
-            "raised" => Err(raised(PyErr::from_value(words.get_item(1)?))),
+            "returned" => convert(&words.get_item(1)?).map_err(|exception| raised(py, exception)),
+            "raised" => Err(raised(py, PyErr::from_value(words.get_item(1)?))),
             "retry" => Err(Error::Retry),
             "abandoned" => Err(Error::Abandoned),
             "stuck" => {

@@ -7,6 +7,7 @@
 //! - A thread keeps the GIL from one request to the next, and from one body to the next, but never while it waits.
 
 use crate::fork::{UsageError, refuse_in_child};
+use crate::held::{Held, free_dropped};
 use harbor::Tx;
 use parking_lot::RwLock;
 use pyo3::ffi;
@@ -48,20 +49,21 @@ pub fn is_in_body() -> bool {
 }
 
 /// A greenlet of this thread that waits to be given a function to run. See `serve` in `harbor/_tx.py`.
-pub fn take_greenlet(py: Python) -> PyResult<Py<PyAny>> {
+pub fn take_greenlet(py: Python) -> PyResult<Held> {
     if let Some(spare) = SPARES.with_borrow_mut(|spares| spares.0.pop()) {
-        return Ok(spare);
+        return Ok(Held::new(spare.into_bound(py)));
     }
     let greenlet = py.import("greenlet")?.call_method1("greenlet", (guarded_caller(py)?,))?;
     greenlet.call_method1("switch", (py.import("harbor._tx")?.getattr("serve")?,))?;
-    Ok(greenlet.unbind())
+    Ok(Held::new(greenlet))
 }
 
 /// Takes back a greenlet whose function has returned.
-pub fn return_greenlet(py: Python, greenlet: Py<PyAny>) -> PyResult<()> {
-    greenlet.call_method0(py, pyo3::intern!(py, "switch"))?;
+pub fn return_greenlet(py: Python, greenlet: Held) -> PyResult<()> {
+    let greenlet = greenlet.into_bound(py);
+    greenlet.call_method0(pyo3::intern!(py, "switch"))?;
     if SPARES.with_borrow(|spares| spares.0.len() < SPARE_GREENLETS) {
-        SPARES.with_borrow_mut(|spares| spares.0.push(greenlet));
+        SPARES.with_borrow_mut(|spares| spares.0.push(greenlet.unbind()));
     }
     Ok(())
 }
@@ -88,7 +90,12 @@ fn with_gil<R>(work: impl FnOnce(Python) -> R) -> R {
         // SAFETY: the state is this thread's, and is not in use. CPython does not look at it once it is exiting.
         unsafe { ffi::PyEval_RestoreThread(THREAD_STATE.get()) };
     }
-    surviving_exit(|| Python::attach(work))
+    surviving_exit(|| {
+        Python::attach(|py| {
+            free_dropped(py);
+            work(py)
+        })
+    })
 }
 
 fn release_gil() {

@@ -11,6 +11,7 @@ mod collections;
 mod errors;
 mod fork;
 mod gil;
+mod held;
 mod interpreter;
 mod node;
 mod requests;
@@ -23,7 +24,7 @@ mod native {
     #[pymodule_export]
     use crate::collections::{MapHandle, QueueHandle};
     #[pymodule_export]
-    use crate::fork::{disown_nodes, local_port};
+    use crate::fork::local_port;
     #[pymodule_export]
     use crate::interpreter::{is_in_body, prepare_for_exit};
     #[pymodule_export]

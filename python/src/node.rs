@@ -3,33 +3,46 @@
 use crate::answers::{Answers, Source};
 use crate::body;
 use crate::errors::to_exception;
-use crate::fork::{ParentOnly, refuse_in_child};
+use crate::fork::{ParentOnly, refuse_in_child, watch_for_forks};
+use crate::held::{Held, free_dropped};
 use crate::interpreter::{is_in_body, refuse_at_exit};
 use crate::values::{duration, from_python};
-use harbor::{Config, Error, Harbor, NodeId, Object, Result};
+use harbor::{Config, Error, Failure, Harbor, NodeId, Object, Result};
+use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use std::os::fd::RawFd;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 use tracing_subscriber::filter::LevelFilter;
 
 #[pyclass(frozen, module = "harbor._native")]
 pub struct Node(ParentOnly<Harbor>);
 
+/// How often a long wait lets signal handlers run.
+const SIGNAL_CHECK: Duration = Duration::from_millis(50);
+
+impl Node {
+    fn launch(py: Python, launch: impl FnOnce() -> Result<Harbor> + Send) -> PyResult<Node> {
+        refuse_in_child().and_then(|()| refuse_at_exit())?;
+        let harbor = blocking(py, launch)?;
+        watch_for_forks();
+        Ok(Node(ParentOnly::new(harbor)))
+    }
+}
+
 #[pymethods]
 impl Node {
     #[staticmethod]
     fn open(py: Python, directory: PathBuf) -> PyResult<Node> {
-        refuse_in_child().and_then(|()| refuse_at_exit())?;
-        blocking(py, || Ok(Node(ParentOnly::new(Harbor::open(directory)?))))
+        Node::launch(py, || Harbor::open(directory))
     }
 
     #[staticmethod]
     fn start(py: Python, file: PathBuf, id: u16) -> PyResult<Node> {
-        refuse_in_child().and_then(|()| refuse_at_exit())?;
-        blocking(py, || Ok(Node(ParentOnly::new(Harbor::start(Config::load(file)?, NodeId(id))?))))
+        Node::launch(py, || Harbor::start(Config::load(file)?, NodeId(id)))
     }
 
     fn id(&self) -> PyResult<u16> {
@@ -49,9 +62,18 @@ impl Node {
         blocking(py, || harbor.wait_until_serving(timeout))
     }
 
+    /// A backlog may take long. So this waits on another thread, and Ctrl-C ends it: the caller then halts the node.
     fn shutdown(&self, py: Python) -> PyResult<()> {
-        let harbor = self.0.get()?;
-        blocking(py, || harbor.shutdown())
+        let (harbor, (end, ended)) = (self.0.get()?.clone(), mpsc::channel());
+        std::thread::Builder::new().name("harbor-close".into()).spawn(move || end.send(harbor.shutdown()))?;
+        let ended = Mutex::new(ended);
+        loop {
+            match blocking(py, || Ok(ended.lock().recv_timeout(SIGNAL_CHECK)))? {
+                Ok(result) => return result.map_err(|error| to_exception(py, error)),
+                Err(RecvTimeoutError::Timeout) => py.check_signals().and_then(|()| refuse_in_child())?,
+                Err(RecvTimeoutError::Disconnected) => return Err(to_exception(py, Failure::Unknown.into())),
+            }
+        }
     }
 
     fn halt(&self, py: Python) -> PyResult<()> {
@@ -73,7 +95,7 @@ impl Node {
         if is_in_body() {
             return Err(to_exception(function.py(), Error::Nested));
         }
-        let function = function.unbind();
+        free_dropped(function.py());
         let mut transaction = self.0.get()?.transaction().reads(reads).writes(writes);
         if let Some(within) = deadline {
             transaction = transaction.deadline(Instant::now() + duration(within)?);
@@ -81,10 +103,11 @@ impl Node {
         if let Some(timeout) = timeout {
             transaction = transaction.timeout(duration(timeout)?);
         }
+        let function = Held::new(function);
         Ok(Answers::new(match token {
             None => Source::Transaction(
                 transaction
-                    .run_async(move |tx| body::run(tx, &function, |result| Ok(result.clone().unbind()))),
+                    .run_async(move |tx| body::run(tx, &function, |result| Ok(Held::new(result.clone())))),
             ),
             Some(token) => Source::Idempotent(
                 transaction.token(token).run_async(move |tx| body::run(tx, &function, from_python)),
@@ -111,5 +134,7 @@ pub fn log_to_stderr(level: &str) -> PyResult<()> {
 }
 
 fn blocking<T: Send>(py: Python, work: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
-    py.detach(work).map_err(|error| to_exception(py, error))
+    let result = py.detach(work);
+    free_dropped(py);
+    result.map_err(|error| to_exception(py, error))
 }

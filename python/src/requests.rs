@@ -15,7 +15,7 @@ pub type Request = Box<dyn FnOnce(&mut Tx, &mut RunState) -> Result<Value> + Sen
 /// What one run keeps between requests.
 #[derive(Default)]
 pub struct RunState {
-    /// One for each alternative of `or_else` that is under way, the innermost last.
+    /// One for each pop, and each alternative of `or_else`, that is under way, the innermost last.
     savepoints: Vec<Savepoint>,
 }
 
@@ -43,14 +43,14 @@ pub fn parse(name: &str, words: &Bound<PyTuple>) -> PyResult<Request> {
             tx.wake_after(span);
             Ok(Value::Null)
         }),
-        "begin_alternative" => Ok(Box::new(|tx, state| {
+        "savepoint" => Ok(Box::new(|tx, state| {
             state.savepoints.push(tx.savepoint());
             Ok(Value::Null)
         })),
-        "end_alternative" => {
-            let has_retried: bool = word(1)?.extract()?;
+        "release" | "roll_back" => {
+            let rolls_back = name == "roll_back";
             Ok(Box::new(move |tx, state| {
-                if let Some(savepoint) = state.savepoints.pop().filter(|_| has_retried) {
+                if let Some(savepoint) = state.savepoints.pop().filter(|_| rolls_back) {
                     tx.rollback_to(savepoint);
                 }
                 Ok(Value::Null)

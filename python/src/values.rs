@@ -4,7 +4,7 @@ use ciborium::Value;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOverflowError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyByteArray, PyBytes, PyDict, PyFloat, PyList, PyString, PyTuple};
+use pyo3::types::{PyBool, PyByteArray, PyBytes, PyDict, PyFloat, PyList, PySet, PyString, PyTuple};
 use std::time::Duration;
 
 pyo3::import_exception!(harbor._errors, EncodingError);
@@ -40,10 +40,26 @@ fn nested(object: &Bound<PyAny>, depth: usize) -> PyResult<Value> {
     } else if object.is_instance_of::<PyDict>() {
         // Not by `PyDict::iter`, which would lose the order of an `OrderedDict`.
         let entry = |key: Bound<PyAny>| Ok((inner(key.clone())?, inner(object.get_item(key)?)?));
-        Value::Map(object.try_iter()?.map(|key| entry(key?)).collect::<PyResult<_>>()?)
+        let entries = object.try_iter()?.map(|key| entry(key?)).collect::<PyResult<Vec<_>>>()?;
+        check_keys(object.py(), &entries)?;
+        Value::Map(entries)
     } else {
         integer(object)?
     })
+}
+
+/// Refuses keys that could not be read back: those that hold a dictionary, and two that would be one.
+fn check_keys(py: Python, entries: &[(Value, Value)]) -> PyResult<()> {
+    let keys = PySet::empty(py)?;
+    for (key, _) in entries {
+        keys.add(
+            convert(py, key, true).map_err(|_| EncodingError::new_err("a dict cannot be another's key"))?,
+        )?;
+    }
+    match keys.len() == entries.len() {
+        true => Ok(()),
+        false => Err(EncodingError::new_err("two keys of a dict would read back as one")),
+    }
 }
 
 /// Anything with `__index__` will do, such as one of NumPy's.

@@ -2,6 +2,7 @@
 
 import collections
 import random
+from dataclasses import dataclass
 from datetime import datetime
 from typing import Any
 
@@ -69,7 +70,7 @@ def test_a_map_agrees_with_a_sorted_dict(cluster: list[Harbor]) -> None:
 
 
 def test_keys_of_each_kind_come_back(node: Harbor) -> None:
-    keys = [False, -(2**100), 2**64, 0.5, b"\xff", "text", (1, ("a", b"b"))]
+    keys = [False, -(2**100), 2**64, b"\xff", "text", (1, ("a", b"b"))]
     anything, floats = Map("anything"), Map("floats", float, int)
 
     def body(tx: Tx) -> Any:
@@ -99,5 +100,49 @@ def test_what_does_not_fit_is_refused_and_stays(node: Harbor) -> None:
             with pytest.raises(EncodingError):
                 misuse()  # type: ignore[no-untyped-call]
         assert Queue("queue").range(tx) == ["text"] and Map("map").range(tx) == [(1, "text")]
+
+    node.atomically(body)
+
+
+def test_the_numbers_in_a_maps_keys_have_one_order(node: Harbor) -> None:
+    def body(tx: Tx) -> None:
+        slots = Map("slots", tuple[int, float | str], str)
+        for hour in 18, 14.5, 14, 9.5, 9:
+            slots.insert(tx, (1, hour), "free")
+        assert [key[1] for key, _ in slots.range(tx, (1, 9), (1, 15))] == [9, 9.5, 14, 14.5]
+        Map("ints").insert(tx, 14, "free")
+        misuses: list[Any] = [
+            lambda: Map("ints").insert(tx, 9.5, "free"),
+            lambda: Map("ints").contains(tx, 14.0),
+            lambda: Map("ints", int | float).range(tx, 9.5),
+            lambda: Map("ints", float).range(tx),
+            lambda: Map("slots").range(tx),
+            lambda: Map("slots", tuple[int, Any]).insert(tx, (1, 0.5), "free"),
+            lambda: slots.insert(tx, (1, 2**53 + 1), "free"),
+        ]
+        for misuse in misuses:
+            with pytest.raises(EncodingError):
+                misuse()
+
+    node.atomically(body)
+
+
+def test_a_pop_that_raises_anything_removes_nothing(node: Harbor) -> None:
+    @dataclass
+    class Job:
+        crane: str
+
+        def __post_init__(self) -> None:
+            raise KeyError(self.crane)
+
+    def body(tx: Tx) -> None:
+        Queue("queue").push_back(tx, {"crane": "north"})
+        Map("map").insert(tx, 1, {"crane": "north"})
+        jobs = Map("map", int, Job)
+        pops: list[Any] = [Queue("queue", Job).pop_front, jobs.pop_last, lambda tx: jobs.remove(tx, 1)]
+        for pop in pops:
+            with pytest.raises(KeyError):
+                pop(tx)
+            assert (Queue("queue").len(tx), jobs.len(tx)) == (1, 1)
 
     node.atomically(body)

@@ -134,3 +134,87 @@ def test_an_orphan_does_not_keep_its_parents_ports_or_data(script: Spawn, tmp_pa
     parent.wait()
     with Harbor.start(file, 0) as node:
         assert node.atomically(lambda tx: tx.get("key")) == "value"
+
+
+def test_a_child_leaves_alone_what_the_nodes_threads_have_dropped(script: Spawn) -> None:
+    """To free that, it would need a lock that one of them may have held at the fork."""
+    process = script("""
+        import warnings
+        warnings.simplefilter("ignore", DeprecationWarning)
+        node, parent, may_end = Harbor.open("data"), os.getpid(), threading.Event()
+        class Body:
+            def __call__(self, tx):
+                may_end.wait()
+            def __del__(self):
+                if os.getpid() != parent:
+                    os._exit(1)
+        for _ in range(3):
+            may_end.clear()
+            node.submit(Body())
+            may_end.set()
+            time.sleep(0.3)
+            if os.fork() == 0:
+                try:
+                    node.id
+                finally:
+                    os._exit(0)
+            assert os.wait()[1] == 0
+    """)
+    assert process.wait() == 0
+
+
+def test_a_child_that_is_forked_while_a_node_opens_does_not_keep_its_lock(script: Spawn) -> None:
+    process = script("""
+        import warnings
+        warnings.simplefilter("ignore", DeprecationWarning)
+        opener = threading.Thread(target=lambda: Harbor.open("data").close())
+        opener.start()
+        while not os.path.exists("data/harbor.toml"):
+            pass
+        (has_begun, begin), (has_ended, end) = os.pipe(), os.pipe()
+        if os.fork() == 0:
+            os.close(begin), os.close(end), os.read(has_ended, 1), os._exit(0)
+        os.close(begin), os.read(has_begun, 1)
+        opener.join()
+        Harbor.open("data").close()
+    """)
+    assert process.wait() == 0
+
+
+def test_a_bodys_exception_may_outlive_its_thread(script: Spawn) -> None:
+    process = script("""
+        import gc, greenlet, weakref
+        node, errors, mains = Harbor.open("data"), [], []
+        def refuse(tx):
+            mains.append((threading.get_native_id(), weakref.ref(greenlet.getcurrent().parent)))
+            raise ValueError("too little money")
+        try:
+            node.atomically(refuse)
+        except ValueError as error:
+            errors.append(error)
+        gc.freeze()
+        node.close()
+        while any(os.path.exists(f"/proc/self/task/{thread}") for thread, _ in mains):
+            time.sleep(0.01)
+        # The main thread clears up after one that has ended.
+        while any(main() is not None for _, main in mains):
+            time.sleep(0.01)
+        rows = [[n] for n in range(1000)]
+        errors.clear()
+        others = [[-1] for _ in range(1000)]
+        assert rows == [[n] for n in range(1000)]
+    """)
+    assert process.wait() == 0
+
+
+def test_ctrl_c_ends_a_close_that_waits_for_a_backlog(script: Spawn) -> None:
+    process = script("""
+        node = Harbor.open("data")
+        backlog = [node.submit(lambda tx: time.sleep(0.05) or tx.set("n", 1), writes=["n"]) for _ in range(10000)]
+        try:
+            threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+            node.close()
+        except KeyboardInterrupt:
+            sys.exit(7)
+    """)
+    assert process.wait() == 7

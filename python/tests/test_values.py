@@ -4,13 +4,14 @@ import enum
 import subprocess
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
 import pytest
 from conftest import rust_example
 
-from harbor import EncodingError, Harbor, Map, Object, Queue, Tx
+from harbor import EncodingError, Harbor, Map, Object, Queue, Tx, Unknown
 
 
 class Cargo(enum.Enum):
@@ -91,6 +92,79 @@ def test_a_value_that_does_not_fit_is_refused(node: Harbor) -> None:
         with pytest.raises(EncodingError, match="'key' does not fit"):
             round_trip(node, value, read_as=type)
     assert round_trip(node, "-7", read_as=int) == -7
+
+
+@dataclass
+class Reefer(Ship):
+    celsius: float = -18.0
+
+
+@dataclass
+class Berth:
+    ship: str | None = None
+
+
+class Frozen(dict[str, int]):
+    def __hash__(self) -> int:  # type: ignore[override]
+        return 0
+
+
+class One:
+    def __index__(self) -> int:
+        return 1
+
+
+@pytest.mark.parametrize(
+    "value, type",
+    [
+        (Reefer("Aurora", 11.3, Cargo.CHILLED), Ship),
+        ({"a": [Reefer("Aurora", 11.3, Cargo.CHILLED)]}, dict[str, list[Ship]]),
+        (AURORA, Berth),
+        (AURORA, dict[str, Any]),
+        ({"eta": datetime(2030, 1, 2)}, dict[str, Any]),
+        ([Decimal("1.10")], list),
+        (2**53 + 1, float),
+        ({2**53: "a", 2**53 + 1: "b"}, dict[float, str]),
+        ([1, 1], set[int]),
+        ({Frozen(berth=7): 45}, Any),
+        ({1: "a", One(): "b"}, Any),
+    ],
+)
+def test_a_value_that_would_not_read_back_is_not_stored(node: Harbor, value: object, type: object) -> None:
+    bodies: list[Any] = [
+        lambda tx: tx.set(Object("key", type), value),
+        lambda tx: Queue("queue", type).push_back(tx, value),
+        lambda tx: Map("map", int, type).insert(tx, 1, value),
+    ]
+    for body in bodies:
+        with pytest.raises(EncodingError):
+            node.atomically(body)
+    with pytest.raises(EncodingError):
+        node.atomically(lambda tx: tx.set("paid", 30) or value, token="t", returns=type)
+    assert node.atomically(lambda tx: tx.get("paid")) is None
+
+
+def test_a_value_is_not_changed_to_fit_the_type_that_reads_it(node: Harbor) -> None:
+    big = 2**53 + 1
+    cases: list[tuple[object, object]] = [
+        (big, float),
+        ([1, big], set[float]),
+        ({big - 1: "a", big: "b"}, dict[float, str]),
+        ([1, 1], set[int]),
+        ({"name": "Aurora", "draught": big, "cargo": "Dry"}, Ship),
+    ]
+    for value, type in cases:
+        with pytest.raises(EncodingError):
+            round_trip(node, value, read_as=type)
+    old = {"name": "Aurora", "draught": 11, "cargo": "Dry", "tugs": big}
+    assert round_trip(node, [old], read_as=list[Ship]) == [Ship("Aurora", 11.0, Cargo.DRY)]
+    assert round_trip(node, [3, 1, 2], read_as=set[float]) == {1.0, 2.0, 3.0}
+
+
+def test_a_token_that_has_committed_is_not_called_unapplied(node: Harbor) -> None:
+    node.atomically(lambda tx: 70, token="invoice 81")
+    with pytest.raises(Unknown, match="has committed"):
+        node.atomically(lambda tx: AURORA, token="invoice 81", returns=Ship)
 
 
 def test_rust_reads_what_python_stores_and_python_what_rust_does(tmp_path: Path) -> None:

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import gc
 import threading
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -97,6 +99,63 @@ def test_a_cancelled_waiter_takes_nothing(node: Harbor) -> None:
         assert await patient == 1
 
     asyncio.run(main())
+
+
+def test_a_wait_that_was_given_up_can_be_taken_up_again(node: Harbor) -> None:
+    has_begun, may_end = threading.Event(), threading.Event()
+
+    def take(tx: Tx) -> int:
+        job = JOBS.take_front(tx)
+        has_begun.set()
+        may_end.wait()
+        return job
+
+    async def give_up() -> None:
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(pending, 0.001)
+
+    def outcome() -> int | None:
+        with contextlib.suppress(harbor.Cancelled):
+            return pending.wait()
+        return None
+
+    node.atomically(lambda tx: JOBS.push_back(tx, 7))
+    pending = node.submit(take, writes=[JOBS])
+    has_begun.wait()
+    asyncio.run(give_up())
+    with ThreadPoolExecutor() as pool:
+        others = [pool.submit(outcome) for _ in range(3)]
+        may_end.set()
+        told = {outcome(), *(other.result() for other in others)}
+    # It may have lost its turn meanwhile. Then it is cancelled in time, and the job is still there.
+    assert (told, node.atomically(JOBS.range)) in [({7}, []), ({None}, [7])]
+
+
+def test_a_pending_is_freed_with_the_exception_that_it_keeps(node: Harbor) -> None:
+    class Refusal(Exception):
+        pass
+
+    def refuse(tx: Tx) -> None:
+        raise Refusal
+
+    try:
+        node.atomically(refuse)
+    except Refusal as refusal:
+        kept = weakref.ref(refusal)
+    gc.collect()
+    assert kept() is None
+
+
+def test_a_follower_times_out_only_if_the_key_is_the_same(cluster: list[Harbor]) -> None:
+    tides = cluster[2].follow(TIDE)
+    for tide in range(20):
+        cluster[0].atomically(lambda tx: tx.set(TIDE, tide))
+        assert tides.next(timeout=0) == tide
+    cluster[0].atomically(lambda tx: tx.set(TIDE, 410))
+    cluster[0].halt()
+    cluster[1].halt()
+    with pytest.raises((harbor.Unavailable, harbor.Unknown)):
+        tides.next(timeout=0.1)
 
 
 def test_closing_the_node_ends_its_waiters(node: Harbor) -> None:

@@ -163,7 +163,7 @@ async fn stop_on_signal(harbor: Harbor, [mut terminate, mut interrupt]: [tokio::
     next_signal().await;
     tracing::info!("shutting down: finishing open transactions, and handing over roles");
     let leaving = harbor.clone();
-    thread::spawn(move || leaving.shutdown());
+    thread::spawn(move || leaving.shutdown().inspect_err(|error| tracing::warn!("{error}")));
     next_signal().await;
     harbor.halt();
 }

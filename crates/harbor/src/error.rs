@@ -24,8 +24,9 @@ pub enum Error {
     /// A [`Procedure`](crate::Procedure) could not be registered or called.
     #[error("the procedure {name:?}: {problem}")]
     Procedure { name: &'static str, problem: String },
-    /// The call **has committed**, but on a node where the procedure's result has another type.
-    #[error("a call of the procedure {name:?} committed, but its result does not fit: {problem}")]
+    /// The transaction **has committed**, but with a result of another type: on a node where the procedure differs, or
+    /// when its token was first sent. `name` is the procedure's, or "token".
+    #[error("the transaction ({name}) has committed, but its result does not fit: {problem}")]
     UnreadableResult { name: &'static str, problem: String },
     /// Seen only inside a body, which should pass it on with `?`: this run's result will not be used.
     #[error("this run of the body was abandoned")]
@@ -75,6 +76,9 @@ pub enum Error {
     /// The node stopped itself, for this reason.
     #[error("the node stopped: {0}")]
     Stopped(String),
+    /// A [shutdown](crate::Harbor::shutdown) gave up on so many transactions. Each one's own result says what became of it.
+    #[error("the node stopped with {0} transactions still open, since none had ended for too long")]
+    Unfinished(usize),
 }
 
 impl Error {

@@ -78,6 +78,12 @@ impl<T: Send + 'static> Follow<T> {
         self.wait(Some(timeout))
     }
 
+    /// Gives the next [`Follow::next_async`] a timeout, or none, for an interpreter that must not block.
+    #[doc(hidden)]
+    pub fn ask_again(&mut self, timeout: Option<Duration>) {
+        self.pending = (!self.has_ended).then(|| self.ask(timeout));
+    }
+
     fn wait(&mut self, timeout: Option<Duration>) -> Option<Result<Option<T>>> {
         if self.has_ended {
             return None;

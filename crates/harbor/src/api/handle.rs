@@ -117,7 +117,10 @@ impl Harbor {
     }
 
     /// Stops gracefully: refuses new transactions, finishes the open ones, and gives this node's roles to
-    /// others. Those that [wait for a change](Tx::retry) fail with [`Failure::Unavailable`]. Each step has a time limit, so this returns even if the rest of the cluster is gone.
+    /// others. Those that [wait for a change](Tx::retry) fail with [`Failure::Unavailable`].
+    ///
+    /// It waits for as long as transactions keep ending, and returns even if the rest of the cluster is gone. If none
+    /// ends for 13 seconds (`body_limit_ms` and `give_up_after_ms`), it halts, and fails with [`Error::Unfinished`].
     pub fn shutdown(&self) -> Result<()> {
         nesting::may_block()?;
         let runtime = self.runtime();
@@ -128,10 +131,7 @@ impl Harbor {
         if hands_over {
             runtime.command(Command::StepDown);
         }
-        let limit = runtime.timing.body_limit + runtime.timing.give_up_after;
-        self.await_condition(limit, || {
-            runtime.with_driver(|driver, _| driver.has_answered_all()).unwrap_or(true)
-        });
+        let finished = self.finish_open_transactions();
         if hands_over && runtime.status().views.live {
             self.await_condition(HANDOVER_LIMIT, || {
                 let views = self.runtime().status().views;
@@ -140,7 +140,25 @@ impl Harbor {
             });
         }
         self.halt();
-        self.wait()
+        self.wait().and(finished)
+    }
+
+    fn finish_open_transactions(&self) -> Result<()> {
+        let (runtime, open) = (self.runtime(), || self.node().capacity.taken());
+        let is_done = || runtime.with_driver(|driver, _| driver.has_answered_all()).unwrap_or(true);
+        let mut before = open();
+        loop {
+            self.await_condition(runtime.timing.body_limit + runtime.timing.give_up_after, || {
+                is_done() || open() < before
+            });
+            match open() {
+                _ if is_done() => return Ok(()),
+                left if left < before => before = left,
+                // Only work for other nodes is left, which they will do again.
+                0 => return Ok(()),
+                left => return Err(Error::Unfinished(left)),
+            }
+        }
     }
 
     /// Stops at once, as in a crash: all that was acknowledged is safe, and open transactions fail.

@@ -10,7 +10,7 @@ use super::transaction::Transaction;
 use crate::body::{Tx, nesting};
 use crate::encoding::keys::Key;
 use crate::encoding::typed;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::runtime::Input;
 use harbor_core::Time;
 use harbor_core::client::{Mode, Trace};
@@ -111,7 +111,8 @@ impl<'a> Idempotent<'a> {
             let (kind, stored) = ReceiptList::of(&digest).once(tx, digest, retention, |tx| {
                 typed::encode(fresh.insert(body(tx)?)).map_err(encoding_error)
             })?;
-            fresh.map_or_else(|| typed::decode(kind, &stored).map_err(encoding_error), Ok)
+            let unreadable = |problem| Error::UnreadableResult { name: "token", problem };
+            fresh.map_or_else(|| typed::decode(kind, &stored).map_err(unreadable), Ok)
         }
     }
 

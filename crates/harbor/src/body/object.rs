@@ -15,7 +15,8 @@ use std::sync::Arc;
 /// - A number may change its type, so long as each value fits exactly. Other changes need a new name for the field.
 /// - As always in serde, a stored field that the type lacks is skipped, and is lost at the next `set`. So rename a
 ///   field with `#[serde(alias)]`. `#[serde(deny_unknown_fields)]` makes skipping an error.
-/// - A type that wraps nothing but itself, such as `struct N(Option<Box<N>>)`, overflows the stack if it reads another's.
+/// - Within a tagged, untagged or flattened type, serde does the reading. There a type that wraps nothing but itself,
+///   such as `struct N(Option<Box<N>>)`, overflows the stack if it reads another's.
 ///
 /// # What cannot be stored
 /// [`Tx::set`](crate::Tx::set) reads each value back, and fails unless it is the same. That rules out, for

@@ -22,8 +22,12 @@ pub(crate) struct Capacity {
 pub(crate) struct Permit(Arc<Capacity>);
 
 impl Capacity {
+    pub fn taken(&self) -> usize {
+        self.taken.load(SeqCst)
+    }
+
     pub fn is_full(&self) -> bool {
-        self.taken.load(SeqCst) >= LIMIT
+        self.taken() >= LIMIT
     }
 
     /// Blocks until it is not full, or until the deadline. A node that stops answers all, and so empties it.

@@ -10,7 +10,9 @@ mod overload;
 mod procedures;
 mod processes;
 mod threads;
+mod shutdown;
 mod transactions;
+mod values;
 mod waiting;
 
 use harbor::{Config, Harbor, NodeConfig, NodeId, Object, Result, Tx};

@@ -236,7 +236,7 @@ fn a_token_returns_its_first_result_or_an_error() {
 
     assert_eq!(token("price").run(|_| Ok(199u32)).unwrap(), 199);
     assert_eq!(token("price").run(|_| Ok(0i32)).unwrap(), 199);
-    assert!(matches!(token("price").run(|_| Ok(0i8)), Err(Error::Encoding { .. })));
+    assert!(matches!(token("price").run(|_| Ok(0i8)), Err(Error::UnreadableResult { .. })));
 
     let unreadable = token("nested").run(|tx| add(tx, "paid", 30).map(|_| Some(None::<u8>)));
     assert!(matches!(unreadable, Err(Error::Encoding { .. })));

@@ -7,21 +7,24 @@
 
 mod coercion;
 mod fingerprint;
+mod reader;
 mod string;
 #[cfg(test)]
 mod tests;
 
 use crate::encoding::envelope::Kind;
 use fingerprint::fingerprint;
+use reader::Relayed;
 use serde::{Serialize, de::DeserializeOwned};
+use std::mem::discriminant;
 
 /// An error says what is wrong, for a person to read.
 type Checked<T> = std::result::Result<T, String>;
 
 pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kind, Vec<u8>)> {
     // This comes first, for it stops at a depth that would overflow the stack.
-    let expected = fingerprint(value)?;
-    let reads_back = |kind, bytes: &[u8]| match read::<T>(kind, bytes).and_then(|back| fingerprint(&back)) {
+    let expected = identity(value)?;
+    let reads_back = |kind, bytes: &[u8]| match read::<T>(kind, bytes).and_then(|back| identity(&back)) {
         Ok(found) if found == expected => Ok(()),
         Ok(_) => Err("it would read back as another value, as `Some(None)` does as `None`".to_owned()),
         Err(problem) => Err(format!("it could not be read back: {problem}")),
@@ -33,14 +36,23 @@ pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kin
     }
 }
 
+/// An untagged enum does not tell serde its variant. Only that of the whole value can be seen without serde.
+fn identity<T: Serialize>(value: &T) -> Checked<impl PartialEq + use<T>> {
+    Ok((fingerprint(value)?, discriminant(value)))
+}
+
 pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
     let value = read(kind, bytes)?;
     match kind {
         Kind::Typed => coercion::check(bytes, &to_cbor(&value)?)?,
-        Kind::Integer
-            if string::from_cbor::<T>(&to_cbor(&value)?).is_none_or(|(_, again)| again != bytes) =>
-        {
-            return Err("it is an integer, which the type would turn into something else".into());
+        Kind::Integer => {
+            let again = to_cbor(&value)?;
+            // It may have become its digits as text, or a float.
+            if string::from_cbor::<T>(&again).is_none_or(|(_, again)| again != bytes) {
+                let stored = to_cbor(&string::read::<ciborium::Value>(kind, bytes)?)?;
+                coercion::check(&stored, &again)
+                    .map_err(|_| "it is an integer, which the type would turn into something else")?;
+            }
         }
         _ => {}
     }
@@ -67,7 +79,7 @@ fn to_cbor(value: &impl Serialize) -> Checked<Vec<u8>> {
 fn from_cbor<T: DeserializeOwned>(mut bytes: &[u8]) -> Checked<T> {
     use ciborium::de::Error;
     match ciborium::from_reader(&mut bytes) {
-        Ok(value) if bytes.is_empty() => Ok(value),
+        Ok(Relayed(value)) if bytes.is_empty() => Ok(value),
         Ok(_) => Err("it holds more than the type has room for".into()),
         Err(Error::Semantic(_, problem)) => Err(problem),
         Err(Error::RecursionLimitExceeded) => Err(fingerprint::TOO_DEEP.into()),

@@ -3,11 +3,11 @@
 use crate::encoding::envelope::Kind;
 use serde::de::value::{Error, SeqDeserializer};
 use serde::de::{self, DeserializeOwned, Error as _, IntoDeserializer, Visitor};
-use serde::forward_to_deserialize_any;
+use serde::{Serialize, forward_to_deserialize_any};
 use std::str::FromStr;
 
 /// The value as a string, if its CBOR looks like one. Only reading it back can tell whether it is one.
-pub fn from_cbor<T: DeserializeOwned>(cbor: &[u8]) -> Option<(Kind, Vec<u8>)> {
+pub fn from_cbor<T: Serialize + DeserializeOwned>(cbor: &[u8]) -> Option<(Kind, Vec<u8>)> {
     let integer = |digits: String| (Kind::Integer, digits.into_bytes());
     let string = |bytes: Vec<u8>| (Kind::String, bytes);
     // The first byte gives the type: RFC 8949, appendix B.
@@ -15,11 +15,17 @@ pub fn from_cbor<T: DeserializeOwned>(cbor: &[u8]) -> Option<(Kind, Vec<u8>)> {
         0x00..0x20 | 0xc2 => super::from_cbor::<u128>(cbor).ok().map(|n| integer(n.to_string())),
         0x20..0x40 | 0xc3 => super::from_cbor::<i128>(cbor).ok().map(|n| integer(n.to_string())),
         0x60..0x80 => super::from_cbor::<String>(cbor).ok().map(|text| string(text.into_bytes())),
-        // An empty list, of something other than bytes.
-        0x80 if read::<T>(Kind::String, &[0]).is_err() => None,
+        0x80..0xa0 if !is_list_of_bytes::<T>() => None,
         0x40..0x60 | 0x80..0xa0 => super::from_cbor(cbor).ok().map(string),
         _ => None,
     }
+}
+
+/// Whether it holds any bytes in any order, as a tuple, an array or a set does not. As a string, `(52, 50)` would be the
+/// integer 42 too.
+fn is_list_of_bytes<T: Serialize + DeserializeOwned>() -> bool {
+    let again = |bytes| super::from_cbor::<Vec<u8>>(&super::to_cbor(&read::<T>(Kind::String, bytes)?)?);
+    [&[1, 0, 0][..], &[0]].into_iter().all(|bytes| again(bytes).is_ok_and(|again| again == bytes))
 }
 
 pub fn read<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> super::Checked<T> {
@@ -112,6 +118,7 @@ impl<'de> de::Deserializer<'de> for StringReader<'_> {
         }
     }
 
+    /// Earlier builds stored tuples and arrays of bytes as strings.
     fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Error> {
         self.deserialize_seq(visitor)
     }

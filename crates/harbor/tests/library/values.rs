@@ -1,0 +1,119 @@
+//! A value reads back as it was written, or the access is refused.
+
+use crate::one_node;
+use harbor::{Error, Object, Queue, Result, Tx};
+use harbor_known_bugs::expect_failure;
+use rustix::process::{Resource, Rlimit, setrlimit};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::collections::BTreeSet;
+use std::process::Command;
+
+fn round_trip<Old, New>(value: Old) -> Result<New>
+where
+    Old: Serialize + DeserializeOwned + Send + Sync + 'static,
+    New: Serialize + DeserializeOwned + Send + 'static,
+{
+    let cluster = one_node();
+    cluster.nodes[0].atomically(move |tx| tx.set(&Object::new("key"), &value))?;
+    cluster.nodes[0].atomically(|tx| tx.get(&Object::new("key"))).map(Option::unwrap)
+}
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(result: Result<T>) {
+    assert!(matches!(result, Err(Error::Encoding { .. })), "it was not refused: {result:?}");
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Booking {
+    Credit(u32),
+    Debit(u32),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Endless(Option<Box<Endless>>);
+
+#[test]
+fn a_body_that_seeds_fastrand_does_not_merge_collections() {
+    let cluster = one_node();
+    let jobs = |crane| Vec::from_iter((0..600).map(|job| format!("job {job} of the crane in the {crane}")));
+    let fill = move |tx: &mut Tx| {
+        ["north", "south"].into_iter().try_for_each(|crane| {
+            fastrand::seed(2027);
+            jobs(crane).iter().try_for_each(|job| Queue::new(crane).push_back(tx, job))
+        })
+    };
+    cluster.nodes[0].atomically(fill).unwrap();
+    let north = cluster.nodes[0].atomically(|tx| Queue::<String>::new("north").range(tx, ..)).unwrap();
+    assert!(north == jobs("north"), "it begins with {:?}", north.first());
+}
+
+#[test]
+fn a_variant_that_would_read_back_as_another_is_refused() {
+    assert_eq!(round_trip::<_, Booking>(Booking::Credit(5)).unwrap(), Booking::Credit(5));
+    assert_refused(round_trip::<_, Booking>(Booking::Debit(5)));
+}
+
+#[test]
+fn so_is_such_a_variant_within_a_value() {
+    expect_failure(25, "Ok([Credit(5)])", || {
+        assert_refused(round_trip::<_, Vec<Booking>>(vec![Booking::Debit(5)]));
+    });
+}
+
+#[test]
+fn small_numbers_in_a_tuple_an_array_or_a_set_are_not_digits() {
+    assert_refused(round_trip::<_, i64>((b'4', b'2')));
+    assert_refused(round_trip::<_, i64>(Some([b'4', b'2'])));
+    assert_refused(round_trip::<_, i64>(BTreeSet::from([b'4', b'2'])));
+    assert_eq!(round_trip::<_, (u16, u16)>((1u8, 2u8)).unwrap(), (1, 2));
+}
+
+#[test]
+fn integers_and_floats_read_as_each_other_if_they_fit() {
+    assert_eq!(round_trip::<_, f64>(7u32).unwrap(), 7.0);
+    assert_eq!(round_trip::<_, i8>(-7.0).unwrap(), -7);
+    assert_eq!(round_trip::<_, Vec<(f32, u8)>>(vec![(-7, 7.0)]).unwrap(), [(-7.0, 7)]);
+    assert_refused(round_trip::<_, f64>(u64::MAX));
+    assert_refused(round_trip::<_, Vec<u128>>(vec![f64::MAX]));
+}
+
+#[test]
+fn a_list_of_bytes_reads_as_one_of_wider_numbers() {
+    expect_failure(25, "it is a string of bytes", || {
+        assert_eq!(round_trip::<_, Vec<u16>>(vec![1u8, 2]).unwrap(), [1, 2]);
+    });
+}
+
+#[test]
+fn a_type_that_wraps_only_itself_is_refused_another_types_value() {
+    assert_refused(round_trip::<_, Endless>(vec![1u32, 2, 3]));
+    assert_refused(round_trip::<_, Vec<(bool, Endless)>>(vec![(true, 1.5)]));
+    assert!(round_trip::<_, Endless>(Endless(None)).is_ok());
+}
+
+#[test]
+fn so_is_one_that_reads_from_serdes_own_buffer() {
+    // The child cannot remove its own files.
+    let (mut child, dir) = (Command::new(std::env::current_exe().unwrap()), tempfile::tempdir().unwrap());
+    child.env("TMPDIR", dir.path());
+    let output =
+        child.args(["--exact", "--ignored", "values::read_from_serdes_buffer"]).env("READ", "").output();
+    let status = output.unwrap().status;
+    expect_failure(102, "signal", || assert!(status.success(), "the process ended with {status}"));
+}
+
+#[test]
+#[ignore = "it is a process that another test starts"]
+fn read_from_serdes_buffer() {
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Buffered {
+        Endless(Endless),
+    }
+    if std::env::var_os("READ").is_some() {
+        let no_core_file = Rlimit { current: Some(0), maximum: Some(0) };
+        setrlimit(Resource::Core, no_core_file).unwrap();
+        assert_refused(round_trip::<_, Buffered>(1.5));
+    }
+}

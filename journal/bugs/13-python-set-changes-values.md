@@ -1,0 +1,15 @@
+# 13. Python's typed `set` drops fields and changes values
+
+**Status:** fixed
+
+**How it showed.** A subclass of a dataclass lost its fields, and another class became the declared one. A `datetime` under `Any` became text. An `int` was rounded to a `float`, by `set` and by `get`. None raised an error.
+
+**Cause.** `Codec.encode` converted the value to the type and stored the outcome, but never compared the two. Nor did `decode`.
+
+**Fix.** `python/harbor/_compare.py` has both checks. `set` walks the value beside what was read back, and refuses another class, a lost item or key, and anything that is not equal.
+`get` refuses a rounded number or a dropped item, as Rust does. Queues, maps, their keys and the results of tokens go the same way.
+Plain values are judged by `==`: a tuple may come back as a list, a `defaultdict` as a `dict`, and a `datetime` with its zone's offset in place of the zone.
+
+**Test.** `test_a_value_that_would_not_read_back_is_not_stored` and `test_a_value_is_not_changed_to_fit_the_type_that_reads_it` in `python/tests/test_values.py`. Without the fix, every case of the first fails, and so does the second. The first reproduction no longer shows.
+
+**Cost.** Each typed `set` and `get` of more than an `int`, `str` or `bytes` goes over the value once more, partly in Python. Not measured. A dict is no longer taken in the place of a dataclass, nor a list in that of a set.

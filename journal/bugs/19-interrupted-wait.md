@@ -1,0 +1,14 @@
+# 19. After Ctrl-C, Python's `cancel` and `wait` hide a commit
+
+**Status:** fixed
+
+**How it showed.** A wait for a pop was interrupted, and the pop committed. The next `wait` raised `UsageError`, which says that nothing changed. The job was lost.
+
+**Cause.** `Pending` marked its result as taken before that had come.
+
+**Fix.** There is no such mark. The native half keeps the outcome, and gives it to all who wait, however often. So it does not matter when a signal's handler raises, or what.
+The guide now tells `harbor.Cancelled`, after which nothing has changed, from the caller's own `KeyboardInterrupt` or `CancelledError`.
+
+**Test.** `test_a_wait_that_was_given_up_can_be_taken_up_again` in `python/tests/test_waiting.py`. Without the fix it raises `UsageError`. The first reproduction no longer shows.
+
+**Cost.** A `Pending` keeps its result until it is dropped. One that has raised its body's exception is freed only by the garbage collector.

@@ -1,0 +1,15 @@
+# 23. A Python `Map` sorts all ints before all floats
+
+**Status:** fixed
+
+**How it showed.** With no type, or `int | float`, the keys 9, 9.5, 14, 14.5 and 18 came back as 9, 14, 18, 9.5, 14.5. A range missed keys, and 14.0 was not found.
+
+**Cause.** Stored ints and floats have different tags. That suits Rust, where they are different types, but Python takes them for one.
+
+**Fix.** Each place in a key holds one kind of number: floats if `float` is the only number that its type names, and otherwise ints (`python/harbor/_keys.py`). An int given for a float becomes one, if that is exact.
+A float anywhere else raises `EncodingError`, as does reading a stored key of the other kind. One order for both would have changed every stored map's keys.
+
+**Test.** `test_the_numbers_in_a_maps_keys_have_one_order` in `python/tests/test_collections.py`. Without the fix nothing is refused. The first reproduction no longer shows.
+The old `test_keys_of_each_kind_come_back` expected 0.5 to come after 2**64 in a map with no type, which is this bug. That key is gone from it; it still checks a map of floats.
+
+**Cost.** A map with floats in its keys must declare them. One that already holds both kinds is read in two ranges, through a handle of each type. Each key is walked once more.

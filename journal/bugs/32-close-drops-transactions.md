@@ -1,0 +1,14 @@
+# 32. `close` and exit drop open transactions after 13 s, and say nothing
+
+**Status:** fixed
+
+**How it showed.** Of 3,000 bodies of 10 ms on one key, 1,188 committed. `close` returned after 13 s, with no error.
+
+**Cause.** `Harbor::shutdown` waited for a fixed time, though commits went on.
+
+**Fix.** The limit counts from the last transaction that ended. If it does run out, `shutdown` fails with `Error::Unfinished`, and Python's `close` raises `Unknown`.
+Since `close` may now take long, Ctrl-C ends it, and halts the node.
+
+**Test.** `a_shutdown_finishes_a_backlog_however_long_it_takes` and `a_shutdown_that_leaves_a_transaction_open_says_so` in `crates/harbor/tests/library/shutdown.rs`. Without the fix, 335 of 600 commit in the first, and the second gets `Ok` with 268 cut off. The first reproduction no longer shows.
+
+**Cost.** A shutdown takes as long as its backlog. A second signal still stops `harbor node` at once.

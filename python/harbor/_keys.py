@@ -1,0 +1,72 @@
+"""The keys of maps.
+
+As in Rust, all stored ints sort before all stored floats. Python takes `14` and `14.0` for one number, and expects one
+order. So each place in a key holds one kind: floats if `float` is the only number that its type names, and else ints.
+"""
+
+import functools
+from collections.abc import Iterator
+from typing import Any, TypeVar
+
+from msgspec import inspect
+
+from ._values import Codec
+
+T = TypeVar("T")
+
+_TAKE_INTS = (inspect.IntType, inspect.AnyType, inspect.EnumType, inspect.LiteralType)
+
+
+class KeyCodec(Codec[T]):
+    """Keys must be plain already: as text, a `datetime` would sort wrongly."""
+
+    __slots__ = ()
+
+    def encode(self, value: T) -> Any:
+        key = self._unchanged(value, self._convert(value))
+        self._check_numbers(key, _describe(self._type))
+        return key
+
+    def decode(self, plain: Any) -> T:
+        key = self._convert(_with_tuples(plain))
+        self._check_numbers(plain, _describe(self._type))
+        return key
+
+    def _check_numbers(self, key: Any, types: list[inspect.Type]) -> None:
+        if isinstance(key, (list, tuple)):
+            for index, field in enumerate(key):
+                self._check_numbers(field, [it for type in types for it in _field(type, index)])
+        elif isinstance(key, (int, float)) and not isinstance(key, bool):
+            takes_ints = not types or any(isinstance(type, _TAKE_INTS) for type in types)
+            if takes_ints == isinstance(key, float):
+                rule = "the numbers in a map's keys are floats where the type is `float`, and otherwise ints"
+                raise self._misfit(f"{rule}; found {key!r}")
+
+
+@functools.lru_cache
+def _describe(type: Any) -> list[inspect.Type]:
+    return list(_options(inspect.type_info(type)))
+
+
+def _options(type: inspect.Type) -> Iterator[inspect.Type]:
+    if isinstance(type, inspect.Metadata):
+        yield from _options(type.type)
+    elif isinstance(type, inspect.UnionType):
+        for option in type.types:
+            yield from _options(option)
+    else:
+        yield type
+
+
+def _field(type: inspect.Type, index: int) -> Iterator[inspect.Type]:
+    """What one field may be, if `type` is that of a tuple."""
+    if isinstance(type, inspect.CollectionType):
+        yield from _options(type.item_type)
+    elif isinstance(type, inspect.TupleType) and index < len(type.item_types):
+        yield from _options(type.item_types[index])
+    elif isinstance(type, inspect.NamedTupleType) and index < len(type.fields):
+        yield from _options(type.fields[index].type)
+
+
+def _with_tuples(plain: Any) -> Any:
+    return tuple(map(_with_tuples, plain)) if isinstance(plain, list) else plain
