@@ -98,6 +98,10 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
         let count = rng.scale(1..=nodes as u64) as usize;
         setup.prefer_roles.extend(rng.choose_multiple(ids, count));
     }
+    let mut rng = Rng::with_seed(crate::object_id(seed.rotate_left(48)).0);
+    if rng.one_in(3) {
+        setup.disk.read_stall = rng.span(ms(5)..=setup.settings.timing.suspect_after / 2);
+    }
     (setup, severity)
 }
 

@@ -24,11 +24,18 @@ pub struct DiskModel {
     pub access: Duration,
     /// Each operation's time grows by up to this fraction.
     pub jitter: f64,
+    /// Now and then a read of the log takes up to this much longer.
+    pub read_stall: Duration,
 }
 
 impl Default for DiskModel {
     fn default() -> DiskModel {
-        DiskModel { sync: Duration::from_millis(1), access: Duration::from_micros(50), jitter: 0.0 }
+        DiskModel {
+            sync: Duration::from_millis(1),
+            access: Duration::from_micros(50),
+            jitter: 0.0,
+            read_stall: Duration::ZERO,
+        }
     }
 }
 
@@ -70,6 +77,11 @@ impl DiskModel {
         };
         let extra = if let Some(DiskTrouble::Slow(extra)) = trouble { extra } else { Duration::ZERO };
         usual.mul_f64(1.0 + self.jitter * rng.f64()) + extra
+    }
+
+    pub(crate) fn stall_for(&self, file: File, op: &Op, rng: &mut Rng) -> Duration {
+        let stalls = matches!((file, op), (File::Segment(_), Op::Read { .. })) && rng.u8(..4) == 0;
+        if stalls { self.read_stall.mul_f64(rng.f64()) } else { Duration::ZERO }
     }
 }
 
@@ -212,6 +224,20 @@ impl Disk {
             false => (0..(run.len() - at).min(SECTOR as usize)).map(|_| rng.u8(..)).collect(),
         };
         extents.write(start + at as u64, rubbish.into());
+    }
+
+    /// Flips a bit in every synced copy of these bytes. Returns whether there was one.
+    pub fn spoil_copies_of(&mut self, bytes: &[u8]) -> bool {
+        let mut found = false;
+        for extents in self.files.0.values_mut().filter_map(|contents| contents.synced.as_mut()) {
+            for (start, run) in extents.runs.clone() {
+                for (at, _) in run.windows(bytes.len()).enumerate().filter(|(_, here)| *here == bytes) {
+                    extents.write(start + at as u64, vec![bytes[0] ^ 1].into());
+                    found = true;
+                }
+            }
+        }
+        found
     }
 
     pub fn files(&self) -> &Files {

@@ -121,6 +121,8 @@ impl<B: Body> World<B> {
     }
 
     pub(super) fn bury(&mut self, id: NodeId, process: Process<B>) {
+        let found_damage = process.node.status().log.damaged_batches > 0;
+        assert!(!found_damage || self.machine(id).was_spoiled, "node {id} found damage where none was done");
         look::add_counters(&mut self.past_counters, process.node.counters());
         let unseen =
             process.backlog.into_iter().flatten().chain(process.event_loop.inbox).filter_map(|input| {
@@ -184,13 +186,22 @@ impl<B: Body> World<B> {
     pub fn corrupt(&mut self, id: NodeId) {
         self.kill(id);
         self.note(id, format_args!("!! its disk is corrupted"));
+        self.machine_mut(id).was_spoiled = true;
         self.machines[usize::from(id.0)].disk.corrupt(&mut self.rng);
     }
 
     /// Spoils one record of the log, behind the back of a node that may be running.
     pub fn rot(&mut self, id: NodeId) {
         self.note(id, format_args!("!! a fragment rots on its disk"));
+        self.machine_mut(id).was_spoiled = true;
         self.machines[usize::from(id.0)].disk.spoil(&mut self.rng, |file| matches!(file, File::Segment(_)));
+    }
+
+    /// Spoils every record that has these bytes in it.
+    pub fn rot_copies_of(&mut self, id: NodeId, bytes: &[u8]) {
+        let machine = self.machine_mut(id);
+        machine.was_spoiled = true;
+        assert!(machine.disk.spoil_copies_of(bytes), "node {id} has no such bytes on its disk");
     }
 
     pub fn set_disk_trouble(&mut self, id: NodeId, trouble: Option<DiskTrouble>) {

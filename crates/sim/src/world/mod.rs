@@ -58,6 +58,8 @@ pub struct World<B> {
     setup: Setup,
     now: Time,
     rng: Rng,
+    /// Apart, so that stalled reads shift no other draw.
+    stall_rng: Rng,
     machines: Vec<Machine<B>>,
     network: Network<Packet>,
     hosts: Hosts,
@@ -82,6 +84,8 @@ struct Machine<B> {
     /// `None` for a founder; otherwise the members that it was told of.
     joins: Option<Vec<Member>>,
     disk: Disk,
+    /// Whether any disk of this node's was ever damaged.
+    was_spoiled: bool,
     /// Its clock is this far ahead of the world's. It stays positive, whatever jumps it takes.
     clock_offset: u64,
     life: Life,
@@ -155,6 +159,7 @@ impl<B: Body> World<B> {
             fingerprint: FxHasher::default(),
             novelty: None,
             rng,
+            stall_rng: Rng::with_seed(!setup.seed),
             setup,
         };
         for member in world.setup.settings.members.clone() {
@@ -173,6 +178,7 @@ impl<B: Body> World<B> {
             member,
             joins,
             disk,
+            was_spoiled: false,
             clock_offset,
             life: 0,
             process: None,
@@ -520,7 +526,8 @@ impl<B: Body> World<B> {
     fn start_disk_op(&mut self, id: NodeId, file: File) {
         let disk = &self.machines[usize::from(id.0)].disk;
         if let Some(op) = disk.under_way(file) {
-            let time = self.setup.disk.time_for(op, disk.trouble, &mut self.rng);
+            let time = self.setup.disk.time_for(op, disk.trouble, &mut self.rng)
+                + self.setup.disk.stall_for(file, op, &mut self.stall_rng);
             let begins = self.disk_turn(id);
             self.schedule(id, begins + time, Event::DiskDone(file, self.now));
         }

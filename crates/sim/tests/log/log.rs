@@ -152,3 +152,15 @@ fn space_is_given_back_a_segment_at_a_time() {
     assert!(largest_step < full / 20, "{largest_step} of {full} bytes went at once");
     assert!(sizes[sizes.len() - 1] < full / 4);
 }
+
+#[test]
+fn a_start_takes_no_new_segment() {
+    let (mut story, node) = (Story::new(1), NodeId(0));
+    for _ in 0..30 {
+        story.commit(node, txn().add("berth", 1));
+        power_cycle(&mut story);
+    }
+    story.expect("berth", 30);
+    let segments = story.disk_bytes(node) / Setup::new(1).settings.limits.segment_bytes;
+    assert!(segments <= 2, "one counter takes {segments} segments");
+}

@@ -1,6 +1,7 @@
 //! The log and its recovery, story by story.
 
 mod by_origin;
+mod damage;
 mod log;
 mod rebuilding;
 mod recovery;

@@ -8,7 +8,7 @@ use std::panic::catch_unwind;
 
 /// Five nodes on one device. Their writes end at different times, so some end while a flush is under way.
 fn one_device(seed: u64, planted: Option<Bug>) -> Story {
-    let disk = DiskModel { sync: ms(10), access: ms(1), jitter: 2.0 };
+    let disk = DiskModel { sync: ms(10), access: ms(1), jitter: 2.0, ..DiskModel::default() };
     let setup = Setup { shared_devices: true, disk, ..Setup::new(5).seed(seed) };
     let mut story = Story::with(setup.with(|settings| settings.planted = planted));
     let (hub, _) = hub_and_others(&story);

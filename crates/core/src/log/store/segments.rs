@@ -12,7 +12,7 @@ use std::time::Duration;
 #[derive(Default)]
 pub(super) struct Segments {
     files: BTreeMap<u32, Segment>,
-    /// Where the next record goes. A restarted node begins a new segment rather than look for the old end.
+    /// Where the next record goes.
     end: Option<(u32, u64)>,
     /// How full the current segment gets before the next is made ready. All members fill theirs in step, so
     /// this is random: those that share a disk would otherwise all write their zeros at the same moment.
@@ -60,9 +60,14 @@ impl Segments {
     pub fn open(&mut self, cx: &mut Context, serial: u64) -> u32 {
         let segment = self.next();
         self.file(segment).serial = serial;
-        self.end = Some((segment, 0));
-        self.prepare_at = Some(cx.rng.u64(..=cx.settings.limits.segment_bytes * 7 / 8));
+        self.resume(cx, segment, 0);
         segment
+    }
+
+    /// The next record goes here.
+    pub fn resume(&mut self, cx: &mut Context, segment: u32, offset: u64) {
+        self.end = Some((segment, offset));
+        self.prepare_at = Some(cx.rng.u64(..=cx.settings.limits.segment_bytes * 7 / 8));
     }
 
     /// Takes the next bytes of the current segment. A very large record makes the file grow.

@@ -69,8 +69,11 @@ impl StartupScan {
             StartupStep::Whole(segment) => {
                 let newest = records.iter().map(|record| (record.label, segment)).chain(self.findings.label);
                 self.findings.label = newest.max_by_key(|(label, _)| label.serial);
-                let records = records.iter().map(DiskRecord::entry).collect();
-                self.findings.listings.push(Listing { segment, serial: 0, records });
+                // What is older than its opening record is left over from an earlier use.
+                let serial = self.serials.get(&segment).copied().unwrap_or(0);
+                let current = records.iter().filter(|record| record.label.serial >= serial);
+                let records = current.map(DiskRecord::entry).collect();
+                self.findings.listings.push(Listing { segment, serial, records });
             }
         }
         self.read_next(cx);

@@ -1,0 +1,83 @@
+//! Reading fragment batches back, for a recovery, the audit or the scrub.
+//!
+//! Invariant: a read proves damage only to a batch that it was made for, and that the index still has in the place
+//! that was read. Anything else may have changed while the disk took its time.
+
+use super::record::{self, Key};
+use super::{DiskPlace, FragmentStore};
+use crate::context::Context;
+use crate::types::disk::{ALIGN, File, Op, OpId};
+use crate::types::recovery_point::{Span, ViewTag};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A read that is under way.
+pub(in crate::log) struct Reading {
+    pub op: OpId,
+    pub(super) len: u64,
+    expected: Vec<(Key, DiskPlace)>,
+}
+
+pub(in crate::log) struct ReadBack<'a> {
+    pub intact: BTreeMap<Key, &'a [u8]>,
+    pub found_damage: bool,
+}
+
+impl Reading {
+    /// Reads the first of these batches, and those that lie right behind it, up to about `most_bytes`.
+    pub(super) fn of_stretch<'a>(
+        cx: &mut Context,
+        mut batches: impl Iterator<Item = (&'a Key, &'a DiskPlace)>,
+        most_bytes: u64,
+    ) -> Option<Reading> {
+        let (&key, &first) = batches.next()?;
+        let (mut expected, mut end) = (vec![(key, first)], first.end());
+        for (&key, &place) in batches {
+            // A record with no batches may lie between.
+            let adjoins =
+                place.segment == first.segment && (first.offset..=end + ALIGN as u64).contains(&place.offset);
+            if !adjoins || (place.end() > end && place.end() - first.offset > most_bytes) {
+                break;
+            }
+            expected.push((key, place));
+            end = end.max(place.end());
+        }
+        Some(Reading::begin(cx, first.segment, first.offset, end - first.offset, expected))
+    }
+
+    pub(super) fn begin(
+        cx: &mut Context,
+        segment: u32,
+        offset: u64,
+        len: u64,
+        expected: Vec<(Key, DiskPlace)>,
+    ) -> Reading {
+        Reading { op: cx.disk(File::Segment(segment), Op::Read { offset, len: len as usize }), len, expected }
+    }
+
+    pub(super) fn last_key(&self) -> Option<Key> {
+        self.expected.last().map(|&(key, _)| key)
+    }
+}
+
+impl FragmentStore {
+    /// Reads the first of these epochs, and as many of the rest as lie right behind it.
+    pub fn read(&self, cx: &mut Context, tag: ViewTag, epochs: Span) -> Option<Reading> {
+        let batches = self.index.range((tag, epochs.first)..=(tag, epochs.last));
+        self.holds(tag, epochs.first).then(|| Reading::of_stretch(cx, batches, u64::MAX))?
+    }
+
+    /// Forgets the batches that these pages prove damaged.
+    pub fn finish_read<'a>(&mut self, cx: &mut Context, reading: Reading, pages: &'a [u8]) -> ReadBack<'a> {
+        let records = record::read_all(cx.settings.disk_salt, pages).into_iter().flatten();
+        let intact = BTreeMap::from_iter(records.flat_map(|record| record.batches));
+        let is_damaged =
+            |(key, place): &(Key, DiskPlace)| self.index.get(key) == Some(place) && !intact.contains_key(key);
+        let damaged =
+            BTreeSet::from_iter(reading.expected.into_iter().filter(is_damaged).map(|(key, _)| key));
+        if !damaged.is_empty() {
+            self.damaged += damaged.len() as u64;
+            self.retain(cx, |tag, epoch| !damaged.contains(&(tag, epoch)));
+        }
+        ReadBack { intact, found_damage: !damaged.is_empty() }
+    }
+}
