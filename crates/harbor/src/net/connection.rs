@@ -4,7 +4,7 @@ use super::frame;
 use super::greeting::{Challenge, Greeting, Hello, MAX_GREETING};
 use super::link::{LinkId, MAX_FRAME, Route, SentAt, Token, resting_capacity};
 use super::socket::Socket;
-use super::{Event, FIRST_CONNECTION, LISTENER, Net, NetTimer};
+use super::{Event, FIRST_CONNECTION, HANDSHAKES, LISTENER, Net, NetTimer};
 use crate::config::random_bytes;
 use crate::os::{READABLE, Readiness, WRITABLE};
 use harbor_core::{Packet, Time};
@@ -58,6 +58,15 @@ impl From<io::Error> for Hangup {
 impl Net {
     /// Serves an event from `epoll`.
     pub fn ready(&mut self, now: Time, token: Token, readiness: Readiness) {
+        if token == HANDSHAKES {
+            for token in self.handshakes.take_done() {
+                match self.end_handshake_step(now, token) {
+                    Ok(()) => self.write(now, token),
+                    Err(hangup) => self.close(now, token, hangup),
+                }
+            }
+            return;
+        }
         if token < FIRST_CONNECTION {
             return self.accept(now, (token - LISTENER) as usize);
         }
@@ -153,12 +162,39 @@ impl Net {
     /// One read only: `epoll` will tell of the rest, after other connections have had their turn.
     fn try_read(&mut self, now: Time, token: Token, scratch: &mut [u8]) -> Result<(), Hangup> {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
+        if connection.socket.is_handshaking() {
+            if let Some(step) = connection.socket.lend(scratch)? {
+                connection.blocked = false;
+                self.epoll.remove(&connection.socket)?;
+                self.handshakes.run(token, connection.link.is_some(), step);
+            }
+            return Ok(());
+        }
         let mut backlog = std::mem::take(&mut connection.backlog);
         let read = connection.socket.read(scratch, &mut backlog);
         if read.is_err() && !connection.greeted && backlog.starts_with(&TLS_ALERT) {
             return Err(Hangup::Because("it expects TLS, and this node has no [tls] section".into()));
         }
-        if let Some(fresh) = read? {
+        self.take_input(now, token, read?, backlog)
+    }
+
+    fn end_handshake_step(&mut self, now: Time, token: Token) -> Result<(), Hangup> {
+        let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
+        let mut backlog = std::mem::take(&mut connection.backlog);
+        connection.socket.take_back(&mut backlog)?;
+        self.epoll.add(&connection.socket, token, READABLE)?;
+        self.take_input(now, token, None, backlog)
+    }
+
+    /// Parses what is `fresh`, or else the `backlog`, and keeps the rest.
+    fn take_input(
+        &mut self,
+        now: Time,
+        token: Token,
+        fresh: Option<&[u8]>,
+        mut backlog: Vec<u8>,
+    ) -> Result<(), Hangup> {
+        if let Some(fresh) = fresh {
             let used = self.parse(now, token, fresh)?;
             backlog.extend_from_slice(&fresh[used..]);
         } else {

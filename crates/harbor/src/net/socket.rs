@@ -4,10 +4,12 @@ use super::greeting::MAX_GREETING;
 use super::transport;
 use crate::tls;
 use harbor_core::NodeId;
+use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 
 /// The rest of a frame this long is read straight into place. A greeting is shorter, so
 /// an unidentified caller cannot make us allocate.
@@ -18,8 +20,17 @@ const MAX_HANDSHAKE: usize = 28 << 10;
 pub(super) struct Socket {
     stream: socket2::Socket,
     tls: Option<Box<rustls::Connection>>,
+    /// Has the session in place of `tls`, while another thread works on it.
+    loan: Option<Arc<Mutex<Option<Step>>>>,
     /// Bytes that have come off the wire for TLS, which holds on to them until a message is whole.
     tls_received: usize,
+}
+
+/// One step of a handshake.
+struct Step {
+    session: Box<rustls::Connection>,
+    received: Vec<u8>,
+    plain: io::Result<Vec<u8>>,
 }
 
 impl Socket {
@@ -30,7 +41,7 @@ impl Socket {
     ) -> io::Result<Socket> {
         transport::configure(&stream)?;
         let tls = tls.map(|tls| tls.session(calling)).transpose().map_err(io::Error::other)?;
-        Ok(Socket { stream, tls: tls.map(Box::new), tls_received: 0 })
+        Ok(Socket { stream, tls: tls.map(Box::new), loan: None, tls_received: 0 })
     }
 
     /// Whether a certificate, or the kernel, says who is at the other end.
@@ -63,7 +74,7 @@ impl Socket {
             return Ok(None);
         }
         let count = count_read(self.stream.read(scratch))?;
-        let mut bytes = &scratch[..count];
+        let bytes = &scratch[..count];
         let Some(session) = &mut self.tls else {
             if backlog.is_empty() {
                 return Ok(Some(bytes));
@@ -72,23 +83,46 @@ impl Socket {
             return Ok(None);
         };
         self.tls_received += count;
-        while !bytes.is_empty() {
-            if session.read_tls(&mut bytes)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            let state = session.process_new_packets().map_err(|error| {
-                let _ = session.write_tls(&mut Quiet(&self.stream)); // The alert tells the other end why.
-                io::Error::new(ErrorKind::InvalidData, format!("TLS: {error}"))
-            })?;
-            let start = backlog.len();
-            backlog.resize(start + state.plaintext_bytes_to_read(), 0);
-            session.reader().read_exact(&mut backlog[start..])?;
-        }
+        decrypt(session, bytes, backlog).inspect_err(|_| send_alert(session, &self.stream))?;
         Ok(None)
+    }
+
+    /// While this holds, use [`Socket::lend`] in place of [`Socket::read`].
+    pub fn is_handshaking(&self) -> bool {
+        self.loan.is_some() || self.tls.as_ref().is_some_and(|session| session.is_handshaking())
+    }
+
+    /// Reads once, and returns the step of the handshake that follows. When that has run, call [`Socket::take_back`].
+    pub fn lend(&mut self, scratch: &mut [u8]) -> io::Result<Option<impl FnOnce() + Send + use<>>> {
+        if self.loan.is_some() {
+            return Ok(None);
+        }
+        let room = &mut scratch[..=MAX_HANDSHAKE.saturating_sub(self.tls_received)];
+        let count = count_read(self.stream.read(room))?;
+        let Some(session) = self.tls.take_if(|_| count > 0) else { return Ok(None) };
+        self.tls_received += count;
+        let step = Step { session, received: room[..count].to_vec(), plain: Ok(Vec::new()) };
+        let step = Arc::downgrade(self.loan.insert(Arc::new(Mutex::new(Some(step)))));
+        Ok(Some(move || {
+            if let Some(step) = step.upgrade() {
+                step.lock().iter_mut().for_each(Step::run);
+            }
+        }))
+    }
+
+    /// Adds to `backlog` what came behind the handshake.
+    pub fn take_back(&mut self, backlog: &mut Vec<u8>) -> io::Result<()> {
+        let step = self.loan.take().and_then(|step| step.lock().take()).expect("the session was lent");
+        let session = self.tls.insert(step.session);
+        backlog.extend(step.plain.inspect_err(|_| send_alert(session, &self.stream))?);
+        Ok(())
     }
 
     /// Returns how many bytes it took, and whether it waits for the socket to become writable.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<(usize, bool)> {
+        if self.loan.is_some() {
+            return Ok((0, false));
+        }
         let Some(session) = &mut self.tls else {
             let taken = if bytes.is_empty() {
                 0
@@ -122,6 +156,32 @@ impl Socket {
     pub fn remote(&self) -> Option<SocketAddr> {
         self.stream.peer_addr().ok()?.as_socket()
     }
+}
+
+impl Step {
+    fn run(&mut self) {
+        let mut plain = Vec::new();
+        self.plain = decrypt(&mut self.session, &self.received, &mut plain).map(|()| plain);
+    }
+}
+
+fn decrypt(session: &mut rustls::Connection, mut bytes: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
+    while !bytes.is_empty() {
+        if session.read_tls(&mut bytes)? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        let state = session.process_new_packets();
+        let state = state.map_err(|error| io::Error::new(ErrorKind::InvalidData, format!("TLS: {error}")))?;
+        let start = plain.len();
+        plain.resize(start + state.plaintext_bytes_to_read(), 0);
+        session.reader().read_exact(&mut plain[start..])?;
+    }
+    Ok(())
+}
+
+/// Tells the other end why the session has failed.
+fn send_alert(session: &mut rustls::Connection, stream: &socket2::Socket) {
+    let _ = session.write_tls(&mut Quiet(stream));
 }
 
 /// A write to a closed connection is an error, and no signal to a program that embeds us.

@@ -433,6 +433,43 @@ fn a_stranger_cannot_pile_up_a_long_handshake() {
 }
 
 #[test]
+fn a_long_chain_of_certificates_is_refused_unread_at_either_end() {
+    let mut config = cluster();
+    let certificates = with_tls(&mut config);
+    let read = |name| std::fs::read_to_string(certificates.path().join(name)).unwrap();
+    let chain = read("node-1.pem") + &read("ca.pem").repeat(11);
+    std::fs::write(certificates.path().join("node-1.pem"), chain).unwrap();
+    for caller in [0, 1] {
+        let (mut a, mut b) = (End::new(&config, caller), End::new(&config, 1 - caller));
+        a.send(1);
+        run_until(&mut a, &mut b, |a, b| !a.heard.is_empty() || !b.heard.is_empty());
+        assert_eq!(b.heard, [], "the chain was searched");
+    }
+}
+
+#[test]
+fn no_handshake_is_worked_out_on_the_loop() {
+    /// The threads on which keys were derived.
+    #[derive(Debug, Default)]
+    struct Threads(parking_lot::Mutex<Vec<std::thread::ThreadId>>);
+    impl rustls::KeyLog for Threads {
+        fn log(&self, _: &str, _: &[u8], _: &[u8]) {
+            self.0.lock().push(std::thread::current().id());
+        }
+    }
+    let (mut config, threads) = (cluster(), Arc::new(Threads::default()));
+    let _certificates = with_tls(&mut config);
+    let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    for end in [&mut a, &mut b] {
+        end.net.tls.as_mut().unwrap().log_keys_to(threads.clone());
+    }
+    a.send(1);
+    run_until(&mut a, &mut b, |_, b| b.heard == [Some(1)]);
+    let threads = threads.0.lock();
+    assert!(!threads.is_empty() && !threads.contains(&std::thread::current().id()));
+}
+
+#[test]
 fn a_peer_with_no_format_in_common_is_told_so() {
     let config = cluster();
     let mut b = End::new(&config, 1);

@@ -35,6 +35,10 @@ impl Epoll {
         Ok(epoll::modify(&self.0, source, EventData::new_u64(token), interest)?)
     }
 
+    pub fn remove(&self, source: impl AsFd) -> io::Result<()> {
+        Ok(epoll::delete(&self.0, source)?)
+    }
+
     /// May return early with no events.
     pub fn wait(&self, Events(events): &mut Events, timeout: Option<Duration>) {
         events.clear();

@@ -3,6 +3,8 @@
 //! A cluster has an authority of its own. Node 7's certificate carries the name `node-7.harbor`, and a peer
 //! that claims to be node 7 must show it. It also carries the node's hosts, which is what clients check.
 
+mod short_chains;
+
 pub use rustls;
 
 use crate::config::{Config, NodeConfig, Tls, host_of};
@@ -10,11 +12,13 @@ use crate::error::{Error, Result};
 use crate::os::write_private;
 use harbor_core::NodeId;
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::client::{WantsClientCert, WebPkiServerVerifier};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
     ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier, crypto::CryptoProvider,
 };
+use short_chains::ShortChains;
 use std::collections::BTreeSet;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
@@ -43,7 +47,7 @@ pub fn acceptor(config: &Config, id: NodeId) -> Result<Option<Arc<ServerConfig>>
 /// For connecting to those listeners, with [`server_name`].
 pub fn connector(config: &Config) -> Result<Option<Arc<ClientConfig>>> {
     let Some(tls) = config.tls.as_ref().filter(|tls| tls.clients) else { return Ok(None) };
-    Ok(Some(Arc::new(client_builder().with_root_certificates(authority(tls)?).with_no_client_auth())))
+    Ok(Some(Arc::new(client_builder(tls)?.with_no_client_auth())))
 }
 
 /// The name in a node's certificate, by which a client checks it.
@@ -63,18 +67,24 @@ impl Mutual {
         if !belongs_to(&chain, id) {
             return Err(unusable(&tls.cert, format!("the certificate is not for node-{id}.harbor")));
         }
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider()).build();
         let verifier = verifier.map_err(|error| unusable(&tls.ca, error))?;
-        let server = server_builder().with_client_cert_verifier(verifier);
+        let server = server_builder().with_client_cert_verifier(Arc::new(ShortChains(verifier)));
         let server = server.with_single_cert(chain.clone(), key.clone_key());
         let mut server = server.map_err(|error| unusable(&tls.cert, error))?;
-        let client = client_builder().with_root_certificates(roots).with_client_auth_cert(chain, key);
+        let client = client_builder(tls)?.with_client_auth_cert(chain, key);
         let mut client = client.map_err(|error| unusable(&tls.cert, error))?;
         // Links last, so resuming them is not worth a cache in each of a thousand processes.
         client.resumption = rustls::client::Resumption::disabled();
         server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
         Ok(Mutual { client: Arc::new(client), server: Arc::new(server) })
+    }
+
+    #[cfg(test)]
+    pub fn log_keys_to(&mut self, log: Arc<dyn rustls::KeyLog>) {
+        Arc::make_mut(&mut self.client).key_log = log.clone();
+        Arc::make_mut(&mut self.server).key_log = log;
     }
 
     /// As the caller of the given node, or else as the one who is called.
@@ -104,10 +114,11 @@ fn server_builder() -> ConfigBuilder<ServerConfig, WantsVerifier> {
         .expect("ring has them")
 }
 
-fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
-    ClientConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()
-        .expect("ring has them")
+fn client_builder(tls: &Tls) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+    let verifier = WebPkiServerVerifier::builder_with_provider(authority(tls)?, provider()).build();
+    let verifier = ShortChains(verifier.map_err(|error| unusable(&tls.ca, error))?);
+    let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+    Ok(builder.expect("ring has them").dangerous().with_custom_certificate_verifier(Arc::new(verifier)))
 }
 
 fn authority(tls: &Tls) -> Result<Arc<RootCertStore>> {
