@@ -35,6 +35,25 @@ fn every_acknowledged_write_was_flushed() {
     }
 }
 
+#[test]
+fn a_copy_of_a_data_directory_outlasts_a_power_cut_once_a_node_has_started_on_it() {
+    let Some(mut disks) = VolatileDisks::new(1) else { return };
+    let cluster = Cluster::up("--nodes 1");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster down");
+    let (old, copy) = (cluster.dir().join("node-0"), disks.mount_point(0).join("moved/node-0"));
+    fs::create_dir_all(&copy).unwrap();
+    for entry in fs::read_dir(&old).unwrap().map(Result::unwrap) {
+        fs::write(copy.join(entry.file_name()), fs::read(entry.path()).unwrap()).unwrap();
+    }
+    fs::remove_dir_all(&old).unwrap();
+    symlink(copy, old).unwrap();
+    cluster.run("cluster up");
+    cluster.redis::<()>(0, "SET berth:2 Borealis").unwrap();
+    power_cycle(&mut disks, &cluster);
+    assert_eq!(cluster.redis::<Vec<String>>(0, "MGET berth:1 berth:2").unwrap(), ["Aurora", "Borealis"]);
+}
+
 /// Role holders sync in another way. Here only the plain member's disk is left to show the writes.
 #[test]
 fn every_acknowledged_write_was_flushed_by_a_member_with_no_role() {

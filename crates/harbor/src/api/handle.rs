@@ -3,8 +3,8 @@
 use super::local_node::LocalNode;
 use super::transaction::Transaction;
 use crate::body::{Tx, nesting};
-use crate::config::{Config, NodeConfig};
-use crate::disk::{Directory, OWN_CONFIG};
+use crate::config::Config;
+use crate::disk::Directory;
 use crate::error::{Error, Result};
 use crate::runtime::{self, Runtime};
 use harbor_core::NodeId;
@@ -32,12 +32,7 @@ impl Harbor {
     /// Opens or creates a durable cluster of one node, with no sockets, and returns once it serves.
     pub fn open(dir: impl AsRef<Path>) -> Result<Harbor> {
         let directory = Directory::lock(dir.as_ref())?;
-        let file = directory.path().join(OWN_CONFIG);
-        if !file.exists() {
-            directory.must_be_empty()?;
-            Config::new(vec![NodeConfig::new(NodeId(0), ".")]).save(&file)?;
-        }
-        let harbor = Harbor::launch(Config::load(&file)?, NodeId(0), directory)?;
+        let harbor = Harbor::launch(directory.own_config()?, NodeId(0), directory)?;
         // Recovery takes as long as the data is large, so we give up only on trouble with no progress.
         loop {
             let read = harbor.inspect().usage().bytes_read;

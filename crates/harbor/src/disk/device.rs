@@ -5,7 +5,7 @@
 //! it, so every `fdatasync` must flush the device's whole cache. Any other write is synced by itself.
 
 use super::Directory;
-use rustix::fs::{AtFlags, StatxAttributes, StatxFlags, fstatfs, statx};
+use rustix::fs::{AtFlags, OFlags, StatxAttributes, StatxFlags, fstatfs, statx};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -48,7 +48,7 @@ struct Extent {
 impl Device {
     /// `None` unless the directory is on ext4.
     pub fn of(directory: &Directory) -> Option<Device> {
-        let idle_file = File::open(directory.path_of(harbor_core::disk::File::Device)).ok()?;
+        let idle_file = directory.open(harbor_core::disk::File::Device, OFlags::RDONLY).ok()?;
         let is_ext4 = fstatfs(&idle_file).ok()?.f_type == libc::EXT4_SUPER_MAGIC;
         let id = idle_file.metadata().ok()?.dev();
         (is_ext4 && writes_directly(&idle_file)).then_some(Device { idle_file, id })

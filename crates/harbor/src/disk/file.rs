@@ -2,10 +2,11 @@
 
 use super::{Device, Directory};
 use harbor_core::disk::{ALIGN, File, Op};
+use rustix::fs::OFlags;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::{Deref, DerefMut};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 const ZEROS_AT_ONCE: usize = 1 << 20;
@@ -30,14 +31,12 @@ pub(super) fn perform(
     handle: &mut Option<Handle>,
     op: Op,
 ) -> io::Result<Vec<u8>> {
-    let path = directory.path_of(file);
-    let exists = handle.is_some() || path.try_exists()?;
+    let exists = handle.is_some() || directory.has(file)?;
     match op {
         Op::Read { .. } | Op::Remove if !exists => {}
         Op::Remove => {
             *handle = None;
-            fs::remove_file(path)?;
-            directory.sync()?;
+            directory.remove(file)?;
         }
         Op::Read { offset, len } => return open(directory, file, handle, exists)?.read(offset, len),
         Op::Write { offset, data, sync } => {
@@ -72,10 +71,8 @@ fn open<'a>(
         return Ok(handle);
     }
     let open = |flags| {
-        let mut options = fs::File::options();
-        options.read(true).write(true).create(true).truncate(false).mode(0o600).custom_flags(flags);
         loop {
-            match options.open(directory.path_of(name)) {
+            match directory.open(name, OFlags::RDWR | OFlags::CREATE | flags) {
                 // The program around the node has used up the descriptors. That says nothing about the disk.
                 Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
                     tracing::warn!("waiting to open a file: {error}");
@@ -85,10 +82,10 @@ fn open<'a>(
             }
         }
     };
-    let (file, direct) = match matches!(name, File::Segment(_)).then(|| open(libc::O_DIRECT)) {
+    let (file, direct) = match matches!(name, File::Segment(_)).then(|| open(OFlags::DIRECT)) {
         Some(Ok(file)) => (file, true),
         // Some file systems cannot bypass the cache. Any other error will come again.
-        _ => (open(0)?, false),
+        _ => (open(OFlags::empty())?, false),
     };
     if !exists {
         directory.sync()?;

@@ -7,7 +7,7 @@ mod file;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use directory::{Directory, OWN_CONFIG};
+pub(crate) use directory::Directory;
 
 use crate::os::{BlockingPool, EACH_SIGNAL, Epoll};
 use aio::Aio;

@@ -152,3 +152,26 @@ fn a_directory_that_is_in_use_foreign_or_damaged_is_refused_and_left_alone() {
     std::fs::write(&identity, intact).unwrap();
     assert_eq!(claim(&config, 0).unwrap(), [(File::Segment(3), 5)]);
 }
+
+#[test]
+fn files_stay_in_the_locked_directory_when_its_path_leads_elsewhere() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, moved) = (dir.path().join("data"), dir.path().join("moved"));
+    let (directory, config) =
+        (Directory::lock(&path).unwrap(), Config::new(vec![NodeConfig::new(NodeId(0), "")]));
+    std::fs::rename(&path, &moved).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    directory.claim(&config, NodeId(0)).unwrap();
+    let perform = |number, op| file::perform(&directory, None, File::Views(number), &mut None, op).unwrap();
+    for number in [0, 1] {
+        perform(number, Op::Write { offset: 0, data: vec![7], sync: true });
+    }
+    perform(1, Op::Remove);
+    assert_eq!(perform(0, Op::Read { offset: 0, len: 1 }), [7]);
+    assert_eq!(
+        std::fs::read_dir(&path).unwrap().count(),
+        0,
+        "it wrote into a directory that it had not locked"
+    );
+    assert_eq!(directory.claim(&config, NodeId(0)).unwrap().1, [(File::Views(0), 1)]);
+}

@@ -14,6 +14,6 @@ pub(crate) use clock::{Clock, sharpen_timers};
 pub(crate) use cpu_load::CpuLoad;
 pub(crate) use epoll::{EACH_SIGNAL, Epoll, Events, READABLE, Readiness, WRITABLE};
 pub(crate) use pool::BlockingPool;
-pub(crate) use private_file::write_private;
+pub(crate) use private_file::{open_in, write_private, write_private_in};
 pub(crate) use thread::{Activity, OsThread};
 pub(crate) use wakeup::{EventFd, TimerFd};

@@ -1,18 +1,30 @@
 //! Writing a small file that only its owner may read.
 
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use rustix::fs::{Mode, OFlags, openat, renameat};
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 /// After a crash the file is either as it was or complete.
-pub(crate) fn write_private(path: &Path, contents: &[u8]) -> std::io::Result<()> {
+pub(crate) fn write_private(path: &Path, contents: &[u8]) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let mut draft = path.clone().into_os_string();
+    let (folder, name) = path.parent().zip(path.file_name()).ok_or(ErrorKind::IsADirectory)?;
+    write_private_in(&File::open(folder)?, name, contents)
+}
+
+/// The same, in a folder that is open.
+pub(crate) fn write_private_in(folder: &File, name: &OsStr, contents: &[u8]) -> io::Result<()> {
+    let mut draft = name.to_owned();
     draft.push(".new");
-    let mut file =
-        std::fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    let mut file = open_in(folder, &draft, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
     file.write_all(contents)?;
     file.sync_all()?;
-    std::fs::rename(&draft, &path)?;
-    std::fs::File::open(path.parent().unwrap_or(&path))?.sync_all()
+    renameat(folder, &draft, folder, name)?;
+    folder.sync_all()
+}
+
+/// If this creates the file, only its owner may read it.
+pub(crate) fn open_in(folder: &File, name: impl AsRef<OsStr>, flags: OFlags) -> io::Result<File> {
+    Ok(openat(folder, name.as_ref(), flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
 }
