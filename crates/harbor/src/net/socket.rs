@@ -21,13 +21,13 @@ pub(super) struct Socket {
     stream: socket2::Socket,
     tls: Option<Box<rustls::Connection>>,
     /// Has the session in place of `tls`, while another thread works on it.
-    loan: Option<Arc<Mutex<Option<Step>>>>,
+    loan: Option<Arc<Mutex<Option<HandshakeStep>>>>,
     /// Bytes that have come off the wire for TLS, which holds on to them until a message is whole.
     tls_received: usize,
 }
 
 /// One step of a handshake.
-struct Step {
+struct HandshakeStep {
     session: Box<rustls::Connection>,
     received: Vec<u8>,
     plain: io::Result<Vec<u8>>,
@@ -101,11 +101,11 @@ impl Socket {
         let count = count_read(self.stream.read(room))?;
         let Some(session) = self.tls.take_if(|_| count > 0) else { return Ok(None) };
         self.tls_received += count;
-        let step = Step { session, received: room[..count].to_vec(), plain: Ok(Vec::new()) };
+        let step = HandshakeStep { session, received: room[..count].to_vec(), plain: Ok(Vec::new()) };
         let step = Arc::downgrade(self.loan.insert(Arc::new(Mutex::new(Some(step)))));
         Ok(Some(move || {
             if let Some(step) = step.upgrade() {
-                step.lock().iter_mut().for_each(Step::run);
+                step.lock().iter_mut().for_each(HandshakeStep::run);
             }
         }))
     }
@@ -158,7 +158,7 @@ impl Socket {
     }
 }
 
-impl Step {
+impl HandshakeStep {
     fn run(&mut self) {
         let mut plain = Vec::new();
         self.plain = decrypt(&mut self.session, &self.received, &mut plain).map(|()| plain);
