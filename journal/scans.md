@@ -22,6 +22,7 @@ said `Unavailable`, on healthy nodes. A change of view ended `KEYS` with it, and
 With an epoch for each page, a walk over few keys would have cost one for each shard. So a page that has room goes on from home to home.
 
 The expirer needs no freshness, and could have kept the old kind of scan. We preferred one kind, and made its pages ten times larger and rarer.
+It is now the library's [sweeper](bugs/92-expired-keys-stay-without-redis.md), which rests for longer while nothing expires.
 An idle cluster of 9 used to write nothing. Now each node syncs 4 KiB every 2 s (45 syncs in 10 s; 32-core Xeon, loaded by other work).
 
 ## Waiting

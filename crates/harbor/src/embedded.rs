@@ -26,7 +26,7 @@ impl Harbor {
 }
 
 fn serve_until_stopped(harbor: &Harbor, listener: TcpListener) -> io::Result<()> {
-    let endpoint = Endpoint::new(harbor.without_ownership(), None).map_err(io::Error::other)?;
+    let endpoint = Endpoint::new(Harbor::unowned(harbor.node().clone()), None).map_err(io::Error::other)?;
     let (runtime, stopped) = (http::runtime()?, harbor.runtime().driver.lock().on_stop());
     // `halt` waits for this to be dropped, so the port is then free too.
     let directory = harbor.runtime().directory.upgrade();

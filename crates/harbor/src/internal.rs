@@ -11,6 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+pub use crate::api::receipts::REDIS_RECEIPTS;
+pub use crate::api::retention::{Retention, Stamp};
 pub use crate::body::handle::RunHandle;
 pub use crate::body::interpreter_lock::{keep_interpreter_lock, locate_interpreter_lock};
 #[cfg(feature = "faults")]
@@ -141,7 +143,7 @@ impl Internal<'_> {
     }
 }
 
-/// For the Redis layer, which removes placeholders and expired keys itself.
+/// For the Redis layer, and its tests.
 impl Internal<'_> {
     /// Like [`Harbor::scan`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.
     pub fn scan_stored(self, cursor: u64, count: usize) -> Result<Page> {

@@ -6,8 +6,8 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 //!
-//! Commands run on the library's public transactions. Only walks over all keys (`commands/walks.rs`) and the expirer
-//! use `harbor::internal`, for stored entries and the view; the simulator's planted bugs come from there too.
+//! Commands run on the library's public transactions. Only `FLUSHALL` and the receipts of `ONCE`
+//! use `harbor::internal`, for stored entries and the retention; the simulator's planted bugs come from there too.
 //!
 //! From the socket inward:
 //!

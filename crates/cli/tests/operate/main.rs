@@ -2,6 +2,7 @@
 //! client, HTTP and a browser.
 
 mod backup;
+mod clocks;
 mod cluster;
 mod compose;
 mod disks;

@@ -61,12 +61,14 @@ impl Harbor {
         let settings = config.settings_for(id)?;
         let node = Arc::new(LocalNode::new(runtime::start(config, settings, directory)?));
         super::collector::schedule(&node);
-        Ok(Harbor(Arc::new(Owner { node, halts_on_drop: true })))
+        let harbor = Harbor(Arc::new(Owner { node, halts_on_drop: true }));
+        harbor.start_sweeper();
+        Ok(harbor)
     }
 
     /// A handle that does not keep the node running.
-    pub(crate) fn without_ownership(&self) -> Harbor {
-        Harbor(Arc::new(Owner { node: self.node().clone(), halts_on_drop: false }))
+    pub(crate) fn unowned(node: Arc<LocalNode>) -> Harbor {
+        Harbor(Arc::new(Owner { node, halts_on_drop: false }))
     }
 
     /// Blocks until this node can run transactions. After `timeout` it fails with [`Error::NotServing`] if the

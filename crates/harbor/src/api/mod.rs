@@ -11,9 +11,11 @@ pub mod inspect;
 mod local_node;
 mod pending;
 mod procedure;
-mod receipts;
+pub(crate) mod receipts;
 pub(crate) mod restore_check;
+pub(crate) mod retention;
 pub(crate) mod scan;
+mod sweeper;
 mod token;
 mod transaction;
 

@@ -127,7 +127,7 @@ impl Harbor {
         procedure: Procedure<A, R>,
         body: impl Fn(&mut Tx, A) -> Result<R> + Send + Sync + 'static,
     ) -> Result<()> {
-        let retention = self.config().settings.token_retention();
+        let retention = self.node().retention;
         let code = move |tx: &mut Tx, args: &[u8]| {
             tx.body_type = std::any::Any::type_id(&body);
             let args: Arguments =
@@ -164,7 +164,7 @@ impl Transaction<'_> {
 
     /// See [`Transaction::call`] and [`Transaction::run_async`].
     pub fn call_async<A: Portable, R: Portable>(self, procedure: Procedure<A, R>, args: &A) -> Pending<R> {
-        self.call_async_with(procedure, args, None, drop)
+        self.call_async_with(procedure, args, None)
     }
 
     /// See [`Transaction::call`] and [`Transaction::submit`]. If the call cannot be made, `done` is told here and now.
@@ -182,13 +182,9 @@ impl Transaction<'_> {
         procedure: Procedure<A, R>,
         args: &A,
         token: Option<[u8; 32]>,
-        ended: impl FnOnce(bool) + Send + 'static,
     ) -> Pending<R> {
         match self.prepare_call(procedure, args, token) {
-            Ok(body) => self.run_async_then(body, move |result| {
-                ended(result.is_ok());
-                procedure.read_result(result)
-            }),
+            Ok(body) => self.run_async_then(body, move |result| procedure.read_result(result)),
             Err(error) => Pending::failed(error),
         }
     }
@@ -236,8 +232,7 @@ impl Idempotent<'_> {
 
     /// See [`Transaction::call_async`].
     pub fn call_async<A: Portable, R: Portable>(self, procedure: Procedure<A, R>, args: &A) -> Pending<R> {
-        let on_end = self.on_end();
-        self.transaction.call_async_with(procedure, args, Some(self.digest), on_end)
+        self.transaction.call_async_with(procedure, args, Some(self.digest))
     }
 
     /// See [`Transaction::submit_call`].
@@ -247,11 +242,7 @@ impl Idempotent<'_> {
         args: &A,
         done: impl FnOnce(Result<R>, Trace) + Send + 'static,
     ) {
-        let on_end = self.on_end();
-        self.transaction.submit_call_with(procedure, args, Some(self.digest), move |result, trace| {
-            on_end(result.is_ok());
-            done(result, trace);
-        });
+        self.transaction.submit_call_with(procedure, args, Some(self.digest), done);
     }
 }
 

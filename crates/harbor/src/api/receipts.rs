@@ -1,28 +1,26 @@
 //! Receipts: the stored results of transactions that had an idempotency token.
 //!
-//! Receipts lie in a fixed number of hidden objects, each a list. The node that wrote a receipt removes it when it
-//! expires. Should that node die first, the next writer of the list does, so leftovers cannot pile up.
+//! The library's lie in a fixed number of hidden objects. Each is a list, which the stamps of its receipts follow. One of
+//! Redis's is a key of its own, whose value ends with its stamp. Older releases read both, and pass over the stamps.
+//! [`Retention`] says how long either kind counts.
 
+use super::retention::{Horizon, Retention, Stamp};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::Key;
 use crate::error::Result;
-use harbor_core::Time;
 use harbor_core::client::Mode;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
-use std::time::Duration;
 
+/// How the key of a receipt of Redis begins. If it has an expiry, it is from an older release, and has no stamp.
+pub const REDIS_RECEIPTS: &[u8] = b"\xffharbor:receipt:";
 const LISTS: u32 = 1 << 22;
-/// Receipts that one node undertakes to remove. Any beyond are left to the next writer of their list.
-const MAX_QUEUED: usize = 1 << 20;
-const LISTS_AT_ONCE: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 struct Receipt {
     /// Of the token.
     digest: [u8; 32],
-    /// In Unix milliseconds.
+    /// In Unix milliseconds. It counts only if there is no stamp.
     expires: i64,
     kind: Kind,
     result: Vec<u8>,
@@ -37,6 +35,11 @@ impl ReceiptList {
         ReceiptList((u32::from_le_bytes([digest[0], digest[1], digest[2], digest[3]]) % LISTS).to_le_bytes())
     }
 
+    /// No other hidden key has this length.
+    fn at(key: Key) -> Option<ReceiptList> {
+        key.name.try_into().ok().filter(|_| key.hidden).map(ReceiptList)
+    }
+
     pub fn key(&self) -> Key<'_> {
         Key { name: &self.0, hidden: true }
     }
@@ -46,64 +49,62 @@ impl ReceiptList {
         self,
         tx: &mut Tx,
         digest: [u8; 32],
-        retention: Duration,
+        retention: Retention,
         body: impl FnOnce(&mut Tx) -> Result<(Kind, Vec<u8>)>,
     ) -> Result<(Kind, Vec<u8>)> {
-        let mut receipts = self.read(tx)?;
-        if let Some(receipt) = receipts.iter().find(|receipt| receipt.digest == digest) {
+        let (mut receipts, now) = (self.read(tx)?, retention.stamp(tx));
+        receipts.retain(|&(_, written)| !retention.is_over(written, now));
+        if let Some((receipt, _)) = receipts.iter().find(|(receipt, _)| receipt.digest == digest) {
             return Ok((receipt.kind, receipt.result.clone()));
         }
         let (kind, result) = body(tx)?;
-        let now = tx.unix_millis();
-        receipts.retain(|receipt| receipt.expires > now);
-        let expires = now.saturating_add(retention.as_millis() as i64);
-        receipts.push(Receipt { digest, expires, kind, result: result.clone() });
+        let expires = tx.unix_millis().saturating_add(retention.millis());
+        receipts.push((Receipt { digest, expires, kind, result: result.clone() }, retention.stamp(tx)));
         self.write(tx, &receipts).map(|()| (kind, result))
     }
 
-    fn read(self, tx: &mut Tx) -> Result<Vec<Receipt>> {
-        Ok(tx.read_record(self.key(), Mode::Write)?.unwrap_or_default())
+    fn read(self, tx: &mut Tx) -> Result<Vec<(Receipt, Stamp)>> {
+        tx.read(self.key(), Mode::Write)?.map_or(Ok(Vec::new()), |(_, bytes)| self.decode(&bytes))
     }
 
-    fn write(self, tx: &mut Tx, receipts: &[Receipt]) -> Result<()> {
-        let bytes = postcard::to_stdvec(receipts).map_err(|error| self.key().encoding_error(error))?;
+    fn decode(self, bytes: &[u8]) -> Result<Vec<(Receipt, Stamp)>> {
+        let (receipts, stamps): (Vec<Receipt>, _) =
+            postcard::take_from_bytes(bytes).map_err(|error| self.key().encoding_error(error))?;
+        let mut stamps = stamps.as_chunks().0.iter().copied().map(Stamp::from_bytes);
+        let stamped = |receipt: Receipt| {
+            let stamp = stamps.next().unwrap_or(Stamp::unstamped(receipt.expires));
+            (receipt, stamp)
+        };
+        Ok(receipts.into_iter().map(stamped).collect())
+    }
+
+    fn write(self, tx: &mut Tx, stamped: &[(Receipt, Stamp)]) -> Result<()> {
+        let receipts = Vec::from_iter(stamped.iter().map(|(receipt, _)| receipt));
+        let mut bytes = postcard::to_stdvec(&receipts).map_err(|error| self.key().encoding_error(error))?;
+        bytes.extend(stamped.iter().flat_map(|(_, stamp)| stamp.to_bytes()));
         tx.write(self.key(), Some((Envelope::default(), &bytes[..])).filter(|_| !receipts.is_empty()))
     }
-
-    pub fn remove_expired(self, tx: &mut Tx) -> Result<()> {
-        let (mut receipts, now) = (self.read(tx)?, tx.unix_millis());
-        let before = receipts.len();
-        receipts.retain(|receipt| receipt.expires > now);
-        if receipts.len() < before { self.write(tx, &receipts) } else { Ok(()) }
-    }
 }
 
-/// The lists from which this node has yet to remove a receipt, and when.
-#[derive(Default)]
-pub(super) struct CleanupQueue {
-    lists: VecDeque<(Time, ReceiptList)>,
-    /// A timer is set, or a cleanup is under way.
-    active: bool,
-}
-
-impl CleanupQueue {
-    /// Returns whether the caller must set a timer.
-    pub fn push(&mut self, due: Time, list: ReceiptList) -> bool {
-        if self.lists.len() < MAX_QUEUED {
-            self.lists.push_back((due, list));
+/// Those of the receipts that are stored under a key. Most keys have none.
+pub(super) fn stamps(key: Key, envelope: Envelope, value: &[u8]) -> Vec<Stamp> {
+    match ReceiptList::at(key) {
+        Some(list) => list.decode(value).into_iter().flatten().map(|(_, stamp)| stamp).collect(),
+        None if !key.hidden && key.name.starts_with(REDIS_RECEIPTS) && envelope.expires.is_none() => {
+            Vec::from_iter(Stamp::at_end_of(value))
         }
-        !std::mem::replace(&mut self.active, true)
+        None => Vec::new(),
     }
+}
 
-    /// As many as one transaction should take.
-    pub fn take_due(&mut self, now: Time) -> Vec<ReceiptList> {
-        let count = self.lists.iter().take(LISTS_AT_ONCE).take_while(|(due, _)| *due <= now).count();
-        self.lists.drain(..count).map(|(_, list)| list).collect()
+/// Deletes those of the receipts under a key that have had their time.
+pub(super) fn forget(tx: &mut Tx, key: Key, horizon: &Horizon) -> Result<()> {
+    let Some((envelope, value)) = tx.read(key, Mode::Write)? else { return Ok(()) };
+    if !stamps(key, envelope, &value).into_iter().any(|stamp| horizon.has_passed(stamp)) {
+        return Ok(());
     }
-
-    /// Ends a cleanup. If there must be another, the caller sets a timer for the time returned.
-    pub fn next_due(&mut self) -> Option<Time> {
-        self.active = !self.lists.is_empty();
-        self.lists.front().map(|&(due, _)| due)
-    }
+    let Some(list) = ReceiptList::at(key) else { return tx.write(key, None) };
+    let mut receipts = list.decode(&value)?;
+    receipts.retain(|&(_, stamp)| !horizon.has_passed(stamp));
+    list.write(tx, &receipts)
 }

@@ -1,5 +1,6 @@
 //! Walking over all keys: live scans, snapshots and backups.
 
+use super::batches::in_batches;
 use super::handle::Harbor;
 use super::restore_check::MARKER;
 use crate::body::nesting;
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const SNAPSHOT_PAGE: usize = 4096;
+/// Where the sweeper keeps its [sightings](super::retention::Sightings). They are no part of a backup.
+pub(super) const SIGHTINGS: Key = Key { name: b"sightings", hidden: true };
 
 /// A key with its value, as a scan or a snapshot lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,8 +50,8 @@ pub struct Snapshot {
 /// Which entries a walk returns.
 #[derive(Clone, Copy)]
 pub(crate) enum Listing {
-    /// Those that a transaction would find at this Unix time. It must be taken before the state that it judges,
-    /// or a key that has been renewed since would count as expired.
+    /// Those that a transaction would find. A key that had expired by this Unix time may have been renewed by a
+    /// transaction that has yet to commit, so it is left out only once another has found it gone.
     Values { now: i64 },
     /// Placeholders and expired keys too.
     Stored,
@@ -60,7 +63,7 @@ pub(crate) enum Listing {
 }
 
 impl Listing {
-    fn entries(self, page: &scan::Page) -> Result<Vec<Entry>> {
+    fn entries(self, harbor: &Harbor, page: &scan::Page) -> Result<Vec<Entry>> {
         let mut entries = Vec::with_capacity(page.objects.len());
         for (_, bucket) in &page.objects {
             for entry in keys::entries(bucket) {
@@ -75,18 +78,30 @@ impl Listing {
                 }
             }
         }
-        Ok(entries)
+        if let Listing::Values { now } = self { without_expired(harbor, entries, now) } else { Ok(entries) }
     }
 
     fn shows(self, key: Key, envelope: Envelope) -> bool {
         let is_value = envelope.kind != Kind::Placeholder;
         match self {
-            Listing::Values { now } => !key.hidden && is_value && !envelope.has_expired(now),
+            Listing::Values { .. } => !key.hidden && is_value,
             Listing::Stored => !key.hidden,
-            Listing::Backup => is_value,
+            Listing::Backup => is_value && key != SIGHTINGS,
             Listing::Everything => true,
         }
     }
+}
+
+/// Deletes the keys that had expired at `now`, unless they have been written since.
+fn without_expired(harbor: &Harbor, mut entries: Vec<Entry>, now: i64) -> Result<Vec<Entry>> {
+    let expired = entries.iter().filter(|entry| entry.envelope.has_expired(now));
+    let lives = in_batches(&Vec::from_iter(expired.map(|entry| entry.key.clone())), |batch| {
+        let transaction = harbor.transaction().writes(&batch);
+        transaction.run(move |tx| batch.iter().map(|key| tx.expire(Key::plain(key))).collect())
+    });
+    let mut lives = lives?.into_iter();
+    entries.retain(|entry| !entry.envelope.has_expired(now) || lives.next() == Some(true));
+    Ok(entries)
 }
 
 impl Harbor {
@@ -115,7 +130,7 @@ impl Harbor {
 
     pub(crate) fn live_page(&self, cursor: u64, count: usize, listing: Listing) -> Result<Page> {
         let page = self.page(Scan::Live { cursor }, count.max(1), listing)?;
-        Ok(Page { entries: listing.entries(&page)?, cursor: page.cursor })
+        Ok(Page { entries: listing.entries(self, &page)?, cursor: page.cursor })
     }
 
     fn page(&self, scan: Scan, count: usize, listing: Listing) -> Result<scan::Page> {
@@ -178,7 +193,7 @@ impl Iterator for Snapshot {
         let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE, self.listing);
         Some(page.and_then(|page| {
             self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
-            self.listing.entries(&page).inspect_err(|_| self.end())
+            self.listing.entries(&self.harbor, &page).inspect_err(|_| self.end())
         }))
     }
 }
@@ -198,5 +213,29 @@ impl Snapshot {
 impl Drop for Snapshot {
     fn drop(&mut self) {
         self.end();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_that_was_renewed_after_its_page_is_listed_and_spared() {
+        let dir = tempfile::tempdir().unwrap();
+        let (harbor, expired) =
+            (Harbor::open(dir.path()).unwrap(), Envelope { expires: Some(1), ..Envelope::default() });
+        let page = ["renewed", "left"].map(|key| Entry {
+            key: key.into(),
+            value: vec![],
+            envelope: expired,
+            hidden: false,
+        });
+        let renew = move |tx: &mut crate::Tx| {
+            tx.set_raw("renewed", "").and(tx.set_stored("left", Some((expired, b""))))
+        };
+        harbor.atomically(renew).unwrap();
+        assert_eq!(without_expired(&harbor, page.to_vec(), unix_millis()).unwrap(), page[..1]);
+        assert_eq!(harbor.live_page(0, 10, Listing::Stored).unwrap().entries.len(), 1);
     }
 }

@@ -3,7 +3,6 @@
 //! A transaction with a token writes a [receipt](super::receipts), holding its result, together with its other
 //! writes. A repeat finds the receipt, and returns that.
 
-use super::local_node::LocalNode;
 use super::pending::Pending;
 use super::receipts::ReceiptList;
 use super::transaction::Transaction;
@@ -11,18 +10,15 @@ use crate::body::{Tx, nesting};
 use crate::encoding::keys::Key;
 use crate::encoding::typed;
 use crate::error::{Error, Result};
-use crate::runtime::Input;
-use harbor_core::Time;
 use harbor_core::client::{Mode, Trace};
 use serde::{Serialize, de::DeserializeOwned};
-use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 /// A transaction that takes effect at most once, however often it is sent and to whichever nodes.
 ///
 /// After [`Failure::Unknown`](crate::Failure::Unknown), send it again with the same token: if the first attempt
 /// committed, the body is not run, and the first result is returned. A body that fails stores nothing. Tokens are
-/// remembered for `token_retention_s` (ten minutes by default), as the nodes' clocks measure it.
+/// remembered for `token_retention_s` (ten minutes by default) at least, whatever the wall clocks say, and often
+/// for a little longer.
 ///
 /// The result is stored as an [`Object`](crate::Object) is. One that could not be read back fails the transaction.
 ///
@@ -76,11 +72,8 @@ impl<'a> Idempotent<'a> {
     where
         T: Serialize + DeserializeOwned + Send + 'static,
     {
-        let (body, on_end) = (self.once(body), self.on_end());
-        self.transaction.run_async_then(body, |result| {
-            on_end(result.is_ok());
-            result
-        })
+        let body = self.once(body);
+        self.transaction.run_async(body)
     }
 
     /// See [`Transaction::submit`].
@@ -91,11 +84,8 @@ impl<'a> Idempotent<'a> {
     ) where
         T: Serialize + DeserializeOwned + Send + 'static,
     {
-        let (body, on_end) = (self.once(body), self.on_end());
-        self.transaction.submit(body, move |result, trace| {
-            on_end(result.is_ok());
-            done(result, trace);
-        });
+        let body = self.once(body);
+        self.transaction.submit(body, done);
     }
 
     /// The body with its receipt.
@@ -104,7 +94,7 @@ impl<'a> Idempotent<'a> {
         T: Serialize + DeserializeOwned + Send + 'static,
         B: Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
     {
-        let (digest, retention) = (self.digest, self.retention());
+        let (digest, retention) = (self.digest, self.transaction.node.retention);
         move |tx: &mut Tx| {
             let encoding_error = |problem| Key::plain("the token's result").encoding_error(problem);
             let mut fresh = None;
@@ -115,41 +105,4 @@ impl<'a> Idempotent<'a> {
             fresh.map_or_else(|| typed::decode(kind, &stored).map_err(unreadable), Ok)
         }
     }
-
-    /// What to call with whether it committed.
-    pub(super) fn on_end(&self) -> impl FnOnce(bool) + Send + use<> {
-        let (list, retention) = (ReceiptList::of(&self.digest), self.retention());
-        let weak = Arc::downgrade(self.transaction.node);
-        move |committed| {
-            let Some(node) = weak.upgrade().filter(|_| committed) else { return };
-            let due = node.runtime.clock.now() + retention;
-            if node.cleanup.lock().push(due, list) {
-                schedule_cleanup(&node, due);
-            }
-        }
-    }
-
-    fn retention(&self) -> Duration {
-        self.transaction.node.runtime.config.settings.token_retention()
-    }
-}
-
-/// A little late, so that one transaction removes many receipts.
-fn schedule_cleanup(node: &Arc<LocalNode>, due: Time) {
-    let (from, weak) = (due + Duration::from_secs(1), Arc::downgrade(node));
-    node.runtime.inbox.post(Input::Timer { from, until: from, callback: Box::new(move || clean_up(weak)) });
-}
-
-fn clean_up(weak: Weak<LocalNode>) {
-    let Some(node) = weak.upgrade() else { return };
-    let lists = node.cleanup.lock().take_due(node.runtime.clock.now());
-    let mut transaction = Transaction::new(&node);
-    lists.iter().for_each(|list| transaction.declare(list.key(), Mode::Write));
-    let remove_expired = move |tx: &mut Tx| lists.iter().try_for_each(|list| list.remove_expired(tx));
-    // If it fails, these receipts are left to the next writers of their lists.
-    transaction.submit(remove_expired, move |_, _| {
-        let Some(node) = weak.upgrade() else { return };
-        let next = node.cleanup.lock().next_due();
-        next.into_iter().for_each(|due| schedule_cleanup(&node, due));
-    });
 }

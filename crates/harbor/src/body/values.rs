@@ -99,6 +99,14 @@ impl Tx {
         }
     }
 
+    /// Deletes a key or a placeholder that is past its time. Returns whether the key has a value.
+    pub(crate) fn expire(&mut self, key: Key) -> Result<bool> {
+        match self.read(key, Mode::Write)? {
+            Some((envelope, _)) if self.has_expired(envelope) => self.write(key, None).map(|()| false),
+            stored => Ok(stored.is_some_and(|(envelope, _)| envelope.kind != Kind::Placeholder)),
+        }
+    }
+
     /// What any of the `get`s would find, not yet decoded.
     pub(crate) fn live_value(&mut self, key: Key) -> Result<Option<(Kind, Bytes)>> {
         self.value(key, Intent::Known(Mode::Read))

@@ -1,5 +1,6 @@
 //! What Harbor needs of Linux beyond the standard library. Nothing here knows the protocol.
 
+mod boot;
 mod clock;
 mod cpu_load;
 mod epoll;
@@ -8,6 +9,7 @@ mod private_file;
 mod thread;
 mod wakeup;
 
+pub(crate) use boot::{boot_name, millis_since_boot};
 #[cfg(feature = "faults")]
 pub(crate) use clock::uptime;
 pub(crate) use clock::{Clock, sharpen_timers};

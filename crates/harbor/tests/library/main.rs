@@ -5,6 +5,7 @@ mod bodies;
 mod cluster;
 mod collections;
 mod config;
+mod expiry;
 mod large_values;
 mod overload;
 mod procedures;

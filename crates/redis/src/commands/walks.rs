@@ -1,13 +1,10 @@
 //! Commands over all keys. No transaction can hold every object, so these read what the homes hold.
-//!
-//! A page is a past state, and its keys may have been renewed since. So it is judged by a clock that was read before
-//! it was asked for, and a key is left out as expired only once a transaction has found it gone.
 
 use super::args::is;
 use super::filter::{Filter, Glob, page, parse_cursor};
 use super::script;
 use crate::error::{Error, Outcome, REPLY_TOO_LARGE, SYNTAX};
-use crate::keyspace::{Keyspace, Kind, is_reserved, type_name, unix_millis};
+use crate::keyspace::{Keyspace, Kind, is_reserved, type_name};
 use crate::limits;
 use crate::resp::{Arg, Reply};
 use harbor::{Failure, Harbor};
@@ -25,9 +22,8 @@ pub fn scan(harbor: &Harbor, args: &[Arg]) -> Outcome {
         else {
             break;
         };
-        let asked = unix_millis();
-        let page = harbor.internal().scan_stored(from, left)?;
-        let seen = visible(harbor, page.entries, asked)?;
+        let page = harbor.scan(from, left)?;
+        let seen = visible(page.entries);
         (cursor, left) = (page.cursor, left.saturating_sub(seen.len()));
         let found = seen.into_iter().filter(|(key, kind)| {
             filter.pattern.matches(key) && filter.kind.is_none_or(|wanted| is(wanted, type_name(*kind)))
@@ -64,10 +60,10 @@ fn fold_all_keys<T: Clone>(
     add: impl Fn(&mut T, Arg) -> Outcome<()>,
 ) -> Outcome<T> {
     loop {
-        let (mut sum, asked) = (start.clone(), unix_millis());
-        let walked = harbor.internal().snapshot_stored().try_for_each(|page| {
-            visible(harbor, page?, asked)?.into_iter().try_for_each(|(key, _)| add(&mut sum, key))
-        });
+        let mut sum = start.clone();
+        let walked = harbor
+            .snapshot()
+            .try_for_each(|page| visible(page?).into_iter().try_for_each(|(key, _)| add(&mut sum, key)));
         if !matches!(walked, Err(Error::Harbor(harbor::Error::SnapshotLost))) {
             return walked.map(|()| sum);
         }
@@ -105,22 +101,9 @@ fn delete_all(harbor: &Harbor, doomed: impl Fn(&[u8]) -> bool) -> Outcome {
 }
 
 /// The keys of a page that clients can see.
-fn visible(harbor: &Harbor, page: Vec<harbor::Entry>, asked: i64) -> harbor::Result<Vec<(Arg, Kind)>> {
-    let alive = reclaim(harbor, page, asked)?.into_iter();
-    Ok(alive.filter(|(key, kind)| *kind != Kind::Placeholder && !is_reserved(key)).collect())
-}
-
-/// Deletes those of a page's keys that had expired when it was `asked` for, and returns the others.
-pub fn reclaim(harbor: &Harbor, page: Vec<harbor::Entry>, asked: i64) -> harbor::Result<Vec<(Arg, Kind)>> {
-    let (mut alive, mut expired) = (Vec::new(), Vec::new());
-    for harbor::Entry { key, envelope, .. } in page {
-        if envelope.has_expired(asked) { expired.push(key) } else { alive.push((key, envelope.kind)) }
-    }
-    // To look at a key deletes it if it is still expired, and spares it if it has been written since.
-    let kinds =
-        for_each_key(harbor, &expired, |keyspace, key| Ok(keyspace.get(key)?.map(|entry| entry.kind)))?;
-    alive.extend(expired.into_iter().zip(kinds).filter_map(|(key, kind)| Some((key, kind?))));
-    Ok(alive)
+fn visible(page: Vec<harbor::Entry>) -> Vec<(Arg, Kind)> {
+    let entries = page.into_iter().filter(|entry| !is_reserved(&entry.key));
+    entries.map(|entry| (entry.key, entry.envelope.kind)).collect()
 }
 
 /// Acts in as many transactions as it takes. The values may have grown since they were listed.
@@ -154,7 +137,11 @@ mod tests {
     use super::*;
     use harbor::Envelope;
     use std::sync::Once;
-    use std::time::Duration;
+    use std::time::{Duration, SystemTime};
+
+    fn unix_millis() -> i64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64
+    }
 
     fn store(harbor: &Harbor, keys: &[Arg], expires: Option<i64>, bytes: usize) {
         let (keys, envelope) = (keys.to_vec(), Envelope { expires, ..Envelope::default() });
@@ -192,17 +179,6 @@ mod tests {
                 return assert_eq!(count, leases.len());
             }
         }
-    }
-
-    #[test]
-    fn a_key_that_was_renewed_after_its_page_is_listed_and_spared() {
-        let dir = tempfile::tempdir().unwrap();
-        let (harbor, leases) = (Harbor::open(dir.path()).unwrap(), names(2));
-        store(&harbor, &leases, Some(1), 1);
-        let page = page_of_all(&harbor);
-        store(&harbor, &leases[..1], None, 1);
-        assert_eq!(visible(&harbor, page, unix_millis()).unwrap(), [(leases[0].clone(), Kind::String)]);
-        assert_eq!(page_of_all(&harbor).len(), 1);
     }
 
     #[test]

@@ -3,7 +3,6 @@
 //! A node with few clients or none has one thread here, which listens and serves them all.
 
 mod connection;
-mod expirer;
 mod loops;
 mod slots;
 mod socket;
@@ -12,7 +11,6 @@ use crate::allowance::Pool;
 use crate::limits;
 use crate::session::Service;
 use connection::Connection;
-use expirer::Expirer;
 use futures_lite::FutureExt;
 use harbor::tls::rustls::ServerConfig;
 use harbor::{Error, Harbor};
@@ -83,7 +81,7 @@ pub fn serve_on(harbor: &Harbor, listener: TcpListener) -> harbor::Result<Server
     // The standard library's backlog of 128 would drop some of a pool's connections, for a second each.
     rustix::net::listen(&listener, 1024).map_err(|errno| cannot(errno.into()))?;
     listener.set_nonblocking(true).map_err(cannot)?;
-    let listening = server.start(listener, Expirer::new(harbor)).map_err(cannot)?;
+    let listening = server.start(listener).map_err(cannot)?;
     Ok(Server { address, listening: Some(listening) })
 }
 
@@ -103,11 +101,7 @@ impl Drop for Server {
 }
 
 impl Listener {
-    fn start(
-        self,
-        socket: TcpListener,
-        expirer: Expirer,
-    ) -> io::Result<(oneshot::Sender<()>, JoinHandle<()>)> {
+    fn start(self, socket: TcpListener) -> io::Result<(oneshot::Sender<()>, JoinHandle<()>)> {
         let ((stop, stopped), (started, start)) = (oneshot::channel(), sync_channel(1));
         // The runtime lives on its thread alone: the caller may be inside one of its own.
         let thread = thread::Builder::new().name("redis".into()).spawn(move || {
@@ -115,7 +109,7 @@ impl Listener {
                 runtime.block_on(async {
                     let socket = tokio::net::TcpListener::from_std(socket)?;
                     let _ = started.send(Ok(()));
-                    self.run(socket, expirer, stopped).await;
+                    self.run(socket, stopped).await;
                     Ok(())
                 })
             });
@@ -124,18 +118,8 @@ impl Listener {
         start.recv().map_err(io::Error::other)?.map(|()| (stop, thread))
     }
 
-    async fn run(
-        mut self,
-        socket: tokio::net::TcpListener,
-        mut expirer: Expirer,
-        stopped: oneshot::Receiver<()>,
-    ) {
-        let tending = async {
-            loop {
-                sleep(expirer.poll()).await;
-            }
-        };
-        async { _ = stopped.await }.or(tending).or(self.listen(socket)).await;
+    async fn run(mut self, socket: tokio::net::TcpListener, stopped: oneshot::Receiver<()>) {
+        async { _ = stopped.await }.or(self.listen(socket)).await;
         self.slots.stop_reading();
         let _ = timeout(SHUTDOWN_GRACE, self.slots.fewer_than(1)).await;
     }

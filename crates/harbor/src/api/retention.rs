@@ -1,0 +1,176 @@
+//! When a token is forgotten. The library and the Redis layer share this rule.
+//!
+//! A receipt counts until *one* monotonic clock has measured the whole retention since it was written. It has a
+//! [`Stamp`] from its writer's clock, so that node can tell. Any other node honours it for as long as it is stored.
+//! The [sweeper](super::sweeper) times it from when it first sees it, in [`Sightings`], and then deletes it.
+
+use crate::body::Tx;
+use crate::config::{Config, random_bytes};
+use crate::encoding::envelope::unix_millis;
+use crate::os::{boot_name, millis_since_boot};
+use harbor_core::NodeId;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+/// Stands for the wall clock, by which releases before format 28 gave a receipt its end.
+const WALL_CLOCK: u64 = 0;
+/// The sightings of one clock are rounded up to so many steps in a retention, which keeps them few.
+const STEPS: i64 = 8;
+
+/// One node's clock, and how long it keeps a token.
+#[derive(Clone, Copy, Debug)]
+pub struct Retention {
+    clock: u64,
+    millis: i64,
+}
+
+/// A reading of a clock, which is that of one node in one boot of its machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    clock: u64,
+    millis: i64,
+}
+
+/// For each clock, the last reading whose receipts have had their time.
+pub(super) struct Horizon(BTreeMap<u64, i64>);
+
+/// When other clocks' stamps were first seen. It is stored, so a new sweeper goes on where the last one was.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Sightings {
+    /// By the sweeper's clock.
+    now: Stamp,
+    /// For a clock, and a time by the sweeper's, the latest stamp that had been seen by then.
+    latest: BTreeMap<(u64, i64), i64>,
+}
+
+impl Retention {
+    pub fn new(config: &Config, node: NodeId) -> Retention {
+        static BOOT: LazyLock<Vec<u8>> =
+            LazyLock::new(|| boot_name().unwrap_or_else(|| random_bytes::<16>().into()));
+        // Machines that were cloned while they ran have one name for their boots.
+        let clock = SipHasher13::new_with_keys(node.0.into(), 0).hash(&BOOT).max(WALL_CLOCK + 1);
+        let millis = config.settings.token_retention().as_millis().min(1 << 60) as i64;
+        Retention { clock, millis }
+    }
+
+    /// For a receipt that this run writes or finds.
+    pub fn stamp(self, tx: &Tx) -> Stamp {
+        if tx.is_simulated() { Stamp { clock: WALL_CLOCK + 1, millis: 0 } } else { self.now() }
+    }
+
+    /// Whether this node can tell by itself, at `now`, that a receipt has had its time.
+    pub fn is_over(self, written: Stamp, now: Stamp) -> bool {
+        written.clock == now.clock && written.millis < now.millis - self.millis
+    }
+
+    pub(super) fn now(self) -> Stamp {
+        Stamp { clock: self.clock, millis: millis_since_boot() }
+    }
+
+    pub(super) fn millis(self) -> i64 {
+        self.millis
+    }
+}
+
+impl Stamp {
+    pub(super) const BYTES: usize = 16;
+
+    /// For a receipt that has no stamp, but only a Unix time at which it ends.
+    pub(super) fn unstamped(expires: i64) -> Stamp {
+        Stamp { clock: WALL_CLOCK, millis: expires }
+    }
+
+    pub fn to_bytes(self) -> [u8; Stamp::BYTES] {
+        (u128::from(self.clock) << 64 | u128::from(self.millis as u64)).to_le_bytes()
+    }
+
+    pub(super) fn from_bytes(bytes: [u8; Stamp::BYTES]) -> Stamp {
+        let number = u128::from_le_bytes(bytes);
+        Stamp { clock: (number >> 64) as u64, millis: number as i64 }
+    }
+
+    /// The one that ends a value.
+    pub fn at_end_of(value: &[u8]) -> Option<Stamp> {
+        value.last_chunk().copied().map(Stamp::from_bytes)
+    }
+}
+
+impl Horizon {
+    pub fn has_passed(&self, stamp: Stamp) -> bool {
+        self.0.get(&stamp.clock).is_some_and(|&last| stamp.millis <= last)
+    }
+}
+
+impl Sightings {
+    pub fn is_empty(&self) -> bool {
+        self.latest.is_empty()
+    }
+
+    /// If the clock is another than before, no time counts as having passed.
+    pub fn advance(&mut self, now: Stamp) {
+        if now.clock != self.now.clock {
+            let shift = now.millis.saturating_sub(self.now.millis);
+            let shifted =
+                |((clock, seen), latest): ((u64, i64), i64)| ((clock, seen.saturating_add(shift)), latest);
+            self.latest = std::mem::take(&mut self.latest).into_iter().map(shifted).collect();
+        }
+        self.now = now;
+    }
+
+    /// Whether a receipt's age can be told only by sightings.
+    pub fn is_foreign(&self, stamp: Stamp) -> bool {
+        ![WALL_CLOCK, self.now.clock].contains(&stamp.clock)
+    }
+
+    /// For a foreign stamp that was read before the last [`Sightings::advance`].
+    pub fn note(&mut self, stamp: Stamp, retention: Retention) {
+        let mut of_clock = self.latest.range((stamp.clock, i64::MIN)..=(stamp.clock, i64::MAX));
+        if of_clock.all(|(_, &latest)| latest < stamp.millis) {
+            let step = (retention.millis / STEPS).max(1);
+            self.latest.insert((stamp.clock, (self.now.millis / step + 1) * step), stamp.millis);
+        }
+    }
+
+    /// It also drops the sightings that say no more than a later one.
+    pub fn horizon(&mut self, retention: Retention) -> Horizon {
+        let due = self.now.millis - retention.millis - 1;
+        let mut last = BTreeMap::from([(WALL_CLOCK, unix_millis()), (self.now.clock, due)]);
+        for (&(clock, _), &latest) in self.latest.iter().filter(|((_, seen), _)| *seen <= due) {
+            last.entry(clock).and_modify(|last| *last = latest.max(*last)).or_insert(latest);
+        }
+        self.latest.retain(|(clock, _), latest| last.get(clock).is_none_or(|last| *latest >= *last));
+        Horizon(last)
+    }
+
+    /// After a whole pass over all keys, what was due when it `began` is gone.
+    pub fn end_pass(&mut self, began: Stamp, retention: Retention) {
+        self.latest.retain(|&(_, seen), _| seen >= began.millis - retention.millis);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RETENTION: Retention = Retention { clock: 1, millis: 800 };
+
+    #[test]
+    fn a_receipt_has_its_whole_time_and_no_more_however_often_the_sweeper_moves() {
+        let receipt = Stamp { clock: 99, millis: 5 };
+        let (mut sightings, mut measured) = (Sightings::default(), 0);
+        for (clock, start) in (1..).zip([0, 7_000_000, 30, 900_000, 0, 50_000]) {
+            for millis in [start, start + 200] {
+                sightings.advance(Stamp { clock, millis });
+                sightings.note(receipt, RETENTION);
+            }
+            measured += 200;
+            let horizon = sightings.horizon(RETENTION);
+            assert_eq!(horizon.has_passed(receipt), measured > 900, "after {measured} ms");
+            assert!(!horizon.has_passed(Stamp { millis: 6, ..receipt }));
+        }
+        sightings.end_pass(sightings.now, RETENTION);
+        assert!(sightings.is_empty());
+    }
+}

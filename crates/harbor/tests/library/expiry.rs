@@ -1,0 +1,67 @@
+//! Keys that expire, and tokens that are forgotten.
+
+use crate::{Cluster, add, eventually, one_node};
+use harbor::{Envelope, Harbor, Tx};
+use std::sync::{Arc, RwLock, mpsc};
+use std::time::Duration;
+
+fn stored(node: &Harbor) -> usize {
+    let count = |pages: harbor::Snapshot| pages.map(|page| page.unwrap().len()).sum();
+    count(node.admin().backup())
+}
+
+fn store_expired(tx: &mut Tx, key: &str) -> harbor::Result<()> {
+    tx.set_stored(key, Some((Envelope { expires: Some(1), ..Envelope::default() }, b"mine")))
+}
+
+#[test]
+fn a_token_is_forgotten_at_once_by_a_node_that_was_down_for_its_retention() {
+    let mut cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.5));
+    for night in 1..=2 {
+        let invoice = cluster.nodes[0].transaction().token("nightly").run(|tx| add(tx, "invoices", 1));
+        assert_eq!(invoice.unwrap(), night);
+        cluster.nodes[0].halt();
+        std::thread::sleep(Duration::from_millis(600));
+        cluster.restart_all();
+    }
+}
+
+#[test]
+fn receipts_are_freed_though_their_writers_have_restarted() {
+    let mut cluster = Cluster::start(3, |config, _| config.settings.token_retention_s = Some(0.5));
+    for node in &cluster.nodes {
+        node.transaction().token(node.id().to_string()).run(|_| Ok(1)).unwrap();
+    }
+    cluster.restart_all();
+    eventually(|| stored(&cluster.nodes[0]) == 0);
+}
+
+#[test]
+fn expired_keys_are_freed_with_no_redis_port() {
+    let cluster = one_node();
+    cluster.nodes[0].atomically(|tx| store_expired(tx, "lease")).unwrap();
+    eventually(|| stored(&cluster.nodes[0]) == 0);
+}
+
+#[test]
+fn a_scan_lists_a_key_whose_renewal_has_yet_to_commit() {
+    let (cluster, gate) = (one_node(), Arc::new(RwLock::new(())));
+    let (node, (tell, told)) = (&cluster.nodes[0], mpsc::channel());
+    let (closed, in_body) = (gate.write().unwrap(), gate.clone());
+    // It holds the key from before its expiry until after.
+    let renewal = node.transaction().writes(["lease"]).run_async(move |tx| {
+        store_expired(tx, "lease").and_then(|()| tx.commit_retaining())?;
+        _ = tell.send(());
+        drop(in_body.read());
+        tx.set_raw("lease", "mine")
+    });
+    told.recv().unwrap();
+    std::thread::scope(|scope| {
+        let scan = scope.spawn(|| node.scan(0, 100).unwrap().entries.len());
+        // A scan that does not wait for the renewal gets time to end.
+        std::thread::sleep(Duration::from_millis(100));
+        drop(closed);
+        assert_eq!(scan.join().unwrap(), 1);
+    });
+    renewal.wait().unwrap();
+}

@@ -1,0 +1,16 @@
+# 16. The library's tokens never expire after a restart
+
+**Status:** fixed
+
+**How it showed.** A nightly script with the token "nightly invoice" ran once, and was then acknowledged without running. Receipts filled the memory, and no client could delete them.
+
+**Cause.** Only a timer in the process that wrote a receipt removed it, in one attempt that could be too large. A repeat never looked at its age.
+
+**Fix.** A node judges its own [stamps](15-token-on-a-wrong-clock.md) as it reads them, and the time since boot goes on while its process is down. The root's sweeper (`api/sweeper.rs`) frees all receipts,
+in batches that are halved if they are too large, and meets on its next pass what it could not delete. It stores how long it has seen other clocks' stamps, so a new root goes on counting.
+It also frees what older releases left behind.
+
+**Test.** `a_token_is_forgotten_at_once_by_a_node_that_was_down_for_its_retention` and `receipts_are_freed_though_their_writers_have_restarted` in `crates/harbor/tests/library/expiry.rs`.
+
+**Cost.** Receipts are freed at the pace of a scan of all keys. While there are other nodes' receipts, the root commits up to once a second, to a new hidden key of format 28.
+No monotonic clock spans a reboot. So after one, a token lasts for another retention from when the sweeper first sees it.
