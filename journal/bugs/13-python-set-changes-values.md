@@ -9,6 +9,7 @@
 **Fix.** `python/harbor/_compare.py` has both checks. `set` walks the value beside what was read back, and refuses another class, a lost item or key, and anything that is not equal.
 `get` refuses a rounded number or a dropped item, as Rust does. Queues, maps, their keys and the results of tokens go the same way.
 Plain values are judged by `==`: a tuple may come back as a list, a `defaultdict` as a `dict`, and a `datetime` with its zone's offset in place of the zone.
+As in Rust, `get` does not judge text: a time that another program wrote in nanoseconds reads as the nearest `datetime`.
 
 **Test.** `test_a_value_that_would_not_read_back_is_not_stored` and `test_a_value_is_not_changed_to_fit_the_type_that_reads_it` in `python/tests/test_values.py`. Without the fix, every case of the first fails, and so does the second. The first reproduction no longer shows.
 

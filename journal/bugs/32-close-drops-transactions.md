@@ -6,9 +6,10 @@
 
 **Cause.** `Harbor::shutdown` waited for a fixed time, though commits went on.
 
-**Fix.** The limit counts from the last transaction that ended. If it does run out, `shutdown` fails with `Error::Unfinished`, and Python's `close` raises `Unknown`.
+**Fix.** The limit counts from the last transaction that ended, or the last body that was seen to run. If it does run out, `shutdown` fails with `Error::Unfinished`, and Python's `close` raises `Unknown`.
 Since `close` may now take long, Ctrl-C ends it, and halts the node.
 
-**Test.** `a_shutdown_finishes_a_backlog_however_long_it_takes` and `a_shutdown_that_leaves_a_transaction_open_says_so` in `crates/harbor/tests/library/shutdown.rs`. Without the fix, 335 of 600 commit in the first, and the second gets `Ok` with 268 cut off. The first reproduction no longer shows.
+**Test.** `a_shutdown_finishes_a_backlog_however_long_it_takes` and `a_shutdown_that_leaves_a_transaction_open_says_so` in `crates/harbor/tests/library/shutdown.rs`. Without the fix, 335 of 600 commit in the first, and the second gets `Ok` with 268 cut off.
+`test_close_waits_for_bodies_that_share_the_gil_and_all_end_late` in `python/tests/test_process.py` fails if only answers count as progress. The first reproduction no longer shows.
 
 **Cost.** A shutdown takes as long as its backlog. A second signal still stops `harbor node` at once.

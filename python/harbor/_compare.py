@@ -4,7 +4,7 @@ It goes by the names of fields, and not by classes. It rounds an `int` to a `flo
 """
 
 import dataclasses
-from collections import Counter, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from typing import Any
 
 _MISSING = object()
@@ -20,6 +20,7 @@ def is_same(value: Any, back: Any) -> bool:
         return is_alike and len(value) == len(back) and all(map(is_same, value, back))
     if isinstance(value, dict):
         is_alike = isinstance(back, dict) and _has_same_members(value, back)
+        is_alike = is_alike and (not isinstance(value, OrderedDict) or list(value) == list(back))
         return is_alike and all(is_same(item, back[key]) for key, item in value.items())
     if isinstance(value, (set, frozenset)):
         return isinstance(back, (set, frozenset)) and _has_same_members(value, back)

@@ -37,8 +37,9 @@ class KeyCodec(Codec[T]):
             for index, field in enumerate(key):
                 self._check_numbers(field, [it for type in types for it in _field(type, index)])
         elif isinstance(key, (int, float)) and not isinstance(key, bool):
-            takes_ints = not types or any(isinstance(type, _TAKE_INTS) for type in types)
-            if takes_ints == isinstance(key, float):
+            takes_floats = any(isinstance(type, inspect.FloatType) for type in types)
+            takes_ints = any(isinstance(type, _TAKE_INTS) for type in types)
+            if isinstance(key, float) != (takes_floats and not takes_ints):
                 rule = "the numbers in a map's keys are floats where the type is `float`, and otherwise ints"
                 raise self._misfit(f"{rule}; found {key!r}")
 

@@ -113,6 +113,7 @@ def test_the_numbers_in_a_maps_keys_have_one_order(node: Harbor) -> None:
         Map("ints").insert(tx, 14, "free")
         misuses: list[Any] = [
             lambda: Map("ints").insert(tx, 9.5, "free"),
+            lambda: Map("ints", object).insert(tx, 9.5, "free"),
             lambda: Map("ints").contains(tx, 14.0),
             lambda: Map("ints", int | float).range(tx, 9.5),
             lambda: Map("ints", float).range(tx),

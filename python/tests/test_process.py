@@ -2,13 +2,14 @@
 
 import signal
 import sys
+import time
 from pathlib import Path
 
 import pytest
 from conftest import Spawn, read_line
 from local_cluster import write_cluster_file
 
-from harbor import Harbor
+from harbor import Harbor, Tx
 
 
 @pytest.mark.parametrize("call", ["node.atomically(take)", "asyncio.run(node.atomically_async(take))"])
@@ -79,6 +80,21 @@ def test_exit_finishes_what_was_submitted(script: Spawn, tmp_path: Path) -> None
     assert script(source).wait() == 0
     with Harbor.open(tmp_path / "data") as node:
         assert node.atomically(lambda tx: tx.get("n")) == 1000
+
+
+def test_close_waits_for_bodies_that_share_the_gil_and_all_end_late(tmp_path: Path) -> None:
+    def plan(tx: Tx) -> None:
+        end = time.thread_time() + 0.3
+        while time.thread_time() < end:
+            pass
+
+    file = write_cluster_file(tmp_path, 1)
+    file.write_text(file.read_text() + "[settings]\nbody_limit_ms = 2000\ngive_up_after_ms = 2000\n")
+    with Harbor.start(file, 0) as node:
+        node.wait_until_serving(60)
+        plans = [node.submit(plan) for _ in range(30)]
+    for pending in plans:
+        pending.wait()
 
 
 def test_no_node_starts_after_the_last_has_been_closed_for_exit(spawn: Spawn) -> None:

@@ -2,6 +2,7 @@
 
 import enum
 import subprocess
+from collections import OrderedDict
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
 from decimal import Decimal
@@ -104,6 +105,10 @@ class Berth:
     ship: str | None = None
 
 
+REORDERED = OrderedDict(a=1, b=2)
+REORDERED.move_to_end("a")
+
+
 class Frozen(dict[str, int]):
     def __hash__(self) -> int:  # type: ignore[override]
         return 0
@@ -126,6 +131,7 @@ class One:
         (2**53 + 1, float),
         ({2**53: "a", 2**53 + 1: "b"}, dict[float, str]),
         ([1, 1], set[int]),
+        (REORDERED, dict[str, int]),
         ({Frozen(berth=7): 45}, Any),
         ({1: "a", One(): "b"}, Any),
     ],

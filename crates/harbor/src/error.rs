@@ -77,7 +77,7 @@ pub enum Error {
     #[error("the node stopped: {0}")]
     Stopped(String),
     /// A [shutdown](crate::Harbor::shutdown) gave up on so many transactions. Each one's own result says what became of it.
-    #[error("the node stopped with {0} transactions still open, since none had ended for too long")]
+    #[error("the node stopped with {0} transactions still open, which had made no progress for too long")]
     Unfinished(usize),
 }
 

@@ -116,8 +116,8 @@ impl Harbor {
     /// Stops gracefully: refuses new transactions, finishes the open ones, and gives this node's roles to
     /// others. Those that [wait for a change](Tx::retry) fail with [`Failure::Unavailable`].
     ///
-    /// It waits for as long as transactions keep ending, and returns even if the rest of the cluster is gone. If none
-    /// ends for 13 seconds (`body_limit_ms` and `give_up_after_ms`), it halts, and fails with [`Error::Unfinished`].
+    /// It waits for as long as bodies run or transactions end, and returns even if the rest of the cluster is gone. After
+    /// 13 seconds of neither (`body_limit_ms` and `give_up_after_ms`), it halts, and fails with [`Error::Unfinished`].
     pub fn shutdown(&self) -> Result<()> {
         nesting::may_block()?;
         let runtime = self.runtime();
@@ -142,20 +142,20 @@ impl Harbor {
 
     fn finish_open_transactions(&self) -> Result<()> {
         let (runtime, open) = (self.runtime(), || self.node().capacity.taken());
-        let is_done = || runtime.with_driver(|driver, _| driver.has_answered_all()).unwrap_or(true);
-        let mut before = open();
-        loop {
-            self.await_condition(runtime.timing.body_limit + runtime.timing.give_up_after, || {
-                is_done() || open() < before
-            });
-            match open() {
-                _ if is_done() => return Ok(()),
-                left if left < before => before = left,
-                // Only work for other nodes is left, which they will do again.
-                0 => return Ok(()),
-                left => return Err(Error::Unfinished(left)),
+        let patience = runtime.timing.body_limit + runtime.timing.give_up_after;
+        let (mut fewest, mut last_progress, mut left) = (open(), Instant::now(), 0);
+        self.await_condition(Duration::MAX, || {
+            let state = runtime.with_driver(|driver, _| (driver.has_answered_all(), driver.runs_own_body()));
+            let Some((false, runs_body)) = state else { return true };
+            // A body has a time limit of its own, which its waits for a core do not count against.
+            if runs_body || open() < fewest {
+                (fewest, last_progress) = (fewest.min(open()), Instant::now());
             }
-        }
+            let gives_up = last_progress.elapsed() > patience;
+            left = if gives_up { open() } else { 0 };
+            gives_up
+        });
+        if left == 0 { Ok(()) } else { Err(Error::Unfinished(left)) }
     }
 
     /// Stops at once, as in a crash: all that was acknowledged is safe, and open transactions fail.
@@ -195,7 +195,7 @@ impl Harbor {
     }
 
     /// Polls, at growing intervals. These waits are rare, and not worth a hook in the loop.
-    fn await_condition(&self, limit: Duration, holds: impl Fn() -> bool) {
+    fn await_condition(&self, limit: Duration, mut holds: impl FnMut() -> bool) {
         let start = Instant::now();
         while !holds() && start.elapsed() < limit && self.runtime().driver.lock().resources.is_ok() {
             std::thread::sleep(

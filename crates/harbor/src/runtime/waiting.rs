@@ -44,4 +44,9 @@ impl Driver {
         let waiters = Vec::from_iter(waiters.map(|(&txn, _)| txn));
         self.node_mut().cancel(now, &waiters);
     }
+
+    /// Whether a thread is in the body of one of this node's transactions, which may still commit.
+    pub fn runs_own_body(&mut self) -> bool {
+        self.workers.runs_on_threads().any(|run| !run.is_hosted() && self.runs.is_wanted(run))
+    }
 }
