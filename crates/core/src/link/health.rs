@@ -62,7 +62,7 @@ impl Health {
         (link.heard, link.silence) = (now, None);
     }
 
-    pub(super) fn heard_at(&self, peer: NodeId) -> Time {
+    pub fn heard_at(&self, peer: NodeId) -> Time {
         self.0.get(&peer).map_or(Time(0), |link| link.heard)
     }
 

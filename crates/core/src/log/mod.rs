@@ -95,6 +95,10 @@ impl Log {
         });
     }
 
+    pub fn is_loading(&self) -> bool {
+        !self.server.store().is_loaded()
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.server.is_caught_up()
     }
@@ -248,6 +252,7 @@ impl Log {
             tables.map(|(roles, writer)| writer.size(&roles.view, &self.replicas)).unwrap_or_default();
         LogStatus {
             caught_up: self.server.is_caught_up(),
+            loading: self.is_loading(),
             watermark: self.watermark().max(store.progress().durable),
             k: self.roles.as_ref().map_or(0, |roles| roles.view.k),
             disk_bytes: store.disk_bytes(),

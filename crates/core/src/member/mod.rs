@@ -326,6 +326,9 @@ impl LocalMember {
         self.session.test_cluster(cx);
         let Some(hub) = self.hub else { return };
         cx.probe(hub);
+        if hub != cx.me && cx.now - cx.outbox.health.heard_at(hub) > cx.settings.timing.longest_round_trip() {
+            cx.miss_hub();
+        }
         // The echo may be far behind.
         if is_led && cx.now - cx.outbox.busy_at(hub) < cx.settings.timing.suspect_after {
             self.hear_of_transfer(cx, hub);

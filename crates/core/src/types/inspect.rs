@@ -58,7 +58,8 @@ impl Counters {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub id: NodeId,
-    /// Whether it is attached to a hub in a live view, and so can run transactions now.
+    /// Whether it is attached to a hub in a live view, and has lately heard of a working majority. It can then run
+    /// transactions.
     pub serving: bool,
     pub open_txns: usize,
     /// Those that wait for a change. They do not count as open.
@@ -68,6 +69,13 @@ pub struct Status {
     pub objects_held: usize,
     pub views: ViewStatus,
     pub log: LogStatus,
+}
+
+impl Status {
+    /// Whether the node counts toward the majority, as far as it can tell by itself.
+    pub fn counts(&self) -> bool {
+        self.views.admitted && self.log.caught_up && !self.views.disk_hangs
+    }
 }
 
 /// What one node knows of one object. The whole picture is the sum over the role holders.
@@ -136,6 +144,9 @@ pub struct Holdings {
 pub struct LogStatus {
     /// Whether it holds every needed fragment that it may ever have acknowledged.
     pub caught_up: bool,
+    /// It still reads its log after a start.
+    #[serde(default)]
+    pub loading: bool,
     pub watermark: Epoch,
     pub k: usize,
     pub disk_bytes: u64,
@@ -157,8 +168,17 @@ pub struct ViewStatus {
     pub live: bool,
     pub admitted: bool,
     pub leader: Option<NodeId>,
-    /// Members that are not heard from. Only the leader knows.
+    /// Members that are not heard from, or whose disks hang. Only the leader knows.
     pub down: Vec<NodeId>,
+    /// Those that have said that they count toward the majority. Only the leader knows, from `Format::FIXES` on.
+    #[serde(default)]
+    pub sound: Vec<NodeId>,
+    /// A write to this node's disk has been out for seconds.
+    #[serde(default)]
+    pub disk_hangs: bool,
+    /// It is about to stop.
+    #[serde(default)]
+    pub retiring: bool,
     /// In plain words, why this node has no live view, and what to do about it.
     pub trouble: Option<String>,
 }

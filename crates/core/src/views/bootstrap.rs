@@ -338,6 +338,8 @@ fn objection(
         let nodes = list(&missing);
         let restarted =
             here.values().filter(|presence| !best.log.state.voter_config.contains(presence.voter_id)).count();
+        // The missing may have written with one who has restarted since, on a disk that has forgotten it.
+        let too_few_vouch = restarted > 0 && 2 * here.len() > members && 2 * (restarted + missing.len()) >= members;
         return Some(if !founded {
             format!("a new cluster waits for all of its first members; start {nodes}")
         } else if 2 * restarted >= best.log.state.members().len() {
@@ -345,6 +347,11 @@ fn objection(
                 "too many nodes have restarted to trust a majority, so the cluster waits for more; start \
                  {nodes}. If a minority is gone for good, write it off; if more, force a start, which may lose \
                  acknowledged writes"
+            )
+        } else if too_few_vouch {
+            format!(
+                "a majority runs, but some of it has restarted and cannot vouch for its disks, so the cluster waits \
+                 for more; start {nodes}. If a minority is gone for good, write it off"
             )
         } else {
             format!(

@@ -74,6 +74,8 @@ pub(super) struct Timeouts {
     pub grace: Duration,
     /// How long a link may be stalled before it counts as dead, though both its ends are up.
     pub longest_stall: Duration,
+    /// A disk that takes longer over one write hangs. Good ones stall for a second.
+    pub longest_write: Duration,
     /// A node that lags by this much is not waited for.
     pub lag: Duration,
     /// Everybody waits for a role holder, so it may lag by only this much.
@@ -97,6 +99,7 @@ impl Timeouts {
             timeout: unit + timing.widest_rtt,
             grace: unit / 4 + timing.widest_rtt,
             longest_stall: unit * 4 + timing.widest_rtt,
+            longest_write: unit * 6,
             lag: unit / 4 + 2 * timing.widest_rtt,
             holder_lag: unit / 20 + timing.widest_rtt,
             lag_period: unit / 2,

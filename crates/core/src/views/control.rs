@@ -1,17 +1,19 @@
 //! The control plane of one node, once its log is loaded: routes each message to the piece that owns it.
 
 use super::bootstrap::{BootstrapCoordinator, Orders};
+use super::condition::SelfCheck;
 use super::consensus::RaftStore;
 use super::context::ControlContext;
 use super::follower::Follower;
 use super::joining::Joining;
 use super::leader::Leader;
+use super::lookout;
 use super::prober::Prober;
 use super::requests::LeaderRequests;
 use crate::table::Map;
 use crate::types::membership::Member;
 use crate::types::messages::{
-    ClusterState, ColdMessage, Complaint, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog, RaftMessage,
+    ClusterState, ColdMessage, Complaint, Condition, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog, RaftMessage,
     VoterId,
 };
 use crate::types::packet::Lane;
@@ -40,8 +42,11 @@ pub(super) struct Control {
     strangers: Map<NodeId, Member>,
     /// Set whenever the state may have changed. Whoever acts on it clears it.
     pub changed: bool,
-    /// As the log last said. Connectivity probes ask for it.
-    pub is_caught_up: bool,
+    pub self_check: SelfCheck,
+    /// As of the last tick.
+    pub has_working_majority: bool,
+    /// Until then the leader's word holds, that too few disks work.
+    lacks_disks_until: Time,
 }
 
 impl Control {
@@ -58,7 +63,9 @@ impl Control {
             verdict: None,
             strangers: Map::default(),
             changed: false,
-            is_caught_up: false,
+            self_check: SelfCheck::default(),
+            has_working_majority: false,
+            lacks_disks_until: Time(0),
         }
     }
 
@@ -90,6 +97,10 @@ impl Control {
         self.leader.as_ref().map_or(Vec::new(), |(_, leader)| leader.down())
     }
 
+    pub fn sound(&self) -> Vec<NodeId> {
+        self.leader.as_ref().map_or(Vec::new(), |(_, leader)| leader.sound())
+    }
+
     pub fn receive(
         &mut self,
         cx: &mut ControlContext,
@@ -98,6 +109,7 @@ impl Control {
         sender: Incarnation,
         message: ControlMessage,
     ) {
+        self.check_self(cx, store);
         match message {
             ControlMessage::Raft(message, address) if message.from.node() == from => {
                 if let Some(candidate) = address.filter(|candidate| candidate.id == from) {
@@ -122,6 +134,9 @@ impl Control {
                 }
             }
             ControlMessage::Hello => {}
+            ControlMessage::TooFewDisks if self.leader(cx.node.me, cx.now) == Some(from) => {
+                self.lacks_disks_until = cx.now + 2 * cx.timeouts.slow_heartbeat;
+            }
             ControlMessage::IndirectHeartbeat(indirect_heartbeat) => {
                 self.receive_indirect_heartbeat(cx, from, indirect_heartbeat)
             }
@@ -129,7 +144,13 @@ impl Control {
                 self.prober.probe(cx, from, nonce, wait, &nodes)
             }
             ControlMessage::Call(nonce) => {
-                cx.send(from, ControlMessage::Reply { nonce, is_caught_up: self.is_caught_up })
+                let is_caught_up = self.joining.condition == Condition::Sound;
+                cx.send(from, ControlMessage::Reply { nonce, is_caught_up })
+            }
+            ControlMessage::Reply { nonce: lookout::NONCE, is_caught_up } => {
+                if is_caught_up {
+                    self.follower.lookout.note_sign(cx.now);
+                }
             }
             ControlMessage::Reply { nonce, is_caught_up } => {
                 self.prober.hear_reply(from, nonce, is_caught_up)
@@ -255,10 +276,22 @@ impl Control {
 
     pub fn retire(&mut self, cx: &mut ControlContext) {
         self.joining.retiring = true;
+        self.tell_leader(cx);
+    }
+
+    fn tell_leader(&mut self, cx: &mut ControlContext) {
         match (&mut self.leader, self.follower.leader) {
             (Some((_, leader)), _) => leader.note_news(),
             (None, Some(leader)) if self.joining.admitted => self.joining.answer(cx, leader, None),
             _ => {}
+        }
+    }
+
+    /// The leader may be waiting to hear that this node can work, or that it cannot.
+    fn check_self(&mut self, cx: &mut ControlContext, store: &RaftStore) {
+        let condition = self.self_check.condition(cx, store);
+        if std::mem::replace(&mut self.joining.condition, condition).can_work() != condition.can_work() {
+            self.tell_leader(cx);
         }
     }
 
@@ -298,15 +331,23 @@ impl Control {
     }
 
     pub fn tick(&mut self, cx: &mut ControlContext, store: &mut RaftStore) -> Time {
+        self.check_self(cx, store);
         self.pump(cx, store);
-        let retiring = self.joining.retiring;
+        let (retiring, condition) = (self.joining.retiring, self.joining.condition);
+        let is_reluctant = retiring || condition == Condition::DiskHangs;
         let mut wake = match (self.joining.group(), &mut self.leader) {
-            (Some(group), Some((_, leader))) => leader.tick(cx, group, store, retiring),
-            (Some(group), None) => self.follower.tick(cx, group, store, retiring),
+            (Some(group), Some((_, leader))) => leader.tick(cx, group, store, retiring, condition),
+            (Some(group), None) => self.follower.tick(cx, group, store, is_reluctant),
             (None, _) => cx.now + cx.timeouts.slow_heartbeat,
         };
         self.pump(cx, store);
         let leader = self.leader(cx.node.me, cx.now);
+        let election = 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat);
+        self.has_working_majority = (leader.is_some() || self.follower.leaderless_for(cx.now) < election)
+            && cx.now >= self.lacks_disks_until;
+        if cx.now < self.lacks_disks_until {
+            wake = wake.min(self.lacks_disks_until);
+        }
         wake = wake.min(self.requests.tick(cx, &self.joining.log().state, leader));
         wake = wake.min(self.prober.tick(cx));
         match leader {

@@ -5,6 +5,7 @@
 
 use super::consensus::{Group, RaftStore};
 use super::context::{ControlContext, Timeouts};
+use super::lookout::Lookout;
 use crate::types::Rare;
 use crate::types::messages::{
     ClusterState, ControlMessage, IndirectHeartbeat, RaftKind, RaftMessage, SuccessionRank,
@@ -43,6 +44,7 @@ pub(super) struct Follower {
     doubts: Vec<RaftMessage>,
     pinged: bool,
     hellos_sent: usize,
+    pub lookout: Lookout,
 }
 
 impl Follower {
@@ -147,6 +149,9 @@ impl Follower {
     }
 
     pub fn receive(&mut self, cx: &mut ControlContext, group: &mut Group, message: RaftMessage) {
+        if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) {
+            self.lookout.note_sign(cx.now);
+        }
         match message.kind {
             RaftKind::PreVote if self.is_led(cx.now) => {
                 self.ask_leader(cx);
@@ -187,7 +192,7 @@ impl Follower {
         cx: &mut ControlContext,
         group: &mut Group,
         store: &RaftStore,
-        retiring: bool,
+        is_reluctant: bool,
     ) -> Time {
         if self.is_led(cx.now) {
             // The next heartbeat normally comes first. The alarm is for noticing this node's own pauses.
@@ -198,15 +203,17 @@ impl Follower {
         for request in std::mem::take(&mut self.doubts) {
             self.receive(cx, group, request);
         }
-        // A node that is about to stop leads only if nobody else will.
-        let due = self.next_campaign + if retiring { 2 * cx.timeouts.timeout } else { Duration::ZERO };
-        if cx.now < due {
-            return due;
+        // A node that is about to stop, or whose disk hangs, leads only if nobody else will.
+        let due = self.next_campaign + if is_reluctant { 2 * cx.timeouts.timeout } else { Duration::ZERO };
+        let wake = self.lookout.tick(cx, group.state().members(), self.trusted_until, due);
+        if cx.now < wake {
+            return wake;
         }
         if !group.campaign(store, false) {
             return cx.now + cx.timeouts.fast_heartbeat;
         }
         cx.node.reached(Rare::Campaign);
+        self.lookout.note_sign(cx.now);
         (self.campaigns, self.deferred, self.campaign_by) = (self.campaigns + 1, false, None);
         let pause = (cx.timeouts.timeout + turn(cx.timeouts, self.rank)) * self.campaigns.min(2);
         self.next_campaign = cx.now + pause + cx.timeouts.grace.mul_f32(cx.node.rng.f32());

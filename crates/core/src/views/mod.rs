@@ -6,7 +6,8 @@
 //! | `consensus` | The Raft group, its state, and its log on disk |
 //! | `joining` | How a node, which cannot trust its disk, gets a voter id in that group |
 //! | `bootstrap` | The cold start, which founds a group when there is none |
-//! | `follower`, `requests` | Watching the leader, replacing it, and asking things of it |
+//! | `follower`, `lookout`, `requests` | Watching the leader, replacing it, and asking things of it |
+//! | `condition` | Whether this node can do its work, which it tells the leader |
 //! | `leader` | Watching everybody, and deciding when a view is over |
 //! | `prober` | Testing links for the leader, which cannot see them |
 //! | `placement` | Who gets which role |
@@ -14,12 +15,14 @@
 //! `journal/views.md` has the safety argument.
 
 mod bootstrap;
+mod condition;
 mod consensus;
 mod context;
 mod control;
 mod follower;
 mod joining;
 mod leader;
+mod lookout;
 mod placement;
 mod prober;
 mod requests;
@@ -28,12 +31,13 @@ mod tests;
 
 pub use crate::types::membership::{Command, Generation, Member};
 pub use crate::types::view::{Cell, Reason, Shard, View};
+pub(crate) use condition::LogCondition;
 pub use joining::REPLACED;
 
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::ViewStatus;
-use crate::types::messages::{Complaint, ControlMessage, Order, RaftLog};
+use crate::types::messages::{Complaint, Condition, ControlMessage, Order, RaftLog};
 use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Effect, Format, Incarnation, NodeId, Time, ViewId};
@@ -136,6 +140,15 @@ impl Views {
         self.act(node_cx, |control, _, _| control.requests.complain(view, complaint));
     }
 
+    /// Tells the leader that this node's hub does not answer it.
+    pub fn miss_hub(&mut self, node_cx: &mut Context) {
+        let view = self.view;
+        self.act(node_cx, |control, cx, _| {
+            let leader = control.leader(cx.node.me, cx.now).filter(|_| control.state().format >= Format::FIXES);
+            leader.into_iter().for_each(|leader| cx.send(leader, ControlMessage::HubIsSilent(view)));
+        });
+    }
+
     /// Asks for `recovery_point` to open `view`. It commits only while that view is the newest. Retried until
     /// then.
     pub fn propose_recovery_point(
@@ -226,9 +239,19 @@ impl Views {
         self.is_ending
     }
 
-    /// Whether this node holds all that it may have acknowledged, so that a recovery can rely on its report.
-    pub fn set_caught_up(&mut self, is_caught_up: bool) {
-        self.control.is_caught_up = is_caught_up;
+    /// Returns whether that needs a tick at once.
+    pub fn note_log(&mut self, log: LogCondition) -> bool {
+        let has_changed = self.control.self_check.note(self.clock.last_read(), log);
+        let may_work_again = has_changed && !self.control.joining.condition.can_work();
+        if may_work_again {
+            self.quiet_until = Time(0);
+        }
+        may_work_again
+    }
+
+    /// Whether a leader with a working majority was heard, no longer ago than an election takes.
+    pub fn has_working_majority(&self) -> bool {
+        self.control.has_working_majority
     }
 
     /// Whether it has lately heard a leader, or is one.
@@ -264,6 +287,9 @@ impl Views {
             admitted,
             leader: self.control.leader(self.me, now),
             down: self.control.down(),
+            sound: self.control.sound(),
+            disk_hangs: self.control.joining.condition == Condition::DiskHangs,
+            retiring: self.control.joining.retiring,
             trouble: self.control.trouble(self.me, now).or_else(|| (!live).then(changing)),
         }
     }

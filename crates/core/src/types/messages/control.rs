@@ -68,6 +68,32 @@ pub(crate) enum ControlMessage {
     Order(Order),
 
     ColdStart(ColdMessage),
+
+    // From `Format::FIXES` on.
+    /// To the leader, in place of an `Ack`.
+    AckWith(Ack, Condition),
+    /// From the leader, with its heartbeats: most members answer, but too few can store anything.
+    TooFewDisks,
+    /// To the leader, from a member of this view. It asks for a connectivity probe.
+    HubIsSilent(ViewId),
+}
+
+/// Whether a node can do its work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Condition {
+    /// It holds all that it may have acknowledged.
+    Sound,
+    CatchingUp,
+    /// It still reads its log after a start, and cannot report to a recovery.
+    Loading,
+    /// A write has been out for seconds. Until that ends it stores nothing, and enters no view.
+    DiskHangs,
+}
+
+impl Condition {
+    pub fn can_work(self) -> bool {
+        matches!(self, Condition::Sound | Condition::CatchingUp)
+    }
 }
 
 /// A command may be long on its way, and must not undo one that was given after it.
@@ -124,6 +150,7 @@ pub(crate) struct SuccessionRank {
 pub(crate) struct Ack {
     pub voter_id: VoterId,
     pub term: u64,
+    /// And [able to work](Condition::can_work): it may be given a role.
     pub admitted: bool,
     /// It is about to stop.
     pub retiring: bool,

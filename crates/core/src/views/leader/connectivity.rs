@@ -7,7 +7,7 @@
 //!
 //! It also probes while a recovery waits for absentees. They may be cut off from their hubs, which the next
 //! view mends; or from the leader, and then the connectivity matrix names the node that is best placed to
-//! lead. `journal/partial-partitions.md` has the reasons.
+//! lead. And it probes for a member that says that its hub is silent. `journal/partial-partitions.md` has the reasons.
 
 use super::detector::{FailureDetector, Peer};
 use crate::types::Rare;
@@ -38,6 +38,8 @@ pub(super) struct ConnectivityMatrix {
     /// Whether the last connectivity probe found members that the current view leaves out, and another would
     /// serve.
     pub has_strays: bool,
+    /// Members that have said that their hubs are silent, since the last connectivity probe began.
+    complainants: Nodes,
 }
 
 struct ConnectivityProbe {
@@ -67,6 +69,13 @@ impl ConnectivityMatrix {
 
     pub fn is_probing(&self) -> bool {
         self.probe.is_some()
+    }
+
+    /// The next connectivity probe comes soon, and includes that member.
+    pub fn suspect(&mut self, member: NodeId) {
+        if self.complainants.len() < SAMPLE {
+            self.complainants.insert(member);
+        }
     }
 
     pub fn allows(&self, node: NodeId) -> bool {
@@ -127,6 +136,7 @@ impl ConnectivityMatrix {
         let spread = spread_over(members.iter().map(|member| member.id).collect());
         let holders = state.placement().into_iter().flat_map(|placement| placement.holders.keys().copied());
         let suspects = self.trouble.iter().flat_map(|trouble| trouble.unfit.iter().copied());
+        let suspects = suspects.chain(std::mem::take(&mut self.complainants));
         let answers = |node: &NodeId| {
             detector.peers.get(node).is_some_and(Peer::is_up) && !detector.seems_to_lag(*node, cx.timeouts)
         };
@@ -181,8 +191,11 @@ impl ConnectivityMatrix {
             self.update(cx, state, detector, since);
         }
         let is_uneasy = self.trouble.is_some() || self.absentees_since.is_some();
+        let is_wanted = !self.complainants.is_empty()
+            && self.probed.is_none_or(|at| cx.now - at >= cx.timeouts.calm / 2);
         match &mut self.probe {
             Some(probe) if cx.now >= probe.ask_at => probe.ask(cx),
+            None if is_wanted => self.begin(cx, state, detector),
             None if is_uneasy && self.probed.is_some_and(|at| cx.now - at >= cx.timeouts.calm) => {
                 self.begin(cx, state, detector)
             }

@@ -12,7 +12,7 @@ use super::lag::{Lag, SUSPICION};
 use crate::types::Rare;
 use crate::types::membership::{Generation, Member};
 use crate::types::messages::{
-    Ack, ClusterState, ControlMessage, Heartbeat, IndirectHeartbeat, Load, SuccessionRank, VoterId,
+    ClusterState, Condition, ControlMessage, Heartbeat, IndirectHeartbeat, Load, SuccessionRank, VoterId,
 };
 use crate::types::packet::Lane;
 use crate::types::{Format, Incarnation, NodeId, Time};
@@ -68,6 +68,7 @@ pub(super) struct Peer {
     pub prefers_roles: bool,
     /// As its last answer said, if that said so.
     pub newest_format: Option<Format>,
+    pub condition: Option<Condition>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -75,6 +76,7 @@ pub(super) enum Standing {
     #[default]
     Unknown,
     Requesting,
+    /// It has a voter id, but is not admitted yet, or cannot work.
     Joined,
     Admitted,
     Retiring,
@@ -88,6 +90,15 @@ impl Peer {
     /// Whether it can be counted on to store fragments, as far as the leader knows.
     pub fn is_up(&self) -> bool {
         !self.is_down() && matches!(self.standing, Standing::Unknown | Standing::Admitted)
+    }
+
+    pub fn has_hung_disk(&self) -> bool {
+        self.condition == Some(Condition::DiskHangs)
+    }
+
+    /// Whether it answers, but cannot take part in a view yet.
+    pub fn is_unready(&self) -> bool {
+        !self.is_down() && self.standing == Standing::Joined
     }
 
     pub fn silent_for(&self, now: Time) -> Duration {
@@ -140,8 +151,8 @@ impl Peer {
 }
 
 impl Standing {
-    pub fn of(ack: &Ack) -> Standing {
-        match (ack.admitted, ack.retiring) {
+    pub fn of(is_ready: bool, retiring: bool) -> Standing {
+        match (is_ready, retiring) {
             (false, _) => Standing::Joined,
             (true, false) => Standing::Admitted,
             (true, true) => Standing::Retiring,
@@ -270,6 +281,13 @@ impl FailureDetector {
 
     pub fn count_up(&self, members: &[Member]) -> usize {
         members.iter().filter(|member| self.peers.get(&member.id).is_some_and(Peer::is_up)).count()
+    }
+
+    /// Whether a majority of them must include some that are unready.
+    pub fn majority_is_unready(&self, members: &[Member]) -> bool {
+        let peers = || members.iter().filter_map(|member| self.peers.get(&member.id));
+        let is_ready = |peer: &&Peer| peer.is_up() || !peer.is_down() && peer.standing == Standing::Retiring;
+        peers().any(Peer::is_unready) && 2 * peers().filter(is_ready).count() <= members.len()
     }
 
     /// By how much that node has been late throughout so many periods.

@@ -14,10 +14,10 @@ use super::consensus::{ClusterEntry, Group, RaftStore, VoterChange, voters};
 use super::context::ControlContext;
 use crate::types::Rare;
 use crate::types::membership::Command;
-use crate::types::messages::{Ack, ClusterState, ControlMessage, Order, VoterConfig, VoterId};
+use crate::types::messages::{Ack, ClusterState, Condition, ControlMessage, Order, VoterConfig, VoterId};
 use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
-use crate::types::{Incarnation, NodeId, Time, ViewId};
+use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
 use detector::{FailureDetector, Peer, Standing};
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -81,14 +81,9 @@ impl Leader {
             return cx.send(from, ControlMessage::Dismissed(group.at()));
         };
         match message {
-            ControlMessage::Ack(ack) if ack.term == group.term() && ack.voter_id.node() == from => {
-                self.news |= peer.hear(cx.now, (sender, ack.voter_id), Standing::of(&ack));
-                peer.prefers_roles = ack.prefers_roles;
-                peer.newest_format = Some(ack.newest_format);
-                if let Some(sent) = ack.heartbeat_sent_us {
-                    self.detector.note_speed(cx, from, Time(sent), ack.load);
-                }
-                self.hear_ack(cx, group, ack);
+            ControlMessage::Ack(ack) => self.hear_ack(cx, group, (from, sender), ack, None),
+            ControlMessage::AckWith(ack, condition) => {
+                self.hear_ack(cx, group, (from, sender), ack, Some(condition))
             }
             ControlMessage::JoinRequest(voter_id, after) if voter_id.node() == from && voter_id.0 != 0 => {
                 self.news |= peer.hear(cx.now, (sender, voter_id), Standing::Requesting);
@@ -109,6 +104,7 @@ impl Leader {
                 self.view_changer.complain(cx.now, from, view, complaint);
                 self.news = true;
             }
+            ControlMessage::HubIsSilent(view) => self.view_changer.hear_of_silent_hub(from, view),
             ControlMessage::ProbeResult(nonce, reach) => {
                 self.news |= self.view_changer.connectivity.hear(from, nonce, reach)
             }
@@ -120,7 +116,22 @@ impl Leader {
         }
     }
 
-    fn hear_ack(&mut self, cx: &mut ControlContext, group: &mut Group, ack: Ack) {
+    fn hear_ack(
+        &mut self,
+        cx: &mut ControlContext,
+        group: &mut Group,
+        (from, sender): (NodeId, Incarnation),
+        ack: Ack,
+        condition: Option<Condition>,
+    ) {
+        let is_current = ack.term == group.term() && ack.voter_id.node() == from;
+        let Some(peer) = self.detector.peers.get_mut(&from).filter(|_| is_current) else { return };
+        self.news |= peer.hear(cx.now, (sender, ack.voter_id), Standing::of(ack.admitted, ack.retiring));
+        peer.prefers_roles = ack.prefers_roles;
+        (peer.newest_format, peer.condition) = (Some(ack.newest_format), condition);
+        if let Some(sent) = ack.heartbeat_sent_us {
+            self.detector.note_speed(cx, from, Time(sent), ack.load);
+        }
         if !group.hear_ack(ack.voter_id) {
             cx.node.reached(Rare::FollowerFellBehindLog);
             install_snapshot(cx, group, [ack.voter_id]);
@@ -142,7 +153,15 @@ impl Leader {
     }
 
     pub fn down(&self) -> Vec<NodeId> {
-        self.detector.peers.iter().filter(|(_, peer)| peer.is_down()).map(|(&node, _)| node).collect()
+        self.peers_where(|peer| peer.is_down() || peer.has_hung_disk())
+    }
+
+    pub fn sound(&self) -> Vec<NodeId> {
+        self.peers_where(|peer| peer.is_up() && peer.condition == Some(Condition::Sound))
+    }
+
+    fn peers_where(&self, holds: impl Fn(&Peer) -> bool) -> Vec<NodeId> {
+        self.detector.peers.iter().filter(|(_, peer)| holds(peer)).map(|(&node, _)| node).collect()
     }
 
     pub fn tick(
@@ -151,6 +170,7 @@ impl Leader {
         group: &mut Group,
         store: &RaftStore,
         retiring: bool,
+        condition: Condition,
     ) -> Time {
         if !std::mem::take(&mut self.news) && cx.now < self.next_decision {
             return self.next_decision;
@@ -171,17 +191,19 @@ impl Leader {
             self.view_changer.backed_off(cx.timeouts.grace),
         );
         if let Some(me) = self.detector.peers.get_mut(&cx.node.me) {
-            let standing = if retiring { Standing::Retiring } else { Standing::Admitted };
-            me.hear(cx.now, (cx.node.incarnation, group.voter_id()), standing);
+            me.hear(cx.now, (cx.node.incarnation, group.voter_id()), Standing::of(condition.can_work(), retiring));
             me.prefers_roles = cx.node.settings.prefers_roles;
-            me.newest_format = Some(cx.node.settings.newest_format);
+            (me.newest_format, me.condition) = (Some(cx.node.settings.newest_format), Some(condition));
         }
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
         // Where links are known to be dead, silence is more likely another partition than a backlog.
         let lingers =
             2 * if self.view_changer.connectivity.is_clear() { timeout } else { cx.timeouts.timeout };
         let has_majority = self.hears_majority(cx, group, lingers);
-        if !has_majority || store.busy_for(cx.now) > cx.timeouts.calm {
+        let disk_hangs = condition == Condition::DiskHangs;
+        // A majority has saved an entry that this node cannot, so the others would do better.
+        let holds_them_up = disk_hangs && group.commit() > group.log().applied;
+        if !has_majority || holds_them_up || store.busy_for(cx.now) > cx.timeouts.calm {
             cx.node.reached(Rare::LeaderGaveUp);
             group.step_down();
             return cx.now;
@@ -189,8 +211,11 @@ impl Leader {
         let state = group.state();
         self.view_changer.probe(cx, state, &self.detector);
         let must_go = retiring || state.leaving.contains(&cx.node.me) || !state.is_member(cx.node.me);
-        if let Some(successor) = self.successor(cx, group, must_go || self.lags(cx)) {
+        if let Some(successor) = self.successor(cx, group, must_go || disk_hangs || self.lags(cx)) {
             self.hand_over(cx, group, successor);
+        }
+        if has_sent_heartbeats {
+            self.tell_of_hung_disks(cx, state);
         }
         if let Some(entry) = self.next_entry(cx, group) {
             group.propose(&entry);
@@ -202,6 +227,18 @@ impl Leader {
         };
         self.next_decision = self.detector.next_heartbeat().min(soon);
         self.next_decision
+    }
+
+    /// A member that hears a leader takes it that a majority works, unless it is told this.
+    fn tell_of_hung_disks(&self, cx: &mut ControlContext, state: &ClusterState) {
+        if state.format >= Format::FIXES
+            && self.detector.peers.values().any(Peer::has_hung_disk)
+            && self.detector.majority_is_unready(state.view_members())
+        {
+            for node in self.peers_where(|peer| !peer.is_down()) {
+                cx.send(node, ControlMessage::TooFewDisks);
+            }
+        }
     }
 
     /// Whether it should give way to a node whose links may be quicker.

@@ -34,6 +34,8 @@ pub(super) struct ViewChanger {
     live_since: Option<Time>,
     complaints: BTreeMap<NodeId, Vec<Complaint>>,
     poll: Option<Time>,
+    /// When it last held a view back for nodes that were unready.
+    held_back: Option<Time>,
     /// Whether there was a reason to end the view, at the last look.
     ending: bool,
     backoff: u32,
@@ -76,6 +78,12 @@ impl ViewChanger {
         let all = self.complaints.entry(from).or_default();
         if !all.contains(&complaint) && all.len() < COMPLAINTS_A_NODE {
             all.push(complaint);
+        }
+    }
+
+    pub fn hear_of_silent_hub(&mut self, member: NodeId, view: ViewId) {
+        if view == self.view && self.live_since.is_some() {
+            self.connectivity.suspect(member);
         }
     }
 
@@ -136,9 +144,26 @@ impl ViewChanger {
             self.poll = Some(cx.now);
             detector.heartbeat(cx, group, |_, peer| !peer.is_down());
         }
+        if reason.is_some() && self.holds_back(cx, state, detector) {
+            return None;
+        }
         let reason =
             reason.filter(|&reason| group.is_idle() && self.poll_is_done(cx, reason, state, detector))?;
         self.knows_the_links(cx, reason, state, detector).then(|| self.assign(cx, reason, state, detector))?
+    }
+
+    /// No view can open while the majority is unready, and each that fails brings a fallback nearer. The rest, who are
+    /// most likely as far along, then get a little longer. A forced start waits for them all, since it would drop their logs.
+    fn holds_back(&mut self, cx: &ControlContext, state: &ClusterState, detector: &FailureDetector) -> bool {
+        if !detector.peers.values().any(Peer::is_unready) {
+            return false;
+        }
+        let is_unready = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::is_unready);
+        let members = next_members(cx.node.me, state, detector);
+        if detector.majority_is_unready(&members) || state.forced && members.iter().any(is_unready) {
+            self.held_back = Some(cx.now);
+        }
+        self.held_back.is_some_and(|at| cx.now - at < 4 * cx.timeouts.timeout)
     }
 
     /// Takes a connectivity probe, if one is needed. Not before the poll is done: most complaints are about a
@@ -192,7 +217,7 @@ impl ViewChanger {
         let up = detector.count_up(members);
         let lost = |(held_as, peer): (Incarnation, &Peer)| {
             let restarted = peer.identity.is_some_and(|(incarnation, _)| incarnation != held_as);
-            peer.is_down() || restarted || peer.standing == Standing::Retiring && up > 0
+            peer.is_down() || peer.has_hung_disk() || restarted || peer.standing == Standing::Retiring && up > 0
         };
         let had_its_chance = cx.now - self.entered >= self.fallback.time_to_recover(cx.timeouts.timeout);
         let ends_view = |complaint: &Complaint| match complaint {

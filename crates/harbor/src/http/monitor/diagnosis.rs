@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 const MOST_QUOTED: usize = 4;
 /// How the protocol, which knows nothing of the command line, speaks of `harbor cluster force-start`.
 const FORCE: &str = "force a start";
+/// The same for `harbor cluster write-off`.
+const WRITE_OFF: &str = "write it off";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Diagnosis {
@@ -58,8 +60,7 @@ impl std::fmt::Display for Diagnosis {
 impl Diagnosis {
     pub(super) fn new(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) -> Diagnosis {
         let counts = MemberCounts::of(nodes);
-        // A node that has lost the majority takes a moment to notice.
-        let serving = counts.answering >= counts.majority() && nodes.iter().any(|node| node.serving);
+        let serving = poll.serves(nodes);
         let can_lose = if serving { counts.up.saturating_sub(counts.majority()) } else { 0 };
         let half_restored = poll.reports.values().any(|report| report.restore_is_unfinished == Some(true));
 
@@ -173,8 +174,21 @@ fn missing_nodes(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> Vec
 
 /// What is the matter with a node that is not up, and what to do about it.
 fn explain_absence(poll: &ClusterPoll, node: &NodeStatus, serving: bool) -> (String, &'static str) {
-    let refusal = poll.reports.get(&node.id).and_then(|report| report.refusal.as_ref());
+    let report = poll.reports.get(&node.id);
+    let refusal = report.and_then(|report| report.refusal.as_ref());
     match (node.state, poll.silent.get(&node.id), refusal) {
+        _ if report.is_some_and(|report| report.status.views.disk_hangs) => (
+            "Running, but a write to the disk has not ended for seconds".into(),
+            "Look at the disk. If it does not come back, kill the process: a cold start waits for one that runs.",
+        ),
+        (State::CatchingUp, ..) if report.is_some_and(|report| report.status.log.loading) => (
+            "Still reading the log after a start".into(),
+            "This ends by itself, unless the disk hangs. Until it does, avoid stopping another node.",
+        ),
+        (State::CatchingUp, ..) if report.is_none() && serving => (
+            "Not known to have caught up".into(),
+            "Avoid stopping another node. One with no `metrics` address says so through the leader, from format 28 on.",
+        ),
         (State::CatchingUp, ..) if !serving => {
             ("Running, and waiting for the cluster".into(), "Leave them running.")
         }
@@ -222,9 +236,10 @@ fn quoted_troubles(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> V
     troubles.retain(|(trouble, _)| !(serving && trouble.contains(FORCE)));
     let problem = |(trouble, ids): (&str, _)| Problem {
         what: format!("From {}: {trouble}.", words::nodes(ids)),
-        advice: trouble
-            .contains(FORCE)
-            .then(|| "See `harbor cluster write-off` and `harbor cluster force-start`.".to_owned()),
+        advice: match trouble.contains(FORCE) {
+            true => Some("See `harbor cluster write-off` and `harbor cluster force-start`.".to_owned()),
+            false => trouble.contains(WRITE_OFF).then(|| "See `harbor cluster write-off`.".to_owned()),
+        },
     };
     troubles.into_iter().take(MOST_QUOTED).map(problem).collect()
 }

@@ -1,6 +1,6 @@
 //! Which nodes are up, and who plays which role.
 
-use super::NodeReport;
+use super::{ClusterStatus, NodeReport};
 use crate::http::Client;
 use crate::internal::View;
 use crate::{Config, Format, NodeId};
@@ -53,7 +53,7 @@ pub enum State {
     /// It counts toward the majority, and serves if the cluster does.
     Up,
     CatchingUp,
-    /// Dead, paused or cut off.
+    /// Dead, paused or cut off, or its disk hangs.
     Down,
 }
 
@@ -100,11 +100,23 @@ impl ClusterPoll {
         nodes.into_values().collect()
     }
 
-    /// Whether `view` has finished its recovery, and so its membership is final.
-    pub fn view_is_live(&self) -> bool {
+    /// Whether some node serves, and a majority can work. The first is not enough: a node that has lost the majority
+    /// takes a moment to notice.
+    pub(super) fn serves(&self, nodes: &[NodeStatus]) -> bool {
+        let members = nodes.iter().filter(|node| node.member);
+        let works = |node: &&NodeStatus| {
+            let status = self.reports.get(&node.id).map(|report| &report.status);
+            node.state != State::Down && status.is_none_or(|status| status.views.admitted && !status.log.loading)
+        };
+        2 * members.clone().filter(works).count() > members.count() && nodes.iter().any(|node| node.serving)
+    }
+
+    /// Whether `view` has finished its recovery, so that its membership is final, and serves.
+    pub fn view_is_live(&self, status: &ClusterStatus) -> bool {
         let id = self.view.as_ref().map(|view| view.id);
         let mut statuses = self.reports.values().map(|report| &report.status);
         statuses.any(|status| Some(status.views.view) == id && status.views.live && status.serving)
+            && self.serves(&status.nodes)
     }
 
     /// Whoever most nodes of the newest view follow: one that is cut off may still believe that it leads.
@@ -128,6 +140,7 @@ impl ClusterPoll {
         };
         let leader = self.leader().and_then(|leader| self.reports.get(&leader));
         let unheard = leader.map(|leader| BTreeSet::from_iter(&leader.status.views.down));
+        let sound = BTreeSet::from_iter(leader.iter().flat_map(|leader| &leader.status.views.sound));
         let too_few = 2 * members.iter().filter(|member| self.reports.contains_key(&member.id)).count()
             <= members.len();
 
@@ -140,7 +153,9 @@ impl ClusterPoll {
             let state = match report {
                 Some(report) => State::of(&report.status, heard, too_few),
                 // We have no address to ask it at, and take the leader's word.
-                None if file.is_none_or(|file| file.metrics.is_none()) && heard == Some(true) => State::Up,
+                None if file.is_none_or(|file| file.metrics.is_none()) && heard == Some(true) => {
+                    if sound.contains(&node.id) { State::Up } else { State::CatchingUp }
+                }
                 None => State::Down,
             };
             let status = NodeStatus {
@@ -191,8 +206,10 @@ impl ClusterPoll {
 impl State {
     /// `heard`: whether the leader hears from the node, if there is a leader to ask.
     fn of(status: &crate::internal::Status, heard: Option<bool>, too_few_to_serve: bool) -> State {
-        let counts = status.views.admitted && status.log.caught_up;
-        if counts && too_few_to_serve {
+        let counts = status.counts();
+        if status.views.disk_hangs {
+            State::Down
+        } else if counts && too_few_to_serve {
             State::Up
         } else if heard == Some(false) && (counts || status.views.leader.is_none()) {
             State::Down

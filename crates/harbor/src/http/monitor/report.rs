@@ -28,7 +28,7 @@ pub struct NodeReport {
 impl NodeReport {
     /// Whether the node serves and has caught up.
     pub fn is_ready(&self) -> bool {
-        self.status.serving && self.status.log.caught_up && self.restore_is_unfinished.is_some()
+        self.status.serving && self.status.counts() && self.restore_is_unfinished.is_some()
     }
 
     pub(crate) fn of(harbor: &Harbor, build: &str, seconds: usize) -> NodeReport {

@@ -54,7 +54,9 @@ impl Endpoint {
     async fn readiness(&self) -> Result<Response> {
         let status = with_node(&self.harbor, |harbor| harbor.internal().status()).await?;
         ensure!(status.serving, "not serving");
-        ensure!(status.log.caught_up, "catching up");
+        ensure!(!status.views.disk_hangs, "its disk does not answer");
+        ensure!(status.counts(), "catching up");
+        ensure!(!status.views.retiring, "stopping");
         let unfinished = with_node(&self.harbor, |harbor| harbor.internal().restore_is_unfinished()).await?;
         ensure!(!unfinished.context("starting")?, "a restore has not ended");
         Ok(plain(StatusCode::OK, "ready"))

@@ -1,0 +1,51 @@
+//! `status`, `/ready` and `write-off` go by evidence that a majority works now.
+
+use crate::support::{Cluster, TIMEOUT, eventually, expect};
+use harbor::{Harbor, NodeId};
+
+#[test]
+fn status_counts_a_node_with_no_port_only_once_it_has_caught_up() {
+    let cluster = Cluster::only_a_file(3);
+    let mut config = cluster.config();
+    config.nodes[2].metrics = None;
+    config.save(cluster.dir().join("cluster.toml")).unwrap();
+    let start = |id| Harbor::start(cluster.config(), NodeId(id)).unwrap();
+    // The leader's word must be within reach, and the first node leads a new cluster.
+    let mut nodes = Vec::from_iter((0..3).map(start));
+    cluster.wait_until_healthy();
+    for key in 0..200 {
+        nodes[0].atomically(move |tx| tx.set_raw(format!("crate:{key}"), vec![7; 100_000])).unwrap();
+    }
+    nodes.pop();
+    cluster.wait_for_states("up up down");
+    std::fs::remove_dir_all(&cluster.config().nodes[2].data_dir).unwrap();
+    let emptied = start(2);
+    let began = std::time::Instant::now();
+    while cluster.json("status")["can_lose"] == 0 {
+        assert!(began.elapsed() < TIMEOUT, "{}", cluster.run("status"));
+    }
+    assert!(emptied.internal().status().log.caught_up, "status counts a node that has not caught up");
+}
+
+#[test]
+fn idle_nodes_with_no_majority_are_not_ready_and_a_write_off_starts_them() {
+    let cluster = Cluster::up("--nodes 5");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    let is_plain = |node: &&serde_json::Value| node["roles"].as_array().unwrap().is_empty();
+    let plain = Vec::from_iter(cluster.nodes().iter().filter(is_plain).map(|node| node["id"].as_u64().unwrap()));
+    let (idle, dead) = (plain[0], plain[1]);
+    let others = Vec::from_iter((0..5).filter(|node| ![idle, dead].contains(node)));
+    // Paused first, so that no view changes in between.
+    cluster.run("cluster fault pause nodes:0-5");
+    for node in [dead, others[0], others[2]] {
+        cluster.run(&format!("cluster fault kill nodes:{node}-{}", node + 1));
+    }
+    cluster.run("cluster fault heal");
+    eventually(|| expect(cluster.http(idle as u16, "GET /ready", None).0 == 503, || "it is ready".into()));
+    for node in [others[0], others[2]] {
+        cluster.run(&format!("cluster start --node {node}"));
+    }
+    assert_eq!(cluster.json("status")["health"], "unavailable");
+    cluster.run(&format!("cluster write-off --node {dead}"));
+    assert_eq!(eventually(|| cluster.redis::<String>(idle as u16, "GET berth:1")), "Aurora");
+}

@@ -1,0 +1,46 @@
+//! Whether this node can do its work. The leader cannot see that: a node answers heartbeats whatever its disk does.
+
+use super::consensus::RaftStore;
+use super::context::ControlContext;
+use crate::types::Time;
+use crate::types::messages::Condition;
+
+/// What the log says of itself.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct LogCondition {
+    pub is_loading: bool,
+    /// It holds all that it may have acknowledged, so that a recovery can rely on its report.
+    pub is_caught_up: bool,
+    /// When the write that is under way began.
+    pub write_began: Option<Time>,
+}
+
+#[derive(Default)]
+pub(super) struct SelfCheck {
+    log: LogCondition,
+    /// When the log's write began, by the control plane's clock. So a pause of this node is not held against its disk.
+    writing_since: Option<Time>,
+}
+
+impl SelfCheck {
+    /// Returns whether anything has changed.
+    pub fn note(&mut self, now: Time, log: LogCondition) -> bool {
+        if log.write_began != self.log.write_began {
+            self.writing_since = log.write_began.map(|_| now);
+        }
+        std::mem::replace(&mut self.log, log) != log
+    }
+
+    pub fn condition(&self, cx: &ControlContext, store: &RaftStore) -> Condition {
+        let writing_for = store.busy_for(cx.now).max(cx.now - self.writing_since.unwrap_or(cx.now));
+        if writing_for >= cx.timeouts.longest_write {
+            Condition::DiskHangs
+        } else if self.log.is_loading {
+            Condition::Loading
+        } else if self.log.is_caught_up {
+            Condition::Sound
+        } else {
+            Condition::CatchingUp
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Nodes that run, and cannot do their work: they are cut off, still read their logs, or have disks that hang.
+
+use harbor_core::NodeId;
+use harbor_core::views::Command;
+use harbor_sim::{DiskTrouble, Setup, Story, ms, txn};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const HUNG: Option<DiskTrouble> = Some(DiskTrouble::Slow(Duration::from_hours(1)));
+
+/// Commits now and then for so many seconds. None may be refused, or take as long as the lease.
+fn keep_committing(story: &mut Story, node: NodeId, seconds: u64) {
+    for _ in 0..2 * seconds {
+        let start = story.now();
+        story.commit(node, txn().add("berth", 1));
+        assert!(story.now() - start < ms(6000), "a commit took {:?}", story.now() - start);
+        story.run_for(ms(500));
+    }
+}
+
+/// Three nodes, with logs of 600 segments.
+fn with_long_logs(sites: usize) -> Story {
+    let mut story = Story::with(Setup::new(3).spread(sites, 1).with(|settings| {
+        settings.timing.widest_rtt = ms(5);
+        settings.limits.segment_bytes = 8 << 10;
+    }));
+    (0..600).for_each(|n| _ = story.commit(NodeId(0), txn().set(&format!("crate{n}"), 1).padded_to(4000)));
+    story
+}
+
+#[test]
+fn an_idle_node_does_not_say_that_it_serves_without_a_majority() {
+    let mut story = Story::new(5);
+    let nodes = story.nodes();
+    story.isolate(&nodes[..2]);
+    story.isolate(&nodes[2..4]);
+    story.run_for(ms(4000));
+    assert!(nodes.iter().all(|&node| !story.is_serving(node)), "{}", story.describe());
+    story.heal();
+    story.settle();
+}
+
+#[test]
+fn a_node_says_that_it_serves_throughout_an_election() {
+    let mut story = Story::new(9);
+    let (leader, member) = (story.leader().unwrap(), story.plain_members()[0]);
+    assert!(!story.view().needs(leader));
+    story.cut_power(leader);
+    assert!(!story.happens_within(ms(3000), |story| !story.is_serving(member)));
+}
+
+#[test]
+fn no_node_says_that_it_serves_while_most_disks_hang() {
+    let mut story = Story::new(5);
+    let (leader, hub) = (story.leader().unwrap(), story.view().root);
+    let others = story.nodes().into_iter().filter(|node| ![leader, hub].contains(node));
+    others.for_each(|node| story.set_disk_trouble(node, HUNG));
+    story.submit(hub, txn().add("berth", 1));
+    story.run_for(ms(4000));
+    assert!(story.nodes().into_iter().all(|node| !story.is_serving(node)), "{}", story.describe());
+}
+
+#[test]
+fn a_node_that_still_reads_its_log_holds_nobody_up() {
+    let mut story = with_long_logs(3);
+    story.set_disk_trouble(NodeId(2), Some(DiskTrouble::Slow(ms(100))));
+    story.restart(NodeId(2));
+    keep_committing(&mut story, NodeId(0), 20);
+    assert!(story.node(NodeId(2)).unwrap().status().log.loading && !story.view().holders.contains_key(&NodeId(2)));
+    story.set_disk_trouble(NodeId(2), None);
+    story.run_until("it has a role again", |story| story.view().needs(NodeId(2)));
+}
+
+#[test]
+fn a_cold_start_assigns_no_view_while_most_nodes_read_their_logs() {
+    let mut story = with_long_logs(3);
+    let before = story.view().id;
+    story.nodes().into_iter().for_each(|node| story.cut_power(node));
+    (1..3).for_each(|node| story.set_disk_trouble(NodeId(node), Some(DiskTrouble::Slow(ms(30)))));
+    story.nodes().into_iter().for_each(|node| story.start(node));
+    story.run_until("it serves", |story| story.is_serving(NodeId(0)));
+    assert_eq!((story.view().id.0, story.view().cells.len()), (before.0 + 1, 3));
+}
+
+#[test]
+fn a_forced_start_waits_for_a_survivor_that_still_reads_its_log() {
+    let mut story = with_long_logs(1);
+    story.commit(NodeId(0), txn().set("berth", 7));
+    story.nodes().into_iter().for_each(|node| story.cut_power(node));
+    (0..2).for_each(|node| story.wipe(NodeId(node)));
+    story.set_disk_trouble(NodeId(2), Some(DiskTrouble::Slow(ms(30))));
+    story.nodes().into_iter().for_each(|node| story.start(node));
+    story.run_for(ms(2000));
+    story.command(NodeId(0), Command::ForceStart);
+    story.expect("berth", 7);
+}
+
+#[test]
+fn a_standby_whose_disk_hangs_does_not_keep_the_role_that_it_inherits() {
+    let mut story = Story::new(5);
+    let (shard, member) = (story.view().shards[0].clone(), story.plain_members()[0]);
+    story.set_disk_trouble(shard.standby.unwrap(), HUNG);
+    story.kill(shard.home);
+    keep_committing(&mut story, member, 5);
+    assert!(!story.view().holders.contains_key(&shard.standby.unwrap()));
+}
+
+#[test]
+fn the_majority_goes_on_in_peace_whichever_disks_hang() {
+    for nodes in [3, 7, 9, 30] {
+        for first in 0..3 {
+            let mut story = Story::new(nodes);
+            let hung = Vec::from_iter(story.nodes().into_iter().skip(first).take((nodes - 1) / 2));
+            let member = story.nodes().into_iter().rfind(|node| !hung.contains(node)).unwrap();
+            hung.iter().for_each(|&node| story.set_disk_trouble(node, HUNG));
+            keep_committing(&mut story, member, 10);
+            let view = story.view();
+            keep_committing(&mut story, member, 20);
+            assert_eq!(story.view().id, view.id, "{hung:?} of {nodes}");
+            assert!(hung.iter().all(|&node| !view.needs(node) && story.leader() != Some(node)));
+        }
+    }
+}
+
+#[test]
+fn a_stall_of_all_disks_ends_no_view() {
+    let mut story = Story::new(5);
+    let (view, member) = (story.view().id, story.plain_members()[0]);
+    let nodes = story.nodes();
+    nodes.iter().for_each(|&node| story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(3000)))));
+    let booking = story.submit(member, txn().add("berth", 1));
+    story.run_for(ms(100));
+    nodes.iter().for_each(|&node| story.set_disk_trouble(node, None));
+    story.expect_commit(booking);
+    story.run_for(ms(2000));
+    assert_eq!(story.view().id, view);
+}
+
+#[test]
+fn a_member_that_is_cut_from_its_hub_alone_gets_another() {
+    for nodes in [5, 100] {
+        let mut story = Story::new(nodes);
+        let member = *story.plain_members().iter().nth_back(1).unwrap();
+        let hub = story.hub_of(member);
+        story.partition(&[member], &[hub]);
+        keep_committing(&mut story, member, 10);
+    }
+}
+
+/// The order of succession is that of `views/leader/detector.rs`.
+#[test]
+fn a_leader_is_chosen_within_the_lease_though_the_first_in_line_have_crashed() {
+    const NODES: usize = 300;
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(NODES).spread(3, 4) });
+    story.run_for(ms(2000));
+    let view = story.view();
+    let mut victims = BTreeSet::from_iter(view.holders.keys().copied().chain(story.leader()));
+    let first_plain = view.cells.iter().filter_map(|cell| cell.members.iter().find(|id| !victims.contains(id)));
+    victims.extend(Vec::from_iter(first_plain.copied()));
+    let mut line = story.nodes();
+    line.sort_by_key(|node| {
+        ((usize::from(node.0) * NODES.next_power_of_two()).div_ceil(NODES) as u32).reverse_bits().wrapping_sub(1)
+    });
+    line.retain(|node| !victims.contains(node));
+    victims.extend(&line[..(NODES - 1) / 2 - victims.len()]);
+    victims.iter().for_each(|&node| story.kill(node));
+    story.commit(*line.last().unwrap(), txn().add("berth", 1));
+}
+
+#[test]
+fn a_majority_that_waits_after_one_death_and_one_restart_names_the_cure() {
+    let mut story = Story::new(3);
+    story.commit(NodeId(0), txn().set("berth", 7));
+    story.kill(NodeId(2));
+    story.run_for(ms(2000));
+    story.restart(NodeId(1));
+    story.run_for(ms(10_000));
+    for node in [NodeId(0), NodeId(1)] {
+        let trouble = story.node(node).unwrap().status().views.trouble.unwrap();
+        assert!(trouble.contains("write it off") && !trouble.contains("network"), "{trouble}");
+    }
+    story.command(NodeId(0), Command::WriteOff(vec![NodeId(2)]));
+    story.expect("berth", 7);
+}
