@@ -182,3 +182,14 @@ fn a_majority_that_waits_after_one_death_and_one_restart_names_the_cure() {
     story.command(NodeId(0), Command::WriteOff(vec![NodeId(2)]));
     story.expect("berth", 7);
 }
+
+#[test]
+fn an_emptied_node_catches_up_before_it_answers() {
+    harbor_known_bugs::expect_failure(90, "answered before it had caught up", || {
+        let mut story = with_long_logs(1);
+        story.wipe(NodeId(2));
+        story.start(NodeId(2));
+        assert_eq!(story.read_on(NodeId(2), "crate7"), 1);
+        assert!(story.is_caught_up(NodeId(2)), "it answered before it had caught up");
+    });
+}

@@ -1,0 +1,14 @@
+# 75. A node that is still reading its log is given a role, and every commit waits for it
+
+**Status:** fixed
+
+**How it showed.** One node of three restarted on a slow disk. A view made it a hub, and nothing committed until it had read its whole log. A sibling lost data: a forced start went ahead without the one survivor, which was still reading, and that node then dropped its log.
+
+**Cause.** Admission needs only Raft's files, and any admitted node could get a role. It cannot report to a recovery until its log is loaded.
+
+**Fix.** A node tells the leader that it is ready only once it can work (`views/condition.rs`). The leader judges itself in the same way. It assigns no view while the majority is unready, and no forced view while any member that answers is (`ViewChanger::holds_back`).
+`status` names a node that is loading. Who may vote, coordinate or count is unchanged: the model checker already lets any view be assigned, or none.
+
+**Test.** `a_node_that_still_reads_its_log_holds_nobody_up` and `a_forced_start_waits_for_a_survivor_that_still_reads_its_log` in `crates/sim/tests/health.rs`. Without the fix the first is refused with `Unavailable`, and the second reads 0 for an acknowledged 7. TEST75
+
+**Cost.** After a cold start, a node that loads more than 1.6 s longer than the majority is left out of the first view. That may have fewer hubs and a smaller k, until a later view improves on it. A forced start waits for a node whose disk hangs, until it is killed.
