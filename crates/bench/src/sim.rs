@@ -40,6 +40,9 @@ pub struct SimArgs {
     /// Add Redis clients of large collections to the random traffic
     #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins", "waiting"])]
     collections: bool,
+    /// Skew the random faults to disks that hang, and logs that take long to load
+    #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins", "waiting", "collections"])]
+    hung_disks: bool,
     /// Also write the report here. Several seeds of a file give a list of reports
     #[arg(long, value_name = "OUT")]
     json: Option<PathBuf>,
@@ -137,6 +140,7 @@ fn run_random(args: &SimArgs) -> anyhow::Result<()> {
     let skew = match (args.long_partitions, args.stand_ins) {
         (true, _) => Skew::Partitions,
         (_, true) => Skew::StandIns,
+        _ if args.hung_disks => Skew::Disks,
         _ if args.waiting => Skew::Waiting,
         _ if args.collections => Skew::Collections,
         _ => Skew::None,

@@ -31,6 +31,11 @@ fn every_promise_holds_with_two_processes_under_one_id() {
 }
 
 #[test]
+fn the_majority_serves_while_disks_hang_and_logs_load() {
+    all_pass(200, Skew::Disks);
+}
+
+#[test]
 fn no_wake_up_is_lost_under_random_faults() {
     all_pass(400, Skew::Waiting);
 }

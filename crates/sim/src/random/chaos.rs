@@ -65,6 +65,10 @@ pub enum Kind {
     StepDown,
     Grow,
     Shrink,
+    /// This and the next come only with [`Skew::Disks`].
+    HungDisk,
+    /// A restart on a slow disk, so that the log takes long to load.
+    LongLoad,
 }
 
 struct Active {
@@ -125,6 +129,10 @@ impl Chaos {
         if skew == Skew::StandIns {
             kinds.truncate(2);
             kinds.extend([Kind::StandIn; 4].into_iter().chain([Kind::Isolate, Kind::SlowDisk]));
+        }
+        if skew == Skew::Disks {
+            kinds.truncate(1);
+            kinds.extend([Kind::HungDisk, Kind::HungDisk, Kind::LongLoad, Kind::Kill]);
         }
         Chaos {
             kinds,
@@ -246,7 +254,7 @@ impl Chaos {
             Kind::Isolate | Kind::OneWay | Kind::Partial => {
                 Some(Undo::Mend(self.partition(world, kind, &nodes, lasts)))
             }
-            _ => nodes.iter().map(|&id| self.inflict_on(world, kind, id)).last().flatten(),
+            _ => nodes.iter().map(|&id| self.inflict_on(world, kind, id, lasts)).last().flatten(),
         };
         let Some(undo) = undo else { return };
         // A newcomer that never comes back would leave its joining unfinished.
@@ -270,12 +278,15 @@ impl Chaos {
         if self.skew == Skew::Partitions && matches!(kind, Kind::Partial | Kind::OneWay) {
             return self.rng.span(give_up_after / 2..=2 * give_up_after);
         }
+        if matches!(kind, Kind::HungDisk | Kind::LongLoad) {
+            return self.rng.span(give_up_after / 2..=3 * give_up_after);
+        }
         let longest = if self.rng.one_in(10) { 2 * give_up_after } else { 5 * suspect_after };
         let shortest = if self.rng.bool() { suspect_after } else { ms(1) };
         self.rng.span(shortest..=longest)
     }
 
-    fn inflict_on(&mut self, world: &mut World<impl Body>, kind: Kind, id: NodeId) -> Option<Undo> {
+    fn inflict_on(&mut self, world: &mut World<impl Body>, kind: Kind, id: NodeId, lasts: Duration) -> Option<Undo> {
         let delay = self.rng.span(ms(1)..=self.timing.suspect_after);
         if kind.loses_data() && !matches!(kind, Kind::Rot | Kind::StandIn) && self.rng.bool() {
             world.cut_power(id);
@@ -293,6 +304,11 @@ impl Chaos {
             Kind::FailedSyncs => world.set_disk_trouble(id, Some(DiskTrouble::FailedSyncs)),
             Kind::FullDisk => world.set_disk_trouble(id, Some(DiskTrouble::Full)),
             Kind::SlowDisk => world.set_disk_trouble(id, Some(DiskTrouble::Slow(delay))),
+            Kind::HungDisk => world.set_disk_trouble(id, Some(DiskTrouble::HungUntil(world.now() + lasts))),
+            Kind::LongLoad => {
+                world.set_disk_trouble(id, Some(DiskTrouble::Slow(delay * 2)));
+                world.restart(id);
+            }
             Kind::SlowLinks => world.slow(id, delay),
             Kind::ClockJump => {
                 let micros = self.rng.scale(1000..=3_600_000_000) as i64;
@@ -305,7 +321,7 @@ impl Chaos {
             Kind::Pause => Some(Undo::Resume),
             Kind::StepDown | Kind::Rot => Some(Undo::Restart),
             Kind::FailedSyncs | Kind::FullDisk => Some(Undo::RepairDisk),
-            Kind::SlowDisk => Some(Undo::SpeedUpDisk),
+            Kind::SlowDisk | Kind::HungDisk | Kind::LongLoad => Some(Undo::SpeedUpDisk),
             Kind::SlowLinks => Some(Undo::SpeedUpLinks),
             _ => Some(Undo::Start),
         }

@@ -175,6 +175,7 @@ impl fmt::Display for Failed {
             Skew::None => "",
             Skew::Partitions => " --long-partitions",
             Skew::StandIns => " --stand-ins",
+            Skew::Disks => " --hung-disks",
             Skew::Waiting => " --waiting",
             Skew::Collections => " --collections",
         };

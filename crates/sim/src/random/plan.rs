@@ -36,6 +36,8 @@ pub enum Skew {
     Waiting,
     /// The usual faults, with Redis clients of large collections among the traffic.
     Collections,
+    /// Disks that hang, and logs that load, for longer than a node waits before it refuses. A majority always stays sound.
+    Disks,
 }
 
 pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
@@ -49,8 +51,9 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     // Fewer cannot spare two nodes, and so not two cuts at once.
     let nodes = if skew == Skew::Partitions { nodes.clamp(5, 60) } else { nodes };
     let nodes = if skew == Skew::StandIns { nodes.clamp(3, 9) } else { nodes };
+    let nodes = if skew == Skew::Disks { nodes.clamp(3, 30) } else { nodes };
     let severity = match rng.u32(..100) {
-        _ if skew == Skew::Partitions => Severity::Minority,
+        _ if matches!(skew, Skew::Partitions | Skew::Disks) => Severity::Minority,
         _ if skew == Skew::StandIns => rng.pick(&[Severity::Minority, Severity::Rough, Severity::Rough]),
         0..10 => Severity::Calm,
         10..50 => Severity::Minority,

@@ -47,6 +47,8 @@ pub enum DiskTrouble {
     Full,
     /// Every operation takes this much longer.
     Slow(Duration),
+    /// No operation begins before this time.
+    HungUntil(Time),
 }
 
 /// Everything on one disk. Copies are cheap: they share their bytes.

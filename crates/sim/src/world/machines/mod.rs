@@ -154,6 +154,9 @@ impl<B: Body> World<B> {
 
     /// When the disk begins an operation that the node asks for now.
     pub(super) fn disk_turn(&mut self, id: NodeId) -> Time {
+        if let Some(super::DiskTrouble::HungUntil(end)) = self.machine(id).disk.trouble {
+            return end.max(self.now);
+        }
         if !self.hosts.are_modelled() {
             return self.now;
         }
