@@ -8,6 +8,6 @@
 
 **Fix.** Each answer to a heartbeat carries the node's condition (`views/condition.rs`), and the leader reports who is sound. A node that cannot be asked is `up` only if it is on that list. The same goes for a member that the operator's file lacks.
 
-**Test.** `status_counts_a_node_with_no_port_only_once_it_has_caught_up` in `crates/cli/tests/operate/health.rs`. TEST5
+**Test.** `status_counts_a_node_with_no_port_only_once_it_has_caught_up` in `crates/cli/tests/operate/health.rs`. With the old `status` it fails, with "status counts a node that has not caught up". The first reproduction no longer shows.
 
 **Cost.** A new message, `AckWith`, in format 28. Until a cluster is upgraded to that, such a node is shown as `catching-up`, and never counted.

@@ -9,6 +9,6 @@
 **Fix.** A node says that it serves only while it hears a leader, or has within the time of an election (1 s in a small cluster). A leader that hears no majority falls silent, and one whose majority has hung disks says so.
 The commands also want a majority of members that are admitted, have read their logs and have disks that answer (`ClusterPoll::serves`). `/ready` now fails on a node that is not admitted, or is stopping.
 
-**Test.** `an_idle_node_does_not_say_that_it_serves_without_a_majority` and `no_node_says_that_it_serves_while_most_disks_hang` in `crates/sim/tests/health.rs`. Without the fix both find nodes that serve. `idle_nodes_with_no_majority_are_not_ready_and_a_write_off_starts_them` in `crates/cli/tests/operate/health.rs` does it on real processes. TEST74
+**Test.** `an_idle_node_does_not_say_that_it_serves_without_a_majority` and `no_node_says_that_it_serves_while_most_disks_hang` in `crates/sim/tests/health.rs`. Without the fix both find nodes that serve. `idle_nodes_with_no_majority_are_not_ready_and_a_write_off_starts_them` in `crates/cli/tests/operate/health.rs` does it on real processes. With the old program `/ready` stays 200. The three reproductions no longer show.
 
 **Cost.** A new message, `TooFewDisks`, in format 28. `/ready` fails during an election that takes longer than that second, though commits may go on.

@@ -9,6 +9,6 @@
 **Fix.** A node tells the leader that it is ready only once it can work (`views/condition.rs`). The leader judges itself in the same way. It assigns no view while the majority is unready, and no forced view while any member that answers is (`ViewChanger::holds_back`).
 `status` names a node that is loading. Who may vote, coordinate or count is unchanged: the model checker already lets any view be assigned, or none.
 
-**Test.** `a_node_that_still_reads_its_log_holds_nobody_up` and `a_forced_start_waits_for_a_survivor_that_still_reads_its_log` in `crates/sim/tests/health.rs`. Without the fix the first is refused with `Unavailable`, and the second reads 0 for an acknowledged 7. TEST75
+**Test.** `a_node_that_still_reads_its_log_holds_nobody_up` and `a_forced_start_waits_for_a_survivor_that_still_reads_its_log` in `crates/sim/tests/health.rs`. Without the fix the first is refused with `Unavailable`, and the second reads 0 for an acknowledged 7. The reproduction on real processes no longer shows. `harbor sim --hung-disks` draws long loads.
 
 **Cost.** After a cold start, a node that loads more than 1.6 s longer than the majority is left out of the first view. That may have fewer hubs and a smaller k, until a later view improves on it. A forced start waits for a node whose disk hangs, until it is killed.

@@ -9,6 +9,6 @@
 **Fix.** A node whose write, to the log or to Raft's files, has been out for six times `suspect_after_ms` says that its disk hangs. It gets no role, does not count when k is chosen, and ends the view if that needs it. It stands last for election, and as the leader it gives way.
 `status` calls it down, and `/ready` fails. If most disks stall at once, no view changes. Who may vote is unchanged.
 
-**Test.** `a_standby_whose_disk_hangs_does_not_keep_the_role_that_it_inherits` and `the_majority_goes_on_in_peace_whichever_disks_hang` in `crates/sim/tests/health.rs`. Without the fix they get `Unavailable` and `Unknown`. TEST76
+**Test.** `a_standby_whose_disk_hangs_does_not_keep_the_role_that_it_inherits` and `the_majority_goes_on_in_peace_whichever_disks_hang` in `crates/sim/tests/health.rs`. Without the fix they get `Unavailable` and `Unknown`. The three reproductions no longer show. `harbor sim --hung-disks` draws such disks.
 
 **Cost.** A disk is judged by its writes, so one that hangs while nobody writes is noticed only 2.4 s after the next write or view. A stall of that length on a role holder now costs a view change. Before format 28 the leader gives such a node no new role, but ends its view only on a complaint.

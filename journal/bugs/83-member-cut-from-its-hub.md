@@ -8,6 +8,6 @@
 
 **Fix.** A member whose transactions wait, and whose hub has been silent for three timeouts, tells the leader. That takes a probe which includes the member, at most once in 2 s. If the link is dead, the next view gives roles only to nodes that reach everybody. The word of one member ends no view by itself.
 
-**Test.** `a_member_that_is_cut_from_its_hub_alone_gets_another` in `crates/sim/tests/health.rs`, on 5 and 100 nodes. Without the fix it gets `Unavailable`. TEST83
+**Test.** `a_member_that_is_cut_from_its_hub_alone_gets_another` in `crates/sim/tests/health.rs`, on 5 and 100 nodes. Without the fix it gets `Unavailable`. The first reproduction no longer shows.
 
 **Cost.** A new message, `HubIsSilent`, in format 28: the fix works only from that format on. Such a link now costs everybody a view change.

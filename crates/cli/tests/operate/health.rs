@@ -1,6 +1,6 @@
 //! `status`, `/ready` and `write-off` go by evidence that a majority works now.
 
-use crate::support::{Cluster, TIMEOUT, eventually, expect};
+use crate::support::{Cluster, eventually, expect};
 use harbor::{Harbor, NodeId};
 
 #[test]
@@ -10,9 +10,15 @@ fn status_counts_a_node_with_no_port_only_once_it_has_caught_up() {
     config.nodes[2].metrics = None;
     config.save(cluster.dir().join("cluster.toml")).unwrap();
     let start = |id| Harbor::start(cluster.config(), NodeId(id)).unwrap();
-    // The leader's word must be within reach, and the first node leads a new cluster.
     let mut nodes = Vec::from_iter((0..3).map(start));
-    cluster.wait_until_healthy();
+    eventually(|| {
+        // The leader must have a port, to speak for it.
+        if nodes[2].internal().status().views.leader == Some(NodeId(2)) {
+            nodes.pop();
+            nodes.push(start(2));
+        }
+        expect(cluster.json("status")["can_lose"] == 1, || cluster.run("status"))
+    });
     for key in 0..200 {
         nodes[0].atomically(move |tx| tx.set_raw(format!("crate:{key}"), vec![7; 100_000])).unwrap();
     }
@@ -20,11 +26,12 @@ fn status_counts_a_node_with_no_port_only_once_it_has_caught_up() {
     cluster.wait_for_states("up up down");
     std::fs::remove_dir_all(&cluster.config().nodes[2].data_dir).unwrap();
     let emptied = start(2);
-    let began = std::time::Instant::now();
-    while cluster.json("status")["can_lose"] == 0 {
-        assert!(began.elapsed() < TIMEOUT, "{}", cluster.run("status"));
-    }
-    assert!(emptied.internal().status().log.caught_up, "status counts a node that has not caught up");
+    eventually(|| {
+        let is_counted = cluster.json("status")["can_lose"] == 1;
+        let has_caught_up = emptied.internal().status().log.caught_up;
+        assert!(has_caught_up || !is_counted, "status counts a node that has not caught up");
+        expect(has_caught_up, || cluster.run("status"))
+    });
 }
 
 #[test]
