@@ -66,7 +66,9 @@ fn a_node_that_still_reads_its_log_holds_nobody_up() {
     story.set_disk_trouble(NodeId(2), Some(DiskTrouble::Slow(ms(100))));
     story.restart(NodeId(2));
     keep_committing(&mut story, NodeId(0), 20);
-    assert!(story.node(NodeId(2)).unwrap().status().log.loading && !story.view().holders.contains_key(&NodeId(2)));
+    assert!(
+        story.node(NodeId(2)).unwrap().status().log.loading && !story.view().holders.contains_key(&NodeId(2))
+    );
     story.set_disk_trouble(NodeId(2), None);
     story.run_until("it has a role again", |story| story.view().needs(NodeId(2)));
 }
@@ -155,11 +157,14 @@ fn a_leader_is_chosen_within_the_lease_though_the_first_in_line_have_crashed() {
     story.run_for(ms(2000));
     let view = story.view();
     let mut victims = BTreeSet::from_iter(view.holders.keys().copied().chain(story.leader()));
-    let first_plain = view.cells.iter().filter_map(|cell| cell.members.iter().find(|id| !victims.contains(id)));
+    let first_plain =
+        view.cells.iter().filter_map(|cell| cell.members.iter().find(|id| !victims.contains(id)));
     victims.extend(Vec::from_iter(first_plain.copied()));
     let mut line = story.nodes();
     line.sort_by_key(|node| {
-        ((usize::from(node.0) * NODES.next_power_of_two()).div_ceil(NODES) as u32).reverse_bits().wrapping_sub(1)
+        ((usize::from(node.0) * NODES.next_power_of_two()).div_ceil(NODES) as u32)
+            .reverse_bits()
+            .wrapping_sub(1)
     });
     line.retain(|node| !victims.contains(node));
     victims.extend(&line[..(NODES - 1) / 2 - victims.len()]);

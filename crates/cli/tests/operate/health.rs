@@ -39,7 +39,8 @@ fn idle_nodes_with_no_majority_are_not_ready_and_a_write_off_starts_them() {
     let cluster = Cluster::up("--nodes 5");
     cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
     let is_plain = |node: &&serde_json::Value| node["roles"].as_array().unwrap().is_empty();
-    let plain = Vec::from_iter(cluster.nodes().iter().filter(is_plain).map(|node| node["id"].as_u64().unwrap()));
+    let plain =
+        Vec::from_iter(cluster.nodes().iter().filter(is_plain).map(|node| node["id"].as_u64().unwrap()));
     let (idle, dead) = (plain[0], plain[1]);
     let others = Vec::from_iter((0..5).filter(|node| ![idle, dead].contains(node)));
     // Paused first, so that no view changes in between.

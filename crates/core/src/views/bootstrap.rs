@@ -339,7 +339,8 @@ fn objection(
         let restarted =
             here.values().filter(|presence| !best.log.state.voter_config.contains(presence.voter_id)).count();
         // The missing may have written with one who has restarted since, on a disk that has forgotten it.
-        let too_few_vouch = restarted > 0 && 2 * here.len() > members && 2 * (restarted + missing.len()) >= members;
+        let too_few_vouch =
+            restarted > 0 && 2 * here.len() > members && 2 * (restarted + missing.len()) >= members;
         return Some(if !founded {
             format!("a new cluster waits for all of its first members; start {nodes}")
         } else if 2 * restarted >= best.log.state.members().len() {

@@ -13,8 +13,8 @@ use super::requests::LeaderRequests;
 use crate::table::Map;
 use crate::types::membership::Member;
 use crate::types::messages::{
-    ClusterState, ColdMessage, Complaint, Condition, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog, RaftMessage,
-    VoterId,
+    ClusterState, ColdMessage, Complaint, Condition, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog,
+    RaftMessage, VoterId,
 };
 use crate::types::packet::Lane;
 use crate::types::{Incarnation, NodeId, Time};

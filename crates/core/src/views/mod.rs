@@ -144,7 +144,8 @@ impl Views {
     pub fn miss_hub(&mut self, node_cx: &mut Context) {
         let view = self.view;
         self.act(node_cx, |control, cx, _| {
-            let leader = control.leader(cx.node.me, cx.now).filter(|_| control.state().format >= Format::FIXES);
+            let leader =
+                control.leader(cx.node.me, cx.now).filter(|_| control.state().format >= Format::FIXES);
             leader.into_iter().for_each(|leader| cx.send(leader, ControlMessage::HubIsSilent(view)));
         });
     }

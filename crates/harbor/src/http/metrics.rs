@@ -25,7 +25,11 @@ pub fn render(harbor: &Harbor, build: &'static str) -> String {
 fn membership(page: &mut MetricsPage, harbor: &Harbor, status: &Status) {
     let Status { id, views, log, .. } = status;
     page.flag("serving", "Whether this node can run transactions now.", status.serving);
-    page.flag("caught_up", "Whether this node has caught up, and counts toward the majority.", status.counts());
+    page.flag(
+        "caught_up",
+        "Whether this node has caught up, and counts toward the majority.",
+        status.counts(),
+    );
     page.flag(
         "restore_unfinished",
         "Whether the cluster holds only part of a backup.",

@@ -286,7 +286,13 @@ impl Chaos {
         self.rng.span(shortest..=longest)
     }
 
-    fn inflict_on(&mut self, world: &mut World<impl Body>, kind: Kind, id: NodeId, lasts: Duration) -> Option<Undo> {
+    fn inflict_on(
+        &mut self,
+        world: &mut World<impl Body>,
+        kind: Kind,
+        id: NodeId,
+        lasts: Duration,
+    ) -> Option<Undo> {
         let delay = self.rng.span(ms(1)..=self.timing.suspect_after);
         if kind.loses_data() && !matches!(kind, Kind::Rot | Kind::StandIn) && self.rng.bool() {
             world.cut_power(id);

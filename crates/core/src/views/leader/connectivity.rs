@@ -191,8 +191,8 @@ impl ConnectivityMatrix {
             self.update(cx, state, detector, since);
         }
         let is_uneasy = self.trouble.is_some() || self.absentees_since.is_some();
-        let is_wanted = !self.complainants.is_empty()
-            && self.probed.is_none_or(|at| cx.now - at >= cx.timeouts.calm / 2);
+        let is_wanted =
+            !self.complainants.is_empty() && self.probed.is_none_or(|at| cx.now - at >= cx.timeouts.calm / 2);
         match &mut self.probe {
             Some(probe) if cx.now >= probe.ask_at => probe.ask(cx),
             None if is_wanted => self.begin(cx, state, detector),

@@ -191,7 +191,11 @@ impl Leader {
             self.view_changer.backed_off(cx.timeouts.grace),
         );
         if let Some(me) = self.detector.peers.get_mut(&cx.node.me) {
-            me.hear(cx.now, (cx.node.incarnation, group.voter_id()), Standing::of(condition.can_work(), retiring));
+            me.hear(
+                cx.now,
+                (cx.node.incarnation, group.voter_id()),
+                Standing::of(condition.can_work(), retiring),
+            );
             me.prefers_roles = cx.node.settings.prefers_roles;
             (me.newest_format, me.condition) = (Some(cx.node.settings.newest_format), Some(condition));
         }

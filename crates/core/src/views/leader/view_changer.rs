@@ -217,7 +217,10 @@ impl ViewChanger {
         let up = detector.count_up(members);
         let lost = |(held_as, peer): (Incarnation, &Peer)| {
             let restarted = peer.identity.is_some_and(|(incarnation, _)| incarnation != held_as);
-            peer.is_down() || peer.has_hung_disk() || restarted || peer.standing == Standing::Retiring && up > 0
+            peer.is_down()
+                || peer.has_hung_disk()
+                || restarted
+                || peer.standing == Standing::Retiring && up > 0
         };
         let had_its_chance = cx.now - self.entered >= self.fallback.time_to_recover(cx.timeouts.timeout);
         let ends_view = |complaint: &Complaint| match complaint {

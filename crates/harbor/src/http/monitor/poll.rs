@@ -106,7 +106,8 @@ impl ClusterPoll {
         let members = nodes.iter().filter(|node| node.member);
         let works = |node: &&NodeStatus| {
             let status = self.reports.get(&node.id).map(|report| &report.status);
-            node.state != State::Down && status.is_none_or(|status| status.views.admitted && !status.log.loading)
+            node.state != State::Down
+                && status.is_none_or(|status| status.views.admitted && !status.log.loading)
         };
         2 * members.clone().filter(works).count() > members.count() && nodes.iter().any(|node| node.serving)
     }
