@@ -1,6 +1,6 @@
 //! Which nodes are up, and who plays which role.
 
-use super::{ClusterStatus, NodeReport};
+use super::NodeReport;
 use crate::http::Client;
 use crate::internal::View;
 use crate::{Config, Format, NodeId};
@@ -113,11 +113,11 @@ impl ClusterPoll {
     }
 
     /// Whether `view` has finished its recovery, so that its membership is final, and serves.
-    pub fn view_is_live(&self, status: &ClusterStatus) -> bool {
+    pub fn view_is_live(&self, nodes: &[NodeStatus]) -> bool {
         let id = self.view.as_ref().map(|view| view.id);
         let mut statuses = self.reports.values().map(|report| &report.status);
         statuses.any(|status| Some(status.views.view) == id && status.views.live && status.serving)
-            && self.serves(&status.nodes)
+            && self.serves(nodes)
     }
 
     /// Whoever most nodes of the newest view follow: one that is cut off may still believe that it leads.
