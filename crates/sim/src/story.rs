@@ -198,6 +198,7 @@ pub struct Txn {
     reads: Reads,
     /// When it stops waiting for a change, and commits with no writes.
     waits_until: Option<Time>,
+    wakes_after: Option<Duration>,
     seen: BTreeMap<ObjectId, i64>,
     /// By all its runs.
     pub revealed: Vec<i64>,
@@ -265,6 +266,11 @@ impl Txn {
         Txn { waits_until: Some(time), ..self }
     }
 
+    /// While it waits, it is run again after so long, though nothing has changed.
+    pub fn waking_after(self, span: Duration) -> Txn {
+        Txn { wakes_after: Some(span), ..self }
+    }
+
     /// Panics unless it found the same in both, which it has read. That checks runs that are thrown away too.
     pub fn find_equal(self, one: &str, other: &str) -> Txn {
         self.then(Action::Compare(named(one), named(other)))
@@ -315,7 +321,11 @@ impl Txn {
 
     fn retry(&self, tx: &Tx) -> Result<(), Missing> {
         let left = self.waits_until.map(|until| until - tx.now());
-        if left == Some(Duration::ZERO) { Ok(()) } else { tx.retry(left) }
+        if left == Some(Duration::ZERO) {
+            Ok(())
+        } else {
+            tx.retry(left.into_iter().chain(self.wakes_after).min())
+        }
     }
 
     fn look(&mut self, tx: &mut Tx, object: ObjectId, mode: Mode) -> Result<i64, Missing> {

@@ -7,6 +7,7 @@ use cast::{cell, port};
 use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
 use harbor_core::{Lane, MessageKind, NodeId, Rare, Settings};
+use harbor_known_bugs::expect_failure;
 use harbor_sim::{Outcome, Story, Ticket, Txn, ms, named, reader, txn};
 use std::time::Duration;
 
@@ -319,4 +320,91 @@ fn waiters_keep_up_with_a_steady_stream_at_a_few_runs_an_item() {
     let served = tickets.iter().filter(|&&ticket| story.outcome(ticket).is_some()).count();
     assert_eq!(served, 3000);
     assert!(story.counters().waiters_woken <= 4 * 3000, "{:?}", story.counters());
+}
+
+/// It has two requests out: the one that its hub let in to wake it, and its own. The first gives way to the second.
+#[test]
+fn a_waiter_whose_timeout_ends_as_it_is_woken_is_answered() {
+    let mut story = Story::with(port());
+    let ((_, [crane, ship, planner]), (_, [surveyor])) = (cell(&story, 0), cell(&story, 3));
+    let start = story.now() + ms(2000);
+    let run_to = |story: &mut Story, millis| story.run_for(start + ms(millis) - story.now());
+    let pop = story.submit(crane, txn().take("jobs").timeout_at(start + ms(130)));
+    run_to(&mut story, 0);
+    // Its link turns slow, and the hub finds that out from these two.
+    story.slow(crane, ms(60));
+    story.submit(crane, txn().add("log 1", 1));
+    story.submit(crane, txn().add("log 2", 1));
+    // An item comes. The woken waiter's turn is behind a long body.
+    run_to(&mut story, 100);
+    story.submit(ship, txn().add("jobs", 1).work(ms(5)));
+    story.submit(ship, txn().add("jobs", 1).work(ms(170)));
+    // For a moment the hub's window is full: these wait for a report in another cell.
+    run_to(&mut story, 130);
+    let slots = Vec::from_iter((0..2000).map(|number| format!("slot {number}")));
+    story.submit(surveyor, slots.iter().fold(txn(), |report, slot| report.add(slot, 1)).work(ms(170)));
+    run_to(&mut story, 150);
+    slots.iter().for_each(|slot| _ = story.submit(planner, txn().add(slot, 1)));
+    run_to(&mut story, 1000);
+    story.heal();
+    story.expect_commit(pop);
+    assert!(story.reached(Rare::SlowMemberTurnGivesWay) > 0);
+}
+
+/// A restarted node numbers its requests afresh, and its former self's turn ends while the new one's is out.
+#[test]
+fn a_restarted_program_that_waits_for_the_same_thing_is_woken() {
+    let mut story = Story::with(port());
+    let (hub, [crane, gauge]) = cell(&story, 0);
+    let waiter = || txn().await_value("tide", 9..=9);
+    let queue = |story: &Story| story.node(hub).unwrap().sighting(named("tide")).wait_queue;
+    let slow = story.submit(gauge, txn().add("tide", 1).work(ms(150)));
+    story.run_until("it has the tide", |story| queue(story).iter().any(|turn| turn.running));
+    let ends_at = story.now() + ms(150);
+    story.submit(crane, waiter());
+    story.run_for(ms(10));
+    story.restart(crane);
+    story.run_until("it is back", |story| story.serves_newest(crane));
+    let ticket = story.submit(crane, waiter());
+    story.run_until("both turns are in the queue", |story| queue(story).len() == 3);
+    // The slow body hands the tide straight to the waiter. Its own report to the hub is late.
+    story.run_for(ends_at - story.now());
+    story.hold(gauge, hub, Lane::Data);
+    story.run_for(ms(4));
+    assert_eq!(waiting(&story), 1);
+    story.release(gauge, hub);
+    story.expect_commit(slow);
+    story.run_for(ms(1000));
+    story.commit(gauge, txn().set("tide", 9));
+    story.expect_commit(ticket);
+}
+
+/// A hub that is cut off goes on granting turns, so its waiters go on waking.
+#[test]
+fn a_waiter_that_wakes_now_and_then_learns_that_its_node_is_cut_off() {
+    for span in [ms(1), ms(100), ms(5000)] {
+        let mut story = Story::new(5);
+        let (hub, _) = story.hub_and_member();
+        let waiter = story.submit(hub, txn().await_value("gate", 1..=1).waking_after(span));
+        story.run_for(ms(100));
+        story.isolate(&[hub]);
+        assert!(story.happens_within(ms(10_000), |story| story.outcome(waiter).is_some()), "{span:?}");
+        assert_eq!(story.outcome(waiter), Some(Outcome::Failed(Failure::Unavailable)));
+    }
+}
+
+#[test]
+fn a_waiter_whose_node_has_lost_its_hub_is_woken_or_told() {
+    expect_failure(65, "it sleeps beside an item", || {
+        let mut story = Story::with(port());
+        let (hub, [crane, ship]) = cell(&story, 3);
+        let pop = suspend(&mut story, [(crane, txn().take("jobs"))])[0];
+        story.run_for(ms(5000));
+        story.partition(&[crane], &[hub]);
+        story.commit(ship, txn().add("jobs", 1));
+        assert!(
+            story.happens_within(MINUTE, |story| story.outcome(pop).is_some()),
+            "it sleeps beside an item"
+        );
+    });
 }

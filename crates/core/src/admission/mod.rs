@@ -10,7 +10,7 @@
 //! What waits for room does so in a [`deadline_queue`]. At member and hub alike, [`shares`] keeps one object from
 //! taking all the room. Work is *let in* here; to *admit* is the directory's word, for giving it a place in the order.
 //!
-//! Urgent requests bypass the hub's queue (`hub/mod.rs::take_request`): those with the priority token, those with a
+//! Urgent requests bypass the hub's queue (`queue.rs::is_urgent`): those with the priority token, those with a
 //! reservation unless their member is slow, and those that a member makes for itself.
 //!
 //! Nothing is refused for lack of room. Only a caller's deadline ends a wait: the member then fails the transaction

@@ -308,11 +308,8 @@ impl Hub {
     }
 
     fn take_request(&mut self, cx: &mut Context, waiting: Waiting) {
-        let request = &waiting.request;
-        // A request with reservations skips the queue: others wait for it, and its reservations would end if
-        // the news of its last turn came first.
-        let is_urgent = request.uses_token || !request.is_for_client() || (request.reserved && !waiting.lags);
-        if !is_urgent && self.awaiting_rebuild.must_wait(request) {
+        let is_urgent = waiting.is_urgent();
+        if !is_urgent && self.awaiting_rebuild.must_wait(&waiting.request) {
             cx.reached(Rare::RequestWaitsForRebuild);
             self.awaiting_rebuild.add(waiting);
         } else if is_urgent || self.admission_queue.has_nobody_ahead(cx, &waiting) {

@@ -90,9 +90,9 @@ impl Hub {
             && !turn.is_expired(cx.now)
             && self.procedures.has_time_for(cx, procedure)
             && self.may_commit(cx, member_index, offer)
-            && (!turn.is_first()
-                || bytes(Mode::Write) <= cx.settings.limits.light_bytes()
-                    && bytes(Mode::Read) <= MAX_READ_BYTES);
+            // Judged before it is first, too: a call that keeps its offer takes no handoff.
+            && bytes(Mode::Write) <= cx.settings.limits.light_bytes()
+            && bytes(Mode::Read) <= MAX_READ_BYTES;
         if !may {
             self.turns.drop_offer(number);
         } else if turn.is_first() {

@@ -19,8 +19,6 @@ pub(super) enum AfterConflict {
     RunAgain,
     /// Give them up, and read afresh after this long.
     Wait(Duration),
-    /// Give them up, and ask again under the priority token.
-    TakeToken,
 }
 
 impl ContentionManager {
@@ -44,11 +42,15 @@ impl ContentionManager {
         self.conflicts
     }
 
-    /// `needs_token`: nothing less would keep it within the bound on retries.
-    pub fn after_conflict(&mut self, cx: &mut Context, needs_token: bool) -> AfterConflict {
+    /// For a run that is given up to a backlog, where it would have been lost.
+    pub fn count_conflict(&mut self) {
+        self.conflicts += 1;
+    }
+
+    pub fn after_conflict(&mut self, cx: &mut Context) -> AfterConflict {
         self.conflicts += 1;
         if !self.is_optimistic {
-            return if needs_token { AfterConflict::TakeToken } else { AfterConflict::RunAgain };
+            return AfterConflict::RunAgain;
         }
         match rivals::after_conflict(cx.settings.scheduler, &cx.settings.timing, self.conflicts, &mut cx.rng)
         {

@@ -315,7 +315,7 @@ impl LocalMember {
         if self.lease.has_run_out() {
             // Each gets the whole time: it may have been submitted just as the fault ended.
             let limit = cx.settings.timing.give_up_after;
-            self.fail_open(cx, Failure::Unavailable, |txn| now - txn.bounds.submitted >= limit);
+            self.fail_open(cx, Failure::Unavailable, |txn| now - txn.patient_since() >= limit);
             self.fail_waiting(cx, Failure::Unavailable, |_, bounds| now - bounds.submitted >= limit);
             self.give_up_on_suspended(cx);
         }

@@ -4,7 +4,7 @@
 //! wait has a limit too, after which it lets them go. The longest turn outlasts both limits together.
 
 use super::LocalMember;
-use super::txn::{Run, RunState, TOKEN_FROM};
+use super::txn::{Run, RunState};
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{Failure, RunId, TxnId};
@@ -81,7 +81,7 @@ impl LocalMember {
         let txn = self.txn(id);
         txn.abandon_run(cx);
         txn.count_retry(cx);
-        txn.uses_token = txn.contention.runs_in_turn() && txn.trace.retries >= TOKEN_FROM;
+        txn.uses_token = txn.needs_token();
         self.proceed(cx, id);
     }
 

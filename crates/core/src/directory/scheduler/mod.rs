@@ -9,6 +9,7 @@
 //!    then their readers, each sorted by member. Long bodies go in layers. At most one lap of batches is under way.
 //! 4. The ring neither waits for a *full* wait queue nor adds to it. A queue is full if it holds a turn that is late or at
 //!    a slow member, or enough bodies to keep its object busy.
+//! 5. But if others keep it full for long, those parked under its object take turns with them.
 //!
 //! | part | owns |
 //! |---|---|
@@ -131,7 +132,7 @@ impl TourScheduler {
             }
             None if !is_counted => Offer::Uncounted(request),
             _ => {
-                self.wait_queues.join(&request, false);
+                self.wait_queues.join(&request, None, false);
                 Offer::Admit(request)
             }
         }
@@ -146,7 +147,7 @@ impl TourScheduler {
                 || queue.is_some_and(|queue| queue.is_contended(claim.mode, member));
         }
         if !request.wants_hot_object() || request.is_urgent {
-            self.wait_queues.join(&request, true);
+            self.wait_queues.join(&request, None, true);
             return Offer::Admit(request);
         }
         cx.reached(Rare::SlowMemberRequestRests);
@@ -170,7 +171,7 @@ impl TourScheduler {
         if self.visit.is_empty() && cx.now >= self.resting.next_visit() {
             self.visit = self.resting.visit(cx.now, &self.wait_queues);
         }
-        let slow = self.visit.pop_front().inspect(|request| self.wait_queues.join(request, true));
+        let slow = self.visit.pop_front().inspect(|request| self.wait_queues.join(request, None, true));
         slow.map(|request| Released { request, is_counted: true })
             .or_else(|| self.ring.release(cx, &mut self.wait_queues, &self.scales))
     }
@@ -190,6 +191,7 @@ impl TourScheduler {
     pub fn done(&mut self, now: Time, ticket: Ticket, body: Option<Duration>) {
         self.wait_queues.leave(ticket, body);
         self.ring.turn_ended(now, ticket);
+        self.resting.turn_ended(now, ticket);
     }
 
     /// Starts to fetch what an offer of these will need.

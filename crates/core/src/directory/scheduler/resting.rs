@@ -10,7 +10,7 @@ use super::wait_queues::QueueEstimates;
 use crate::directory::Seniority;
 use crate::table::{Map, Set};
 use crate::types::client::Mode;
-use crate::types::messages::Request;
+use crate::types::messages::{Request, Ticket};
 use crate::types::{NodeId, ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,6 +20,8 @@ const REST: u32 = 32;
 const LONGEST_REST: Duration = Duration::from_secs(3);
 /// But however many want the same object, visits are this many round trips apart.
 const SHORTEST_REST: u32 = 8;
+/// And however long one takes, the others have this many between its end and the next.
+const SHORTEST_GAP: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Resting {
@@ -27,6 +29,9 @@ pub(super) struct Resting {
     /// The objects for which they rest, as of the last visit or since.
     wanted: Set<ObjectId>,
     next_visit: Time,
+    /// The turns of the last visit that have not ended, and its longest round trip.
+    visiting: Set<Ticket>,
+    round_trip: Duration,
     /// Of members whose links have recovered.
     woken: VecDeque<Box<Request>>,
 }
@@ -66,7 +71,13 @@ impl Resting {
     }
 
     pub fn next_visit(&self) -> Time {
-        if self.requests.is_empty() { Time::NEVER } else { self.next_visit }
+        if self.requests.is_empty() || !self.visiting.is_empty() { Time::NEVER } else { self.next_visit }
+    }
+
+    pub fn turn_ended(&mut self, now: Time, ticket: Ticket) {
+        if !self.visiting.is_empty() && self.visiting.remove(&ticket) {
+            self.next_visit = self.next_visit.max(now + self.round_trip * SHORTEST_GAP);
+        }
     }
 
     /// The requests to admit, in this order.
@@ -83,6 +94,7 @@ impl Resting {
         let round_trip = visit.iter().map(|request| request.lag()).max().unwrap_or_default();
         let rest = LONGEST_REST.min(round_trip * REST) / (1 + left_out.len() as u32);
         self.next_visit = now + rest.max(round_trip * SHORTEST_REST);
+        (self.visiting, self.round_trip) = (visit.iter().map(|request| request.ticket).collect(), round_trip);
         visit
     }
 

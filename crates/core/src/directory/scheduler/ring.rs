@@ -142,7 +142,7 @@ impl Ring {
                 cell.awaited.insert(request.ticket);
             }
             if is_counted {
-                wait_queues.join(&request, false);
+                wait_queues.join(&request, under.map(|under| under.object), false);
             }
             under.inspect(|under| wait_queues.unpark(under.object));
             request.age_us = request.age_us.saturating_add(now.0.saturating_sub(since.0));

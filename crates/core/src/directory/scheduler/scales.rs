@@ -23,6 +23,8 @@ pub(super) struct Scales {
     pub batch: usize,
     /// A wait queue is full once its bodies will take this long. The ring waits at least as long for a batch.
     pub work: Duration,
+    /// For how long others may keep a wait queue full, before those parked under it join regardless.
+    pub overtaking: Duration,
     lag: Duration,
 }
 
@@ -38,6 +40,7 @@ impl Scales {
             long_queue: ((LONG_QUEUE / moves.powi(2)) as u32).max(((LONG_QUEUE / moves) as u32).clamp(2, 3)),
             batch: (LAP * distance / cells as f32).ceil() as usize,
             work: trip * 2,
+            overtaking: trip * 100,
             lag: trip * 2 + USUAL_TRIP,
         }
     }

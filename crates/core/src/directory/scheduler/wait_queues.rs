@@ -4,7 +4,7 @@ use super::scales::Scales;
 use crate::table::{Map, ObjectMap};
 use crate::types::client::Mode;
 use crate::types::messages::{Claim, Request, Ticket};
-use crate::types::{CellId, NodeId, ObjectId};
+use crate::types::{CellId, NodeId, ObjectId, Time};
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -37,9 +37,18 @@ pub(super) struct QueueEstimate {
     last: NodeId,
     /// The first cell that the ring has passed over for want of room here. It is served before any other.
     pub resume_at: Option<CellId>,
+    overtaking: Option<Overtaking>,
     /// How long its bodies usually take, and how long the last one did: zero until one has.
     body_us: u32,
     last_body_us: u32,
+}
+
+/// From when a full wait queue first keeps out those parked under its object, until they next find room.
+#[derive(Clone, Copy)]
+struct Overtaking {
+    since: Time,
+    /// How many more turns have joined it from elsewhere than from among them.
+    lead: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -92,17 +101,23 @@ impl QueueEstimates {
     }
 
     pub fn unpark(&mut self, object: ObjectId) {
-        self.change(object, |queue| queue.parked -= 1);
+        self.change(object, |queue| {
+            queue.parked -= 1;
+            queue.overtaking.take_if(|_| queue.parked == 0);
+        });
     }
 
-    /// Counts a request that is admitted. At a slow member it `is_late` from the start.
-    pub fn join(&mut self, request: &Request, is_late: bool) {
+    /// Counts a request that is admitted, and was parked `under` that object. At a slow member it `is_late` from the start.
+    pub fn join(&mut self, request: &Request, under: Option<ObjectId>, is_late: bool) {
         let claims = SmallVec::from_slice(&request.claims);
         let turn = CountedTurn { claims, is_touring: request.wants_hot_object(), is_late };
         for claim in &turn.claims {
             let queue = self.queues.get_or_insert_with(claim.object, QueueEstimate::default);
             queue.count(claim.mode, &turn, 1);
             queue.last = request.member;
+            if let Some(Overtaking { lead, .. }) = &mut queue.overtaking {
+                *lead = lead.saturating_add_signed(if under == Some(claim.object) { -1 } else { 1 });
+            }
         }
         self.cold_turns += usize::from(!turn.is_touring);
         self.turns.insert(request.ticket, turn);
@@ -161,6 +176,19 @@ impl QueueEstimate {
 
     pub fn is_full(&self, mode: Mode, most_work: Duration) -> bool {
         self.is_late(mode) || self.body() * self.all.writers >= most_work
+    }
+
+    /// How many of those parked under it may join now.
+    ///
+    /// Others can keep it full for ever: requests that are parked under other objects or not at all, and slow members'
+    /// visits. So once that has gone on for `patience`, one may join for each that has overtaken them.
+    pub fn room(&mut self, now: Time, mode: Mode, most_work: Duration, patience: Duration) -> usize {
+        if !self.is_full(mode, most_work) {
+            self.overtaking = None;
+            return usize::MAX;
+        }
+        let Overtaking { since, lead } = *self.overtaking.get_or_insert(Overtaking { since: now, lead: 0 });
+        if now - since >= patience { lead as usize } else { 0 }
     }
 
     pub fn is_long(&self, scales: &Scales) -> bool {

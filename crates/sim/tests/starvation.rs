@@ -1,0 +1,249 @@
+//! Nobody is overtaken for ever. Starvation needs clients that keep coming, so these do. No transaction has a deadline.
+
+use harbor_core::NodeId;
+use harbor_core::client::MAX_RETRIES;
+use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, World, ms, txn};
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+/// Clients that each submit their next transaction when their last has committed.
+struct Crowd<F> {
+    story: Story,
+    /// Given the client's number.
+    body: F,
+    open: HashMap<Ticket, usize>,
+    commits: usize,
+}
+
+impl<F: FnMut(usize) -> Txn> Crowd<F> {
+    fn new(story: Story, body: F) -> Crowd<F> {
+        Crowd { story, body, open: HashMap::new(), commits: 0 }
+    }
+
+    fn join(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        nodes.into_iter().for_each(|node| self.submit(node, self.open.len()));
+    }
+
+    /// One client in each `gap`.
+    fn trickle(&mut self, gap: Duration, nodes: impl IntoIterator<Item = NodeId>) {
+        for node in nodes {
+            self.join([node]);
+            self.run_for(gap);
+        }
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        (0..span.as_millis()).for_each(|_| _ = self.step());
+    }
+
+    #[track_caller]
+    fn lets_commit(&mut self, within: Duration, bodies: impl IntoIterator<Item = (NodeId, Txn)>) {
+        let mut left: HashSet<_> =
+            bodies.into_iter().map(|(node, body)| self.story.submit(node, body)).collect();
+        let (end, before) = (self.story.now() + within, self.commits);
+        while !left.is_empty() {
+            let others = self.commits - before;
+            assert!(
+                self.story.now() < end,
+                "{} starved for {within:?}, while {others} others committed",
+                left.len()
+            );
+            self.step().iter().for_each(|ticket| _ = left.remove(ticket));
+        }
+    }
+
+    /// A millisecond. Returns what has committed, apart from the crowd's own.
+    fn step(&mut self) -> Vec<Ticket> {
+        let world: &mut World<Txn> = &mut self.story;
+        world.run_for(ms(1));
+        let mut others = Vec::new();
+        for ended in world.take_ended() {
+            assert_eq!(ended.outcome, Outcome::Committed);
+            assert!(ended.trace.retries <= MAX_RETRIES, "one had {} retries", ended.trace.retries);
+            match self.open.remove(&ended.ticket) {
+                Some(client) => {
+                    self.commits += 1;
+                    self.submit(ended.node, client);
+                }
+                None => others.push(ended.ticket),
+            }
+        }
+        others
+    }
+
+    fn submit(&mut self, node: NodeId, client: usize) {
+        self.open.insert(self.story.submit(node, (self.body)(client)), client);
+    }
+}
+
+fn setup(nodes: usize) -> Setup {
+    Setup { thorough: false, ..Setup::new(nodes) }
+}
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// The crowd is parked under its berths, and keeps the ledger's wait queue full from there.
+#[test]
+fn writers_are_not_starved_by_backlogs_on_other_objects() {
+    let mut submitted = 0;
+    let mut crowd = Crowd::new(Story::with(setup(3)), |client| {
+        let booking = txn().add(&format!("berth {}", client % 3), 1);
+        submitted += 1;
+        if submitted < 1200 { booking } else { booking.add("ledger", 1) }.work(ms(5))
+    });
+    crowd.join((0..180).map(|client| NodeId(client / 3 % 3)));
+    crowd.run_for(seconds(20));
+    crowd.lets_commit(seconds(10), [(NodeId(0), txn().add("ledger", 1))]);
+    crowd.lets_commit(seconds(20), (0..400).map(|n| (NodeId(n % 3), txn().add("ledger", 1).work(ms(5)))));
+}
+
+#[test]
+fn a_quick_member_is_not_starved_by_long_bodies_on_slow_ones() {
+    let mut story = Story::with(setup(9));
+    let plain = story.plain_members();
+    plain[..4].iter().for_each(|&node| story.slow(node, ms(20)));
+    let mut crowd = Crowd::new(story, |_| txn().add("ledger", 1).work(ms(400)));
+    crowd.join(plain[..4].repeat(3));
+    crowd.run_for(seconds(20));
+    crowd.lets_commit(seconds(5), [(plain[4], txn().add("ledger", 1))]);
+    crowd.lets_commit(seconds(20), (0..400).map(|_| (plain[4], txn().add("ledger", 1))));
+}
+
+/// They write too much for the hub to run them.
+#[test]
+fn a_quick_member_is_not_starved_by_the_calls_of_a_slow_one() {
+    let mut story = Story::with(setup(9));
+    let plain = story.plain_members();
+    story.slow(plain[0], ms(80));
+    let mut crowd = Crowd::new(story, |_| txn().add("ledger", 1).work(ms(1)).padded_to(5000).calling("book"));
+    crowd.join([plain[0]; 100]);
+    crowd.run_for(seconds(20));
+    (0..20).for_each(|_| crowd.lets_commit(seconds(2), [(plain[1], txn().add("ledger", 1).padded_to(5000))]));
+}
+
+/// Six cranes have backlogs too, and the hub never has room for all whose shares have.
+#[test]
+fn a_storm_on_one_berth_ends_though_its_hub_stays_full() {
+    // Distant sites and long epochs only make the story cheap to run.
+    let mut setup = setup(48).spread(3, 8).with(|settings| {
+        settings.cell_size = Some(2);
+        settings.timing.widest_rtt = ms(16);
+        (settings.timing.epoch_interval, settings.timing.longest_epoch_interval) = (ms(20), ms(20));
+    });
+    setup.network.wide_rtt = ms(16);
+    let story = Story::with(setup);
+    let view = story.view();
+    let site_of_root = view.cells[view.cell_of(view.root).unwrap()].site;
+    let members = &view.cells.iter().find(|cell| cell.site != site_of_root).unwrap().members;
+    let mut boxes = 0;
+    let mut crowd = Crowd::new(story, |client| {
+        boxes += 1;
+        let crane =
+            if client < 2000 { txn() } else { txn().add(&format!("crane {}", (client - 2000) % 6), 1) };
+        crane.add(&format!("box {boxes}"), 1)
+    });
+    crowd.join([members[0]; 2000]);
+    crowd.join((0..3600).map(|n| members[n / 6 % 2]));
+    crowd.run_for(seconds(1));
+    crowd.lets_commit(seconds(14), (0..3000).map(|n| (members[n % 2], txn().add("berth", 1).work(ms(1)))));
+}
+
+/// Each client reads ten objects of its own, and then adds to the berth, with nothing declared. So it asks for
+/// reservations, and skips its hub's admission queue.
+#[test]
+fn those_that_skip_the_hubs_queue_do_not_keep_an_objects_share() {
+    let plan = |client| (0..10).map(move |step| format!("plan {client}.{step}"));
+    let mut story = Story::with(setup(3));
+    let writes = (0..400).map(|client| plan(client).fold(txn(), |all, step| all.set(&step, 1)));
+    let writes = Vec::from_iter(writes.map(|write| story.submit(NodeId(0), write)));
+    writes.into_iter().for_each(|write| _ = story.expect_commit(write));
+    story.run_for(seconds(1));
+    let mut crowd = Crowd::new(story, |client| {
+        plan(client).fold(txn().discover(), |walk, step| walk.read(&step)).add("berth", 1).work(ms(2))
+    });
+    crowd.trickle(ms(1), (0..400).map(|client| NodeId(client % 3)));
+    crowd.run_for(seconds(8));
+    crowd.lets_commit(seconds(20), [(NodeId(0), txn().add("berth", 1))]);
+}
+
+/// A body that has confirmed may not step back from the backlog that it then discovers.
+#[test]
+fn those_that_cannot_step_back_do_not_keep_an_objects_share() {
+    let mut crowd = Crowd::new(Story::with(setup(3)), |client| {
+        let ship = format!("ship {client}");
+        txn().read(&ship).reveal(&ship).discover().add("berth", 1).work(ms(1))
+    });
+    crowd.trickle(ms(1), [NodeId(0); 3000]);
+    crowd.run_for(seconds(5));
+    crowd.lets_commit(seconds(20), [(NodeId(0), txn().add("berth", 1))]);
+}
+
+#[test]
+fn light_turns_do_not_keep_a_members_window_from_a_larger_one() {
+    const BOXES: usize = 40_000;
+    let mut story = Story::with(setup(3));
+    let (hub, member) = story.hub_and_member();
+    for first in (0..BOXES).step_by(500) {
+        let boxes = (first..first + 500).fold(txn(), |all, n| all.set(&format!("box {n}"), 1));
+        story.commit(hub, boxes.padded_to(4000));
+    }
+    story.commit(hub, txn().set("chart", 1).padded_to(5000));
+    let mut boxes = (0..BOXES).cycle();
+    let mut crowd = Crowd::new(story, |_| {
+        txn().read(&format!("box {}", boxes.next().unwrap())).work(Duration::from_micros(800))
+    });
+    crowd.join([member; 6000]);
+    crowd.run_for(seconds(1));
+    crowd.lets_commit(seconds(5), [(member, txn().add("chart", 1))]);
+}
+
+/// Its node's threads are busy with bodies of 4 s. It waits for one after each confirmation, which outlasts any turn.
+fn confirm_on_a_busy_node(times: usize, has_rival: bool) {
+    let story = Story::with(setup(3));
+    let (other, member) = story.hub_and_member();
+    let mut crowd =
+        Crowd::new(story, |client| if client < 40 { txn().work(ms(4000)) } else { txn().add("berth", 1) });
+    crowd.trickle(ms(100), [member; 40]);
+    crowd.join(has_rival.then_some(other));
+    let body = (0..times).fold(txn().add("berth", 1), |body, _| body.reveal("berth"));
+    crowd.lets_commit(seconds(200), [(member, body)]);
+}
+
+#[test]
+fn a_body_that_confirms_on_a_busy_node_keeps_the_bound_on_retries() {
+    confirm_on_a_busy_node(5, true);
+}
+
+#[test]
+fn a_body_that_is_only_ever_revoked_keeps_the_bound_on_retries() {
+    confirm_on_a_busy_node(60, false);
+}
+
+/// The waiters are woken faster than their node runs them.
+#[test]
+fn old_waiters_do_not_starve_a_newer_transaction() {
+    let mut story = Story::with(setup(3).with(|settings| settings.limits.open_txns = 64));
+    let (hub, member) = story.hub_and_member();
+    (0..2000).for_each(|_| {
+        _ = story.submit(member, txn().work(ms(1)).await_value("tide", -1..=-1).waking_after(ms(10)))
+    });
+    story.run_for(seconds(5));
+    let mut crowd = Crowd::new(story, |_| txn().add("tide", 1));
+    crowd.join([hub]);
+    crowd.run_for(seconds(3));
+    (0..5).for_each(|_| crowd.lets_commit(seconds(10), [(member, txn().read("tide").add("logbook", 1))]));
+}
+
+#[test]
+fn a_storm_of_undeclared_bodies_has_no_more_aborts_than_commits() {
+    let mut story = Story::with(setup(5));
+    let (_, member) = story.hub_and_member();
+    let moor = |n: usize| {
+        txn().discover().add("berth", 1).add(&format!("crane {}", n % 50), 1).work(Duration::from_micros(50))
+    };
+    let storm = Vec::from_iter((0..3000).map(|n| story.submit(member, moor(n))));
+    let aborts: u32 = storm.into_iter().map(|ticket| story.expect_commit(ticket).runs - 1).sum();
+    assert!(aborts <= 3000, "3000 commits had {aborts} aborts");
+}
