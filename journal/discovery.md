@@ -158,12 +158,12 @@ A retry is a run beyond the first, or a turn taken away. Once failures stop ther
 
 1. **A handoff fell** with the turn before it. Only a first try takes handoffs, so this happens once at most.
 2. **The turn was revoked.** Each revocation earns a longer deadline. The third deadline, and every one from the fifth retry on,
-   outlasts the body's time limit and its longest wait for a thread, so the body ends, fails or stands aside first. Later retries never have this cause.
+   outlasts the body's time limit and its longest wait for a thread, so the body ends, fails or stands aside first. Only one that [waits anew after each confirmation](bugs/60-confirming-body-is-retried-without-end.md) can outlast that.
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
 4. **A long body held up its thread**, while it was suspended there. [It starts over](running-bodies.md#a-run-cannot-change-threads), and at its sixth retry takes the token, and a thread to itself.
 5. **It waited for its member's [budget](large-values.md)**, and lost its run meanwhile. It then keeps its share, so this happens once at most.
 
-So a body that never strays, and is never held up, has 4 retries at most. One that strays and comes to its sixth gives up everything, and queues for
+So a body that never strays, and is never held up, has 4 retries at most. Any that comes to its sixth, whatever the cause, gives up everything, and queues for
 the token. The holder's requests are admitted at the root, and pin their objects on the way down. No vertex admits a writer
 of a pinned object, so nothing that the holder has read can change. Those who wait for it claim nothing, so it never waits for them. That run commits. The published bound of 8 leaves two to spare, and the simulator's random runs assert it.
 
@@ -183,4 +183,17 @@ failures, a request waits at most for these, each of them finite:
 
 So a declared transaction that meets no reservation, pin or separate tour waits O(*nt*) at each of the three levels, and usually one lap or
 nothing. A body that discovers *m* objects makes at most *m* + 1 requests a run, in at most 9 runs. The token goes to the oldest, so
-it adds at most *n* holders' runs. The rows on rests and tours are as the sweep had them: [the ring](ring.md) and [slow members](slow-members.md) have today's rules. These are worst cases, and far from tight: they show that nobody starves, and no more.
+it adds at most *n* holders' runs. The rows on rests and tours are as the sweep had them: [the ring](ring.md) and [slow members](slow-members.md) have today's rules. These are worst cases, and far from tight.
+
+That argument left out most of the queues, and [bugs 57 to 66](bugs/README.md) were in those. Here is each place where a transaction waits, who may pass it there, and why that ends.
+
+| It waits for | In the order of | Who may pass | Why that ends |
+|---|---|---|---|
+| A place at its member | Age, since its last waking | Older ones | They are finitely many |
+| An object's share, at member or hub | Age; the shares take turns | Guests | They are not counted against it |
+| The hub's window | Age; the members take turns, and alternate with those who waited for a share | Urgent requests | Each transaction's first request queues too, so they drain |
+| Room in its object's wait queue, parked | Cell by cell, oldest first | Those parked elsewhere, or not at all | After a hundred trips, one joins for each that has passed |
+| A slow member's visit | Age | Quick members | A visit comes after each rest, however busy the object |
+| Its member's window of bytes | As they came | Light turns | They take no room |
+
+A transaction with a deadline is an exception: once it is about to miss it, it goes last.

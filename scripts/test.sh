@@ -36,7 +36,9 @@ if grep -E 'harbor-(bench|sim|workload) |harbor(-[a-z]+)* v.*\[.*(faults|simulat
     exit 1
 fi
 wait
-cargo test --package harbor-stm-cli --no-default-features --locked
 
-cargo test --workspace --locked --no-fail-fast
+# A program of tests that hangs is ended. By then it has named the test that "has been running for over 60 seconds".
+limited=(--config 'target."cfg(all())".runner = "timeout --verbose --foreground --kill-after 10s 40m"')
+cargo test "${limited[@]}" --package harbor-stm-cli --no-default-features --locked
+cargo test "${limited[@]}" --workspace --locked --no-fail-fast
 scripts/test-python.sh

@@ -43,7 +43,7 @@ macro_rules! caught {
         /// named here, so skewed ones, `log/shared_flushes.rs`,
         /// `cancelled_handoffs.rs`, `procedures.rs` and `waiting.rs` hunt those.
         const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SpareFollowers | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::HostExpiredCall
-            | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::TellFencedOnce => {} };
+            | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::TellFencedOnce | Bug::AnswerWaiterEarly => {} };
     };
 }
 
@@ -61,6 +61,7 @@ caught! {
     rerunning_a_call_that_the_hub_has_run: RerunHostedCall => APPLIED_TWICE,
     waiting_on_threads: WaitOnThreads => &["Failed(TimeLimit) with no excuse"],
     refusing_for_no_reason: RefuseHalf => &["with no excuse"],
+    never_giving_up: NeverGiveUp => &["does not give up"],
     overfilling_an_epoch: OverfillEpoch => &["an epoch is over the limit"],
     never_splitting_a_packet: NeverSplit => &["a frame is over the limit"],
     writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
@@ -85,6 +86,11 @@ fn losing_a_wake_up() {
     for bug in [Bug::LoseWatchedCopy, Bug::WakeOnlyOne, Bug::SleepThroughLostSession] {
         is_caught(bug, Skew::Waiting, &["a wake-up is lost"]);
     }
+}
+
+#[test]
+fn answering_a_woken_reader_with_no_record() {
+    is_caught(Bug::AnswerWaiterEarly, Skew::Waiting, &["a level has fallen"]);
 }
 
 #[test]

@@ -309,7 +309,7 @@ impl LocalMember {
         self.expire_offers(cx);
         self.time_bodies(cx);
         self.stop_slow_borrowers(cx);
-        if self.lease.wait(elapsed, cx.settings.timing.give_up_after) {
+        if !cx.planted(Bug::NeverGiveUp) && self.lease.wait(elapsed, cx.settings.timing.give_up_after) {
             self.test_cluster(cx, is_led);
         }
         if self.lease.has_run_out() {

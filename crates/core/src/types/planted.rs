@@ -28,12 +28,15 @@ pub enum Bug {
     WaitOnThreads,
     RefuseHalf,
     OverfillEpoch,
+    NeverGiveUp,
     // Waiting
     /// A hub does not fetch again what its waiters have read.
     LoseWatchedCopy,
     WakeOnlyOne,
     SleepThroughLostSession,
     TellFencedOnce,
+    /// A woken transaction that writes nothing is acknowledged with no record.
+    AnswerWaiterEarly,
     // Snapshots
     AnswerAtWatermark,
     MixSnapshotWithTable,

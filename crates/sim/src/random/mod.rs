@@ -9,16 +9,18 @@
 //! | No body sees an inconsistent state | shadows, in `clients/job.rs` |
 //! | At most one writable version | every step, in `world/writable.rs` |
 //! | No doubt and no refusal on a node that stays with the majority | each answer, in `judge.rs` |
+//! | A node that is cut off gives up in time | `isolated.rs` |
 //! | Once faults stop, all commits within `MAX_RETRIES` | a last wave of traffic, in `trial.rs` |
 //! | No frame, queue or epoch is over its limit | every step, in `world/bytes.rs` |
 //! | `OutOfMemory` at the memory limit, and only there | `memory.rs` |
 //! | Redis clients: all of the above as they see it, `WATCH`, and tokens | their own history, in `redis/` |
 //! | A call of a procedure takes effect once, wherever it runs | the history, in three runs of eleven |
-//! | No wake-up is lost, and each item is taken once | `waiting.rs`, with [`Skew::Waiting`] |
+//! | No wake-up is lost, and each item is taken once; what a waiter reads is current and durable | `waiting.rs`, with [`Skew::Waiting`] |
 //! | With too many disks lost, no wrong answer | [`Severity::Beyond`] |
 
 mod chaos;
 pub(crate) mod dice;
+mod isolated;
 mod judge;
 mod membership;
 mod memory;

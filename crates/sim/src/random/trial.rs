@@ -3,6 +3,7 @@
 use super::Passed;
 use super::chaos::Chaos;
 use super::dice::Dice;
+use super::isolated::Isolated;
 use super::judge::Judge;
 use super::memory::Memory;
 use super::plan::{self, Severity, Skew};
@@ -30,6 +31,7 @@ pub(super) struct Trial {
     clients: Clients,
     traffic: Traffic,
     chaos: Chaos,
+    isolated: Isolated,
     snapshots: Snapshots,
     memory: Option<Memory>,
     redis: Option<Redis>,
@@ -70,6 +72,7 @@ impl Trial {
         Trial {
             settings: setup.settings.clone(),
             severity,
+            isolated: Isolated::new(&setup.settings.timing),
             clients: Clients::new(&traffic.workload, seed),
             snapshots: Snapshots::new(rng.fork(), traffic.workload.objects, traffic.shadowed),
             // What the Redis clients write would blur the point at which the memory is full.
@@ -462,6 +465,7 @@ impl Trial {
                 // A node that comes back is most likely to be wrong in its first moments.
                 self.add_wave(2 * self.settings.timing.widest_rtt + ms(5), 30);
             }
+            self.isolated.look(&self.world);
             self.chaos.tend(&mut self.world);
             let memory = self.memory.as_ref();
             let judge =

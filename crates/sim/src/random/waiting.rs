@@ -28,6 +28,8 @@ pub(super) struct Waiting {
     open: BTreeMap<Ticket, Plan>,
     /// The least and the most that each object may hold, by the answers so far.
     bounds: BTreeMap<&'static str, (i64, i64)>,
+    /// For each level: when callers were told of it, and how high it was.
+    told: BTreeMap<&'static str, Vec<(Time, i64)>>,
     /// What the last snapshot showed, if it has committed.
     survey: Option<Txn>,
 }
@@ -64,9 +66,9 @@ fn names() -> impl Iterator<Item = &'static str> {
 
 impl Waiting {
     pub fn new(mut rng: Rng, value_bytes: usize) -> Waiting {
-        let (due, open, survey) = Default::default();
+        let (due, open, told, survey) = Default::default();
         let bounds = names().map(|name| (name, (0, 0))).collect();
-        Waiting { stocks: rng.usize(1..=STOCKS.len()), value_bytes, rng, due, open, bounds, survey }
+        Waiting { stocks: rng.usize(1..=STOCKS.len()), value_bytes, rng, due, open, bounds, told, survey }
     }
 
     /// Plans up to `most` transactions within `span`, from some of `nodes`.
@@ -149,6 +151,13 @@ impl Waiting {
             return;
         };
         let is_certain = ended.outcome == Outcome::Committed;
+        match goal {
+            Goal::Add(name, amount) if is_certain && LEVELS.contains(&name) => {
+                self.check_level(ended, name, body.saw(name), amount)
+            }
+            Goal::AtLeast(name, _) if is_certain => self.check_level(ended, name, body.saw(name), 0),
+            _ => {}
+        }
         let changes = match goal {
             _ if !is_certain
                 && !matches!(ended.outcome, Outcome::Lost | Outcome::Failed(Failure::Unknown)) =>
@@ -169,6 +178,18 @@ impl Waiting {
             *least += if is_certain { amount } else { amount.min(0) };
             *most += if is_certain { amount } else { amount.max(0) };
         }
+    }
+
+    /// A level never falls. So a transaction finds it at least as high as anybody was told before it began.
+    fn check_level(&mut self, ended: &Ended<Job>, name: &'static str, found: i64, added: i64) {
+        let told = self.told.entry(name).or_default();
+        let higher = told.iter().find(|&&(at, level)| at < ended.submitted_at && level > found);
+        assert!(
+            higher.is_none(),
+            "a level has fallen: {:?} found {name} at {found}, after {higher:?}",
+            ended.ticket
+        );
+        told.push((ended.ended_at, found + added));
     }
 
     /// Whether it may stay open for ever, if its condition does not hold.

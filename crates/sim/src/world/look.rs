@@ -50,6 +50,11 @@ impl<B: Body> World<B> {
         !self.network.is_cut(a, b) && !self.network.is_cut(b, a)
     }
 
+    /// Whether partitions lie between the two, in both directions.
+    pub fn are_parted(&self, a: NodeId, b: NodeId) -> bool {
+        self.network.is_cut(a, b) && self.network.is_cut(b, a)
+    }
+
     /// What faults add to a packet's way between the two.
     pub fn slowness_between(&self, a: NodeId, b: NodeId) -> Duration {
         if a == b { Duration::ZERO } else { self.network.slowness(a) + self.network.slowness(b) }

@@ -1,0 +1,13 @@
+# 68. A waiter that wakes now and then never learns that its node is cut off
+
+**Status:** fixed
+
+**How it showed.** A waiter with `wake_after` of 5 s was cut off together with its hub. Ten minutes later it still ran on the old value.
+
+**Cause.** Only a transaction that is 8 s old is failed, and each waking reset its age.
+
+**Fix.** Its time counts from when it was first submitted, whether it is asleep or awake when the node looks (`Txn::patient_since`). One that has gone on to write still gets the whole time to learn its fate.
+
+**Test.** `a_waiter_that_wakes_now_and_then_learns_that_its_node_is_cut_off` in `crates/sim/tests/waiting.rs`, with alarms from 1 ms to 5 s. Without the fix it is never told.
+
+**Cost.** None known.
