@@ -37,14 +37,14 @@ Tests are in `crates/redis/tests/redis/scripts.rs`: **A** is `the_published_atta
 | CVE-2025-49844 | A collection in mid-parse frees the chunk's name | No: scripts cannot load code, and the collector is stopped while we compile | | A, B |
 | CVE-2025-46819 | The count of `=` in a long bracket overflows | No: it needs 2 GiB of text, and a script has 128 KiB | | A |
 | Lua: a chunk with too many lines, or a table of over 2^30 items | Counts overflow | No: 128 KiB of text, 64 MiB of memory | | `nor_past_the_limits...` |
-| CVE-2024-46981 | A script steers the collector, and its state is then closed | No: there is no `collectgarbage` or `newproxy`, so no finalizer | | A, B |
+| CVE-2024-46981 | A script steers the collector, and its state is then closed | No: `collectgarbage` steers nothing, and there is no `newproxy`, so no finalizer | | A, B |
 | CVE-2025-46818, 2022-24735, 2022-24736 | A script changes what another user's script will run | No: each has globals of its own, no `getfenv` or `setfenv`, and no shared metatable within reach | | A, B |
 | CVE-2015-4335 | Crafted bytecode | No: only text is compiled | | B |
 | CVE-2022-0543 | `package.loadlib` left in | No | | B |
 | CVE-2015-8080, 2018-11219, 2020-14147 | `struct` | No: absent | | A |
 | CVE-2018-11218 | `cmsgpack` overflows Lua's stack | No: ours is safe Rust, and bounds its results and their depth | | A, `nor_overflows_a_stack` |
 | CVE-2024-31449 | `bit.tohex` | No: ours is safe Rust | | A |
-| CVE-2022-24834 | Heap overflows in `cjson` and `cmsgpack` | No: ours are safe Rust | | A |
+| CVE-2022-24834 | Heap overflows in `cjson` and `cmsgpack` | No: ours are safe Rust, but for a call of `strtod` on a copy | | A |
 | CVE-2021-32626 | Converting replies overflows Lua's stack | No: `mlua` checks for room, and nesting is bounded | | A, `nor_overflows_a_stack` |
 | CVE-2021-32672, 2020-24370, 2019-6706 | Redis's debugger; `debug` | No: absent | | B |
 | CVE-2021-43519 | Coroutines overflow the C stack | No: absent | | B |

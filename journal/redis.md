@@ -78,7 +78,7 @@ any node, a script, a `RENAME` or the library wakes it, and a receipt of `ONCE` 
 - **Cancelling is not enough when a client hangs up.** A cancel ends a wait, but a run that is already on its way takes the item. So the body also looks, after its pop. Without that look, 4 of 100 simulated runs lost an item.
 - **The session still awaits the outcome,** because a client that has closed only its own half can read an item that was taken just before.
 - **It never shares a pipeline's transaction.** A first try among the other commands would save a commit when there is an item, but a nil there would have to undo the commands after it. So pipelined pops are no quicker than single ones.
-- A socket is not read while its pop waits. A client that then fills it, and closes it, is not noticed until its kernel gives up.
+- **The socket is read while its pop waits,** since a close arrives only behind all that was sent before it ([bug 14](bugs/14-closed-connection-takes-item.md)).
 
 ## Applications
 Each was run first on Redis 7.0.15, with the same script. [The manual](../docs/redis.md#applications) has the results. We had picked Dramatiq for the tests, and it passed 53 tasks.
@@ -102,7 +102,7 @@ A hook every 100 instructions is not a time limit by itself. These get past it, 
 | A result whose 30 tables share parts, and unfold to 2^30 | Results and JSON are charged as they are built |
 
 The one crate that we found with cjson's own C code binds another Lua wrapper; the others are thin layers over
-`serde_json`, and we did not try them. So `serde_json` parses, and a short writer of ours follows cjson's habits.
+`serde_json`, and we did not try them. We parsed with `serde_json` at first, but it is stricter than cjson. So a short reader and a short writer of ours follow cjson's habits.
 `bit` and `cmsgpack` are Rust too, the latter on `rmp`, and are compared with Redis's on random numbers and random bytes.
 
 ## Expiry

@@ -17,7 +17,7 @@ that had changed. Whatever broke a promise is fixed, with a test that failed fir
 
 ## Left as it is, and documented
 - A command that finds no memory is run once more, in a new transaction with its own bound on retries.
-- A read-only user's `WATCH` misses a key that comes and goes. Placeholders would let such a user fill the memory.
+- A read-only user's `WATCH` misses a key that comes and goes. Placeholders would let such a user fill the memory. [Fixed since](bugs/18-read-only-watch.md).
 - A library scan leaves out a key that is past its time, though a renewal may be under way.
 - A type that wraps only itself overflows the stack on another type's value. `Pending::wait` panics in a callback.
 

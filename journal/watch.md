@@ -85,6 +85,9 @@ A client that timed out left its turn in the wait queue, and joined again at the
 
 Ending a dead turn at once did not help: its objects must still travel to it. Now timeouts cost a loop little. But every wait is longer than before, by the second epoch in each turn.
 
+The 500 ms were at first for a whole loop, and for every client. Now they are for each attempt that the turn itself lost ([bug 69](bugs/69-watch-loop-on-large-collection.md)),
+and a slow client that comes back gets more ([bug 70](bugs/70-watch-loops-lose-for-ever.md)).
+
 ### An `EXEC` that is sent again
 `TRYAGAIN` ended the attempt, and our own advice was to send the command again: the block then ran unguarded. Answering nil would have hidden the outage, and is no answer to `UNKNOWN`.
 So the connection keeps its marks until the client begins anew. A pooled connection may thereby fail one unrelated block after an error.

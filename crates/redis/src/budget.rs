@@ -3,7 +3,7 @@
 //!
 //! A request of a few bytes can ask for 64 MiB, and thousands of transactions may be open. A body cannot wait for
 //! room while it holds its keys. So one that finds none gives up, having changed nothing, and its connection waits
-//! until it has room for anything. That happens once at most.
+//! until it has room for anything. That happens once at most, or once each time that a pop is woken.
 
 use crate::limits;
 use parking_lot::Mutex;
@@ -28,7 +28,7 @@ impl Budget {
         Budget { shared: shared.clone(), taken: Mutex::default() }
     }
 
-    /// Makes its part enough for `bytes`. A body never gives any back, for it may be run again.
+    /// Makes its part enough for `bytes`. A body gives none back unless it goes to sleep, for it may be run again.
     pub fn grow_to(&self, bytes: usize) -> harbor::Result<()> {
         let mut taken = self.taken.lock();
         let lacking = borrowed(bytes).saturating_sub(taken.as_ref().map_or(0, |had| had.num_permits()));

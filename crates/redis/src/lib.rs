@@ -28,6 +28,7 @@ mod commands;
 mod error;
 mod keyspace;
 mod limits;
+mod quota;
 mod resp;
 mod server;
 mod session;

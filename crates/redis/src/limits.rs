@@ -29,17 +29,24 @@ pub const SHARED_BODY_BYTES: usize = 1024 * MIB;
 pub const PENDING_WRITE_BYTES: usize = 2 * harbor::MAX_WRITE_BYTES;
 /// With more than this unsent, a connection's commands wait for the client to read...
 pub const UNSENT_BYTES: usize = 64 * MIB;
-/// ...for this long, and then it is closed.
+/// ...and it is closed if it takes this long to read `UNSENT_STEP` of it.
 pub const UNSENT_TIME: Duration = Duration::from_secs(10);
+pub const UNSENT_STEP: usize = MIB;
+/// What a client may send while its pop waits. Its close would be hidden behind any more.
+pub const AHEAD_BYTES: usize = 64 * MIB;
 /// What any connection may buffer, whatever the others do.
 pub const OWN_BUFFER_BYTES: usize = 128 << 10;
-/// What all connections together may buffer beyond that.
+/// What all connections together may buffer beyond that. Those that want more wait, but for one...
 pub const SHARED_BUFFER_BYTES: usize = 1024 * MIB;
+/// ...which is closed if it sends nothing for this long.
+pub const PASS_TIME: Duration = Duration::from_secs(10);
 /// A `MATCH` or `KEYS` pattern.
 pub const GLOB_BYTES: usize = 1024;
 
 /// Pipelined commands share a transaction until they are this many, or have this many keys...
 pub const BATCH_SIZE: usize = 512;
+/// ...or are likely to need this many parts of collections, beyond which no more are guessed...
+pub const BATCH_PARTS: usize = 4 * BATCH_SIZE;
 /// ...or have written and answered this much...
 pub const BATCH_BYTES: usize = 4 * MIB;
 /// ...or have run this long.
@@ -61,8 +68,12 @@ pub const SCRIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
 
 /// A `WATCH` on a missing key holds for at least half of this. After that its `EXEC` may fail without cause.
 pub const PLACEHOLDER_LEASE: Duration = Duration::from_secs(600);
-/// How long, in all, a `WATCH` turn waits for its client...
+/// The placeholders that a node's read-only users may leave at once, and again in each lease. Beyond that they wait.
+pub const READ_ONLY_PLACEHOLDER_BYTES: usize = 16 * MIB;
+/// How long a `WATCH` turn waits for its client in one attempt...
 pub const TURN_WAIT: Duration = Duration::from_millis(500);
+/// ...or twice as long as an attempt that failed has taken, up to this, which is within a body's time...
+pub const LONGEST_TURN_WAIT: Duration = Duration::from_secs(4);
 /// ...and for that client's commands on other keys, whose commits may be slow through no fault of its own.
 pub const TURN_WAIT_ASIDE: Duration = Duration::from_secs(2);
 /// The keys that one connection watches.

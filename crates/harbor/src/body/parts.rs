@@ -32,6 +32,15 @@ impl Parts for Tx {
         self.fetch(wanted.iter().map(|(id, mode)| (id.key(), *mode)))
     }
 
+    fn guess_parts(&mut self, wanted: &[(PartId, Mode)]) -> Result<()> {
+        self.guess(wanted.iter().map(|(id, mode)| (id.key(), *mode)))
+    }
+
+    fn peek_part(&mut self, id: PartId, mode: Mode) -> Result<Option<Bytes>> {
+        self.guess_parts(&[(id, mode)])?;
+        self.peek(id.key())
+    }
+
     fn has_part_at_hand(&self, id: PartId) -> bool {
         self.holds(id.key())
     }

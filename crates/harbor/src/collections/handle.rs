@@ -26,7 +26,7 @@ impl CollectionHandle {
         let mut wanted = Vec::new();
         touches.iter().for_each(|&touch| self.hints.foresee(&self.key, touch, &mut wanted));
         if !wanted.is_empty() {
-            tx.fetch(wanted.iter().map(|(id, mode)| (id.key(), *mode)).chain([(self.as_key(), Mode::Read)]))?;
+            tx.guess(wanted.iter().map(|(id, mode)| (id.key(), *mode)).chain([(self.as_key(), Mode::Read)]))?;
         }
         match tx.live(self.as_key(), mode)? {
             Some((Envelope { kind, .. }, _)) if kind != self.kind => {

@@ -6,6 +6,7 @@ use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
 use super::path::{Path, Shape, Step, Target};
 use super::root::{Holding, Root};
 use crate::error::Result;
+use harbor_core::Format;
 use harbor_core::client::{Failure, Mode};
 use std::ops::Range;
 
@@ -16,7 +17,7 @@ const INNER_BYTES: usize = 2 << 10;
 /// A map stays in its root for as long as a Redis hash stays in order, and for as long as one leaf would do.
 const SMALL_MAP_ENTRIES: usize = 128;
 const SMALL_MAP_BYTES: usize = 20 << 10;
-/// Two keys must differ within so many bytes, for an inner node has to tell them apart.
+/// An inner node tells keys apart by so many bytes. Keys that share more [tie](is_tie), which only a ranked map allows.
 const SEPARATOR_BYTES: usize = 128 << 10;
 
 #[derive(Clone)]
@@ -70,9 +71,38 @@ impl Tree {
 
     /// Reads every node on the way to a leaf.
     pub fn find(&self, parts: &mut dyn Parts, place: Target, mode: Mode) -> Result<(Path, Node)> {
+        if let (Shape::Ranked, Target::Key(key)) = (self.shape, place)
+            && is_tie(key)
+        {
+            return self.find_among_ties(parts, key, mode);
+        }
+        self.descend(parts, place, mode)
+    }
+
+    /// A binary search, by rank, of the leaves that the inner nodes cannot tell apart.
+    fn find_among_ties(&self, parts: &mut dyn Parts, key: &[u8], mode: Mode) -> Result<(Path, Node)> {
+        let end_of = |(path, leaf): &(Path, Node)| path.before + leaf.len();
+        let mut found = self.descend(parts, Target::Below(&key[..=SEPARATOR_BYTES]), mode)?;
+        let mut end = end_of(&self.descend(parts, Target::Key(key), mode)?);
+        while end_of(&found) < end {
+            let rank = end_of(&found).midpoint(end);
+            let middle = self.descend(parts, Target::Rank(rank), mode)?;
+            if !(middle.0.before..end_of(&middle)).contains(&rank) {
+                return Err(malformed());
+            }
+            if middle.1.entry(0)?.0 <= key {
+                found = middle;
+            } else {
+                end = middle.0.before;
+            }
+        }
+        Ok(found)
+    }
+
+    fn descend(&self, parts: &mut dyn Parts, place: Target, mode: Mode) -> Result<(Path, Node)> {
         let inner_mode = self.inner_mode(mode);
         if let Some((path, id)) = self.guess(place).zip(self.root.id()) {
-            parts.prefetch_parts(&Vec::from_iter(path.wanted(id, inner_mode, mode)))?;
+            parts.guess_parts(&Vec::from_iter(path.wanted(id, inner_mode, mode)))?;
         }
         let mut path = Path::default();
         loop {
@@ -109,7 +139,7 @@ impl Tree {
                 parts.set_part(self.part(number), None)?;
                 parent.splice(at..at + 1, [])
             } else if new.is_overfull(self.usual_bytes(&new)) {
-                let mut pieces = self.split(&new)?;
+                let mut pieces = self.split(parts, &new)?;
                 pieces[0].0 = least;
                 // The outermost piece keeps the number, so that a hint at the edge of a queue stays good.
                 let (heir, mut named) =
@@ -172,11 +202,12 @@ impl Tree {
             top = child.with_fences((&[], &[])).with(|header| header.named = named);
         }
         let is_few = top.len() <= SMALL_MAP_ENTRIES && top.size() <= SMALL_MAP_BYTES;
-        if self.shape != Shape::Sequence && top.is_leaf() && (is_few || !top.is_overfull(MAP_LEAF_BYTES)) {
+        let is_small = (is_few || !top.is_overfull(MAP_LEAF_BYTES)) && self.root.can_hold(&top);
+        if self.shape != Shape::Sequence && top.is_leaf() && is_small {
             return self.make_small(parts, top, if self.is_counted() { 0 } else { TALLIES });
         }
         while top.is_overfull(self.usual_bytes(&top)) {
-            let pieces = self.split(&top)?;
+            let pieces = self.split(parts, &top)?;
             if self.root.is_small() {
                 self.root.set(Holding::Large(parts.fresh_id()));
                 let first =
@@ -211,17 +242,19 @@ impl Tree {
     }
 
     /// Each piece, with the least key that belongs in it.
-    fn split<'a>(&self, node: &'a Node) -> Result<Vec<(&'a [u8], Node)>> {
+    fn split<'a>(&self, parts: &dyn Parts, node: &'a Node) -> Result<Vec<(&'a [u8], Node)>> {
         let (runs, keys) =
             (node.runs(self.usual_bytes(node)), Vec::from_iter(node.iter().map(|(key, _)| key)));
         let mut bounds = vec![node.fences().0];
         for run in &runs[1..] {
             let Some(&[before, least]) = keys.get(run.start - 1..=run.start) else { return Err(malformed()) };
             let common = std::iter::zip(before, least).take_while(|(a, b)| a == b).count();
-            if node.is_leaf() && common >= SEPARATOR_BYTES {
+            let may_tie = self.shape == Shape::Ranked && parts.may_store(Format::FIXES);
+            if node.is_leaf() && common >= SEPARATOR_BYTES && !may_tie {
                 return Err(Failure::TooLarge.into());
             }
-            bounds.push(least.get(..=common).filter(|_| node.is_leaf()).unwrap_or(least));
+            bounds
+                .push(least.get(..=common.min(SEPARATOR_BYTES)).filter(|_| node.is_leaf()).unwrap_or(least));
         }
         bounds.push(node.fences().1);
         let is_fenced = self.shape == Shape::Plain && node.is_leaf();
@@ -303,13 +336,18 @@ impl Tree {
         Child { number, count: if self.is_counted() { node.count() } else { 0 } }.encode()
     }
 
-    fn usual_bytes(&self, node: &Node) -> usize {
+    pub fn usual_bytes(&self, node: &Node) -> usize {
         match self.shape {
             _ if !node.is_leaf() => INNER_BYTES,
             Shape::Sequence => QUEUE_LEAF_BYTES,
             Shape::Plain | Shape::Ranked => MAP_LEAF_BYTES,
         }
     }
+}
+
+/// Whether a separator this long may have been cut short. Then keys that begin with it may lie on both its sides.
+pub(super) fn is_tie(separator: &[u8]) -> bool {
+    separator.len() > SEPARATOR_BYTES
 }
 
 /// The `nth` name that a node gives out. It is never one of the fixed numbers, but it may be taken.

@@ -138,10 +138,33 @@ impl RawMap {
         self.0.read(parts, &Query::of_ranks(ranks))
     }
 
-    /// All the entries of the leaf where `key` belongs. There is one at least, unless the map is empty.
-    pub fn neighbours(&self, parts: &mut dyn Parts, key: &[u8]) -> Result<Vec<(Bytes, Bytes)>> {
-        let (_, leaf) = self.0.find(parts, Target::Key(key), Mode::Read)?;
-        Ok(leaf.shared(0..leaf.len()).collect())
+    /// Draws up to `count` entries, perhaps some twice, in one trip for each level of the tree.
+    ///
+    /// Each draw goes down by random children. If it is `fair`, it is given up at a thin node as often as that node is
+    /// thin, so that every entry is about as likely as any other.
+    pub fn draw(&self, parts: &mut dyn Parts, count: usize, fair: bool) -> Result<Vec<(Bytes, Bytes)>> {
+        let (mut dice, mut drawn) = (fastrand::Rng::with_seed(parts.draw()), Vec::new());
+        let mut numbers = vec![TOP; count];
+        for _ in 0..=self.0.load(parts, TOP, Mode::Read)?.header.height {
+            if !self.is_small() {
+                parts.prefetch_parts(&Vec::from_iter(
+                    numbers.iter().map(|&number| (self.0.part(number), Mode::Read)),
+                ))?;
+            }
+            for number in std::mem::take(&mut numbers) {
+                let node = self.0.load(parts, number, Mode::Read)?;
+                if fair && number != TOP && dice.usize(..self.0.usual_bytes(&node) / 2) >= node.size() {
+                    continue;
+                }
+                let at = dice.usize(..node.len().max(1));
+                if node.is_leaf() {
+                    drawn.extend(node.shared(at..at + 1));
+                } else {
+                    numbers.extend(node.children().nth(at).map(|(_, child)| child.number));
+                }
+            }
+        }
+        Ok(drawn)
     }
 
     fn set(&mut self, parts: &mut dyn Parts, key: &[u8], value: Option<&[u8]>) -> Result<Option<Bytes>> {
@@ -185,15 +208,25 @@ impl RawMap {
 
     /// The leaf of `key`, if the hints lead to it. The rest of the path is only a guess.
     fn shortcut(&self, parts: &mut dyn Parts, key: &[u8], mode: Mode) -> Result<Option<(Path, Node)>> {
-        Ok(self.guess_leaf(parts, Target::Key(key), mode)?.filter(|(_, leaf)| leaf.covers(key)))
+        self.guess_leaf(parts, Target::Key(key), mode, |leaf| leaf.covers(key))
     }
 
-    /// Any leaf that exists is in the tree, for a map of this shape deletes its nodes at once.
-    fn guess_leaf(&self, parts: &mut dyn Parts, place: Target, mode: Mode) -> Result<Option<(Path, Node)>> {
+    /// The leaf that the hints suggest, if it `fits`. Any leaf that exists is in the tree, for a map of this shape
+    /// deletes its nodes at once.
+    fn guess_leaf(
+        &self,
+        parts: &mut dyn Parts,
+        place: Target,
+        mode: Mode,
+        fits: impl Fn(&Node) -> bool,
+    ) -> Result<Option<(Path, Node)>> {
         let (Shape::Plain, Holding::Large(_)) = (self.0.shape, &self.root().content) else { return Ok(None) };
         let Some(path) = self.0.guess(place) else { return Ok(None) };
-        let leaf = parts.part(self.0.part(path.leaf), mode)?.map(Node::parse).transpose()?;
-        Ok(leaf.filter(Node::is_leaf).map(|leaf| (path, leaf)))
+        let id = self.0.part(path.leaf);
+        let leaf = parts.peek_part(id, mode)?.map(Node::parse).transpose()?;
+        let Some(leaf) = leaf.filter(|leaf| leaf.is_leaf() && fits(leaf)) else { return Ok(None) };
+        parts.part(id, mode)?;
+        Ok(Some((path, leaf)))
     }
 
     /// Answers a short range from one leaf, or from two that adjoin, if the hints lead to them.
@@ -201,14 +234,14 @@ impl RawMap {
         let (mut found, mut start, mut end) = (Vec::new(), query.start.to_vec(), query.end.map(Vec::from));
         for _ in 0..2 {
             let rest = Query { start: &start, end: end.as_deref(), ranks: 0..usize::MAX, ..*query };
-            let Some((_, leaf)) = self.guess_leaf(parts, rest.origin(), Mode::Read)? else { break };
-            let (has_start, has_end) = (leaf.reaches_down_to(rest.start), leaf.reaches_up_to(rest.end));
-            let (low, high) = leaf.fences();
             let is_forward = query.direction == Direction::Forward;
+            let sides = |leaf: &Node| (leaf.reaches_down_to(rest.start), leaf.reaches_up_to(rest.end));
             // It must have the range's near side, and its far fence must be exact, for the next leaf begins there.
-            if !(if is_forward { has_start } else { has_end }) || !leaf.has_exact_fences() {
-                break;
-            }
+            let fits = |leaf: &Node| {
+                (if is_forward { sides(leaf).0 } else { sides(leaf).1 }) && leaf.has_exact_fences()
+            };
+            let Some((_, leaf)) = self.guess_leaf(parts, rest.origin(), Mode::Read, fits)? else { break };
+            let ((has_start, has_end), (low, high)) = (sides(&leaf), leaf.fences());
             rest.collect(&leaf, 0, &mut found);
             if found.len() == query.limit || has_start && has_end {
                 return Ok(Some(found));

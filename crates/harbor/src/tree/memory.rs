@@ -4,6 +4,7 @@ use super::garbage;
 use super::parts::{PartId, Parts};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
+use harbor_core::Format;
 use harbor_core::client::{Failure, MAX_OBJECT_BYTES, Mode};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,6 +56,10 @@ impl Parts for MemoryParts {
         self.read.extend(wanted.iter().map(|(id, _)| *id));
         self.trips += usize::from(self.read.len() > before);
         Ok(())
+    }
+
+    fn may_store(&self, _format: Format) -> bool {
+        true
     }
 
     fn has_part_at_hand(&self, id: PartId) -> bool {

@@ -18,7 +18,7 @@ const FENCE_BYTES: usize = 64;
 /// A node may pass its usual size while it has this few entries, up to `LARGE_BYTES`. Otherwise each large item would
 /// be an object of its own, and a transaction could read only so many.
 const FEW: usize = 8;
-const LARGE_BYTES: usize = 32 << 10;
+pub(super) const LARGE_BYTES: usize = 32 << 10;
 /// However small they are: finding one takes a pass over those before it.
 const MOST_ENTRIES: usize = 512;
 

@@ -3,6 +3,7 @@
 use crate::encoding::bytes::Bytes;
 use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
+use harbor_core::Format;
 use harbor_core::client::Mode;
 
 /// The number of a tree's top node.
@@ -24,6 +25,21 @@ pub trait Parts {
 
     /// Fetches several in one trip.
     fn prefetch_parts(&mut self, wanted: &[(PartId, Mode)]) -> Result<()>;
+
+    /// Fetches, or not, several that a hint suggests. Where it can, it counts only those that are then used.
+    fn guess_parts(&mut self, wanted: &[(PartId, Mode)]) -> Result<()> {
+        self.prefetch_parts(wanted)
+    }
+
+    /// Guesses at one, and shows it if it has come. No answer may rest on this: [`Parts::part`] must follow.
+    fn peek_part(&mut self, id: PartId, mode: Mode) -> Result<Option<Bytes>> {
+        self.part(id, mode)
+    }
+
+    /// Whether every node is known to understand what came with this format.
+    fn may_store(&self, _format: Format) -> bool {
+        false
+    }
 
     /// Whether using it would need no trip.
     fn has_part_at_hand(&self, id: PartId) -> bool;

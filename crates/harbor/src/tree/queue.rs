@@ -3,17 +3,23 @@
 //! A large one has a part for each end, which is never empty, and a counted tree for all between. An end that is
 //! overfull moves most of its items to the tree, and one that is empty takes a leaf from it. Each end's tally says how
 //! many it has moved there on balance, so the two ends tell the length.
+//!
+//! One end does stay empty if all that is left is in the other, and has no room in the root.
 
 use super::btree::{QUEUE_LEAF_BYTES, Tree};
-use super::node::{Node, Pair};
+use super::node::{LARGE_BYTES, Node, Pair};
 use super::parts::{Parts, TOP};
 use super::path::{End, Shape, Target};
 use super::range::Query;
 use super::root::{Holding, Root};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
-use harbor_core::client::Mode;
+use harbor_core::Format;
+use harbor_core::client::{MAX_OBJECT_BYTES, Mode};
 use std::ops::Range;
+
+/// What a [page](RawQueue::page) weighs at most, beside its first leaf.
+const PAGE_BYTES: usize = 4 << 20;
 
 /// A queue of byte strings, opened for one transaction. After a change, its [root](RawQueue::root) must be stored.
 #[derive(Clone)]
@@ -76,7 +82,49 @@ impl RawQueue {
     /// The outermost item.
     pub fn peek(&self, parts: &mut dyn Parts, end: End, mode: Mode) -> Result<Option<Bytes>> {
         let node = self.end(parts, end, mode)?;
+        if node.len() == 0 && !self.root().is_small() {
+            let place = end.outermost(1, self.len(parts)?);
+            return Ok(self.range(parts, place)?.pop());
+        }
         Ok(node.shared(end.outermost(1, node.len())).next().map(|(_, item)| item))
+    }
+
+    /// As much of `range`, from one end of it, as is sure to weigh only a few megabytes. That is one item at least.
+    pub fn page(&self, parts: &mut dyn Parts, range: Range<usize>, from: End) -> Result<Range<usize>> {
+        let outermost = |count| {
+            let page = from.outermost(count, range.len());
+            range.start + page.start..range.start + page.end
+        };
+        let (front, middle, _) = self.thirds(parts, Mode::Read)?;
+        let inner = within(&range, front.len(), middle);
+        if inner.is_empty() {
+            return Ok(range);
+        }
+        let in_the_end = match from {
+            End::Front => front.len().saturating_sub(range.start),
+            End::Back => range.end.saturating_sub(front.len() + middle),
+        };
+        if in_the_end > 0 {
+            return Ok(outermost(in_the_end));
+        }
+        let rank = if from == End::Front { inner.start } else { inner.end - 1 };
+        let (path, leaf) = self.0.find(parts, Target::Rank(rank), Mode::Read)?;
+        let (at, mut room) = (rank - path.before, PAGE_BYTES);
+        let mut count = if from == End::Front { leaf.len().saturating_sub(at).max(1) } else { at + 1 };
+        if let Some(step) = path.steps.last() {
+            let mut beyond = Vec::from_iter(step.node.children().map(|(_, child)| child.count));
+            match from {
+                End::Front => drop(beyond.drain(..=step.at)),
+                End::Back => beyond = beyond[..step.at].iter().rev().copied().collect(),
+            }
+            for items in beyond {
+                // Only a leaf of one item can be very large.
+                let most = if items == 1 { MAX_OBJECT_BYTES } else { LARGE_BYTES };
+                let Some(left) = room.checked_sub(most) else { break };
+                (count, room) = (count + items, left);
+            }
+        }
+        Ok(outermost(count))
     }
 
     /// Those of these indexes that it has.
@@ -184,6 +232,9 @@ impl RawQueue {
         let (path, leaf) = self.0.find(parts, end.place(), Mode::Write)?;
         if leaf.len() == 0 {
             let rest = self.end(parts, end.opposite(), Mode::Write)?;
+            if !self.root().can_hold(&rest) && parts.may_store(Format::FIXES) {
+                return self.0.store(parts, end as u64, node.clone());
+            }
             return self.0.make_small(parts, rest.piece(0..rest.len(), (&[], &[])), 2);
         }
         self.0.store(parts, end as u64, tallied(&node.splice(0..0, leaf.iter()), -(leaf.len() as i64)))?;

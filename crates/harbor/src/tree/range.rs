@@ -2,7 +2,7 @@
 //!
 //! Every leaf that the range meets is read, so an entry that is added there conflicts with the reader: no phantoms.
 
-use super::btree::Tree;
+use super::btree::{Tree, is_tie};
 use super::node::Node;
 use super::parts::{Parts, TOP, malformed};
 use super::path::Target;
@@ -78,7 +78,8 @@ impl Query<'_> {
                 break;
             }
             // All before it lie below the range. A sequence has no keys, and no bound on them.
-            if !self.start.is_empty() && least <= self.start || is_counted && before <= self.ranks.start {
+            let is_below = !self.start.is_empty() && least <= self.start && !is_tie(least);
+            if is_below || is_counted && before <= self.ranks.start {
                 met.clear();
             }
             met.push((child.number, before));
@@ -98,7 +99,7 @@ impl Tree {
             return Ok(found);
         }
         if let Some((path, id)) = self.guess(query.origin()).zip(self.root.id()) {
-            parts.prefetch_parts(&Vec::from_iter(path.wanted(id, Mode::Read, Mode::Read)))?;
+            parts.guess_parts(&Vec::from_iter(path.wanted(id, Mode::Read, Mode::Read)))?;
         }
         let height = self.load(parts, TOP, Mode::Read)?.header.height;
         self.read_level(parts, query, &[(TOP, 0)], height, &mut found)?;

@@ -13,6 +13,8 @@ use std::sync::Arc;
 const LARGE: u8 = u8::MAX;
 /// It is padded to this, which is more than its deletion adds to the garbage list. So a full cluster allows that.
 const LARGE_ROOT_BYTES: usize = 96;
+/// Room for an envelope and the framing.
+const FRAMING: usize = 64;
 /// Room for an envelope, a header, two fences and the framing.
 const ENTRY_OVERHEAD: usize = 256;
 
@@ -85,6 +87,11 @@ impl Root {
 
     pub(super) fn set(&mut self, content: Holding) {
         (self.content, self.changed) = (content, true);
+    }
+
+    /// Whether it can become small again. It cannot if it was moved to a longer key, beside which `node` has no room.
+    pub(super) fn can_hold(&self, node: &Node) -> bool {
+        self.is_small() || node.len() == 0 || self.key_bytes + node.bytes.len() + FRAMING <= MAX_OBJECT_BYTES
     }
 
     /// Any entry may come to be the only one, and so to lie in the root.

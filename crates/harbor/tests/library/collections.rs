@@ -246,3 +246,26 @@ fn the_wrong_type_is_an_error_that_changes_nothing() {
     });
     assert_eq!(checked.unwrap(), ["Aurora"]);
 }
+
+/// Each handle remembers a large map, and so guesses at the 32 parts that would hold its length.
+#[test]
+fn what_handles_remember_puts_no_transaction_over_a_limit() {
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    let maps = Vec::from_iter((0..350).map(|number| Berths::new(format!("berths/{number}"))));
+    for some in maps.chunks(50) {
+        let (these, same, value) = (some.to_vec(), some.to_vec(), "x".repeat(12_000));
+        let grow = move |map: &Berths, tx: &mut Tx| {
+            (0..3).try_for_each(|key| map.insert(tx, &key, &value).map(drop))?;
+            map.len(tx).map(drop)
+        };
+        node.atomically(move |tx| these.iter().try_for_each(|map| grow(map, tx))).unwrap();
+        // Through other handles, so that these do not learn of it.
+        let empty = |map: &Berths, tx: &mut Tx| {
+            (0..3).try_for_each(|key| Berths::new(map).remove(tx, &key).map(drop))
+        };
+        node.atomically(move |tx| same.iter().try_for_each(|map| empty(map, tx))).unwrap();
+    }
+    let lengths = node.atomically(move |tx| maps.iter().map(|map| map.len(tx)).sum::<Result<usize, _>>());
+    assert_eq!(lengths.unwrap(), 0);
+}

@@ -10,7 +10,7 @@ use harbor::collections::raw::{self, RawQueue};
 use harbor::{Bytes, Mode};
 use std::ops::Range;
 
-/// A search reads so many items at first, and four times as many with each further trip.
+/// A search reads so many items at first, and four times as many with each further trip, unless they may be large.
 const FIRST_PAGE: usize = 32;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -58,7 +58,8 @@ fn occurrences(
         (from.raw().outermost(depth, list.len(keyspace)?), Vec::new(), FIRST_PAGE);
     while !rest.is_empty() && found.len() < most {
         let page = from.raw().outermost(size, rest.len());
-        let page = rest.start + page.start..rest.start + page.end;
+        // What lies beyond the last find must not put the search over the limit on what it reads.
+        let page = list.page(keyspace, rest.start + page.start..rest.start + page.end, from.raw())?;
         let (items, earlier) = (list.range(keyspace, page.clone())?, found.len());
         found.extend(page.clone().zip(&items).filter(|(_, item)| text(item) == wanted).map(|(at, _)| at));
         match from {

@@ -1,18 +1,20 @@
 //! The fields of hashes, and the members of sets, as the keys of a map.
 //!
 //! A key is four bytes of a hash of the name, and then the name. So a number can stand for a place in the map, whatever
-//! is added or removed: that is a scan's cursor, and a random one finds a random entry.
+//! is added or removed: that is a scan's cursor.
 
 use super::Keyspace;
 use crate::error::Outcome;
+use harbor::Bytes;
 use harbor::collections::raw::{Direction::Forward, Parts, RawMap};
-use harbor::{Bytes, Mode};
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 const HASH_BYTES: usize = 4;
 /// One page of a scan has about this many entries at most, whatever its `COUNT`.
 const LARGEST_PAGE: usize = 10_000;
+/// A sample that is still short after so many rounds settles for less even draws.
+const FAIR_ROUNDS: usize = 64;
 
 pub type Entries = Vec<(Bytes, Bytes)>;
 
@@ -65,7 +67,7 @@ pub fn scan(
 /// `count` different entries, or all, of those whose keys are `prefix` and a [`scan_key`]. Each is about as likely as any other.
 pub fn sample(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize) -> Outcome<Entries> {
     let mut dice = fastrand::Rng::with_seed(keyspace.draw());
-    // A large map has two entries at least. Much of one is cheaper to read whole.
+    // Much of a map is cheaper to read whole.
     if map.is_small() || count > 1 && count >= map.len(keyspace)? / 8 {
         let end = end_of(prefix);
         let bounds = (Included(prefix), end.as_deref().map_or(Unbounded, Excluded));
@@ -75,16 +77,12 @@ pub fn sample(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize
         return Ok(entries);
     }
     let mut chosen = BTreeMap::new();
-    // Names that were made to share a hash are seldom found by chance.
-    for _ in 0..16 {
-        let places =
-            Vec::from_iter((chosen.len()..count).map(|_| [prefix, &dice.u32(..).to_be_bytes()].concat()));
-        map.prefetch(keyspace, &places, Mode::Read)?;
-        for place in places {
-            // A leaf is met about as often as it has entries.
-            let mut near = map.neighbours(keyspace, &place)?;
-            near.retain(|(key, _)| key.starts_with(prefix));
-            chosen.extend(dice.choice(near).map(|entry| (entry.0.to_vec(), entry)));
+    for round in 0..2 * FAIR_ROUNDS {
+        let drawn = map.draw(keyspace, count - chosen.len(), round < FAIR_ROUNDS)?;
+        let wanted = drawn.into_iter().filter(|(key, _)| key.starts_with(prefix));
+        chosen.extend(wanted.map(|entry| (entry.0.to_vec(), entry)));
+        if chosen.len() == count {
+            break;
         }
     }
     if chosen.len() < count {

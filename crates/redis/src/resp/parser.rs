@@ -36,7 +36,8 @@ impl Parser {
     /// After an error the stream makes no more sense, and the connection must be closed.
     pub fn next(&mut self, limit: usize) -> Result<Option<Vec<Arg>>, String> {
         let request = self.parse(limit).map_err(|problem| format!("ERR Protocol error: {problem}"))?;
-        if request.is_none() && self.at > 0 {
+        // A large request is not kept while it runs, nor while a pop behind it waits.
+        if request.is_none() && self.at > 0 || self.at > limits::LINE_BYTES.max(self.input.len() / 2) {
             self.input.drain(..std::mem::take(&mut self.at));
             self.input.shrink_to(limits::LINE_BYTES);
         }

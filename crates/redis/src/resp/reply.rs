@@ -24,6 +24,10 @@ pub enum Reply {
     Double(String),
     /// Prose for people to read.
     Text(String),
+    /// From format 28 on, as is the next.
+    BigNumber(Vec<u8>),
+    /// Text, with three letters for its kind.
+    Verbatim([u8; 3], Vec<u8>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,12 +73,23 @@ impl Reply {
             + match self {
                 Reply::Status(text) => text.len(),
                 Reply::Error(text) | Reply::Double(text) | Reply::Text(text) => text.len(),
-                Reply::Bulk(bytes) => bytes.len(),
+                Reply::Bulk(bytes) | Reply::BigNumber(bytes) | Reply::Verbatim(_, bytes) => bytes.len(),
                 Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
                     items.iter().map(Reply::weight).sum()
                 }
                 Reply::Integer(_) | Reply::Nil | Reply::NilArray | Reply::Boolean(_) => 0,
             }
+    }
+
+    /// Replaces what a node of format 27 could not read in a receipt, as RESP2 does.
+    pub fn downgrade(&mut self) {
+        match self {
+            Reply::BigNumber(bytes) | Reply::Verbatim(_, bytes) => *self = Reply::Bulk(std::mem::take(bytes)),
+            Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
+                items.iter_mut().for_each(Reply::downgrade)
+            }
+            _ => {}
+        }
     }
 
     pub fn write(&self, protocol: Protocol, out: &mut impl Write) -> io::Result<()> {
@@ -96,7 +111,14 @@ impl Reply {
             (Reply::Status(text), _) => write_line('+', text, out),
             (Reply::Error(text), _) => write_line('-', text, out),
             (Reply::Integer(number), _) => write!(out, ":{number}\r\n"),
-            (Reply::Bulk(bytes), _) => write_bulk(bytes, out),
+            (Reply::BigNumber(digits), Resp3) => out.write_all(&[b"(", &digits[..], b"\r\n"].concat()),
+            (Reply::Verbatim(kind, text), Resp3) => {
+                write!(out, "={}\r\n", text.len() + 4)?;
+                [&kind[..], b":", text, b"\r\n"].into_iter().try_for_each(|bytes| out.write_all(bytes))
+            }
+            (Reply::Bulk(bytes) | Reply::BigNumber(bytes) | Reply::Verbatim(_, bytes), _) => {
+                write_bulk(bytes, out)
+            }
             (Reply::Nil | Reply::NilArray, Resp3) => out.write_all(b"_\r\n"),
             (Reply::Nil, Resp2) => out.write_all(b"$-1\r\n"),
             (Reply::NilArray, Resp2) => out.write_all(b"*-1\r\n"),

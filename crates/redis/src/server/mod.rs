@@ -6,6 +6,8 @@ mod connection;
 mod loops;
 mod slots;
 mod socket;
+#[cfg(test)]
+mod tests;
 
 use crate::allowance::Pool;
 use crate::limits;

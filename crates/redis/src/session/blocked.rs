@@ -4,7 +4,7 @@
 //! is an ordinary one, and so is the last look before a timeout's nil.
 
 use super::batch::{Job, Wait};
-use super::host::Output;
+use super::host::{Ahead, Output};
 use super::{Service, Session};
 use futures_lite::future::or;
 use harbor::Cancel;
@@ -13,6 +13,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use tokio::sync::Notify;
 
 /// A pop under way. Dropping it ends the wait, for a server that stops drops its connections' tasks wherever they are.
 struct Blocked {
@@ -33,16 +34,22 @@ impl Session {
         self.service.sessions_blocked.fetch_add(1, Relaxed);
         let Blocked { hung_up, .. } = &Blocked { service: self.service.clone(), hung_up: Cancel::new() };
         let until = timeout.map(|timeout| self.service.clock.now() + timeout);
-        self.pipeline.push_waiting(job, Wait { until, hung_up: hung_up.clone() });
+        let (began, held) = (Arc::<Notify>::default(), self.buffered());
+        let batch =
+            self.batch(vec![job], Some(Wait { until, began: began.clone(), hung_up: hung_up.clone() }));
         // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
         let listen = async {
-            out.has_hung_up().await;
+            // A pop may not wait for a client that might be gone unnoticed.
+            if out.read_ahead(held).await == Ahead::Full {
+                or(out.has_hung_up(), began.notified()).await;
+            }
             hung_up.cancel();
             std::future::pending().await
         };
-        let mut reply = Vec::new();
-        or(listen, self.flush(&mut reply)).await?;
-        out.write_all(&reply)?;
+        let answer = or(listen, self.run_some(&batch, &mut 1, &mut Vec::new())).await.remove(0);
+        batch.budget.shrink_to(answer.weight());
+        self.conclude(&batch.jobs[0], answer).write(self.protocol, out)?;
+        out.has_room().await?;
         Ok(if hung_up.is_cancelled() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 }

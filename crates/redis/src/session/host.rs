@@ -62,7 +62,7 @@ pub trait Clock: Send + Sync {
 
 /// The client's end of a connection. Writing to it buffers a reply, and must not block.
 pub trait Output: Write {
-    /// Waits until the client has read enough for another reply to be buffered.
+    /// Waits until the node has room for the buffered replies, and the client has read enough for another to follow.
     fn has_room(&mut self) -> impl Future<Output = io::Result<()>> {
         async { Ok(()) }
     }
@@ -71,6 +71,23 @@ pub trait Output: Write {
     fn has_hung_up(&mut self) -> impl Future<Output = ()> {
         std::future::pending()
     }
+
+    /// The same, and also keeps what the client sends, for its close can arrive only after that. The session itself
+    /// has `held` bytes of input.
+    fn read_ahead(&mut self, _held: usize) -> impl Future<Output = Ahead> {
+        async {
+            self.has_hung_up().await;
+            Ahead::HungUp
+        }
+    }
+}
+
+/// Why reading ahead has ended.
+#[derive(PartialEq, Eq)]
+pub enum Ahead {
+    HungUp,
+    /// No more can be kept, so a close might go unnoticed.
+    Full,
 }
 
 impl Output for Vec<u8> {}

@@ -217,3 +217,62 @@ fn times_to_live_agree() {
         }
     }
 }
+
+#[test]
+fn ranges_by_name_among_different_scores() {
+    let Some(redis) = RealRedis::start() else { return };
+    let cluster = Cluster::start(1);
+    let (mut twins, mut rng) = (Twins::connect(&redis, &cluster, 0, 2), fastrand::Rng::with_seed(1));
+    for _ in 0..300 {
+        let members = Vec::from_iter((0..6).map(|_| format!("{} {}", rng.u8(..3), rng.char('a'..='h'))));
+        let [low, high] = [(); 2].map(|()| match rng.usize(..8) {
+            end @ 0..2 => ["-", "+"][end].to_owned(),
+            other => format!("{}{}", ["[", "("][other % 2], rng.char('a'..='h')),
+        });
+        let lines = format!(
+            "del z;zadd z {};zrangebylex z {low} {high};zrevrangebylex z {high} {low} limit 1 3;\
+             zlexcount z {low} {high};zremrangebylex z {low} {high};zrange z 0 -1",
+            members.join(" ")
+        );
+        twins.compare(&Vec::from_iter(lines.split(';').map(words)));
+    }
+}
+
+#[test]
+fn the_corners_of_lua_s_library() {
+    let Some(redis) = RealRedis::start() else { return };
+    let cluster = Cluster::start(1);
+    for protocol in [2, 3] {
+        let mut twins = Twins::connect(&redis, &cluster, 0, protocol);
+        for script in [
+            "return {big_number = '12\\r\\n3'}",
+            "return {{verbatim_string = {format = 'md', string = 'hi'}}, {verbatim_string = {}}}",
+            "local s = 0 table.foreach({1, a = 2}, function(_, v) s = s + v end) return s",
+            "return table.foreachi({5, 6, 7}, function(i, v) if v > 5 then return i end end)",
+            "for word in string.gfind('a b', '%a') do return word end",
+            "return {collectgarbage('count') > 0, gcinfo() > 0, collectgarbage(), collectgarbage('restart')}",
+            "cjson.encode_keep_buffer(false) return cjson.encode({1})",
+        ] {
+            twins.compare_script(script, &[]);
+        }
+    }
+}
+
+#[test]
+fn json_is_decoded_as_by_cjson() {
+    const PROBE: &str = "local ok, value = pcall(cjson.decode, ARGV[1])
+        if not ok then return value:match('Expected.*') end
+        return type(value) == 'number' and tostring(value) or {pcall(function() return #cjson.encode(value) end) and value}";
+    const PIECES: &str = "[ ] { } , : \" \"a\" \"a\": \t \\ \\n \\u00e9 \\ud83d\\ude00 \\ud83d \\u0 é 1 -0 01 +1 .5 1e3 0x1f - \
+                          Infinity -inf true nul null false";
+    let Some(redis) = RealRedis::start() else { return };
+    let cluster = Cluster::start(1);
+    let (mut twins, mut rng) = (Twins::connect(&redis, &cluster, 0, 2), fastrand::Rng::with_seed(1));
+    let pieces = Vec::from_iter(PIECES.split(' '));
+    let requests = (0..3000).map(|_| {
+        let inner = String::from_iter((0..rng.usize(1..4)).map(|_| pieces[rng.usize(..pieces.len())]));
+        let json = ["_", "\"_\"", "[_]", "{_}", "{\"k\": [1, _]}"][rng.usize(..5)].replace('_', &inner);
+        Vec::from(["eval", PROBE, "0", &json].map(Vec::from))
+    });
+    Vec::from_iter(requests).chunks(100).for_each(|some| drop(twins.compare(some)));
+}

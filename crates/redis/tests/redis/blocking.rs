@@ -4,6 +4,7 @@ use crate::client::{Client, encode, number, strings};
 use crate::cluster::{Cluster, eventually};
 use crate::faults::{is_refusal, isolate};
 use harbor::internal::Fault;
+use std::io::Write;
 use std::net::Shutdown;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -172,4 +173,34 @@ fn every_job_is_delivered_once_while_the_hub_is_cut_off() {
     taken.sort_unstable();
     assert_eq!(taken, Vec::from_iter(0..5 * EACH as i64));
     assert_eq!(insist(0, "EXISTS list set".into()), ":0");
+}
+
+/// Its close cannot arrive before all that it has sent is read.
+#[test]
+fn nor_does_one_that_has_sent_more_than_the_sockets_hold() {
+    let cluster = Cluster::start(1);
+    let later = encode(&["SET", "ran", &"x".repeat(100_000)]);
+    // The second is more than is kept for it.
+    for count in [100, 1000] {
+        let mut gone = begin(&cluster, 0, "BLPOP jobs 0");
+        await_waiters(&cluster, 1);
+        gone.0.get_ref().set_write_timeout(Some(Duration::from_secs(2))).unwrap();
+        _ = gone.0.get_mut().write_all(&later.repeat(count));
+        drop(gone);
+        await_waiters(&cluster, 0);
+        cluster.client(0).converse("RPUSH jobs a -> :1\nLPOP jobs -> \"a\"\nEXISTS ran -> :0");
+    }
+}
+
+#[test]
+fn all_that_is_sent_while_a_pop_waits_runs_after_it() {
+    let cluster = Cluster::start(1);
+    let mut client = begin(&cluster, 0, "BLPOP jobs 0");
+    await_waiters(&cluster, 1);
+    for _ in 0..100 {
+        client.send(&encode(&["RPUSH", "log", &"x".repeat(100_000)]));
+    }
+    cluster.client(0).converse("LLEN log -> :0\nRPUSH jobs a -> :1");
+    assert_eq!(client.reply(), r#"*["jobs", "a"]"#);
+    (1..=100).for_each(|length| assert_eq!(number(&client.reply()), length));
 }

@@ -259,3 +259,85 @@ fn a_scan_finds_each_field_that_stays_and_samples_are_fair() {
     assert_eq!(draw(-999).len(), 999);
     assert_eq!(BTreeSet::from_iter((0..400).flat_map(|_| draw(25))).len(), 400);
 }
+
+#[test]
+fn what_a_node_remembers_of_lists_puts_no_command_over_a_limit() {
+    let cluster = Cluster::start(1);
+    let (mut client, item) = (cluster.client(0), "x".repeat(900_000));
+    let keys = Vec::from_iter((0..40).map(|number| format!("list{number}")));
+    for key in &keys {
+        assert_eq!([client.call(&["RPUSH", key, &item, &item]), client.call(&["LLEN", key])], [":2", ":2"]);
+    }
+    assert_eq!(client.ask(&format!("EXISTS {}", keys.join(" "))), ":40");
+}
+
+#[test]
+fn a_search_of_a_list_reads_little_beyond_what_it_finds() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    // Small items first, which say nothing of those that follow.
+    fill(&mut client, "list", 0..160, 1);
+    (0..8).for_each(|round| fill(&mut client, "list", 1000 + 10 * round..1010 + 10 * round, 60_000));
+    (0..70).for_each(|_| drop(client.call(&["RPUSH", "list", &"x".repeat(1_000_000)])));
+    let wanted = format!("{:060000}", 1005);
+    assert_eq!(client.call(&["LPOS", "list", &wanted]), ":165");
+    assert_eq!(client.call(&["LREM", "list", "1", &wanted]), ":1");
+}
+
+#[test]
+fn a_collection_can_be_emptied_under_a_key_too_long_to_hold_its_last_item() {
+    let cluster = Cluster::start(1);
+    let (mut client, item, key) = (cluster.client(0), "v".repeat((1 << 20) - 330), "k".repeat(400));
+    for pops in [["LPOP", "LPOP"], ["LPOP", "RPOP"], ["RPOP", "LPOP"], ["RPOP", "RPOP"]] {
+        client.call(&["RPUSH", "list", &item, &item]);
+        client.call(&["RENAME", "list", &key]);
+        for (pop, left) in pops.into_iter().zip([":1", ":0"]) {
+            assert_eq!(client.call(&[pop, &key]).len(), item.len() + 2);
+            assert_eq!(client.call(&["LLEN", &key]), left);
+        }
+    }
+    client.call(&["HSET", "hash", "a", &item, "b", &item]);
+    client.call(&["RENAME", "hash", &key]);
+    client.converse(&format!(
+        "HDEL {key} a -> :1\nHLEN {key} -> :1\nHRANDFIELD {key} -> \"b\"\nHDEL {key} b -> :1\nDBSIZE -> :0"
+    ));
+    assert_eq!(parts(&cluster), 0);
+}
+
+#[test]
+fn members_of_a_sorted_set_may_differ_only_at_their_ends() {
+    let cluster = Cluster::start(1);
+    let (mut client, mut rng, mut model) = (cluster.client(0), Rng::with_seed(1), BTreeSet::new());
+    let prefix = "j".repeat(140_000);
+    client.ask("ZADD set 1 a 1 z");
+    for _ in 0..150 {
+        let end = format!("{:02}", rng.u8(..30));
+        let member = format!("{prefix}{end}");
+        if rng.u8(..3) == 0 {
+            assert_eq!(number(&client.call(&["ZREM", "set", &member])), i64::from(model.remove(&end)));
+        } else {
+            assert_eq!(
+                number(&client.call(&["ZADD", "set", "1", &member])),
+                i64::from(model.insert(end.clone()))
+            );
+            assert_eq!(number(&client.call(&["ZRANK", "set", &member])), model.range(..=end).count() as i64);
+        }
+    }
+    let members = strings(&client.ask("ZRANGE set 1 -2"));
+    assert_eq!(Vec::from_iter(members.iter().map(|member| &member[prefix.len()..])), Vec::from_iter(&model));
+}
+
+#[test]
+fn random_members_come_evenly_after_most_were_scanned_and_removed() {
+    let cluster = Cluster::start(1);
+    let (mut client, mut cursor) = (cluster.client(0), "0".to_owned());
+    client.ask(&format!("SADD set {}", Vec::from_iter((0..20_000).map(|n| format!("member:{n}"))).join(" ")));
+    while number(&client.ask("SCARD set")) > 2000 {
+        let mut page = strings(&client.ask(&format!("SSCAN set {cursor} COUNT 100")));
+        cursor = page.remove(0);
+        client.ask(&format!("SREM set {}", page.join(" ")));
+    }
+    // Even draws would give about 1,250.
+    let different = BTreeSet::from_iter(client.pipeline(&["SRANDMEMBER set"; 2000])).len();
+    assert!(different > 900, "only {different} different members");
+}

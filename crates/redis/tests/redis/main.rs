@@ -20,3 +20,4 @@ mod security;
 mod sets;
 mod transactions;
 mod watch;
+mod watch_bound;

@@ -66,12 +66,16 @@ fn each_role_may_do_only_its_share() {
          GETEX berth EX 1                           -> -NOPERM...
          ONCE token GET berth                       -> -NOPERM...
          SCRIPT LOAD return                         -> -NOPERM...
-         WATCH missing                              -> +OK
+         WATCH berth                                -> +OK",
+    );
+    assert_eq!(cluster.objects(), 1, "a read-only user leaves nothing behind");
+    client.converse(
+        "WATCH missing                              -> +OK
          MULTI                                      -> +OK
          DEL berth                                  -> -NOPERM...
          EXEC                                       -> -EXECABORT...",
     );
-    assert_eq!(cluster.objects(), 1, "a read-only user leaves nothing behind");
+    assert_eq!(cluster.objects(), 2, "but for the placeholder of a missing key");
     client.converse("AUTH chief chief-secret -> +OK\nFLUSHALL -> +OK\nDBSIZE -> :0");
 }
 

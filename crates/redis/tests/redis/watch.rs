@@ -2,6 +2,7 @@
 
 use crate::client::{Client, number};
 use crate::cluster::{Cluster, eventually};
+use crate::security::users;
 use futures_lite::future::block_on;
 use harbor::{NodeId, internal::Fault};
 use harbor_redis::{Service, Session, host::Output};
@@ -243,4 +244,46 @@ fn a_client_that_keeps_timing_out_keeps_one_place_in_line() {
     cluster.nodes[0].internal().inject(Fault::Heal).unwrap();
     eventually("the turn that nobody wants has ended", || open() == 0);
     assert_eq!(rival.ask("INCR berth"), ":2");
+}
+
+#[test]
+fn no_block_runs_after_a_watch_that_was_refused_for_any_reason() {
+    let cluster = Cluster::start_with(1, |config, _| config.users = users());
+    let (long, login) = (vec![b'k'; 1 << 20], "AUTH default-secret");
+    let cases: [(&str, &[&[u8]]); 4] = [
+        (login, &[b"WATCH", b"balance", b"\xffharbor:x"]),
+        (login, &[b"WATCH", b"balance", &long]),
+        (login, &[b"ONCE", b"token", b"WATCH", b"balance"]),
+        ("RESET", &[b"WATCH", b"balance"]),
+    ];
+    for (before, watch) in cases {
+        let mut client = cluster.client(0);
+        client.ask(before);
+        let refusal = client.call(watch);
+        assert!(refusal.starts_with('-'));
+        client.ask(login);
+        assert!(client.exec(&["SET balance 0"]).starts_with("-TRYAGAIN"), "after {refusal}");
+        client.converse("EXISTS balance -> :0\nWATCH balance -> +OK");
+        assert_eq!(client.exec(&["PING"]), "*[+PONG]");
+    }
+}
+
+fn viewer_and_writer(cluster: &Cluster) -> [Client; 2] {
+    ["AUTH viewer viewer-secret", "AUTH default-secret"].map(|login| {
+        let mut client = cluster.client(0);
+        assert_eq!(client.ask(login), "+OK");
+        client
+    })
+}
+
+#[test]
+fn a_read_only_user_s_watch_of_a_missing_key_is_like_any_other() {
+    let cluster = Cluster::start_with(1, |config, _| config.users = users());
+    let [mut viewer, mut writer] = viewer_and_writer(&cluster);
+    viewer.ask("WATCH idle");
+    writer.pipeline(&["WATCH idle", "UNWATCH"]);
+    let left_alone = viewer.exec(&["PING"]);
+    viewer.ask("WATCH lock");
+    writer.converse("SET lock 1 -> +OK\nDEL lock -> :1");
+    assert_eq!([left_alone, viewer.exec(&["PING"])], ["*[+PONG]", "*-1"]);
 }

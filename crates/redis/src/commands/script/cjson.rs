@@ -1,13 +1,12 @@
-//! The `cjson` table. `serde_json` parses; writing follows cjson's habits, so that a script stores the
-//! same bytes as it would in Redis.
+//! The `cjson` table. Writing follows cjson's habits, so that a script stores the same bytes as it would in Redis.
 
 use super::convert::number;
 use super::guard::{Guard, OUT_OF_MEMORY};
+use super::json_decoder;
 use crate::commands::float::format_number;
 use crate::limits;
 use mlua::{Lua, LuaString, Table, Value};
-use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
-use std::{fmt, rc::Rc};
+use std::rc::Rc;
 
 pub fn library(lua: &Lua, guard: &Rc<Guard>) -> mlua::Result<Table> {
     let (for_encode, for_decode) = (guard.clone(), guard.clone());
@@ -17,10 +16,7 @@ pub fn library(lua: &Lua, guard: &Rc<Guard>) -> mlua::Result<Table> {
         lua.create_string(encoder.json)
     })?;
     let decode = lua.create_function(move |lua, json: LuaString| {
-        let json = json.as_bytes();
-        let mut parser = serde_json::Deserializer::from_slice(&json);
-        let value = Decoder { lua, guard: &for_decode }.deserialize(&mut parser);
-        value.and_then(|value| parser.end().map(|()| value)).map_err(mlua::Error::runtime)
+        json_decoder::decode(lua, &for_decode, &json.as_bytes())
     })?;
     lua.create_table_from([
         ("encode", Value::Function(encode)),
@@ -111,77 +107,5 @@ impl Encoder<'_> {
             self.guard.stop(OUT_OF_MEMORY.into());
         }
         self.guard.check()
-    }
-}
-
-/// Builds Lua's values straight from the parser, so that all of them count toward the script's memory.
-#[derive(Clone, Copy)]
-struct Decoder<'a> {
-    lua: &'a Lua,
-    guard: &'a Guard,
-}
-
-impl Decoder<'_> {
-    fn checked<T, E: de::Error>(self, result: mlua::Result<T>) -> Result<T, E> {
-        if let Err(mlua::Error::MemoryError(_)) = result {
-            self.guard.stop(OUT_OF_MEMORY.into());
-        }
-        self.guard.check().and(result).map_err(E::custom)
-    }
-}
-
-impl<'de> DeserializeSeed<'de> for Decoder<'_> {
-    type Value = Value;
-
-    fn deserialize<D: de::Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
-        deserializer.deserialize_any(self)
-    }
-}
-
-impl<'de> Visitor<'de> for Decoder<'_> {
-    type Value = Value;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("JSON")
-    }
-
-    fn visit_unit<E>(self) -> Result<Value, E> {
-        Ok(Value::NULL)
-    }
-
-    fn visit_bool<E>(self, yes: bool) -> Result<Value, E> {
-        Ok(Value::Boolean(yes))
-    }
-
-    fn visit_i64<E>(self, number: i64) -> Result<Value, E> {
-        Ok(Value::Number(number as f64))
-    }
-
-    fn visit_u64<E>(self, number: u64) -> Result<Value, E> {
-        Ok(Value::Number(number as f64))
-    }
-
-    fn visit_f64<E>(self, number: f64) -> Result<Value, E> {
-        Ok(Value::Number(number))
-    }
-
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<Value, E> {
-        self.checked(self.lua.pack(text))
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Value, A::Error> {
-        let table = self.checked(self.lua.create_table())?;
-        while let Some(item) = items.next_element_seed(self)? {
-            self.checked(table.raw_push(item))?;
-        }
-        Ok(Value::Table(table))
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<Value, A::Error> {
-        let table = self.checked(self.lua.create_table())?;
-        while let Some((key, value)) = fields.next_entry_seed(self, self)? {
-            self.checked(table.raw_set(key, value))?;
-        }
-        Ok(Value::Table(table))
     }
 }

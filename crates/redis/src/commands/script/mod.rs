@@ -10,6 +10,7 @@ mod cmsgpack;
 mod convert;
 mod dry_run;
 mod guard;
+mod json_decoder;
 mod pattern;
 mod sandbox;
 

@@ -116,7 +116,29 @@ function redis.replicate_commands() return true end
 redis.REDIS_VERSION, redis.REDIS_VERSION_NUM = '7.0.15', 0x07000f
 redis.LOG_DEBUG, redis.LOG_VERBOSE, redis.LOG_NOTICE, redis.LOG_WARNING = 0, 1, 2, 3
 
-string.dump, string.gfind, table.foreach, table.foreachi, table.setn = nil
+local function each(iterate, list, visit)
+  for key, value in iterate, list do
+    local result = visit(key, value)
+    if result ~= nil then return result end
+  end
+end
+function table.foreach(list, visit) return each(next, list, visit) end
+function table.foreachi(list, visit)
+  local length = #list
+  return each(function(_, at) at = (at or 0) + 1 if at <= length then return at, rawget(list, at) end end, list, visit)
+end
+string.gfind, string.dump, table.setn = string.gmatch
+
+-- Scripts share the collector, and to steer it is how some attacks begin. So they get its answers, and it runs by itself.
+local collect = collectgarbage
+local answers = { collect = 0, step = true, stop = 0, restart = 0, setpause = 200, setstepmul = 200 }
+local function collectgarbage(option)
+  if option == 'count' then return collect('count') end
+  return answers[option or 'collect'] or fail("bad argument #1 to 'collectgarbage' (invalid option)")
+end
+
+-- It chooses only how cjson uses its memory.
+function cjson.encode_keep_buffer(keeps) return keeps ~= false and keeps ~= 'off' end
 
 -- Scripts share this state, so none may get hold of a table that outlives it. Each gets empty tables of its
 -- own, which show the shared ones through metatables that it cannot reach.
@@ -126,7 +148,7 @@ local functions = setmetatable({
   _VERSION = _VERSION, assert = assert, error = error, getmetatable = getmetatable, ipairs = ipairs, next = next,
   pairs = pairs, pcall = _G.pcall, rawequal = rawequal, rawget = rawget, rawset = rawset, select = select,
   setmetatable = setmetatable, tonumber = tonumber, tostring = tostring, type = type, unpack = unpack,
-  xpcall = xpcall,
+  xpcall = xpcall, collectgarbage = collectgarbage, gcinfo = gcinfo,
 }, {
   __index = function(_, name)
     error("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'", 2)

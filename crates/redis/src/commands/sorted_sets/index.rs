@@ -79,6 +79,32 @@ impl<'a> SortedSet<'a> {
         Ok(parts.map(|(score, member)| (member.to_vec(), from_ordered(score))).collect())
     }
 
+    pub fn at(&self, keyspace: &mut Keyspace, rank: usize) -> Outcome<Scored> {
+        Ok(self.slice(keyspace, rank..rank + 1)?.pop().ok_or("ERR the sorted set is damaged")?)
+    }
+
+    /// The first rank from `rank` on whose member is not less than `name`. It takes a step for each score.
+    pub fn skip_to(&self, keyspace: &mut Keyspace, mut rank: usize, name: &[u8]) -> Outcome<usize> {
+        while rank < self.len {
+            match self.at(keyspace, rank)? {
+                (member, _) if *member >= *name => break,
+                (_, score) => rank = self.rank(keyspace, to_ordered(score), name)?.max(rank + 1),
+            }
+        }
+        Ok(rank)
+    }
+
+    /// The same backwards: the rank just past the last member before `rank` that is less than `name`.
+    pub fn skip_back_to(&self, keyspace: &mut Keyspace, mut rank: usize, name: &[u8]) -> Outcome<usize> {
+        while rank > 0 {
+            match self.at(keyspace, rank - 1)? {
+                (member, _) if *member < *name => break,
+                (_, score) => rank = self.rank(keyspace, to_ordered(score), name)?.min(rank - 1),
+            }
+        }
+        Ok(rank)
+    }
+
     pub fn insert(&mut self, keyspace: &mut Keyspace, member: &[u8], score: f64) -> Outcome<()> {
         check_item_size(self.key, member.len() + 16)?;
         let score = to_ordered(score);

@@ -12,7 +12,7 @@ use std::ops::Range;
 pub enum By {
     Rank,
     Score,
-    /// By name, which makes sense only if all members have one score.
+    /// By name, which makes sense only if names and scores are in one order.
     Lex,
 }
 
@@ -46,20 +46,35 @@ impl Bounds {
         })
     }
 
-    fn ranks(&self, keyspace: &mut Keyspace, set: &SortedSet) -> Outcome<Range<usize>> {
+    fn ranks(&self, keyspace: &mut Keyspace, set: &SortedSet, reversed: bool) -> Outcome<Range<usize>> {
         let [start, end] = match self {
             Bounds::Ranks(first, last) => return Ok(span(set.len, *first, *last)),
             Bounds::Scores(scores) => scores.map(|score| set.rank(keyspace, score, b"")),
-            Bounds::Names(names) => {
-                let Some(&(_, score)) = set.slice(keyspace, 0..set.len.min(1))?.first() else {
-                    return Ok(0..0);
-                };
-                let mut rank = |name: &Arg| set.rank(keyspace, score::to_ordered(score), name);
-                names.each_ref().map(|name| name.as_ref().map_or(Ok(set.len), &mut rank))
-            }
+            Bounds::Names(names) => return ranks_by_name(keyspace, set, names, reversed),
         };
         let (start, end) = (start?, end?);
         Ok(start..end.max(start))
+    }
+}
+
+/// As Redis does with a small set: from the first member that is within the near bound, until one is beyond the far one.
+fn ranks_by_name(
+    keyspace: &mut Keyspace,
+    set: &SortedSet,
+    [low, high]: &[Option<Arg>; 2],
+    reversed: bool,
+) -> Outcome<Range<usize>> {
+    let Some(low) = low.as_ref().filter(|_| set.len > 0) else { return Ok(0..0) };
+    let (first, last) = (set.at(keyspace, 0)?.0, set.at(keyspace, set.len - 1)?.0);
+    if last < *low || high.as_ref().is_some_and(|high| first >= *high || low >= high) {
+        return Ok(0..0);
+    }
+    if reversed {
+        let end = high.as_ref().map_or(Ok(set.len), |high| set.skip_back_to(keyspace, set.len, high))?;
+        Ok(set.skip_back_to(keyspace, end, low)?..end)
+    } else {
+        let start = set.skip_to(keyspace, 0, low)?;
+        Ok(start..high.as_ref().map_or(Ok(set.len), |high| set.skip_to(keyspace, start, high))?)
     }
 }
 
@@ -109,7 +124,7 @@ impl Query {
     fn run(&self, keyspace: &mut Keyspace, key: &[u8]) -> Outcome<Vec<Scored>> {
         let set = SortedSet::open(keyspace, key)?;
         let mirrored = |ranks: Range<usize>| set.len - ranks.end..set.len - ranks.start;
-        let mut ranks = self.bounds.ranks(keyspace, &set)?;
+        let mut ranks = self.bounds.ranks(keyspace, &set, self.reversed)?;
         // From here on, ranks count from the end at which the reply begins.
         if self.reversed && !matches!(self.bounds, Bounds::Ranks(..)) {
             ranks = mirrored(ranks);
@@ -137,7 +152,7 @@ pub fn zrangestore(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 fn find<'a>(keyspace: &mut Keyspace, args: &'a [Arg], by: By) -> Outcome<(Range<usize>, SortedSet<'a>)> {
     let bounds = Bounds::parse(by, &args[2], &args[3])?;
     let set = SortedSet::open(keyspace, &args[1])?;
-    Ok((bounds.ranks(keyspace, &set)?, set))
+    Ok((bounds.ranks(keyspace, &set, false)?, set))
 }
 
 pub fn count(keyspace: &mut Keyspace, args: &[Arg], by: By) -> Outcome {

@@ -1,0 +1,68 @@
+//! Connections whose shared buffers are small.
+
+use super::*;
+use std::io::Read;
+use std::sync::Barrier;
+
+const MIB: usize = 1 << 20;
+
+/// Serves so many connections, with `room` for their buffers, until `client` has returned for each.
+fn converse(count: usize, room: usize, client: impl Fn(TcpStream, &Arc<Pool>) + Sync) {
+    let dir = tempfile::tempdir().unwrap();
+    let buffers = Pool::new(limits::OWN_BUFFER_BYTES, room);
+    let service = Service::new(&Harbor::open(dir.path()).unwrap());
+    let shared = Arc::new(Shared { service, tls: None, buffers, strangers_buffers: Pool::new(0, 0) });
+    let (listener, slots) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Slots>::default());
+    thread::scope(|scope| {
+        for _ in 0..count {
+            let theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            theirs.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+            let stream = Arc::new(listener.accept().unwrap().0);
+            stream.set_nonblocking(true).unwrap();
+            let connection = Connection { shared: shared.clone(), slot: slots.take(stream.clone()), stream };
+            scope.spawn(|| loops::runtime().unwrap().block_on(connection.serve()));
+            scope.spawn(|| client(theirs, &shared.buffers));
+        }
+    });
+}
+
+fn bulk(bytes: usize) -> Vec<u8> {
+    format!("${bytes}\r\n{}\r\n", "x".repeat(bytes)).into()
+}
+
+fn echo(stream: &mut TcpStream, bytes: usize) {
+    stream
+        .write_all(&[b"*2\r\n$4\r\nECHO\r\n", &bulk(bytes)[..]].concat())
+        .expect("the connection was reset");
+}
+
+#[test]
+fn requests_and_replies_that_find_no_room_wait_for_it() {
+    let all = Barrier::new(8);
+    converse(8, 4 * MIB, |mut stream, _| {
+        all.wait();
+        echo(&mut stream, 12 * MIB);
+        let mut reply = vec![0; bulk(12 * MIB).len()];
+        stream.read_exact(&mut reply).expect("the connection was reset");
+        assert!(reply == bulk(12 * MIB));
+    });
+}
+
+#[test]
+fn a_connection_that_falls_silent_with_the_pass_is_closed() {
+    converse(1, 0, |mut stream, _| {
+        stream.write_all(&[b"*2\r\n", &bulk(MIB)[..]].concat()).unwrap();
+        assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+    });
+}
+
+#[test]
+fn a_reply_that_is_partly_read_is_charged_for_all_its_buffer() {
+    converse(1, 256 * MIB, |mut stream, pool| {
+        // The sockets hold far less than the rest.
+        rustix::net::sockopt::set_socket_recv_buffer_size(&stream, 64 << 10).unwrap();
+        echo(&mut stream, 30 * MIB);
+        stream.read_exact(&mut vec![0; 10 * MIB]).unwrap();
+        assert!(pool.allowance().resize(230 * MIB).is_err(), "only what is unsent is charged for");
+    });
+}

@@ -1,0 +1,103 @@
+//! What a session holds, which no client can see.
+
+use super::*;
+use crate::keyspace::KeySet;
+use futures_lite::future::block_on;
+use harbor::Mode;
+use std::thread;
+use std::time::Instant;
+
+fn say(session: &mut Session, line: &str) -> String {
+    let mut replies = Vec::new();
+    _ = block_on(session.handle(words(line), &mut replies)).unwrap();
+    block_on(session.flush(&mut replies)).unwrap();
+    String::from_utf8(replies).unwrap()
+}
+
+fn words(line: &str) -> Vec<Arg> {
+    line.split(' ').map(Arg::from).collect()
+}
+
+fn eventually(holds: impl Fn() -> bool) -> bool {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !holds() && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(10));
+    }
+    holds()
+}
+
+fn node() -> (Harbor, tempfile::TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    (Harbor::open(dir.path()).unwrap(), dir)
+}
+
+#[test]
+fn a_pop_that_waited_for_room_gives_it_back_when_it_waits_for_an_item() {
+    let (harbor, _dir) = node();
+    let service = Service::new(&harbor);
+    let (mut worker, mut other) = (Session::new(&service), Session::new(&service));
+    let room = || service.budget.available_permits();
+    let nearly_all = service.budget.try_acquire_many(limits::SHARED_BODY_BYTES as u32 - 1).unwrap();
+    say(&mut other, &format!("RPUSH jobs {}", "j".repeat(500_000)));
+    let worker = thread::spawn(move || say(&mut worker, "BLPOP jobs 0"));
+    assert!(eventually(|| room() == 0), "the pop never waited for room");
+    say(&mut other, "DEL jobs");
+    drop(nearly_all);
+    assert!(eventually(|| room() == limits::SHARED_BODY_BYTES), "an idle pop holds room");
+    say(&mut other, "RPUSH jobs small");
+    assert!(worker.join().unwrap().contains("small"));
+}
+
+#[test]
+fn a_write_that_ends_a_turn_gives_back_the_room_for_its_reply() {
+    let (harbor, _dir) = node();
+    let service = Service::new(&harbor);
+    let mut session = Session::new(&service);
+    let large = format!("SET key {}", "x".repeat(500_000));
+    let replies =
+        ["WATCH key", &large, "MULTI", "INCR key", "EXEC", "WATCH key"].map(|line| say(&mut session, line));
+    assert_eq!(replies[4], "*-1\r\n");
+    assert!(say(&mut session, "GETDEL key").len() > 500_000);
+    let is_free = || service.budget.available_permits() == limits::SHARED_BODY_BYTES;
+    assert!(eventually(is_free), "an idle watcher holds room");
+}
+
+/// Each guess may search those before it, and that is on the loop that serves all connections.
+#[test]
+fn a_block_guesses_at_only_so_many_parts() {
+    let (harbor, _dir) = node();
+    let members = |count| Vec::from_iter((0..count).map(|member: u32| member.to_string())).join(" ");
+    say(&mut Session::new(&Service::new(&harbor)), &format!("SADD seen {}", members(1000)));
+    let service = Service::new(&harbor);
+    say(&mut Session::new(&service), "SCARD seen");
+    for line in [format!("SREM seen {}", members(64)), "SCARD seen".into()] {
+        let requests = Vec::from_iter((0..200).map(|_| Request::parse(words(&line)).unwrap()));
+        let (block, mut keys) = (Job::Block { requests, watched: [].into(), token: None }, KeySet::default());
+        block.declare(&mut keys, Mode::Write, Some(&service.hints));
+        assert!((1..3000).contains(&keys.parts.len()), "{} parts", keys.parts.len());
+    }
+}
+
+#[test]
+fn replies_that_need_no_transaction_do_not_pile_up() {
+    let (harbor, _dir) = node();
+    let (mut session, mut written) = (Session::new(&Service::new(&harbor)), Vec::new());
+    (0..10).for_each(|_| _ = block_on(session.handle(words("COMMAND"), &mut written)).unwrap());
+    assert!(!written.is_empty(), "ten large replies wait where nothing is charged for them");
+}
+
+#[test]
+fn a_read_only_user_s_placeholders_are_rationed() {
+    let (harbor, _dir) = node();
+    let service = Service::new(&harbor);
+    let mut viewer = Session::new(&service);
+    say(&mut viewer, "SET there 1");
+    viewer.user = Some(("viewer".into(), Role::ReadOnly));
+    let now = || service.clock.now();
+    let free_at = now() + service.quota.reserve(now(), limits::READ_ONLY_PLACEHOLDER_BYTES + 30_000);
+    assert_eq!(say(&mut viewer, "WATCH missing"), "+OK\r\n");
+    assert!(now() >= free_at);
+    // A key that exists needs none, however long the line is.
+    service.quota.reserve(now(), 1 << 40);
+    assert_eq!(say(&mut viewer, "WATCH there"), "+OK\r\n");
+}

@@ -1,0 +1,13 @@
+# 38. One legal `MULTI` block freezes a node's Redis port
+
+**Status:** fixed
+
+**How it showed.** After the `EXEC` of a block of 7 MB on a large set, another client's `PING` got no answer in 70 s.
+
+**Cause.** Each guess at a part searched all the guesses before it, on the loop that serves the connections. Their number was bounded only between jobs, and a block is one job.
+
+**Fix.** The bound of 2,048 parts holds within a job too. The body discovers the rest.
+
+**Test.** `a_block_guesses_at_only_so_many_parts` in `crates/redis/src/session/tests.rs`. Without the fix it counts 12,800 parts. Neither reproduction shows now.
+
+**Cost.** A block that needs more parts than that takes more trips.
