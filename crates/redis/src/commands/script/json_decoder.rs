@@ -12,15 +12,15 @@ pub fn decode(lua: &Lua, guard: &Guard, json: &[u8]) -> mlua::Result<Value> {
     if json.get(..2).is_some_and(|start| start.contains(&0)) {
         return Err(mlua::Error::runtime("JSON parser does not support UTF-16 or UTF-32"));
     }
-    let mut decoder = Decoder { lua, guard, json, at: 0, token_at: 0 };
-    let first = decoder.token();
+    let mut decoder = Decoder { lua, guard, json, at: 0, lexeme_at: 0 };
+    let first = decoder.lexeme();
     let value = decoder.value(first, 0).inspect_err(|error| {
         if matches!(error, mlua::Error::MemoryError(_)) {
             guard.stop(OUT_OF_MEMORY.into());
         }
     })?;
-    match decoder.token() {
-        Token::End => Ok(value),
+    match decoder.lexeme() {
+        Lexeme::End => Ok(value),
         other => Err(decoder.expected("the end", &other)),
     }
 }
@@ -30,11 +30,11 @@ struct Decoder<'a> {
     guard: &'a Guard,
     json: &'a [u8],
     at: usize,
-    /// Where the last token began, or went wrong.
-    token_at: usize,
+    /// Where the last lexeme began, or went wrong.
+    lexeme_at: usize,
 }
 
-enum Token {
+enum Lexeme {
     /// One of `{}[]:,`.
     Sign(u8),
     String(Vec<u8>),
@@ -46,78 +46,78 @@ enum Token {
 }
 
 impl Decoder<'_> {
-    fn value(&mut self, token: Token, depth: usize) -> mlua::Result<Value> {
+    fn value(&mut self, lexeme: Lexeme, depth: usize) -> mlua::Result<Value> {
         self.guard.check()?;
-        match token {
-            Token::String(text) => convert::string(self.lua, self.guard, &text),
-            Token::Number(number) => Ok(Value::Number(number)),
-            Token::Boolean(yes) => Ok(Value::Boolean(yes)),
-            Token::Null => Ok(Value::NULL),
-            Token::Sign(b'[' | b'{') if depth >= limits::NESTING => {
+        match lexeme {
+            Lexeme::String(text) => convert::string(self.lua, self.guard, &text),
+            Lexeme::Number(number) => Ok(Value::Number(number)),
+            Lexeme::Boolean(yes) => Ok(Value::Boolean(yes)),
+            Lexeme::Null => Ok(Value::NULL),
+            Lexeme::Sign(b'[' | b'{') if depth >= limits::NESTING => {
                 Err(mlua::Error::runtime("recursion limit exceeded"))
             }
-            Token::Sign(b'[') => self.table(b']', depth + 1),
-            Token::Sign(b'{') => self.table(b'}', depth + 1),
+            Lexeme::Sign(b'[') => self.table(b']', depth + 1),
+            Lexeme::Sign(b'{') => self.table(b'}', depth + 1),
             other => Err(self.expected("value", &other)),
         }
     }
 
     /// An array or an object, up to the sign that ends it.
     fn table(&mut self, end: u8, depth: usize) -> mlua::Result<Value> {
-        let (table, mut token) = (self.lua.create_table()?, self.token());
-        if matches!(token, Token::Sign(sign) if sign == end) {
+        let (table, mut lexeme) = (self.lua.create_table()?, self.lexeme());
+        if matches!(lexeme, Lexeme::Sign(sign) if sign == end) {
             return Ok(Value::Table(table));
         }
         loop {
-            match token {
+            match lexeme {
                 item if end == b']' => table.raw_push(self.value(item, depth)?)?,
-                key @ Token::String(_) => {
-                    let (key, colon) = (self.value(key, depth)?, self.token());
-                    if !matches!(colon, Token::Sign(b':')) {
+                key @ Lexeme::String(_) => {
+                    let (key, colon) = (self.value(key, depth)?, self.lexeme());
+                    if !matches!(colon, Lexeme::Sign(b':')) {
                         return Err(self.expected("colon", &colon));
                     }
-                    let value = self.token();
+                    let value = self.lexeme();
                     table.raw_set(key, self.value(value, depth)?)?;
                 }
                 other => return Err(self.expected("object key string", &other)),
             }
-            token = match self.token() {
-                Token::Sign(b',') => self.token(),
-                Token::Sign(sign) if sign == end => return Ok(Value::Table(table)),
+            lexeme = match self.lexeme() {
+                Lexeme::Sign(b',') => self.lexeme(),
+                Lexeme::Sign(sign) if sign == end => return Ok(Value::Table(table)),
                 other if end == b']' => return Err(self.expected("comma or array end", &other)),
                 other => return Err(self.expected("comma or object end", &other)),
             };
         }
     }
 
-    fn token(&mut self) -> Token {
+    fn lexeme(&mut self) -> Lexeme {
         self.at += self.json[self.at..].iter().take_while(|byte| b" \t\n\r".contains(byte)).count();
-        self.token_at = self.at;
+        self.lexeme_at = self.at;
         let rest = &self.json[self.at..];
         let begins = |word: &[u8]| rest.get(..3).is_some_and(|start| start.eq_ignore_ascii_case(word));
-        let (token, length) = match rest {
-            [] | [0, ..] => (Token::End, 0),
-            [sign, ..] if b"{}[]:,".contains(sign) => (Token::Sign(*sign), 1),
+        let (lexeme, length) = match rest {
+            [] | [0, ..] => (Lexeme::End, 0),
+            [sign, ..] if b"{}[]:,".contains(sign) => (Lexeme::Sign(*sign), 1),
             [b'"', ..] => return self.string(),
-            _ if rest.starts_with(b"true") => (Token::Boolean(true), 4),
-            _ if rest.starts_with(b"false") => (Token::Boolean(false), 5),
-            _ if rest.starts_with(b"null") => (Token::Null, 4),
+            _ if rest.starts_with(b"true") => (Lexeme::Boolean(true), 4),
+            _ if rest.starts_with(b"false") => (Lexeme::Boolean(false), 5),
+            _ if rest.starts_with(b"null") => (Lexeme::Null, 4),
             [b'+' | b'-' | b'0'..=b'9', ..] => number(rest),
             _ if begins(b"inf") || begins(b"nan") => number(rest),
-            _ => (Token::Invalid("invalid token"), 0),
+            _ => (Lexeme::Invalid("invalid token"), 0),
         };
         self.at += length;
-        token
+        lexeme
     }
 
-    fn string(&mut self) -> Token {
+    fn string(&mut self) -> Lexeme {
         let (mut text, mut at) = (Vec::new(), self.at + 1);
         let problem = loop {
             match &self.json[at..] {
                 [] | [0, ..] => break "unexpected end of string",
                 [b'"', ..] => {
                     self.at = at + 1;
-                    return Token::String(text);
+                    return Lexeme::String(text);
                 }
                 rest @ [b'\\', b'u', ..] => {
                     let Some(letter) = unicode_escape(rest) else { break "invalid unicode escape code" };
@@ -136,26 +136,26 @@ impl Decoder<'_> {
                 }
             }
         };
-        self.token_at = at;
-        Token::Invalid(problem)
+        self.lexeme_at = at;
+        Lexeme::Invalid(problem)
     }
 
-    fn expected(&self, what: &str, found: &Token) -> mlua::Error {
+    fn expected(&self, what: &str, found: &Lexeme) -> mlua::Error {
         let found = match found {
-            Token::Sign(b'{') => "T_OBJ_BEGIN",
-            Token::Sign(b'}') => "T_OBJ_END",
-            Token::Sign(b'[') => "T_ARR_BEGIN",
-            Token::Sign(b']') => "T_ARR_END",
-            Token::Sign(b':') => "T_COLON",
-            Token::Sign(_) => "T_COMMA",
-            Token::String(_) => "T_STRING",
-            Token::Number(_) => "T_NUMBER",
-            Token::Boolean(_) => "T_BOOLEAN",
-            Token::Null => "T_NULL",
-            Token::End => "T_END",
-            Token::Invalid(problem) => problem,
+            Lexeme::Sign(b'{') => "T_OBJ_BEGIN",
+            Lexeme::Sign(b'}') => "T_OBJ_END",
+            Lexeme::Sign(b'[') => "T_ARR_BEGIN",
+            Lexeme::Sign(b']') => "T_ARR_END",
+            Lexeme::Sign(b':') => "T_COLON",
+            Lexeme::Sign(_) => "T_COMMA",
+            Lexeme::String(_) => "T_STRING",
+            Lexeme::Number(_) => "T_NUMBER",
+            Lexeme::Boolean(_) => "T_BOOLEAN",
+            Lexeme::Null => "T_NULL",
+            Lexeme::End => "T_END",
+            Lexeme::Invalid(problem) => problem,
         };
-        mlua::Error::runtime(format!("Expected {what} but found {found} at character {}", self.token_at + 1))
+        mlua::Error::runtime(format!("Expected {what} but found {found} at character {}", self.lexeme_at + 1))
     }
 }
 
@@ -169,7 +169,7 @@ fn unicode_escape(text: &[u8]) -> Option<char> {
 }
 
 /// The number that `text` begins with, and its length. As in cjson and in Lua, that is whatever C makes of it.
-fn number(text: &[u8]) -> (Token, usize) {
+fn number(text: &[u8]) -> (Lexeme, usize) {
     unsafe extern "C" {
         fn strtod(text: *const c_char, end: *mut *mut c_char) -> f64;
     }
@@ -178,7 +178,7 @@ fn number(text: &[u8]) -> (Token, usize) {
     // SAFETY: `word` ends with a NUL, and `strtod` reads no further.
     let number = unsafe { strtod(word.as_ptr(), &mut end) };
     match end.addr() - word.as_ptr().addr() {
-        0 => (Token::Invalid("invalid number"), 0),
-        length => (Token::Number(number), length),
+        0 => (Lexeme::Invalid("invalid number"), 0),
+        length => (Lexeme::Number(number), length),
     }
 }
