@@ -35,6 +35,6 @@ at 120 KB/s. The scrub rests during a recovery, and while the node is being mend
 - Once, `role-fails` on 30 real nodes with a period of one second. It verified, and no node saw damage where there was none.
 
 ## What is left
-- Raft's two small files are not scrubbed. Either is enough; if both rot, the node starts as if its disk were lost.
+- Raft's two small files are not read, but written afresh once in each period. So their rot is mended, and not reported.
 - A sector that cannot be read at all stops the node, like any other error of the disk.
 - Where the file system refuses `O_DIRECT`, the scrub may be reading the page cache.

@@ -13,6 +13,7 @@
 
 mod block;
 mod code;
+mod coverage;
 mod epochs;
 mod fanout;
 mod home;

@@ -85,8 +85,9 @@ pub(crate) fn before(epoch: Epoch) -> Epoch {
 impl RecoveryPoint {
     /// Whether a recovery point from a peer or a disk is safe to work with, as that of this many members.
     pub(crate) fn fits(&self, members: usize) -> bool {
-        let History { shards, view_spans, .. } = &self.history;
+        let History { shards, log_start, view_spans, .. } = &self.history;
         (1..=members).contains(shards)
+            && *log_start <= self.first_epoch
             && !view_spans.is_empty()
             && view_spans.iter().all(|view_span| (1..=members).contains(&view_span.k))
     }

@@ -60,3 +60,37 @@ fn damage(rng: &mut Rng, file: File, bytes: &mut Vec<u8>) {
     }
     bytes.splice(start..bytes.len().min(start + record.len()), record);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A log that began far beyond its end had the node log every epoch between.
+    #[test]
+    fn no_forged_number_in_the_views_files_keeps_a_node_from_rest() {
+        const VARINT_539_843: [u8; 3] = [0xC3, 0xF9, 0x20];
+        let mut cluster = Cluster::start(Rng::with_seed(1), vec![Disk::new()]);
+        while cluster.commits < 3 {
+            cluster.offer_work();
+            cluster.run_honestly(STEP);
+        }
+        cluster.run_honestly(STEP);
+        let sound = &cluster.disks[0][&File::Views(0)];
+        let length = u32::from_le_bytes(sound[16..20].try_into().unwrap()) as usize;
+        // The number lies in one of Raft's entries, so any byte that may be that entry's length grows with it.
+        let lengths = |at| (20..at).filter(move |&before| (at - before..64).contains(&sound[before].into()));
+        for (at, entry_length) in (20..20 + length).flat_map(|at| lengths(at).map(move |before| (at, before)))
+        {
+            let mut forged = sound[..20 + length].to_vec();
+            forged[entry_length] += 2;
+            forged.splice(at..=at, VARINT_539_843);
+            forged[16..20].copy_from_slice(&(length as u32 + 2).to_le_bytes());
+            let checksum = crc32fast::hash(&forged[12..]);
+            forged[8..12].copy_from_slice(&checksum.to_le_bytes());
+            let mut disk = cluster.disks[0].clone();
+            disk.extend([0, 1].map(|number| (File::Views(number), forged.clone())));
+            let mut restarted = Cluster::start(Rng::with_seed(2), vec![disk]);
+            (0..100).for_each(|_| restarted.run_honestly(STEP));
+        }
+    }
+}

@@ -26,6 +26,8 @@ pub struct DiskModel {
     pub jitter: f64,
     /// Now and then a read of the log takes up to this much longer.
     pub read_stall: Duration,
+    /// What a read takes for each megabyte, on top of `access`.
+    pub read_megabyte: Duration,
 }
 
 impl Default for DiskModel {
@@ -35,6 +37,7 @@ impl Default for DiskModel {
             access: Duration::from_micros(50),
             jitter: 0.0,
             read_stall: Duration::ZERO,
+            read_megabyte: Duration::ZERO,
         }
     }
 }
@@ -75,7 +78,8 @@ impl DiskModel {
     pub(crate) fn time_for(&self, op: &Op, trouble: Option<DiskTrouble>, rng: &mut Rng) -> Duration {
         let usual = match op {
             Op::Write { sync: true, .. } | Op::Allocate { .. } | Op::Remove | Op::Flush => self.sync,
-            Op::Write { .. } | Op::Stage { .. } | Op::Read { .. } => self.access,
+            Op::Write { .. } | Op::Stage { .. } => self.access,
+            Op::Read { len, .. } => self.access + self.read_megabyte.mul_f64(*len as f64 / 1e6),
         };
         let extra = if let Some(DiskTrouble::Slow(extra)) = trouble { extra } else { Duration::ZERO };
         usual.mul_f64(1.0 + self.jitter * rng.f64()) + extra

@@ -164,3 +164,32 @@ fn a_start_takes_no_new_segment() {
     let segments = story.disk_bytes(node) / Setup::new(1).settings.limits.segment_bytes;
     assert!(segments <= 2, "one counter takes {segments} segments");
 }
+
+#[test]
+fn one_hot_value_does_not_outrun_the_checkpoints_of_quiet_shards() {
+    let setup = Setup::new(3).spread(3, 1).with(|settings| settings.cell_size = Some(1));
+    let mut story = Story::with(setup.with(|settings| settings.limits.segment_bytes = 256 << 10));
+    let root = story.view().root;
+    assert!(story.view().shards.len() > 1);
+    fill(&mut story, root, 5000);
+    let (data, mut largest) = (5000 * 200 + 300_000, 0);
+    for _ in 0..150 {
+        story.commit(root, txn().add("berth", 1).padded_to(300_000));
+        largest = largest.max(story.disk_bytes(root));
+    }
+    assert!(largest < 10 * data, "the log is {} times the data", largest / data);
+}
+
+#[test]
+fn a_home_with_a_slow_disk_keeps_the_logs_of_the_others_short() {
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = 256 << 10));
+    let (hub, member) = story.hub_and_member();
+    story.set_disk_trouble(hub, Some(harbor_sim::DiskTrouble::Slow(harbor_sim::ms(80))));
+    let mut largest = 0;
+    for _ in 0..1500 {
+        story.commit(member, txn().add("berth", 1));
+        largest = largest.max(story.disk_bytes(member));
+    }
+    assert_eq!(story.view().shards[0].home, hub);
+    assert!(largest <= 8 * (256 << 10), "one counter takes {largest} bytes");
+}

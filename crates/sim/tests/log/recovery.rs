@@ -289,3 +289,44 @@ fn a_copy_is_given_up_though_its_restarted_source_keeps_the_link_busy_with_repor
     assert!(story.happens_within(ms(20_000), |story| story.reached(Rare::TableSourceFellSilent) > 0));
     expect_filled(&mut story, 2000);
 }
+
+#[test]
+fn an_epoch_that_takes_long_to_read_is_waited_for() {
+    for nodes in [1, 3] {
+        let mut setup = Setup::new(nodes);
+        setup.disk.read_megabyte = harbor_sim::ms(700);
+        let mut story = Story::with(setup);
+        let hub = story.view().cells[0].hub;
+        let large = (0..12).fold(txn(), |txn, n| txn.set(&format!("stack{n}"), 7));
+        story.commit(hub, large.padded_to(1_000_000));
+        // So that the start reads another segment.
+        story.commit(hub, txn().set("berth", 1));
+        power_cycle(&mut story);
+        story.expect("stack11", 7);
+    }
+}
+
+/// The hub dies, and the only other holder of the last epoch has rot in it. Only fresh reports can end that recovery.
+#[test]
+fn an_unreadable_tail_is_given_up_though_reports_are_longer_than_a_packet() {
+    use harbor_sim::ms;
+    let mut story = Story::with(Setup::new(5).with(|settings| {
+        (settings.limits.segment_bytes, settings.limits.window_bytes) = (16 << 10, 1024);
+    }));
+    let (hub, member) = story.hub_and_member();
+    (0..300).for_each(|n| _ = story.commit(hub, txn().set(&format!("stack{n}"), 1).padded_to(2000)));
+    let others = Vec::from_iter(story.nodes().into_iter().filter(|id| ![hub, member].contains(id)));
+    others.iter().for_each(|&id| story.hold_from(hub, id, harbor_core::MessageKind::Store));
+    story.submit(hub, txn().set("berth", 1));
+    story.run_for(ms(20));
+    (0..5000).for_each(|_| story.rot(member));
+    story.cut_power(hub);
+    others.iter().for_each(|&id| story.break_link(hub, id, harbor_core::Lane::Data));
+    // One member is late, so the plan is made with the rotten one's report.
+    let (view, late) = (story.view().id, story.plain_members()[1]);
+    story.slow(late, ms(40));
+    story.run_for(ms(2000));
+    story.heal();
+    story.run_until("a later view serves", |story| story.view().id > view && story.serves_newest(others[0]));
+    story.expect("stack0", 1);
+}

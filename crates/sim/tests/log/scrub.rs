@@ -65,3 +65,14 @@ fn the_scrub_reads_the_log_about_once_a_period_and_writes_nothing() {
     assert!((200 * OBJECTS as u64..=after.disk_bytes).contains(&each_period), "{each_period}");
     assert_eq!(after.watermark, before.watermark);
 }
+
+#[test]
+fn the_views_files_of_every_node_may_rot_in_turn() {
+    let mut story = scrubbed(Setup::new(3));
+    for node in story.nodes() {
+        story.rot_copies_of(node, b"HRBVIEWS");
+        story.run_for(ms(2 * PERIOD_MS));
+    }
+    power_cycle(&mut story);
+    expect_filled(&mut story, OBJECTS);
+}

@@ -3,6 +3,7 @@
 
 mod aggregators;
 mod flusher;
+mod ledger;
 mod member_stream;
 mod quorum;
 
@@ -16,6 +17,7 @@ use crate::types::recovery_point::Progress;
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
 use flusher::Flusher;
+use ledger::Ledger;
 use member_stream::MemberStream;
 use quorum::Quorum;
 use serde_bytes::ByteBuf;
@@ -27,6 +29,7 @@ pub(super) struct Fanout {
     /// In the order of the cell's members.
     streams: Vec<MemberStream>,
     flusher: Flusher,
+    pub ledger: Ledger,
     /// The epochs from `first` on. Each stays until it is both complete and durable.
     slots: VecDeque<EpochSlot>,
     /// `None` until recovery says where this view's log begins.
@@ -63,6 +66,7 @@ impl Fanout {
         Fanout {
             streams: view.cells[cell].members.iter().map(|&member| MemberStream::new(member)).collect(),
             flusher: Flusher::default(),
+            ledger: Ledger::default(),
             slots: VecDeque::new(),
             first: None,
             quorum: Quorum::new(view, &view.cells[cell], need),
@@ -229,9 +233,12 @@ impl Fanout {
                 told: 0,
             });
         }
-        let slot = &mut self.slots[index];
+        let (slot, epoch) = (&mut self.slots[index], cell_fragments.epoch);
         slot.missing -= usize::from(slot.cell_fragments[origin].replace(cell_fragments).is_none());
         if slot.missing == 0 {
+            let blocks = slot.cell_fragments.iter().flatten().map(|cell| cell.block_len as usize);
+            let fragments = blocks.clone().map(|len| code::fragment_len(len, view.k));
+            self.ledger.add(epoch, blocks.sum::<usize>() as u64, fragments.sum::<usize>() as u64);
             self.table_bytes = slot
                 .cell_fragments
                 .iter()
@@ -328,6 +335,7 @@ impl Fanout {
             self.progress
                 .iter_mut()
                 .for_each(|progress| progress.log_start = progress.log_start.max(log_start));
+            self.ledger.trim(log_start);
             self.slots.pop_front();
             self.first = Some(first.next());
         }

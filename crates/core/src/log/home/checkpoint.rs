@@ -10,12 +10,13 @@
 use crate::context::Context;
 use crate::log::batch_bytes;
 use crate::log::block::weight;
+use crate::log::fanout::Fanout;
 use crate::log::objects::PARTS;
 use crate::log::replica::Replica;
 use crate::log::store::FragmentStore;
 use crate::types::Rare;
 use crate::types::disk::ALIGN;
-use crate::types::messages::{CellState, CheckpointEntry};
+use crate::types::messages::CheckpointEntry;
 use crate::types::recovery_point::ENDLESS;
 use crate::types::view::View;
 use crate::types::{Epoch, ObjectId};
@@ -53,6 +54,9 @@ pub(super) struct TrimTarget {
     chosen_at: Option<Epoch>,
     /// By what fraction the log is over its budget.
     excess: f64,
+    /// What all hubs had logged at the last update. And how much that was since the one before, for each byte of the tables.
+    logged: u64,
+    growth: f64,
     /// All members are caught up once the log is trimmed to this epoch.
     needed: Epoch,
     /// Whether so many are not caught up that a few more failures would stop the cluster.
@@ -143,23 +147,30 @@ impl Checkpoint {
 }
 
 impl TrimTarget {
-    /// A home is a member too, and all members store about the same, so its own disk is the measure.
+    /// A home is a member too, so its own disk is one measure. What it has sent to the members is the other.
     pub fn update(
         &mut self,
         cx: &Context,
         view: &View,
         store: &FragmentStore,
+        fanout: &Fanout,
         table_bytes: u64,
-        cluster: CellState,
     ) {
-        let budget = budget(cx, view, table_bytes);
-        self.excess = store.log_bytes() as f64 / budget - 1.0;
+        let (budget, cluster, ledger) = (budget(cx, view, table_bytes), fanout.cluster(), &fanout.ledger);
+        self.excess = store.log_bytes().max(ledger.log_bytes()) as f64 / budget - 1.0;
+        self.growth = (ledger.logged - self.logged) as f64 / table_bytes.max(1) as f64;
+        self.logged = ledger.logged;
         self.needed = cluster.needs.unwrap_or_default();
         self.urgent = 4 * usize::from(cluster.needy) >= view.f();
         let log_start = Some(store.synced_progress().log_start);
         if self.excess > 0.0 && self.chosen_at != log_start {
             self.chosen_at = log_start;
-            self.target = store.log_start_to_free(((self.excess + 0.125) * budget) as u64);
+            let over = |log_bytes: u64| (log_bytes as f64 - 0.875 * budget) as u64;
+            let targets = [
+                store.log_start_to_free(over(store.log_bytes())),
+                ledger.log_start_to_free(over(ledger.log_bytes())),
+            ];
+            self.target = targets[0].max(targets[1]);
         }
     }
 
@@ -174,9 +185,14 @@ impl TrimTarget {
     ) -> usize {
         // However empty an epoch, it takes a page on every disk.
         let cost = written.max(ALIGN * view.k / view.shards.len());
-        let steady = (cost as f64 * (0.125 + 2.0 * self.excess.clamp(0.0, 1.0))) as usize;
+        let pace = 0.125 + 2.0 * self.excess.clamp(0.0, 1.0);
+        let steady = (cost as f64 * pace) as usize;
         // A large epoch is doubled at most. That is still twice the rate that holds the log at its budget.
         let steady = steady.min(cost.max(cx.settings.limits.window_bytes / 2 / view.shards.len()));
+        // The log is trimmed only when every shard is done, so a quiet one keeps pace with the whole log. That growth
+        // includes the checkpoints themselves, so they take half of it at most.
+        let share = self.growth * table_bytes as f64;
+        let steady = steady.max((share * (pace / (1.0 + pace)).min(0.5)) as usize);
         // A checkpoint for the sake of a few members must not show in transactions' latency.
         let fill = hurried_bytes(cx, view, table_bytes) / if self.urgent { 1 } else { 4 };
         let hurried = fill.saturating_sub(written).max(written / 4);

@@ -160,7 +160,7 @@ impl Home {
             let may_log = self.next_block.0 < self.next_merge.0 + LONGEST_LEAD;
             let Some(mut block) = self.closed_blocks.pop_front_if(|_| may_log) else { return };
             if let Some(table_bytes) = fanout.table_bytes() {
-                self.trim.update(cx, view, store, table_bytes, fanout.cluster());
+                self.trim.update(cx, view, store, fanout, table_bytes);
             }
             for log in &mut self.logs {
                 let (replica, written) =

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 const BATCH_SEGMENTS: u64 = 4;
 /// Repeats without progress before it asks for a new view, and so for fresh reports.
 const ATTEMPTS: u32 = 3;
-/// Transactions, or the members' repeated reports, may keep links busy for ever. So that puts off a repeat for only
+/// Transactions may keep links busy for ever. So that puts off a repeat for only
 /// so many timeouts.
 pub(super) const LONGEST_WAIT: u32 = 32;
 
@@ -36,7 +36,7 @@ pub(super) struct Fetcher {
     /// Whether it works for rebuilds in the live view, and when it last asked for anything.
     is_rebuilding: bool,
     asked_at: Time,
-    /// The next repeat comes though links are still busy. They may just be slow, and a new view would only begin
+    /// The next repeat comes though links or disks are still busy. They may just be slow, and a new view would only begin
     /// again, so it counts as no attempt.
     may_be_slow: bool,
 }

@@ -55,6 +55,7 @@ impl Loader {
     pub fn new(cx: &mut Context, view: &View, replicas: &mut Replicas, plan: Plan) -> Option<Loader> {
         let old_shards = view.previous.as_ref().map_or(0, |recovery_point| recovery_point.history.shards);
         if plan.sources.len() != old_shards
+            || plan.log_start > plan.durable.next()
             || !(plan.durable.0..plan.durable.0 + LONGEST_TAIL).contains(&plan.last.0)
         {
             return None;

@@ -8,11 +8,15 @@ use super::{DiskPlace, FragmentStore};
 use crate::context::Context;
 use crate::types::disk::{ALIGN, File, Op, OpId};
 use crate::types::recovery_point::{Span, ViewTag};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// A long read goes in pieces, so that a slow disk can be told from one that hangs.
+const PIECE_BYTES: usize = 256 << 10;
 
 /// A read that is under way.
 pub(in crate::log) struct Reading {
-    pub op: OpId,
+    pieces: VecDeque<OpId>,
+    pages: Vec<u8>,
     pub(super) len: u64,
     expected: Vec<(Key, DiskPlace)>,
 }
@@ -51,7 +55,19 @@ impl Reading {
         len: u64,
         expected: Vec<(Key, DiskPlace)>,
     ) -> Reading {
-        Reading { op: cx.disk(File::Segment(segment), Op::Read { offset, len: len as usize }), len, expected }
+        let pieces = (0..len.max(1)).step_by(PIECE_BYTES).map(|done| {
+            let read = Op::Read { offset: offset + done, len: PIECE_BYTES.min((len - done) as usize) };
+            cx.disk(File::Segment(segment), read)
+        });
+        Reading { pieces: pieces.collect(), pages: Vec::new(), len, expected }
+    }
+
+    /// Takes what the operation read, if it is the next piece. Returns whether it was the last.
+    pub fn ends_with(&mut self, op: OpId, data: &[u8]) -> bool {
+        if self.pieces.pop_front_if(|next| *next == op).is_some() {
+            self.pages.extend_from_slice(data);
+        }
+        self.pieces.is_empty()
     }
 
     pub(super) fn last_key(&self) -> Option<Key> {
@@ -66,14 +82,14 @@ impl FragmentStore {
         self.holds(tag, epochs.first).then(|| Reading::of_stretch(cx, batches, u64::MAX))?
     }
 
-    /// Forgets the batches that these pages prove damaged.
-    pub fn finish_read<'a>(&mut self, cx: &mut Context, reading: Reading, pages: &'a [u8]) -> ReadBack<'a> {
-        let records = record::read_all(cx.settings.disk_salt, pages).into_iter().flatten();
+    /// Forgets the batches that the read proves damaged.
+    pub fn finish_read<'a>(&mut self, cx: &mut Context, reading: &'a Reading) -> ReadBack<'a> {
+        let records = record::read_all(cx.settings.disk_salt, &reading.pages).into_iter().flatten();
         let intact = BTreeMap::from_iter(records.flat_map(|record| record.batches));
-        let is_damaged =
-            |(key, place): &(Key, DiskPlace)| self.index.get(key) == Some(place) && !intact.contains_key(key);
-        let damaged =
-            BTreeSet::from_iter(reading.expected.into_iter().filter(is_damaged).map(|(key, _)| key));
+        let is_damaged = |(key, place): &&(Key, DiskPlace)| {
+            self.index.get(key) == Some(place) && !intact.contains_key(key)
+        };
+        let damaged = BTreeSet::from_iter(reading.expected.iter().filter(is_damaged).map(|&(key, _)| key));
         if !damaged.is_empty() {
             self.damaged += damaged.len() as u64;
             self.retain(cx, |tag, epoch| !damaged.contains(&(tag, epoch)));

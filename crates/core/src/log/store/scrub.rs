@@ -50,10 +50,10 @@ impl FragmentStore {
 
     /// Returns whether this was the scrub's read, and found damage.
     pub fn scrub_done(&mut self, cx: &mut Context, op: OpId, pages: &[u8]) -> bool {
-        let Some(reading) = self.scrub.reading.take_if(|reading| reading.op == op) else {
+        let Some(reading) = self.scrub.reading.take_if(|reading| reading.ends_with(op, pages)) else {
             return false;
         };
-        self.scrub.bytes_read += pages.len() as u64;
-        self.finish_read(cx, reading, pages).found_damage
+        self.scrub.bytes_read += reading.len;
+        self.finish_read(cx, &reading).found_damage
     }
 }

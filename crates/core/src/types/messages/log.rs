@@ -69,7 +69,7 @@ pub(crate) enum ToFanout {
     Counts(Vec<(Epoch, u16)>, CellState),
     /// From an aggregator: the watermark, and the sum of all cells' states.
     Sum(Epoch, CellState),
-    /// From a hub with an epoch under way: one of its links is busy.
+    /// From a hub with an epoch under way: one of its links is busy. From a member: it is still reading for a fetch.
     Busy,
     /// From a member that is new to the view, or may have missed something.
     Hello(Incarnation),
@@ -187,7 +187,7 @@ pub(crate) enum ToRoot {
 }
 
 /// What a node holds once it has sealed all earlier views.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RecoveryReport {
     /// It holds every needed epoch that it may ever have acknowledged.
     pub caught_up: bool,

@@ -3,6 +3,8 @@
 //! A torn write spoils only the older copy. Soon after each save the other file is brought up to date too,
 //! so that later damage to either loses nothing. Terms and votes are not saved: they belong to a voter id,
 //! and a voter id does not outlive its process.
+//!
+//! The scrub writes each file afresh once in its period. Reading them back would only show the page cache.
 
 use super::log::LARGEST;
 use crate::context::Context;
@@ -34,6 +36,8 @@ pub(crate) struct RaftStore {
     writing: Option<RaftWrite>,
     /// Since when the two files have not both been up to date.
     stale_since: Option<Time>,
+    /// When this process last began a write.
+    written_at: Option<Time>,
 }
 
 struct RaftWrite {
@@ -114,9 +118,11 @@ impl RaftStore {
         }
         let delay = MIRROR_DELAY * log.state.members().len() as u32;
         let mirror_at = self.stale_since.map_or(Time::NEVER, |since| since + delay);
-        if self.is_saved() && now < mirror_at {
-            return mirror_at;
+        let scrub_at = self.written_at.map_or(Time::NEVER, |at| at + node_cx.settings.scrub_every / 2);
+        if self.is_saved() && now < mirror_at.min(scrub_at) {
+            return mirror_at.min(scrub_at);
         }
+        self.written_at = Some(now);
         self.stale_since = (!self.is_saved()).then_some(now);
         self.sequence += 1;
         let write =

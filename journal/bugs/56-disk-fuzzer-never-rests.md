@@ -1,0 +1,13 @@
+# 56. The disk fuzzer fails on seed 773000475
+
+**Status:** fixed
+
+**How it showed.** With a forged number in the `views` file, a node logged hundreds of thousands of empty epochs.
+
+**Cause.** The recovery point said that the log began far beyond its end, and nothing checked that. Recovery took all the epochs between for a tail, and logged them again.
+
+**Fix.** A recovery point whose log begins after its first epoch is invalid. A home also refuses a plan whose log begins beyond what is durable, since a record's label could say the same.
+
+**Test.** `no_forged_number_in_the_views_files_keeps_a_node_from_rest` in `crates/fuzz/src/targets/disk.rs`. Without the fix it fails with the report's very message, at the same operation and segment. The seed itself now draws other inputs, since a lone node writes other records.
+
+**Cost.** None known.

@@ -1,0 +1,13 @@
+# 81. One hot value makes every log 100 times the data
+
+**Status:** fixed
+
+**How it showed.** With three shards and one key of 600 kB that was written again and again, each log passed 660 MB for 6.8 MB of data.
+
+**Cause.** The log is trimmed only when every shard's checkpoint has ended, and each went at the pace of the writes to its own shard.
+
+**Fix.** A checkpoint also keeps pace with the growth of the whole log, by its table's share of all tables. That way the checkpoints take half of the growth at most, so they cannot drive each other.
+
+**Test.** `one_hot_value_does_not_outrun_the_checkpoints_of_quiet_shards` in `crates/sim/tests/log/log.rs`. Without the fix the log is 50 times the data. The reproduction no longer shows.
+
+**Cost.** While the log is over its budget, quiet shards may double what an epoch writes, as busy ones did already.
