@@ -48,7 +48,7 @@ The operator may be wrong, and the node alive: then it is like a frozen process 
 
 ## How we know
 The model has one write, Raft's commits as single steps, sealing, recovery points, cold starts, catching up, and a minority that is rewound, run twice or written off. Members may stop taking steps at any point.
-It leaves out changes of membership, trimming within a view, and the two askings of a roll call, which the stories and random runs cover. The checker is `stateright`.
+It leaves out changes of membership, which have [a model of their own](founding.md#how-we-know), trimming within a view, and the two askings of a roll call, which the stories and random runs cover. The checker is `stateright`.
 
 | Members | Views after the first | Cold starts | States |
 |--:|--:|--:|--:|

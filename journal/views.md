@@ -38,7 +38,7 @@ and an election needs no sync until the winner's first entry.
    one. So between the two there was a moment when no group existed and every log was as reported. By 4, and since only a
    minority of disks is lost, the log that ends furthest holds every committed entry. Only then do the new ids vote.
 6. **Blank disks are counted.** Every founder writes to its disk before the first group can begin, so a blank disk is
-   always a lost one. If half or more are blank, and anything at all shows that there was a cluster, the coordinator refuses.
+   always a lost one. If half or more are blank, the coordinator refuses, unless every one [was asked to found](founding.md) a cluster.
 7. **A change of membership** is a view with other members. Its recovery point commits under the old voters; then the voters change;
    and only then is the view live. So nothing is ever acknowledged under a membership whose minority could stop Raft.
 
@@ -75,9 +75,8 @@ If a majority is absent, those present become the whole cluster.
 panics on nonsense. `crates/sim/tests/views.rs` has the traps, with real transactions.
 
 ## Limits
-- If all of an earlier, smaller membership lose their disks *and* have configuration files from that time, they start a
-  cluster of their own. If their disks were empty, each cluster notices that the other is foreign, and neither is overwritten.
-- Nor does the configuration file help if every node that it adds had once been removed, before the old disk was copied.
-- The coordinator is the member with the lowest id, or the second if that is missing. It must reach all others. A partial partition can so delay a cold start.
+- If all of an earlier, smaller membership have disks *and* configuration files from that time, they start by themselves.
+  [No rule can prevent that](founding.md#what-cannot-be-told).
+- The coordinator must reach all other members. It is the one with the lowest id, or the second if that is missing. After that the members try in turn, for 8 s each.
 - Adding a node while a minority of the *old* membership is being lost is safe only until the recovery point: from there on, "minority"
   is counted among the new members.

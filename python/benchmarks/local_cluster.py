@@ -1,10 +1,12 @@
-"""A cluster file for nodes on this machine. The tests use it too."""
+"""A new cluster, and its file, for nodes on this machine. The tests use it too."""
 
 import http.client
 import random
 import re
 import secrets
 from pathlib import Path
+
+from harbor import Harbor
 
 
 def write_cluster_file(folder: Path, nodes: int) -> Path:
@@ -16,6 +18,8 @@ def write_cluster_file(folder: Path, nodes: int) -> Path:
         text += f'data_dir = "node-{id}"\n'
     file = folder / "cluster.toml"
     file.write_text(text)
+    for id in range(nodes):
+        Harbor.found(file, id)
     return file
 
 

@@ -32,6 +32,15 @@ class Harbor:
         """Opens or creates a durable cluster of one node, with no sockets, and returns once it serves."""
         return cls(_process.start(lambda: _native.Node.open(directory)))
 
+    @staticmethod
+    def found(cluster_file: str | os.PathLike[str], id: int) -> None:
+        """Makes node `id` one of the first members of a new cluster. Call it once, before the node's first start.
+
+        Without this, a node takes an empty disk for a lost one, and waits for its cluster. So never call it at
+        every start.
+        """
+        _native.Node.found(cluster_file, id)
+
     @classmethod
     def start(cls, cluster_file: str | os.PathLike[str], id: int) -> "Harbor":
         """Starts node `id` of a cluster, and returns without waiting for the others."""

@@ -41,6 +41,11 @@ impl Node {
     }
 
     #[staticmethod]
+    fn found(py: Python, file: PathBuf, id: u16) -> PyResult<()> {
+        blocking(py, || Harbor::found(&Config::load(file)?, NodeId(id)))
+    }
+
+    #[staticmethod]
     fn start(py: Python, file: PathBuf, id: u16) -> PyResult<Node> {
         Node::launch(py, || Harbor::start(Config::load(file)?, NodeId(id)))
     }

@@ -36,6 +36,8 @@ enum Command {
     Cluster(operate::cluster::ClusterArgs),
     /// Make the certificates, passwords and cluster file for nodes on real machines
     Init(operate::init::InitArgs),
+    /// Make a node one of the first members of a new cluster: once, on its machine, before its first start
+    Found(operate::found::FoundArgs),
     /// Say how the cluster is, how many more failures it can take, and what to do
     Status(operate::status::StatusArgs),
     /// Say where an object is, and who waits for it
@@ -72,6 +74,7 @@ fn main() -> ExitCode {
         Command::Node(args) => node::run(args),
         Command::Cluster(args) => operate::cluster::run(args),
         Command::Init(args) => operate::init::run(args),
+        Command::Found(args) => operate::found::run(args),
         Command::Status(args) => operate::status::run(args),
         Command::Why(args) => operate::why::run(args),
         Command::Top(args) => operate::top::run(args),

@@ -109,6 +109,10 @@ fn prepare_one_node(args: &NodeArgs) -> Result<PathBuf> {
         let mut config = Config::new(addresses::on_free_ports(&dir, &[NodeId(0)])?);
         (config.nodes[0].resp, config.nodes[0].metrics) =
             (Some(DEFAULT_RESP.into()), Some(DEFAULT_METRICS.into()));
+        // Before the file is saved: whenever that exists, the cluster may have grown.
+        let mut placed = config.clone();
+        placed.nodes[0].data_dir = dir.join(&config.nodes[0].data_dir);
+        Harbor::found(&placed, NodeId(0))?;
         config
     };
     if !file.exists() || args.resp.is_some() || args.metrics.is_some() {

@@ -51,6 +51,7 @@ fn an_operator_adds_a_host_and_removes_it() {
     // To the launcher, this spelling of loopback is another machine, so it starts nothing itself.
     let [first, second] = [ports[0], ports[3]].map(|port| format!("LOCALHOST:{port}"));
     run(dir, &format!("init --dir . --hosts {first} --data-dir {}", dir.display()));
+    run(dir, "found --config cluster.toml --id 0");
     let _first = start_node(dir, 0);
     await_status(dir, "Healthy: its one node is up");
 

@@ -36,6 +36,7 @@ fn main() -> Result<()> {
     let (mut config, file) =
         (Config::new((0..size).map(describe).collect()), dir.path().join("cluster.toml"));
     config.settings.cell_size = Some(cell_size);
+    config.nodes.iter().try_for_each(|node| Harbor::found(&config, node.id))?;
     config.save(&file)?;
     let mut nodes = (0..size).map(|id| Node::start(&file, id)).collect::<Result<Vec<_>>>()?;
     total(&mut nodes, "serve")?;

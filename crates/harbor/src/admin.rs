@@ -24,7 +24,8 @@ impl Harbor {
 }
 
 impl<'a> Admin<'a> {
-    /// Asks for these nodes to become members. Each must run as a [`joiner`](NodeConfig::joiner).
+    /// Asks for these nodes to become members. Each must run as a [`joiner`](NodeConfig::joiner), under a new id:
+    /// that of a removed node is ignored.
     pub fn add_nodes(self, nodes: &[NodeConfig]) {
         self.0.runtime().command(Command::Add(nodes.iter().map(NodeConfig::member).collect()));
     }

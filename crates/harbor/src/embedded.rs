@@ -11,7 +11,8 @@ use std::net::TcpListener;
 use std::{io, pin::pin, thread};
 
 impl Harbor {
-    /// Starts node `id` of a cluster, and returns without waiting for the others.
+    /// Starts node `id` of a cluster, and returns without waiting for the others. A new cluster that is read from a file
+    /// needs [`Harbor::found`] first.
     ///
     /// It listens on the node's `peer` address, and on its `metrics` address if it has one. There it serves its metrics
     /// and the web page, and answers `harbor status` and the other commands. It does not listen on `resp`.

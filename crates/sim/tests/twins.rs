@@ -103,7 +103,7 @@ fn whatever_its_role_a_process_that_returns_stops_and_its_stand_in_goes_on() {
 }
 
 #[test]
-fn a_process_that_returns_after_many_others_and_a_time_outside_the_cluster_stops() {
+fn a_process_that_returns_after_many_others_and_a_removal_stays_out() {
     let mut story = Story::new(5);
     let (hub, node) = story.hub_and_member();
     stand_in_for(&mut story, node);
@@ -120,7 +120,14 @@ fn a_process_that_returns_after_many_others_and_a_time_outside_the_cluster_stops
     story.run_for(ms(2000));
     let member = story.member(node).clone();
     story.command(hub, Command::Add(vec![member]));
-    await_stop(&mut story, node);
+    story.run_for(ms(5000));
+    assert_eq!(story.view().members.len(), 4);
+    assert!(!story.serves_newest(node));
+    let booking = story.submit(node, txn().add("berth", 1));
+    let outcome = story.wait_for(booking).outcome;
+    assert!(matches!(outcome, Outcome::Failed(_)), "{outcome:?}");
+    story.commit(hub, txn().add("berth", 2));
+    story.expect("berth", 2);
 }
 
 #[test]

@@ -227,25 +227,38 @@ fn a_slow_minority_with_the_leader_in_it_gives_up_the_lead_and_gets_no_roles() {
 
 #[test]
 fn a_delayed_command_does_not_undo_a_later_one() {
-    let mut story = Story::new(5);
-    let (leader, straggler, node) = (story.leader().unwrap(), NodeId(3), NodeId(4));
-    let (remove, add) = (Command::Remove(vec![node]), Command::Add(vec![story.member(node).clone()]));
-    for (first, members_then, second, members_now) in [(&remove, 4, &add, 5), (&add, 5, &remove, 4)] {
-        if members_now == 4 {
-            story.command(leader, remove.clone());
-            await_members(&mut story, 4);
-            story.settle();
-        }
+    for ends_with_it in [true, false] {
+        let mut story = Story::new(7);
+        let (leader, straggler) = (story.leader().unwrap(), NodeId(3));
+        let nodes = match ends_with_it {
+            true => Vec::from_iter((4..7).map(|id| story.member(NodeId(id)).clone())),
+            false => vec![story.start_newcomer(0, 0)],
+        };
+        let (remove, add) =
+            (Command::Remove(nodes.iter().map(|node| node.id).collect()), Command::Add(nodes));
+        let (first, second) = if ends_with_it { (remove, add) } else { (add, remove) };
+        // A removal can be taken back only while it waits, here for a majority of those who would stay.
+        let down = [0, 1, 2].map(NodeId).into_iter().filter(|&id| ends_with_it && id != leader);
+        let down = Vec::from_iter(down.take(2));
+        down.iter().for_each(|&id| story.kill(id));
+        story.run_for(ms(3000));
         // The operator gets no answer from one node, and asks another.
         story.hold(straggler, leader, Lane::Control);
         story.command(straggler, first.clone());
         story.command(leader, first.clone());
-        await_members(&mut story, members_then);
-        story.command(leader, second.clone());
-        await_members(&mut story, members_now);
+        if ends_with_it {
+            story.run_for(ms(100));
+            story.command(leader, second);
+            story.run_for(ms(100));
+        } else {
+            await_members(&mut story, 8);
+            story.command(leader, second);
+            await_members(&mut story, 7);
+        }
         story.release(straggler, leader);
+        down.iter().for_each(|&id| story.start(id));
         story.run_for(ms(5000));
-        assert_eq!(story.view().members.len(), members_now, "after a late {first:?}");
+        assert_eq!(story.view().members.len(), 7, "after a late {first:?}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! Ids, addresses, places and certificates for nodes that are to join.
 
 use super::{Cluster, addresses};
+use crate::monitor::ClusterPoll;
 use anyhow::{Context, Result, ensure};
 use harbor::{Config, NodeConfig, NodeId};
 use std::collections::BTreeSet;
@@ -32,6 +33,10 @@ impl Cluster {
         let tls_dir = self.config().tls.as_ref().and_then(|tls| Some(tls.ca.parent()?.to_owned()));
         self.edit_file(|config| {
             for node in fresh {
+                ensure!(
+                    config.node(node.id).is_err(),
+                    "another command has just added a node; run this one again"
+                );
                 let (site, rack) = place.unwrap_or_else(|| emptiest_rack(config));
                 config.nodes.push(NodeConfig { site, rack, joiner: true, ..node });
             }
@@ -46,8 +51,13 @@ impl Cluster {
         Ok(joiners)
     }
 
-    /// The id of a removed node is not given out again. We know it by its certificate, or because it `left_traces`.
-    pub fn unused_ids(&self, left_traces: impl Fn(NodeId) -> bool) -> impl Iterator<Item = NodeId> {
+    /// The id of a removed node is not given out again. The cluster remembers it, and would refuse it. Nodes of an
+    /// older release do not say, so we also know it by its certificate, or because it `left_traces`.
+    pub fn unused_ids(&self, left_traces: impl Fn(NodeId) -> bool) -> Result<impl Iterator<Item = NodeId>> {
+        let poll = self.block_on(ClusterPoll::take(&self.client));
+        let statuses = poll.reports.values().map(|report| &report.status.views);
+        let logged = statuses.flat_map(|views| views.joining.iter().chain(&views.removed)).copied();
+        let members = poll.view.iter().flat_map(|view| &view.members).map(|member| member.id);
         let has_certificate = |id: NodeId| {
             let pattern = self.config().tls.as_ref().map(|tls| tls.cert.to_string_lossy());
             pattern.is_some_and(|pattern| {
@@ -55,10 +65,11 @@ impl Cluster {
                     && fs::exists(pattern.replace("{id}", &id.to_string())).unwrap_or(false)
             })
         };
-        let highest = self.config().nodes.iter().map(|node| node.id.0).max().unwrap_or(0);
+        let highest = self.config().nodes.iter().map(|node| node.id).chain(logged).chain(members).max();
+        let highest = highest.map_or(0, |id| id.0);
         let above = (highest..u16::MAX).skip(1).map(NodeId);
         let first = above.clone().position(|id| !left_traces(id) && !has_certificate(id));
-        above.skip(first.unwrap_or(usize::MAX))
+        Ok(above.skip(first.context("no id is left")?))
     }
 }
 

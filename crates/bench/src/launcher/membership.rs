@@ -9,7 +9,7 @@ use harbor_admin::monitor::NodeReport;
 impl LocalCluster {
     /// As [`Cluster::add`].
     pub fn add(&mut self, hosts: &[String], place: Option<(u16, u16)>) -> Result<Vec<NodeId>> {
-        let fresh = self.nodes_on(hosts, self.unused_ids())?;
+        let fresh = self.nodes_on(hosts, self.unused_ids()?)?;
         self.join(fresh, place)
     }
 
@@ -18,7 +18,7 @@ impl LocalCluster {
         let count = count.saturating_sub(self.joiners().count());
         ensure!(count == 0 || !self.local.is_empty(), "this cluster runs on other machines; give --hosts");
         preflight::check(self.dir(), count, self.config().nodes.len() + count)?;
-        let fresh = addresses::on_free_ports(self.dir(), &Vec::from_iter(self.unused_ids().take(count)))?;
+        let fresh = addresses::on_free_ports(self.dir(), &Vec::from_iter(self.unused_ids()?.take(count)))?;
         self.join(fresh, place)
     }
 
@@ -39,7 +39,7 @@ impl LocalCluster {
         }
         self.start(&joiners)?;
         self.wait_for(&joiners, |_| true, Cluster::CHANGE_TIMEOUT, |nodes| self.check_running(nodes))?;
-        self.cluster.admit_joiners()?;
+        self.cluster.admit_joiners(&joiners)?;
         self.wait_for(&joiners, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |nodes| {
             self.check_running(nodes)
         })?;
@@ -49,7 +49,7 @@ impl LocalCluster {
         Ok(joiners)
     }
 
-    fn unused_ids(&self) -> impl Iterator<Item = NodeId> {
+    fn unused_ids(&self) -> Result<impl Iterator<Item = NodeId>> {
         self.cluster.unused_ids(|id| self.log_file(id).exists())
     }
 }

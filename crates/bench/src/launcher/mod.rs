@@ -27,7 +27,7 @@ pub(crate) use process::cpu_time;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use harbor::{Config, NodeId};
+use harbor::{Config, Harbor, NodeId};
 use harbor_admin::cluster::{CONFIG_FILE, Cluster};
 use harbor_admin::monitor::{ClusterStatus, NodeReport};
 use harbor_workload::Topology;
@@ -77,8 +77,11 @@ impl LocalCluster {
         let mut config = layout::test_config(&dir, &topology, hosts)?;
         adjust(&mut config);
         config.validate()?;
+        let local = Vec::from_iter(local.map(|id| NodeId(id as u16)));
+        // Before the file is saved: whenever that exists, the cluster may have run.
+        found(&dir, config.clone(), &local)?;
         config.save(&file)?;
-        Ok(LocalCluster { local: local.map(|id| NodeId(id as u16)).collect(), ..LocalCluster::open(&dir)? })
+        Ok(LocalCluster { local, ..LocalCluster::open(&dir)? })
     }
 
     pub fn open(dir: &Path) -> Result<LocalCluster> {
@@ -119,6 +122,16 @@ impl LocalCluster {
     fn among_local(&self, nodes: &[NodeId]) -> Vec<NodeId> {
         nodes.iter().copied().filter(|node| self.local.contains(node)).collect()
     }
+}
+
+/// Several at once, since each takes a few syncs.
+fn found(dir: &Path, mut config: Config, nodes: &[NodeId]) -> Result<()> {
+    config.nodes.iter_mut().for_each(|node| node.data_dir = dir.join(&node.data_dir));
+    std::thread::scope(|scope| {
+        let found_all = |share: &[NodeId]| share.iter().try_for_each(|&node| Harbor::found(&config, node));
+        let threads = Vec::from_iter(nodes.chunks(32).map(|share| scope.spawn(move || found_all(share))));
+        threads.into_iter().try_for_each(|thread| Ok(thread.join().expect("it does not panic")?))
+    })
 }
 
 /// Starting and stopping.

@@ -76,7 +76,8 @@ pub fn run(args: InitArgs) -> Result<()> {
         "  tls/          ca.pem for every host and client; node-I.* for host I alone; ca.key for nobody"
     );
     println!("  passwords     of the users admin, app and viewer. No host needs it");
-    println!("On host I, run: harbor node --config {CONFIG_FILE} --id I");
+    println!("On host I, run once: harbor found --config {CONFIG_FILE} --id I");
+    println!("Then, at each start: harbor node --config {CONFIG_FILE} --id I");
     Ok(())
 }
 

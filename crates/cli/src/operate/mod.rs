@@ -3,6 +3,7 @@
 
 pub mod backup;
 pub mod cluster;
+pub mod found;
 pub mod init;
 pub mod slow;
 pub mod status;

@@ -7,6 +7,7 @@ mod cluster;
 mod compose;
 mod disks;
 mod embedded;
+mod founding;
 mod health;
 mod membership;
 mod memory;

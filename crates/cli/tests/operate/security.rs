@@ -23,6 +23,9 @@ fn init_makes_a_cluster_that_runs_and_keeps_strangers_out() {
         );
     }
 
+    let mut found = std::process::Command::new(env!("CARGO_BIN_EXE_harbor"));
+    found.args(["found", "--id", "0,1,2", "--config"]).arg(cluster.dir().join("cluster.toml"));
+    assert!(found.output().unwrap().status.success());
     cluster.run("cluster up");
     cluster.refuses(&format!("cluster add --hosts {}", hosts[0]), "two nodes would listen");
     cluster.run(&format!("cluster add --hosts {}", hosts[3]));

@@ -31,7 +31,7 @@ fn a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised()
     let new = Build::at(env!("CARGO_BIN_EXE_harbor").into());
     assert_ne!(old.name, new.name);
     let is_new_format = old.newest_format < new.newest_format;
-    let mut fleet = Fleet { cluster: Cluster::only_a_file(NODES), processes: BTreeMap::new() };
+    let mut fleet = Fleet { cluster: Cluster::unfounded(NODES), processes: BTreeMap::new() };
     fleet.cold_start(&old);
     let mut samples = vec![Samples::write(&fleet.cluster.resp_address(0), "old")];
     let mut bank = Bank::open(&fleet.cluster, 0..NODES);

@@ -179,6 +179,12 @@ pub struct ViewStatus {
     /// It is about to stop.
     #[serde(default)]
     pub retiring: bool,
+    /// Nodes that have been added, and are no members yet.
+    #[serde(default)]
+    pub joining: Vec<NodeId>,
+    /// Nodes that have been removed. Their ids are never used again.
+    #[serde(default)]
+    pub removed: Vec<NodeId>,
     /// In plain words, why this node has no live view, and what to do about it.
     pub trouble: Option<String>,
 }

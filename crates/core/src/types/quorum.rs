@@ -20,3 +20,9 @@ pub fn write_quorum(members: usize, k: usize) -> usize {
 pub fn has_heard_enough(members: usize, missing: usize, doubtful: usize) -> bool {
     missing + doubtful.min(largest_minority(members)) <= members / 2
 }
+
+/// Whether the disks of all the `members` may hide that the `joiners` have joined them. The order was on a majority
+/// of those disks, which must then be a minority of the grown cluster.
+pub fn may_hide_growth(members: usize, joiners: usize) -> bool {
+    members / 2 < largest_minority(members + joiners)
+}

@@ -13,7 +13,9 @@ pub struct Settings {
     /// The cluster's first members; for a node that joins later, itself and some that are in already.
     /// Once the cluster has a membership of its own, that wins.
     pub members: Vec<Member>,
-    /// False for a node that joins later, and so must never take part in founding an empty cluster.
+    /// The other nodes of its cluster file. They were to be added, and may be members by now.
+    pub joiners: Vec<Member>,
+    /// Whether it was asked to found a cluster, and has not yet done so. Otherwise an empty disk is a lost one.
     pub founder: bool,
     /// Whether this node should be given roles before those that do not say so.
     pub prefers_roles: bool,
@@ -62,6 +64,7 @@ impl Settings {
         Settings {
             id,
             members,
+            joiners: Vec::new(),
             founder: true,
             prefers_roles: false,
             newest_format: Format::NEWEST,

@@ -1,7 +1,7 @@
 //! The cold start: founding a Raft group when there is none, or too few of its voter ids are left alive.
 //!
 //! The member with the lowest id coordinates it; or the next, if that one is missing; or whichever the operator
-//! tells to start without some. It takes three steps:
+//! tells to start without some. If that takes long, the others try in turn. It takes three steps:
 //! 1. A *census* finds the most advanced log, and waits until [enough](has_heard_enough) of that log's members
 //!    are here. It disturbs nothing, and refuses to go on if too many disks are blank.
 //! 2. A *roll call* has each give up its voter id and draw one that only the bootstrap coordinator knows.
@@ -13,18 +13,21 @@
 //! that of any earlier group, even one that only a missing member has joined.
 
 use super::context::ControlContext;
+use super::rosters::{Rosters, checksum};
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ColdMessage, ControlMessage, Position, Presence, RaftLog, VoterId};
 use crate::types::quorum::{has_heard_enough, largest_minority};
-use crate::types::{NodeId, Time};
+use crate::types::{Format, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Every node without a leader has one, in case it turns out to be the coordinator.
 #[derive(Default)]
 pub(super) struct BootstrapCoordinator {
     present: BTreeMap<NodeId, (Presence, Time)>,
+    rosters: Rosters,
     best: Option<Best>,
     attempt: Option<Attempt>,
     orders: Orders,
@@ -51,6 +54,8 @@ struct Best {
     /// Each set of nodes that may have decided anything in it, the final members last.
     electorates: Vec<BTreeSet<NodeId>>,
     /// Those, and any who were just leaving: all who may still hold a voter id that counts.
+    logged: BTreeSet<NodeId>,
+    /// Those, and any who may have joined since.
     needed: BTreeSet<NodeId>,
 }
 
@@ -72,29 +77,41 @@ impl Attempt {
 }
 
 impl Best {
-    fn new(mut log: RaftLog, configured: &[Member]) -> Best {
+    fn new(mut log: RaftLog) -> Best {
         let nodes =
             |voter_ids: &[VoterId]| voter_ids.iter().map(|voter_id| voter_id.node()).collect::<BTreeSet<_>>();
         log.apply_all_vouched_for();
         let mut electorates = vec![nodes(&log.state.voter_config.voters)];
-        let mut needed = nodes(&log.state.voter_config.outgoing);
+        let mut logged = nodes(&log.state.voter_config.outgoing);
         while log.apply_next() {
-            needed.extend(nodes(&log.state.voter_config.voters));
+            logged.extend(nodes(&log.state.voter_config.voters));
         }
         electorates.push(log.state.members().iter().map(|member| member.id).collect());
         electorates.retain(|nodes| !nodes.is_empty());
-        needed.extend(electorates.iter().flatten());
-        // A cluster may have grown so much that its first members are a minority, and their disks may have
-        // been restored from before it grew. Only the settings can tell.
-        needed
-            .extend(configured.iter().map(|member| member.id).filter(|&node| !log.state.has_seen_off(node)));
-        Best { log, electorates, needed }
+        logged.extend(electorates.iter().flatten());
+        Best { log, electorates, needed: logged.clone(), logged }
+    }
+
+    /// Those who are `here`, whose cluster files list other nodes than the log, and who have yet to say which.
+    fn owed_rosters(&self, me: NodeId, here: &BTreeMap<NodeId, Presence>, rosters: &Rosters) -> Vec<NodeId> {
+        let can_ask = self.log.group_number > 0 && self.log.state.format >= Format::FIXES;
+        let expected = checksum(self.logged.iter().copied());
+        let owes = |presence: &&Presence| can_ask && presence.roster != expected && !rosters.has(presence);
+        here.values().filter(owes).map(|presence| presence.member.id).filter(|&node| node != me).collect()
+    }
+
+    /// Whether that node has a log of this cluster, and this log has never heard of it. They have then forked.
+    fn is_unaware_of(&self, presence: &Presence) -> bool {
+        let state = &self.log.state;
+        state.cluster_id.is_some()
+            && presence.cluster_id == state.cluster_id
+            && !state.has_heard_of(presence.member.id)
     }
 
     /// Whether neither the log nor any cluster file hints at other members. After a change, a missing member may
     /// be the only one whose disk tells of it.
     fn is_settled(&self, here: &BTreeMap<NodeId, Presence>) -> bool {
-        let expected = roster(self.needed.iter().copied());
+        let expected = checksum(self.needed.iter().copied());
         self.electorates.iter().all(|nodes| *nodes == self.needed)
             && here.values().all(|presence| presence.roster == expected)
     }
@@ -102,7 +119,7 @@ impl Best {
 
 impl BootstrapCoordinator {
     pub fn address(&self, node: NodeId) -> Option<&Member> {
-        self.best.as_ref()?.log.state.address(node)
+        self.best.as_ref()?.log.state.address(node).or_else(|| self.rosters.address(node))
     }
 
     /// Which node should coordinate, as far as this one knows.
@@ -123,27 +140,30 @@ impl BootstrapCoordinator {
                     send(cx, from, ColdMessage::Verdict(verdict));
                 }
             }
-            ColdMessage::Fetched(log) if log.is_valid() => self.consider(cx, &log),
+            ColdMessage::Fetched(log) if log.is_valid() => self.consider(&log),
+            ColdMessage::Roster(roster) => {
+                self.rosters.insert(from, roster);
+                (self.news, self.next_census) = (true, Time(0));
+            }
             ColdMessage::Pledged { nonce, presence } => self.hear_pledge(cx, from, nonce, presence),
             ColdMessage::Confirmed(voter_id) => self.hear_confirmation(cx, from, voter_id),
             _ => {}
         }
     }
 
-    fn consider(&mut self, cx: &ControlContext, log: &RaftLog) {
+    fn consider(&mut self, log: &RaftLog) {
         if self.attempt.is_none() && self.best.as_ref().is_none_or(|best| log.end() > best.log.end()) {
-            (self.best, self.news, self.next_census) =
-                (Some(Best::new(log.clone(), &cx.node.settings.members)), true, Time(0));
+            (self.best, self.news, self.next_census) = (Some(Best::new(log.clone())), true, Time(0));
         }
     }
 
-    /// `own` is this node's log. `unprompted`: no leader is likely to call, so asking around is worth it.
+    /// `own` is this node's log.
     pub fn tick(
         &mut self,
         cx: &mut ControlContext,
         own: &RaftLog,
         me: impl Fn(&ControlContext) -> Presence,
-        unprompted: bool,
+        leaderless: Duration,
         orders: Orders,
     ) -> Time {
         if let Some(attempt) = &self.attempt {
@@ -157,15 +177,16 @@ impl BootstrapCoordinator {
             return self.next_decision;
         }
         self.next_decision = cx.now + cx.timeouts.grace;
-        self.consider(cx, own);
+        self.consider(own);
         self.present.retain(|_, (_, heard)| cx.now - *heard < 4 * cx.timeouts.timeout);
         self.present.insert(cx.node.me, (me(cx), cx.now));
+        self.rosters.retain(|node| Some(&self.present.get(&node)?.0));
         // Nobody is asked during a fetch. Were that time counted, a forced start could leave the best disk
         // out.
         let fetching = self.fetch_better_log(cx);
         self.forced_since = (self.orders.force && !fetching).then(|| self.forced_since.unwrap_or(cx.now));
         if !fetching {
-            self.decide(cx, unprompted || self.orders != Orders::default() || self.present.len() > 1);
+            self.decide(cx, leaderless);
         }
         self.next_decision
     }
@@ -184,15 +205,28 @@ impl BootstrapCoordinator {
         true
     }
 
-    fn decide(&mut self, cx: &mut ControlContext, ask_around: bool) {
-        let Some(best) = &self.best else { return };
-        let state = &best.log.state;
-        let mut ahead = state.members().iter().take_while(|member| member.id != cx.node.me);
-        let leads = ahead.clone().count() <= 1 && ahead.all(|member| !self.present.contains_key(&member.id));
-        if !state.is_member(cx.node.me) || !leads && self.orders == Orders::default() {
+    fn coordinates(&self, cx: &ControlContext, leaderless: Duration) -> bool {
+        let members = self.best.as_ref().map_or(&[][..], |best| best.log.state.members());
+        let Some(rank) = members.iter().position(|member| member.id == cx.node.me) else { return false };
+        let is_first =
+            rank <= 1 && members[..rank].iter().all(|member| !self.present.contains_key(&member.id));
+        // A dead link may hide a member from the first. One at a time, since a census goes to everybody.
+        let turn = leaderless.as_micros() / (2 * cx.timeouts.calm).as_micros().max(1);
+        let has_turn = rank > 0 && turn % members.len() as u128 == rank as u128;
+        is_first || has_turn || self.orders != Orders::default()
+    }
+
+    fn decide(&mut self, cx: &mut ControlContext, leaderless: Duration) {
+        if !self.coordinates(cx, leaderless) {
             (self.verdict, self.complete_since) = (None, None);
             return;
         }
+        let Some(best) = &mut self.best else { return };
+        best.needed = &best.logged | &self.rosters.hinted(cx, &best.log.state);
+        let state = &best.log.state;
+        let ask_around = is_worth_asking_around(cx, leaderless)
+            || self.orders != Orders::default()
+            || self.present.len() > 1;
         let written_off = Vec::from_iter(state.written_off.iter().chain(&self.orders.written_off).copied());
         let here = best.needed.iter().filter_map(|node| Some((*node, self.present.get(node)?.0.clone())));
         let here: BTreeMap<NodeId, Presence> = here.collect();
@@ -207,9 +241,20 @@ impl BootstrapCoordinator {
         let forced = self
             .forced_since
             .is_some_and(|since| cx.now - since >= 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat));
-        self.verdict = objection(best, &here, &written_off, forced);
+        let stranger = self.present.values().find(|(presence, _)| !forced && best.is_unaware_of(presence));
+        self.verdict = stranger
+            .map(|(stranger, _)| forked(best, stranger))
+            .or_else(|| objection(best, &here, &written_off, forced));
         self.complete_since = self.verdict.is_none().then(|| self.complete_since.unwrap_or(cx.now));
         let Some(since) = self.complete_since else { return };
+        let owed = best.owed_rosters(cx.node.me, &here, &self.rosters);
+        if !forced && !owed.is_empty() {
+            if cx.now >= self.next_fetch {
+                self.next_fetch = cx.now + cx.timeouts.fast_heartbeat;
+                owed.into_iter().for_each(|node| send(cx, node, ColdMessage::AskRoster));
+            }
+            return;
+        }
         // If enough voter ids seem to be alive, an ordinary election gets its chance first. So does the last
         // member, which would otherwise miss epochs and have to catch up.
         let awaits_one =
@@ -262,7 +307,12 @@ impl BootstrapCoordinator {
         }
         // The census was only a guess. The pledges are what counts.
         let outdone = attempt.pledges.values().any(|presence| presence.position > best.log.end());
-        if outdone || objection(best, &attempt.pledges, &attempt.written_off, attempt.forced).is_some() {
+        let owes =
+            !attempt.forced && !best.owed_rosters(cx.node.me, &attempt.pledges, &self.rosters).is_empty();
+        if outdone
+            || owes
+            || objection(best, &attempt.pledges, &attempt.written_off, attempt.forced).is_some()
+        {
             return self.abandon(cx);
         }
         let (group_number, enrol) = (attempt.group_number(best), best.log.group_number == 0);
@@ -306,6 +356,20 @@ impl BootstrapCoordinator {
     }
 }
 
+/// Whether no leader is likely to call any more.
+pub(super) fn is_worth_asking_around(cx: &ControlContext, leaderless: Duration) -> bool {
+    leaderless >= cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat
+}
+
+fn forked(best: &Best, stranger: &Presence) -> String {
+    format!(
+        "refusing to serve: the log of {} has never heard of node {}, so old disks have run apart from the \
+         cluster; empty them, and give every node the newest cluster file",
+        list(&Vec::from_iter(best.logged.iter().copied())),
+        stranger.member.id
+    )
+}
+
 /// Why the cluster must not start with those who are `here`, in words for the operator.
 fn objection(
     best: &Best,
@@ -341,8 +405,14 @@ fn objection(
         // The missing may have written with one who has restarted since, on a disk that has forgotten it.
         let too_few_vouch =
             restarted > 0 && 2 * here.len() > members && 2 * (restarted + missing.len()) >= members;
+        let unlogged = missing.iter().all(|node| !best.logged.contains(node));
         return Some(if !founded {
             format!("a new cluster waits for all of its first members; start {nodes}")
+        } else if unlogged {
+            format!(
+                "the cluster may have grown since these disks were written; start {nodes}. If they never \
+                 joined and are gone for good, force a start"
+            )
         } else if 2 * restarted >= best.log.state.members().len() {
             format!(
                 "too many nodes have restarted to trust a majority, so the cluster waits for more; start \
@@ -361,9 +431,17 @@ fn objection(
             )
         });
     }
+    if founded && best.log.group_number == 0 {
+        return Some(
+            "refusing to serve: no disk here has the cluster's log. If the cluster has ever run, bring back its \
+             other nodes or its disks, and check that the cluster file is the newest. If it is new, stop each \
+             node, and run `harbor found` for it"
+                .into(),
+        );
+    }
     best.electorates.iter().filter(|_| founded).find_map(|nodes| {
         let is_blank = |node: &NodeId| match here.get(node) {
-            Some(presence) => presence.blank || best.log.group_number == 0,
+            Some(presence) => presence.blank,
             None => written_off.contains(node),
         };
         let blank: Vec<NodeId> = nodes.iter().copied().filter(is_blank).collect();
@@ -377,13 +455,6 @@ fn objection(
             )
         })
     })
-}
-
-/// A checksum of a set of ids.
-pub(super) fn roster(nodes: impl Iterator<Item = NodeId>) -> u32 {
-    crc32fast::hash(&Vec::from_iter(
-        BTreeSet::from_iter(nodes).into_iter().flat_map(|node| node.0.to_le_bytes()),
-    ))
 }
 
 fn list(nodes: &[NodeId]) -> String {

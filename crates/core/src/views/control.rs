@@ -1,6 +1,6 @@
 //! The control plane of one node, once its log is loaded: routes each message to the piece that owns it.
 
-use super::bootstrap::{BootstrapCoordinator, Orders};
+use super::bootstrap::{BootstrapCoordinator, Orders, is_worth_asking_around};
 use super::condition::SelfCheck;
 use super::consensus::RaftStore;
 use super::context::ControlContext;
@@ -14,7 +14,7 @@ use crate::table::Map;
 use crate::types::membership::Member;
 use crate::types::messages::{
     ClusterState, ColdMessage, Complaint, Condition, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog,
-    RaftMessage, VoterId,
+    RaftMessage, Roster, VoterId,
 };
 use crate::types::packet::Lane;
 use crate::types::{Incarnation, NodeId, Time};
@@ -245,6 +245,7 @@ impl Control {
                 answer(cx, ColdMessage::Present(presence));
             }
             ColdMessage::Fetch => answer(cx, ColdMessage::Fetched(Arc::new(self.joining.log().clone()))),
+            ColdMessage::AskRoster => answer(cx, ColdMessage::Roster(Roster::own(cx, self.joining.log()))),
             ColdMessage::RollCall { nonce, coordinator, generation } if coordinator.id == from => {
                 self.remember(&coordinator);
                 self.joining.pledge(cx, store, nonce, &coordinator, generation);
@@ -367,8 +368,7 @@ impl Control {
             return cx.now + cx.timeouts.timeout;
         }
         let (joining, coordinator) = (&self.joining, self.coordinator.get_or_insert_default());
-        let unprompted = leaderless >= cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat;
-        let wake = coordinator.tick(cx, joining.log(), |cx| joining.presence(cx, store), unprompted, orders);
+        let wake = coordinator.tick(cx, joining.log(), |cx| joining.presence(cx, store), leaderless, orders);
         if let Some(rightful) =
             coordinator.rightful().filter(|&node| node != cx.node.me && cx.now >= self.next_presence)
         {
@@ -376,6 +376,7 @@ impl Control {
             self.next_presence =
                 cx.now + (leaderless / 4).clamp(cx.timeouts.fast_heartbeat, cx.timeouts.timeout);
             // The second may have an old disk, and not know that it is.
+            let unprompted = is_worth_asking_around(cx, leaderless);
             let second = coordinator.second().filter(|&node| unprompted && node != cx.node.me);
             for node in [rightful].into_iter().chain(second) {
                 let presence = joining.presence(cx, store);

@@ -6,6 +6,7 @@
 //! | `consensus` | The Raft group, its state, and its log on disk |
 //! | `joining` | How a node, which cannot trust its disk, gets a voter id in that group |
 //! | `bootstrap` | The cold start, which founds a group when there is none |
+//! | `rosters` | What cluster files say of members that an old log lacks |
 //! | `follower`, `lookout`, `requests` | Watching the leader, replacing it, and asking things of it |
 //! | `condition` | Whether this node can do its work, which it tells the leader |
 //! | `leader` | Watching everybody, and deciding when a view is over |
@@ -26,13 +27,14 @@ mod lookout;
 mod placement;
 mod prober;
 mod requests;
+mod rosters;
 #[cfg(test)]
 mod tests;
 
 pub use crate::types::membership::{Command, Generation, Member};
 pub use crate::types::view::{Cell, Reason, Shard, View};
 pub(crate) use condition::LogCondition;
-pub use joining::REPLACED;
+pub use joining::{OUTGROWN, REPLACED};
 
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
@@ -127,7 +129,7 @@ impl Views {
             if let Err(error) = store.disk_done(cx.node.me, op, &data) {
                 cx.node.effects.push(Effect::Stop(error));
             } else if let Some(log) = store.take_loaded().filter(|log| log.group_number > 0) {
-                let configured = cx.node.settings.members.iter();
+                let configured = cx.node.settings.members.iter().chain(&cx.node.settings.joiners);
                 configured
                     .filter(|member| log.state.address(member.id).is_none())
                     .for_each(|member| control.remember(member));
@@ -291,6 +293,8 @@ impl Views {
             sound: self.control.sound(),
             disk_hangs: self.control.joining.condition == Condition::DiskHangs,
             retiring: self.control.joining.retiring,
+            joining: self.control.state().joining.iter().map(|joiner| joiner.id).collect(),
+            removed: self.control.state().seen_off().collect(),
             trouble: self.control.trouble(self.me, now).or_else(|| (!live).then(changing)),
         }
     }

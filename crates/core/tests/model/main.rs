@@ -2,9 +2,11 @@
 //! recovery point and rewound disks. Each rule is then weakened, and the checker must find what that loses.
 
 mod cluster;
+mod growth;
 
 use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WITHOUT_ONE, WRITE_SURVIVES};
-use harbor_core::quorum::{has_heard_enough, largest_minority, write_quorum};
+use growth::{Growth, ONE_CLUSTER, STARTS_WITHOUT_JOINER};
+use harbor_core::quorum::{has_heard_enough, largest_minority, may_hide_growth, write_quorum};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const RULES: Rules = Rules {
@@ -124,4 +126,46 @@ fn each_rule_of_recovery_is_needed() {
     breaks(WRITE_SURVIVES, cluster(3, 1, 0), |rules| rules.doubts_disks = false);
     breaks(WRITE_SURVIVES, cluster(3, 2, 0), |rules| rules.logs_again = false);
     breaks(WRITE_SURVIVES, cluster(3, 2, 0), |rules| rules.newest_only = false);
+}
+
+const GROWTH: Growth = Growth {
+    nodes: 5,
+    changes: 2,
+    awaits_joiners: may_hide_growth,
+    founds_once: true,
+    fresh_ids: true,
+    heeds_all_files: true,
+    all_files_may_be_old: false,
+};
+
+#[test]
+fn one_cluster_never_becomes_two_as_it_grows_and_shrinks() {
+    for growth in [GROWTH, Growth { nodes: 7, changes: 1, ..GROWTH }] {
+        let checker = growth.checker().spawn_dfs().join();
+        println!(
+            "{} nodes, {} changes: {} states",
+            growth.nodes,
+            growth.changes,
+            checker.unique_state_count()
+        );
+        checker.assert_no_discovery(ONE_CLUSTER);
+        checker.assert_any_discovery(STARTS_WITHOUT_JOINER);
+    }
+}
+
+#[test]
+fn each_rule_of_founding_is_needed() {
+    let spares_one_more = |members, joiners: usize| may_hide_growth(members, joiners.saturating_sub(1));
+    for growth in [
+        Growth { founds_once: false, ..GROWTH },
+        Growth { awaits_joiners: spares_one_more, ..GROWTH },
+        Growth { fresh_ids: false, ..GROWTH },
+        Growth { heeds_all_files: false, ..GROWTH },
+        Growth { all_files_may_be_old: true, ..GROWTH },
+    ] {
+        let checker =
+            growth.checker().finish_when(HasDiscoveries::AnyOf([ONE_CLUSTER].into())).spawn_bfs().join();
+        let path = checker.discovery(ONE_CLUSTER).expect("the weakened rule went unnoticed");
+        println!("{:?}", path.into_actions());
+    }
 }

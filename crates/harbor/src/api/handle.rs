@@ -48,17 +48,38 @@ impl Harbor {
         }
     }
 
+    /// Makes node `id` one of the first members of a new cluster. Call it once for each node of the file, on that
+    /// node's machine, before its first start. `harbor found` does the same.
+    ///
+    /// It leaves a mark in the empty data directory, which the cluster's first view uses up. Without the mark, a node
+    /// takes an empty disk for a lost one, and waits for its cluster. **So never call this at every start.**
+    pub fn found(config: &Config, id: NodeId) -> Result<()> {
+        let path = &config.node(id)?.data_dir;
+        if config.has_joiners() {
+            return Err(Error::Config("this cluster exists already, since its file lists a `joiner`".into()));
+        }
+        let directory = Directory::lock(path)?;
+        if directory.is_used()? {
+            return Err(Error::DataDir(format!("{} holds a cluster's data already", path.display())));
+        }
+        directory.set_founder(true)
+    }
+
     /// Like [`Harbor::start`], for a program that serves the HTTP port itself.
     #[doc(hidden)]
     pub fn start_without_http(config: Config, id: NodeId) -> Result<Harbor> {
         config.validate()?;
         config.check_exposure(config.node(id)?)?;
         let directory = Directory::lock(&config.node(id)?.data_dir)?;
+        if config.novelty.take(config.cluster, id) && !config.has_joiners() && !directory.is_used()? {
+            directory.set_founder(true)?;
+        }
         Harbor::launch(config, id, directory)
     }
 
     fn launch(config: Config, id: NodeId, directory: Directory) -> Result<Harbor> {
-        let settings = config.settings_for(id)?;
+        let mut settings = config.settings_for(id)?;
+        settings.founder &= directory.is_founder();
         let node = Arc::new(LocalNode::new(runtime::start(config, settings, directory)?));
         super::collector::schedule(&node);
         let harbor = Harbor(Arc::new(Owner { node, halts_on_drop: true }));

@@ -1,8 +1,9 @@
 //! The asking end of the admin channel.
 
 use crate::http::access::{CHALLENGE_PATH, HOOKS_PATH, signature_for, token_for};
+use crate::os::Resolver;
 use crate::{Config, NodeId};
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::{join_all, select_ok};
 use http_body_util::{BodyExt, Full};
@@ -13,6 +14,7 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -24,6 +26,7 @@ use tokio_rustls::TlsConnector;
 pub struct Client {
     config: Arc<Config>,
     tls: Option<TlsConnector>,
+    resolver: Arc<Resolver>,
     /// At most one idle connection to each node, if it keeps any. The node closes one that stays idle for long.
     idle: Option<Arc<Mutex<BTreeMap<NodeId, HttpConnection>>>>,
 }
@@ -33,7 +36,8 @@ type HttpConnection = SendRequest<Full<Bytes>>;
 impl Client {
     pub fn new(config: Config) -> Result<Client> {
         let tls = if config.tls.is_some() { crate::tls::connector(&config)? } else { None };
-        Ok(Client { config: Arc::new(config), tls: tls.map(TlsConnector::from), idle: None })
+        let resolver = Arc::new(Resolver::new());
+        Ok(Client { config: Arc::new(config), tls: tls.map(TlsConnector::from), resolver, idle: None })
     }
 
     /// For one that asks the same nodes again and again: a connection costs both ends more than a question.
@@ -120,12 +124,24 @@ impl Client {
     }
 
     async fn connect(&self, node: NodeId) -> Result<HttpConnection> {
-        let stream = TcpStream::connect(self.address_of(node)?).await?;
+        let stream = TcpStream::connect(&*self.look_up(self.address_of(node)?).await?).await?;
         stream.set_nodelay(true)?;
         match &self.tls {
             Some(tls) => start_http(tls.connect(crate::tls::server_name(node), stream).await?).await,
             None => start_http(stream).await,
         }
+    }
+
+    /// Not on the runtime's few blocking threads: calls into the node need those, and its end waits for them.
+    async fn look_up(&self, address: &str) -> Result<Vec<SocketAddr>> {
+        if let Ok(address) = address.parse() {
+            return Ok(vec![address]);
+        }
+        let (answer, answered) = tokio::sync::oneshot::channel();
+        self.resolver.look_up(address.to_owned(), move |found| _ = answer.send(found));
+        let found = answered.await?;
+        ensure!(!found.is_empty(), "its host name does not resolve");
+        Ok(found)
     }
 
     fn request(&self, node: NodeId, method: Method, path: &str, body: Bytes) -> Result<Request<Full<Bytes>>> {

@@ -8,14 +8,14 @@ use harbor_core::views::Member;
 use harbor_core::{Lane, Time};
 use std::cmp::Reverse;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// How long a hub waits for one with a lower id to dial first.
 const GIVE_WAY: Duration = Duration::from_millis(25);
 
 /// The answer to a look-up of a host name, on its way back to [`Net::resolved`].
-pub(crate) struct Resolved(LinkId, io::Result<Vec<SocketAddr>>);
+pub(crate) struct Resolved(LinkId, Vec<SocketAddr>);
 
 impl Net {
     /// Has the link dialled, unless it has a connection or is about to.
@@ -62,8 +62,7 @@ impl Net {
         }
         link.route = Route::Resolving;
         let on_resolved = self.on_resolved.clone();
-        self.resolver
-            .run(move || on_resolved(Resolved(id, address.to_socket_addrs().map(Iterator::collect))));
+        self.resolver.look_up(address, move |found| on_resolved(Resolved(id, found)));
     }
 
     fn connect(&mut self, now: Time, id: LinkId, stream: socket2::Socket) -> io::Result<()> {
@@ -87,11 +86,9 @@ impl Net {
             return;
         }
         let turn = link.failures as usize / 2;
-        match addresses {
-            Ok(addresses) if !addresses.is_empty() => {
-                self.dial_tcp(now, id, addresses[turn % addresses.len()])
-            }
-            _ => self.break_link(now, id, Some("its host name does not resolve")),
+        match addresses.len() {
+            0 => self.break_link(now, id, Some("its host name does not resolve")),
+            count => self.dial_tcp(now, id, addresses[turn % count]),
         }
     }
 }

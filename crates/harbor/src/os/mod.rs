@@ -6,6 +6,7 @@ mod cpu_load;
 mod epoll;
 mod pool;
 mod private_file;
+mod resolver;
 mod thread;
 mod wakeup;
 
@@ -17,5 +18,6 @@ pub(crate) use cpu_load::CpuLoad;
 pub(crate) use epoll::{EACH_SIGNAL, Epoll, Events, READABLE, Readiness, WRITABLE};
 pub(crate) use pool::BlockingPool;
 pub(crate) use private_file::{open_in, write_private, write_private_in};
+pub(crate) use resolver::Resolver;
 pub(crate) use thread::{Activity, OsThread};
 pub(crate) use wakeup::{EventFd, TimerFd};

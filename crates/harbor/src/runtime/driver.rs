@@ -280,6 +280,19 @@ impl Driver {
             }
         }
         self.watchers.view_changed(&self.node, &mut self.workers);
+        if last == 0 {
+            self.end_founding();
+        }
+    }
+
+    /// The cluster's log is on the disk now. If that is ever lost, the node must not found another.
+    fn end_founding(&mut self) {
+        if let Ok(Resources { disk, .. }) = &self.resources
+            && disk.directory.is_founder()
+            && let Err(error) = disk.directory.set_founder(false)
+        {
+            self.stop(Err(error.to_string()));
+        }
     }
 
     /// Hands what is queued to the kernel.

@@ -58,6 +58,7 @@ fn each_job_is_taken_once_while_each_process_is_frozen_and_killed_in_turn() {
     let dir = tempfile::tempdir().unwrap();
     let (mut config, file) = (describe(CRANES + 1, &dir), dir.path().join("cluster.toml"));
     config.settings.cell_size = Some(3);
+    config.nodes.iter().for_each(|node| Harbor::found(&config, node.id).unwrap());
     config.save(&file).unwrap();
     let mut cranes = Vec::from_iter((0..CRANES).map(|id| Crane::start(&file, id)));
     let planner = Harbor::start(config, NodeId(CRANES)).unwrap();

@@ -52,18 +52,19 @@ impl Membership {
         self.both().chain([&joined_first.collect()]).all(|members| is_minority(nodes, members))
     }
 
-    /// Returns the newcomers. One may be a former member that is not `failing`, with the disk that it had.
+    /// Returns the newcomers. The order may also name a former member that is not `failing`, and runs on the disk that
+    /// it had. That one must stay out.
     pub fn grow(&mut self, world: &mut World<impl Body>, rng: &mut Rng, failing: &Nodes) -> Vec<NodeId> {
         let count = rng.scale(1..=self.members.len().clamp(2, 8) as u64);
         let mut former = world.nodes();
         former.retain(|id| !self.members.contains(id) && !failing.contains(id));
         let mut newcomers: Vec<_> =
             (0..count).map(|_| world.start_newcomer(rng.u16(..3), rng.u16(..3))).collect();
+        let ids: Vec<_> = newcomers.iter().map(|member| member.id).collect();
         if let Some(id) = rng.choice(former).filter(|_| rng.bool()) {
             world.start(id);
             newcomers.push(world.member(id).clone());
         }
-        let ids: Vec<_> = newcomers.iter().map(|member| member.id).collect();
         let members = self.members.iter().chain(&ids).copied().collect();
         self.change = Some(Change { command: Command::Add(newcomers), members });
         self.insist(world, rng);

@@ -77,6 +77,8 @@ impl Store for Cluster {
         let mut config = Config::new((0..workload.nodes).map(node).collect());
         config.settings = toml::from_str(&harbor_settings.join("\n")).context("in --set")?;
         config.save(dir.join("harbor.toml"))?;
+        let config = Config::load(dir.join("harbor.toml"))?;
+        config.nodes.iter().try_for_each(|node| Harbor::found(&config, node.id))?;
         std::fs::write(dir.join("workload.toml"), workload.to_toml())?;
         let spawn = |id: usize| {
             let mut command = Command::new(std::env::current_exe()?);

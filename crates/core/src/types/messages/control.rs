@@ -200,6 +200,18 @@ pub(crate) enum ColdMessage {
         enrol: bool,
     },
     Confirmed(VoterId),
+    /// Whom does your cluster file list? From [`Format::FIXES`] on.
+    AskRoster,
+    Roster(Roster),
+}
+
+/// The nodes of a cluster file, less those whose place the sender's log already shows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    /// The process that has read the file.
+    pub incarnation: Incarnation,
+    pub members: Vec<Member>,
+    pub joiners: Vec<Member>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -212,11 +224,11 @@ pub(crate) struct Presence {
     /// The greatest group number that it has confirmed. That group may exist on a missing member alone.
     pub promised: u64,
     pub cluster_id: Option<Incarnation>,
-    /// A checksum of the ids in its cluster file.
+    /// A checksum of the ids that it takes for members or joiners.
     pub roster: u32,
     /// Its disk held no log.
     pub blank: bool,
-    /// It may not found a cluster: it joined later, or has seen signs that there was one.
+    /// It may not found a cluster: it was not asked to, or has seen signs that there was one.
     pub knows_of_a_cluster: bool,
 }
 

@@ -68,8 +68,26 @@ impl ClusterState {
             .any(|list| Member::find(list, node).is_some())
     }
 
+    /// Once true, it stays so: such an id is never added again. Even an old log is therefore right about it.
     pub fn has_seen_off(&self, node: NodeId) -> bool {
         self.orders.contains_key(&node) && !self.expects(node)
+    }
+
+    pub fn seen_off(&self) -> impl Iterator<Item = NodeId> {
+        self.orders.keys().copied().filter(|&node| !self.expects(node))
+    }
+
+    /// Every node that has ever been given this cluster's log was named in it first.
+    pub fn has_heard_of(&self, node: NodeId) -> bool {
+        self.orders.contains_key(&node) || self.expects(node)
+    }
+
+    /// As much of `command` as may be carried out.
+    pub fn allowed_of(&self, mut command: Command) -> Command {
+        if let Command::Add(members) = &mut command {
+            members.retain(|member| !self.has_seen_off(member.id));
+        }
+        command
     }
 
     pub fn next_view(&self) -> ViewId {
@@ -144,10 +162,10 @@ impl ClusterState {
     pub fn heeds(&self, command: &Command) -> bool {
         match command {
             Command::Add(members) => {
-                members.iter().all(|m| self.expects(m.id) && !self.leaving.contains(&m.id))
+                members.iter().all(|m| self.has_heard_of(m.id) && !self.leaving.contains(&m.id))
             }
             Command::Remove(nodes) => {
-                nodes.iter().all(|node| !self.expects(*node) || self.leaving.contains(node))
+                nodes.iter().all(|node| self.has_seen_off(*node) || self.leaving.contains(node))
             }
             Command::WriteOff(nodes) => {
                 self.is_live() || self.members_among(nodes).all(|node| self.written_off.contains(&node))

@@ -339,7 +339,7 @@ impl Leader {
         });
         self.orders
             .pop_front()
-            .map(|order| order.command)
+            .map(|order| state.allowed_of(order.command))
             .or_else(|| self.evict(cx, state))
             .map(ClusterEntry::Command)
     }

@@ -216,3 +216,26 @@ fn the_second_member_coordinates_though_its_disk_is_from_when_it_was_third() {
     (3..5).for_each(|node| cluster.start(node));
     cluster.settle(ms(12_000));
 }
+
+#[test]
+fn an_even_cluster_spares_one_though_a_running_member_has_read_its_file_before_it_grew() {
+    let all = members(4, 1, 1);
+    let mut cluster = Cluster::new(1, &all, 3, |_| {});
+    cluster.start(3);
+    cluster.command(0, Command::Add(all[3..].to_vec()));
+    cluster.run_until(ms(5000), |cluster| cluster.is_settled(&[]) && cluster.view().members.len() == 4);
+    cluster.machines.iter_mut().for_each(|machine| machine.settings.members = all.clone());
+    (1..4).for_each(|node| cluster.kill(node));
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.settle(ms(12_000));
+}
+
+#[test]
+fn any_member_that_reaches_all_others_may_lead_a_cold_start() {
+    for dead_links in [&[(0, 4)][..], &[(0, 4), (1, 3), (0, 1)]] {
+        let mut cluster = after_a_power_cut(5, &[]);
+        dead_links.iter().for_each(|&(a, b)| cluster.sever(&[a], &[b]));
+        cluster.run_until(ms(60_000), |cluster| cluster.recovery_points.len() > 1);
+        assert!(!cluster.view().forced && cluster.view().previous.is_some());
+    }
+}

@@ -86,9 +86,9 @@ fn a_joiner_that_never_comes_holds_nobody_up() {
 }
 
 #[test]
-fn the_dead_are_evicted_only_if_the_operator_wishes_and_can_be_added_again() {
+fn the_dead_are_evicted_only_if_the_operator_wishes_and_come_back_only_under_new_ids() {
     for (evict_after, left) in [(None, 9), (Some(ms(2000)), 5)] {
-        let all = members(9, 3, 1);
+        let all = members(13, 3, 1);
         let mut cluster = Cluster::new(1, &all, 9, |settings| settings.evict_after = evict_after);
         cluster.settle(ms(300));
         (0..4).for_each(|node| cluster.kill(node));
@@ -98,7 +98,11 @@ fn the_dead_are_evicted_only_if_the_operator_wishes_and_can_be_added_again() {
         (1..4).for_each(|node| cluster.start(node));
         cluster.run(ms(3000));
         cluster.command(8, Command::Add(all[..4].to_vec()));
-        cluster.run_until(ms(1000), has_members(9));
+        cluster.run(ms(1000));
+        assert!(has_members(left)(&cluster));
+        (9..13).for_each(|node| cluster.start(node));
+        cluster.command(8, Command::Add(all.clone()));
+        cluster.run_until(ms(1000), has_members(left + 4));
     }
 }
 
@@ -130,4 +134,23 @@ fn a_founder_put_back_to_when_the_others_were_joining_does_not_start_alone() {
     assert!(cluster.status(0).trouble.unwrap().contains("start nodes 1, 2"));
     (1..3).for_each(|node| cluster.start(node));
     cluster.run_until(ms(1000), has_members(3));
+}
+
+#[test]
+fn a_node_that_is_removed_before_it_joins_never_does() {
+    for was_added in [true, false] {
+        let all = members(2, 1, 1);
+        let mut cluster = Cluster::new(1, &all, 1, |_| {});
+        cluster.settle(ms(100));
+        if was_added {
+            cluster.command(0, Command::Add(all[1..].to_vec()));
+        }
+        cluster.run(ms(100));
+        cluster.command(0, Command::Remove(vec![NodeId(1)]));
+        cluster.run(ms(100));
+        cluster.start(1);
+        cluster.command(0, Command::Add(all[1..].to_vec()));
+        cluster.run(ms(5000));
+        assert!(has_members(1)(&cluster), "a removed id was used again");
+    }
 }

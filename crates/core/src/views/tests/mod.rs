@@ -3,6 +3,7 @@
 mod chaos;
 mod cold_start;
 mod failover;
+mod founding;
 mod harness;
 mod membership;
 mod placement;

@@ -250,7 +250,13 @@ fn file_mismatches(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) ->
     let outside =
         |joiner| config.nodes.iter().filter(move |node| node.joiner == joiner && !is_member(node.id));
     let unlisted = nodes.iter().filter(|node| node.data_dir.is_none()).map(|node| node.id).collect();
-    let groups: [(Vec<NodeId>, &str, &str); 3] = [
+    let unfinished = config.nodes.iter().filter(|node| node.joiner && is_member(node.id));
+    let groups: [(Vec<NodeId>, &str, &str); 4] = [
+        (
+            unfinished.map(|node| node.id).collect(),
+            "Members that this cluster file still calls joiners",
+            "Finish with `harbor cluster add`, or copy the newest file here.",
+        ),
         (outside(true).map(|node| node.id).collect(), "Waiting to join", "Finish with `harbor cluster add`."),
         (
             outside(false).map(|node| node.id).collect(),

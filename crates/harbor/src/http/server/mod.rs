@@ -83,8 +83,7 @@ impl Endpoint {
             // A new connection always gets in, or idle connections could make a healthy node look dead.
             open.retain(|connection| !connection.task.is_finished());
             if open.len() == room {
-                let oldest_least_trusted = (0..room).min_by_key(|&at| open[at].auth.lock().access);
-                open.remove(oldest_least_trusted.unwrap_or(0)).task.abort();
+                open.remove(to_evict(&open)).task.abort();
             }
             let auth = Arc::new(Mutex::new(AuthState { access: Access::Stranger, challenge: None }));
             open.push(OpenConnection {
@@ -125,5 +124,16 @@ impl Endpoint {
             .serve_connection(TokioIo::new(stream), service)
             .await?;
         Ok(())
+    }
+}
+
+/// The oldest of the least trusted. But every newcomer is a stranger at first, so readers may keep only half the places.
+fn to_evict(open: &[OpenConnection]) -> usize {
+    let access = Vec::from_iter(open.iter().map(|connection| connection.auth.lock().access));
+    let readers = Vec::from_iter((0..open.len()).filter(|&at| access[at] == Access::Reader));
+    if 2 * readers.len() > open.len() {
+        readers[0]
+    } else {
+        (0..open.len()).min_by_key(|&at| access[at]).unwrap_or(0)
     }
 }

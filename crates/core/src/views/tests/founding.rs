@@ -1,0 +1,125 @@
+//! One cluster never becomes two, though its first members come back with disks from before it grew.
+
+use super::harness::{Cluster, Disk, members, ms};
+use crate::types::NodeId;
+use crate::types::membership::Command;
+
+/// A cluster that has grown from `first` nodes to `size`, and then lost power. The first nodes' disks are put back to
+/// before the order, or to just `after` it. Their files are the first ones.
+fn grown_and_put_back(first: usize, size: usize, after: bool) -> Cluster {
+    let all = members(size, 1, 1);
+    let mut cluster = Cluster::new(1, &all, first, |_| {});
+    let disks = |cluster: &mut Cluster| {
+        cluster.run(ms(1000));
+        Vec::from_iter(cluster.machines[..first].iter().map(|machine| machine.disk.clone()))
+    };
+    let before = disks(&mut cluster);
+    cluster.command(0, Command::Add(all[first..].to_vec()));
+    let old: Vec<Disk> = if after { disks(&mut cluster) } else { before };
+    (first..size).for_each(|node| cluster.start(node));
+    cluster.run_until(ms(2000), |cluster| cluster.is_settled(&[]) && cluster.view().members.len() == size);
+    (0..size).for_each(|node| cluster.kill(node));
+    old.into_iter().enumerate().for_each(|(node, disk)| cluster.machines[node].disk = disk);
+    cluster
+}
+
+/// The harness fails at any view that lacks an earlier recovery point.
+fn waits_for_the_rest(mut cluster: Cluster, first: usize) {
+    let (views, size) = (cluster.views.len(), cluster.machines.len());
+    (0..first).for_each(|node| cluster.start(node));
+    cluster.run(ms(30_000));
+    assert_eq!(cluster.views.len(), views);
+    assert!(cluster.status(0).trouble.unwrap().contains("may have grown"));
+    (first..size).for_each(|node| cluster.start(node));
+    cluster.settle(ms(5000));
+    assert_eq!(cluster.view().members.len(), size);
+}
+
+#[test]
+fn an_old_disk_waits_for_the_joiners_of_its_file() {
+    let mut cluster = grown_and_put_back(1, 3, false);
+    cluster.machines[0].settings.joiners = members(3, 1, 1).split_off(1);
+    waits_for_the_rest(cluster, 1);
+}
+
+#[test]
+fn an_old_disk_waits_for_the_joiners_of_its_log_whatever_its_file() {
+    waits_for_the_rest(grown_and_put_back(1, 3, true), 1);
+}
+
+#[test]
+fn old_disks_heed_the_file_of_any_one_of_them() {
+    let mut cluster = grown_and_put_back(3, 7, false);
+    cluster.machines[2].settings.members = members(7, 1, 1);
+    waits_for_the_rest(cluster, 3);
+}
+
+#[test]
+fn a_joiner_that_could_not_have_made_them_a_minority_is_not_waited_for() {
+    let all = members(2, 1, 1);
+    let mut cluster = Cluster::new(1, &all, 1, |settings| settings.joiners = all[1..].to_vec());
+    cluster.settle(ms(100));
+    cluster.restart(0, None);
+    cluster.settle(ms(100));
+}
+
+#[test]
+fn an_id_is_not_used_again_so_an_old_log_is_right_to_ignore_it() {
+    let mut cluster = Cluster::serving(3, 1, 1);
+    cluster.command(0, Command::Remove(vec![NodeId(1), NodeId(2)]));
+    cluster.run(ms(2000));
+    (1..3).for_each(|node| cluster.restart(node, Some(Disk::new())));
+    cluster.command(0, Command::Add(members(3, 1, 1).split_off(1)));
+    cluster.run(ms(5000));
+    assert_eq!(cluster.view().members.len(), 1);
+    assert_eq!(cluster.status(0).removed, [NodeId(1), NodeId(2)]);
+}
+
+/// No fix is possible: `journal/founding.md` has the proof.
+#[test]
+fn old_disks_with_old_files_do_not_serve_alone() {
+    harbor_known_bugs::expect_failure(101, "two views with one id", || {
+        let mut cluster = grown_and_put_back(1, 3, false);
+        cluster.start(0);
+        cluster.run(ms(10_000));
+    });
+}
+
+/// Node 0 has run alone, as above. The harness would not allow that, so it did so in a world of its own.
+fn after_it_ran_alone() -> (Cluster, Disk) {
+    let mut apart = grown_and_put_back(1, 3, false);
+    apart.views.clear();
+    apart.recovery_points.clear();
+    for _ in 0..3 {
+        apart.restart(0, None);
+        apart.run(ms(1000));
+    }
+    let mut cluster = grown_and_put_back(1, 3, false);
+    cluster.machines[0].settings.members = members(3, 1, 1);
+    (cluster, apart.machines[0].disk.clone())
+}
+
+#[test]
+fn a_disk_that_has_run_alone_does_not_outrank_the_cluster() {
+    let (mut cluster, branch) = after_it_ran_alone();
+    let views = cluster.views.len();
+    cluster.restart(0, Some(branch));
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run(ms(30_000));
+    assert_eq!(cluster.views.len(), views);
+    assert!(cluster.status(0).trouble.unwrap().contains("the log of node 0 has never heard of node 1"));
+    cluster.restart(0, Some(Disk::new()));
+    cluster.settle(ms(5000));
+}
+
+#[test]
+#[should_panic(expected = "node 0: Stop(\"this node has run on a disk from before the cluster grew")]
+fn a_node_whose_disk_has_run_alone_stops_when_it_hears_the_cluster() {
+    let (mut cluster, branch) = after_it_ran_alone();
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.settle(ms(5000));
+    cluster.kill(0);
+    cluster.settle(ms(5000));
+    cluster.restart(0, Some(branch));
+    cluster.run(ms(10_000));
+}

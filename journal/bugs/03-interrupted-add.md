@@ -1,0 +1,13 @@
+# 3. After an interrupted `add`, one lost disk founds a second cluster
+
+**Status:** fixed
+
+**How it showed.** `add` was stopped after its order, so the newest file still called two members joiners. The first node lost its disk, and served alone. An old disk did the same.
+
+**Cause.** A founder was not told of its file's joiners. A cold start also ignored the joiners in its own log, and every file but the coordinator's.
+
+**Fix.** A file with a joiner founds nothing. A cold start [waits for joiners](../founding.md#the-rules), of the log or of any member's file, if they could have made the members a minority. `status` names members that the file still calls joiners.
+
+**Test.** `an_old_disk_waits_for_the_joiners_of_its_file`, `an_old_disk_waits_for_the_joiners_of_its_log_whatever_its_file` and `old_disks_heed_the_file_of_any_one_of_them` in `crates/core/src/views/tests/founding.rs`; the model in `crates/core/tests/model/growth.rs`. The reproduction no longer shows.
+
+**Cost.** After a power cut in the middle of an `add` of two nodes or more, the cluster may wait for those too. If they are gone for good, that can take a forced start. Two new messages in format 28, and one more round trip in a cold start if files differ from the log.

@@ -1,0 +1,13 @@
+# 54. Strangers lock out a client that pipelines its login
+
+**Status:** fixed
+
+**How it showed.** While strangers held their 4 MiB, a client that sent 8 KB in one write with its `AUTH` was cut off.
+
+**Cause.** All that had been read was charged to the strangers' pool, though most of it followed the login.
+
+**Fix.** What has been read ahead is not charged. Under TLS that is up to a whole record, which cannot be opened before its end.
+
+**Test.** `strangers_do_not_lock_out_a_client_that_pipelines_its_login` in `crates/cli/tests/operate/strangers.rs`. The reproduction no longer shows. The case with TLS has no test.
+
+**Cost.** A stranger that has finished a TLS handshake may hold 21 KiB more, outside the pool.

@@ -1,0 +1,13 @@
+# 55. A read-only user makes a healthy node fail `/health`
+
+**Status:** fixed
+
+**How it showed.** A viewer held 127 connections to the HTTP port, and opened silent ones. No health check got through.
+
+**Cause.** The least trusted connection made room for a new one, and every newcomer is a stranger at first. So all newcomers shared one place.
+
+**Fix.** While readers have more than half the places, the oldest of them makes room.
+
+**Test.** `a_readers_idle_connections_leave_room_for_a_health_check` in `crates/cli/tests/operate/strangers.rs`. The reproduction no longer shows.
+
+**Cost.** On a full port, strangers can now push out readers, down to half the places.

@@ -1,0 +1,13 @@
+# 85. `write-off` refuses the member that the cluster waits for
+
+**Status:** fixed
+
+**How it showed.** The power failed before `add` had rewritten the file. A new member did not come back, and `write-off` said that there was no such member.
+
+**Cause.** With no view, the command took the file's word on who the members are.
+
+**Fix.** It accepts the file's joiners too. The coordinator knows the members, and does its own counting.
+
+**Test.** `a_member_that_the_file_still_calls_a_joiner_can_be_written_off` in `crates/cli/tests/operate/founding.rs`. The reproduction no longer shows.
+
+**Cost.** None known.

@@ -1,0 +1,13 @@
+# 86. After two `add`s at once, a cold start waits for a stranger
+
+**Status:** fixed
+
+**How it showed.** One `add` ended while another's node was still awaited. After a power cut, all members waited for that node.
+
+**Cause.** The first command struck `joiner` from every node of the file.
+
+**Fix.** It strikes it only from the nodes that it has seen become members. Of two commands that pick the same id, the second is refused.
+
+**Test.** `an_add_leaves_the_joiner_of_another_alone_and_a_cold_start_does_not_wait_for_it` in `crates/cli/tests/operate/founding.rs`. The reproduction no longer shows.
+
+**Cost.** None known. Several joiners that are left in the file may still be waited for, as [bug 3](03-interrupted-add.md) demands.

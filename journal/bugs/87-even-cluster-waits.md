@@ -1,0 +1,13 @@
+# 87. An even cluster waits for its last node, though every file is up to date
+
+**Status:** fixed
+
+**How it showed.** Three nodes grew to four, and the file was copied to every host. Later one died and two restarted. The cluster waited for the dead one.
+
+**Cause.** The node that had not restarted reported the file that it had read at its start.
+
+**Fix.** A process that has been admitted reports its log's members, and those nodes of its file that the log has not seen off. Its log is newer than its reading of the file.
+
+**Test.** `an_even_cluster_spares_one_though_a_running_member_has_read_its_file_before_it_grew` in `crates/core/src/views/tests/cold_start.rs`. The reproduction no longer shows.
+
+**Cost.** None known.
