@@ -5,6 +5,8 @@
 | Where | The rule | In |
 |---|---|---|
 | A member | One window of writes is not yet durable. Further large records give their objects back, and wait for a share | `admission/budget.rs` |
+| A run | Eight windows of values are kept between turns. Further runs start over | `admission/kept.rs` |
+| A poll | Each part works on a quota of objects. [Wide requests](bugs/34-wide-transactions-end-views.md) have windows of objects too | `quota.rs`, `admission/asking.rs` |
 | An epoch | Each hub has a share. A record larger than that goes only in its hub's *own* epoch, which the hubs have in rotation | `hub/{commit,postponed}.rs` |
 | A link | A window of credit. A packet is full at 1 MiB, and a longer message goes in parts | `link/{flow,send_queue}.rs` |
 | Timeouts | A link that is moving, with more to come, is *busy*. That restarts pings, probes, requests to join, turn deadlines, fetches and a member's lease | `link/flow.rs` |

@@ -12,6 +12,7 @@ mod log;
 mod member;
 mod node;
 pub mod pacer;
+mod quota;
 mod roles;
 mod table;
 mod types;

@@ -139,3 +139,39 @@ fn a_recovery_carries_an_epoch_that_takes_long_to_cross_the_links() {
     assert_eq!(story.view().id.0, view.0 + 1);
     story.expect("chart/63", 1);
 }
+
+/// Bug 46. They are granted while their objects are still small, and each body keeps a copy for as long as it runs.
+#[test]
+fn readers_behind_a_writer_of_large_values_keep_to_their_members_window() {
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.window_bytes = 1 << 20));
+    let (writer, member) = story.hub_and_member();
+    let write = story.submit(writer, add_to_all("manifest", 4).padded_to(1 << 17).work(ms(20)));
+    story.run_for(ms(5));
+    let body = (0..4).fold(txn(), |txn, number| txn.read(&format!("manifest/{number}")));
+    let readers = Vec::from_iter((0..40).map(|_| story.submit(member, body.clone().work(ms(100)))));
+    story.expect_commit(write);
+    story.run_for(ms(50));
+    // Two readers fill the window.
+    let sent = story.counters().object_hops;
+    assert!(sent <= 2 * 4, "{sent} large values have been sent");
+    for reader in readers {
+        assert_eq!(story.expect_commit(reader).body.saw("manifest/3"), 1);
+    }
+}
+
+/// Bug 45. Each reads a window, and then gives its turn back for an object that a slow body holds in another cell.
+#[test]
+fn only_a_few_runs_keep_large_values_while_they_wait_for_another_object() {
+    let mut story = Story::with(narrow());
+    let (hub, member) = story.hub_and_member();
+    story.commit(hub, add_to_all("chart", 4).padded_to(WINDOW / 4));
+    let elsewhere = story.nodes().into_iter().find(|&node| story.hub_of(node) != hub).unwrap();
+    let slow = story.submit(elsewhere, txn().add("tide", 1).work(ms(190)));
+    story.run_for(ms(60));
+    let charts = (0..4).fold(txn(), |txn, number| txn.read(&format!("chart/{number}")));
+    let readers = Vec::from_iter((0..30).map(|_| story.submit(member, charts.clone().discover().read("tide"))));
+    story.expect_commit(slow);
+    let runs = Vec::from_iter(readers.into_iter().map(|reader| story.expect_commit(reader).runs));
+    let kept = runs.iter().filter(|&&runs| runs == 1).count();
+    assert!((1..=8).contains(&kept) && runs.iter().all(|&runs| runs <= 2), "runs: {runs:?}");
+}

@@ -4,8 +4,10 @@
 //! |---|---|---|
 //! | `crates/harbor/src/api/capacity.rs` | caller | unanswered transactions that left only a callback |
 //! | [`places`] | member | open transactions |
+//! | [`asking`] | member | objects that are asked for |
 //! | [`budget`] | member | bytes written and not yet durable |
-//! | [`queue`] | hub | requests under way |
+//! | [`kept`] | member | bytes that runs have read, and keep between turns |
+//! | [`queue`] | hub | requests under way, and their objects |
 //!
 //! What waits for room does so in a [`deadline_queue`]. At member and hub alike, [`shares`] keeps one object from
 //! taking all the room. Work is *let in* here; to *admit* is the directory's word, for giving it a place in the order.
@@ -16,13 +18,17 @@
 //! Nothing is refused for lack of room. Only a caller's deadline ends a wait: the member then fails the transaction
 //! with `DeadlineMissed`, provided that its body has not yet run.
 
+mod asking;
 mod budget;
 mod deadline_queue;
+mod kept;
 mod places;
 mod queue;
 mod shares;
 
+pub(crate) use asking::Asking;
 pub(crate) use budget::{Budget, BudgetVerdict};
 pub(crate) use deadline_queue::TimeBounds;
+pub(crate) use kept::KeptValues;
 pub(crate) use places::{Place, Places};
 pub(crate) use queue::{AdmissionQueue, Waiting};

@@ -46,6 +46,7 @@ impl Fork {
     }
 
     pub fn admit(&mut self, cx: &mut Context, admission: Admission) {
+        cx.counters.objects_handled += admission.claims.len() as u64;
         for &claim in &admission.claims {
             self.turn(cx, claim, admission.ticket);
         }

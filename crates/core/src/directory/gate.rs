@@ -14,6 +14,7 @@ use super::scheduler::{Offer, Released, TourScheduler};
 use super::token::Token;
 use super::tree::VertexAddress;
 use crate::context::Context;
+use crate::quota::Quota;
 use crate::table::Map;
 use crate::types::Rare;
 use crate::types::client::Mode;
@@ -40,6 +41,8 @@ pub(crate) struct Gate {
     token: Token,
     /// Below the root: the objects that it reserves for the token's turns in this subtree, and for how many.
     reserved: Map<ObjectId, u32>,
+    /// For the requests that it releases.
+    quota: Quota,
 }
 
 pub(crate) enum Decision {
@@ -60,6 +63,7 @@ impl Gate {
             precedence: Precedence::default(),
             token: Token::default(),
             reserved: Map::default(),
+            quota: Quota::default(),
         }
     }
 
@@ -109,14 +113,17 @@ impl Gate {
     pub fn release(&mut self, cx: &mut Context, covers: impl Fn(&Claim) -> bool) -> Option<Decision> {
         // Requests that waited may now park. Admitted in arrival order, they would make one long wait queue,
         // with a long trip for the object between turns.
-        loop {
+        while self.quota.has_room_for_any(cx) {
             let released = self
                 .reservations
                 .next_released(cx.now)
                 .or_else(|| self.precedence.next_released(cx.now))
                 .or_else(|| self.scheduler.next_woken());
             let decision = match released {
-                Some(request) => self.arrive(cx, request, &covers),
+                Some(request) => {
+                    self.quota.spend(cx, request.claims.len());
+                    self.arrive(cx, request, &covers)
+                }
                 None => match self.scheduler.release(cx) {
                     Some(released) => self.unpark(cx, released, &covers),
                     None => return self.pass_token(cx),
@@ -126,6 +133,7 @@ impl Gate {
                 return decision;
             }
         }
+        None
     }
 
     /// A turn in this subtree is over. `body` is how long the member took.
@@ -225,6 +233,7 @@ impl Gate {
         covers: impl Fn(&Claim) -> bool,
     ) -> Option<Decision> {
         let ticket = request.ticket;
+        self.quota.spend(cx, request.claims.len());
         // While it was parked it claimed nothing, so its objects may have left the subtree.
         if !self.may_admit(&request, covers) {
             cx.reached(Rare::HeldRequestClimbs);

@@ -42,7 +42,8 @@ impl Eviction {
             // Whatever has entered the object table meanwhile is looked at then.
             return self.next_step;
         }
-        while let Some((_, object)) = self.absent.pop_front_if(|(due, _)| *due <= cx.now) {
+        for _ in 0..cx.settings.limits.poll_objects() {
+            let Some((_, object)) = self.absent.pop_front_if(|(due, _)| *due <= cx.now) else { break };
             self.noted.remove(&object);
             if table.is_absent(object) && !table.is_watched(object) {
                 parent.send_up(cx, Up::Evict(object));
@@ -52,7 +53,7 @@ impl Eviction {
         }
         self.next_step = cx.now + STEP;
         if table.bytes() <= cx.settings.limits.resting_bytes {
-            return self.absent.front().map_or(Time::NEVER, |&(due, _)| due);
+            return self.absent.front().map_or(Time::NEVER, |&(due, _)| due.max(self.next_step));
         }
         self.hand += 1;
         for object in table.take_idle(self.hand, sessions) {

@@ -236,6 +236,8 @@ impl Hub {
     /// Carries on as far as it can, and returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
         self.fetch_queue.serve(cx, log, &mut self.epochs, &mut self.table.flow_control);
+        // Before any acknowledgement, which may confirm a refusal.
+        self.follow_memory(cx, log);
         let answered = self.roll_calls.answered_by_all();
         let acknowledged =
             self.epochs.acknowledge(cx, log.watermark(), answered, |cx, member_index, records| {
@@ -245,7 +247,6 @@ impl Hub {
             cx.reached(Rare::ReaderLeftShortTakesTurn);
             self.take_request(cx, left_short);
         }
-        self.follow_memory(cx, log);
         self.turns.resume_confirmed(cx, acknowledged);
         for waiting in self.awaiting_rebuild.follow(log.rebuilding()) {
             self.admission_queue.wait(waiting);
@@ -307,7 +308,8 @@ impl Hub {
         Time::NEVER
     }
 
-    fn take_request(&mut self, cx: &mut Context, waiting: Waiting) {
+    fn take_request(&mut self, cx: &mut Context, mut waiting: Waiting) {
+        self.admission_queue.review_urgency(cx, &mut waiting);
         let is_urgent = waiting.is_urgent();
         if !is_urgent && self.awaiting_rebuild.must_wait(&waiting.request) {
             cx.reached(Rare::RequestWaitsForRebuild);
@@ -329,6 +331,7 @@ impl Hub {
     fn let_in(&mut self, cx: &mut Context, waiting: Waiting) -> u64 {
         let member_index = waiting.member_index;
         let (number, request) = self.admission_queue.enter(cx, waiting);
+        cx.counters.objects_handled += request.wants.len() as u64;
         let ticket = Ticket { cell: self.cell, number };
         // Everyone who would write what the priority token's holder has touched is waiting for it.
         let hot = request.uses_token;
@@ -383,8 +386,9 @@ impl Hub {
         }
     }
 
-    /// Moves wait queues and turns along until nothing more can happen.
+    /// Moves wait queues and turns along until nothing more can happen in this poll.
     fn run_until_idle(&mut self, cx: &mut Context) {
+        self.turns.resume_put_off();
         self.postponed.wake(self.epochs.open(), self.epochs.watermark());
         loop {
             // Before the wait queues move, and take away a copy that was fetched for them.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`txn`] | one transaction: what it wants, what it holds, and how far its body has got |
 //! | [`running`] | (no state) the loop that takes a transaction from request to record |
+//! | [`refusals`] | (no state) failures that tell of the data, and so wait for the log |
 //! | [`snapshots`] | (no state) the short way of a transaction that only reads |
 //! | [`waiting`] | transactions that sleep until something that they read is different |
 //! | [`timing`] | (no state) bodies that run too long, or wait too long for a thread |
@@ -23,6 +24,7 @@ mod calls;
 mod contention;
 mod lease;
 mod read_ahead;
+mod refusals;
 mod rivals;
 mod running;
 mod scans;
@@ -32,7 +34,7 @@ mod timing;
 mod txn;
 mod waiting;
 
-use crate::admission::{Budget, Place, Places, TimeBounds};
+use crate::admission::{Asking, Budget, KeptValues, Place, Places, TimeBounds};
 use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::Rare;
@@ -64,7 +66,9 @@ pub(crate) struct LocalMember {
     cached: Cache,
     calls: Calls,
     read_ahead: ReadAhead,
+    asking: Asking,
     budget: Budget,
+    kept: KeptValues,
     places: Places,
     /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or
     /// such requests could pile up there without bound.
@@ -231,10 +235,7 @@ impl LocalMember {
             }
             ToMember::Revoked(ask) if self.is_current(ask) => self.revoked(cx, ask.txn),
             ToMember::Withdrawn(ask) if self.is_current(ask) => self.withdrawn(cx, ask.txn),
-            ToMember::Refused(ask, failure) if self.is_current(ask) => {
-                self.refused(cx, ask.txn, failure);
-                self.forget(ask);
-            }
+            ToMember::Refused(ask, failure) if self.is_current(ask) => self.refused(cx, ask.txn, failure),
             ToMember::RunDiscarded(ask) if self.is_current(ask) => self.txn(ask.txn).count_retry(cx),
             ToMember::CallsExpired { until, accepted } => self.offers_expired(cx, Time(until), &accepted),
             ToMember::Cache(object, mode, value) => {
@@ -268,6 +269,11 @@ impl LocalMember {
         let check_timeouts = self.check_timeouts(cx, is_led);
         while let Some((id, bounds, place)) = self.places.next(cx) {
             self.open(cx, id, bounds, place);
+        }
+        while self.session.stage() == SessionStage::Serving
+            && let Some(id) = self.asking.next(cx)
+        {
+            self.wake(cx, id);
         }
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
         let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts).min(alarm);
@@ -340,6 +346,7 @@ impl LocalMember {
             self.suspended.ring_all_alarms();
         }
         self.cached = Cache::default();
+        self.asking.release_all();
         self.grants.clear();
         self.stray_handoffs.clear();
         self.orphans.drain().for_each(|(_, (_, place))| self.places.leave(&place));
@@ -417,7 +424,9 @@ impl LocalMember {
             let txn = self.txns.get_mut(&id).expect("a transaction is open while its record is");
             txn.record = None;
             self.lease.note_progress();
-            if matches!(txn.hold, Hold::Reported) {
+            if let Some(failure) = txn.refusal.take() {
+                self.confirm_refusal(cx, id, failure);
+            } else if matches!(txn.hold, Hold::Reported) {
                 let place = self.finish(cx, id, Ok(()));
                 self.places.leave(&place);
             } else {
@@ -477,7 +486,9 @@ impl LocalMember {
 
     fn finish(&mut self, cx: &mut Context, id: TxnId, result: Result<(), Failure>) -> Place {
         let mut txn = self.txns.remove(&id).expect("a transaction ends once");
+        self.asking.release(id);
         self.budget.release(id);
+        self.kept.release(id);
         self.calls.take(id);
         answer(cx, id, result, txn.close_trace(cx.now));
         txn.place

@@ -96,7 +96,8 @@ impl<V> ObjectMap<V> {
     /// The caller must leave it filled. At most two cells in three are.
     fn cell_for(&mut self, object: ObjectId) -> &mut Option<(ObjectId, V)> {
         if (self.len + 1) * 3 > self.cells.len() * 2 {
-            self.resize(self.cells.len() * 3 / 2);
+            // By about a half. If all the parts of a table grew alike, they would do so in the same poll.
+            self.resize(self.cells.len() * (11 + (object.0 >> 32) as usize % 3) / 8);
         }
         let cell = &mut self.cells[self.place_of(object)];
         self.len += usize::from(cell.is_none());

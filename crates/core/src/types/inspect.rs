@@ -31,6 +31,8 @@ pub struct Counters {
     pub messages_sent: u64,
     /// From other nodes, and from its own parts.
     pub messages_handled: u64,
+    /// Objects that it has asked for, let in, admitted, offered or passed on: a measure of its loop's work.
+    pub objects_handled: u64,
     /// Links crossed by objects on their way to a transaction, counted by the sender.
     pub object_hops: u64,
     pub handoffs: u64,

@@ -217,6 +217,8 @@ pub struct Limits {
     pub segment_bytes: u64,
     /// How many bytes may be on their way at once, wherever large values flow. More wait.
     pub window_bytes: usize,
+    /// How many objects of wide requests one member, or one hub, may have under way at once. More wait.
+    pub window_objects: usize,
 }
 
 impl Limits {
@@ -240,6 +242,16 @@ impl Limits {
     /// How much the log may copy in one poll, and the links again, before they put off the rest.
     pub(crate) fn poll_bytes(&self) -> usize {
         self.window_bytes / 4
+    }
+
+    /// How many objects each part may work on in one poll, give or take one request's.
+    pub(crate) fn poll_objects(&self) -> usize {
+        self.window_objects.div_ceil(4)
+    }
+
+    /// A request for more objects than this is *wide*.
+    pub(crate) fn narrow_objects(&self) -> usize {
+        self.window_objects.div_ceil(512)
     }
 
     /// How many objects a hub reads in one snapshot, give or take one reader's.
@@ -268,6 +280,7 @@ impl Default for Limits {
             epochs_in_flight: 16,
             segment_bytes: 2 << 20,
             window_bytes: Limits::USUAL_WINDOW_BYTES,
+            window_objects: 32_768,
         }
     }
 }

@@ -88,6 +88,10 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     if seed.is_multiple_of(3) {
         settings.limits.window = 8;
     }
+    // A request for more than one object is then wide, and each part takes a few of them in one poll.
+    if seed % 11 == 10 {
+        settings.limits.window_objects = 16;
+    }
     if seed.is_multiple_of(4) {
         settings.scrub_every = settings.timing.suspect_after * 10;
     }

@@ -66,6 +66,7 @@ impl<B: Body> World<B> {
             alarm: Time::NEVER,
             busy_until: Time(0),
             idle_polls: 0,
+            objects_handled: 0,
             experience: (0, None),
         });
         let life = machine.life;

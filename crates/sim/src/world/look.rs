@@ -127,6 +127,11 @@ impl<B: Body> World<B> {
         self.machine(id).inputs
     }
 
+    /// The most objects that any node has worked on from the end of one poll to the end of the next.
+    pub fn longest_poll(&self) -> u64 {
+        self.longest_poll
+    }
+
     pub fn disk_bytes(&self, id: NodeId) -> u64 {
         self.machine(id).disk.files().bytes()
     }
@@ -189,6 +194,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.packets_sent += more.packets_sent;
     total.messages_sent += more.messages_sent;
     total.messages_handled += more.messages_handled;
+    total.objects_handled += more.objects_handled;
     total.object_hops += more.object_hops;
     total.rerouted += more.rerouted;
     total.handoffs += more.handoffs;

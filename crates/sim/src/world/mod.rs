@@ -53,6 +53,8 @@ use writable::Writable;
 
 /// A node that asks this often in a row to be polled again at once, with no input, would spin a real core.
 const MOST_IDLE_POLLS: u32 = 10_000;
+/// Polls take no time here. A real one that worked on more would make its node miss heartbeats.
+const MOST_OBJECTS_IN_A_POLL: u64 = 200_000;
 
 pub struct World<B> {
     setup: Setup,
@@ -77,6 +79,8 @@ pub struct World<B> {
     fingerprint: FxHasher,
     /// The node whose process last reached a rare path, or a view, that was new to it.
     novelty: Option<NodeId>,
+    /// In objects.
+    longest_poll: u64,
 }
 
 struct Machine<B> {
@@ -115,6 +119,8 @@ struct Process<B> {
     alarm: Time,
     busy_until: Time,
     idle_polls: u32,
+    /// As of its last poll.
+    objects_handled: u64,
     /// How many rare paths it has reached, and its view.
     experience: (usize, Option<ViewId>),
 }
@@ -158,6 +164,7 @@ impl<B: Body> World<B> {
             past_counters: Counters::default(),
             fingerprint: FxHasher::default(),
             novelty: None,
+            longest_poll: 0,
             rng,
             stall_rng: Rng::with_seed(!setup.seed),
             setup,
@@ -395,6 +402,13 @@ impl<B: Body> World<B> {
             counters.protocol_violations == 0,
             "node {id} got a message that breaks the protocol: {:?}",
             counters.rare
+        );
+        let objects = counters.objects_handled;
+        self.longest_poll = self.longest_poll.max(objects - std::mem::replace(&mut process.objects_handled, objects));
+        assert!(
+            self.longest_poll <= MOST_OBJECTS_IN_A_POLL,
+            "node {id} works on {} objects in one poll",
+            self.longest_poll
         );
         let experience = (counters.rare.len(), process.node.view().map(|view| view.id));
         if std::mem::replace(&mut process.experience, experience) != experience {

@@ -8,9 +8,11 @@ use super::gate::{Decision, Gate};
 use super::reservations::ReservedSet;
 use super::tree::{Tree, VertexAddress};
 use crate::context::Context;
+use crate::quota::Quota;
 use crate::types::messages::{Claim, DirectoryMessage, Down, Level, Request, Up};
 use crate::types::view::View;
-use crate::types::{ObjectId, Time};
+use crate::types::{ObjectId, Rare, Time};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +23,9 @@ pub(crate) struct Vertex {
     gate: Gate,
     fork: Fork,
     returns: u64,
+    /// Messages that wait for the next poll, as if they were still on their links. The hubs' windows bound them.
+    put_off: VecDeque<DirectoryMessage>,
+    quota: Quota,
 }
 
 impl Vertex {
@@ -33,6 +38,8 @@ impl Vertex {
             parent,
             gate: Gate::new(cx, view, level, parent),
             returns: 0,
+            put_off: VecDeque::new(),
+            quota: Quota::default(),
         })
     }
 
@@ -41,6 +48,15 @@ impl Vertex {
     }
 
     pub fn receive(&mut self, cx: &mut Context, message: DirectoryMessage) {
+        if self.put_off.is_empty() && self.quota.has_room_for_any(cx) {
+            self.handle(cx, message);
+        } else {
+            cx.reached(Rare::MessageWaitsForNextPoll);
+            self.put_off.push_back(message);
+        }
+    }
+
+    fn handle(&mut self, cx: &mut Context, message: DirectoryMessage) {
         match message {
             DirectoryMessage::Up(_, message) => self.going_up(cx, message),
             DirectoryMessage::Down(_, message) => self.going_down(cx, message),
@@ -49,6 +65,9 @@ impl Vertex {
 
     /// Admits whatever the scheduler lets go, and returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context) -> Time {
+        while let Some(message) = self.put_off.pop_front_if(|_| self.quota.has_room_for_any(cx)) {
+            self.handle(cx, message);
+        }
         let is_root = self.parent.is_none();
         while let Some(decision) = self.gate.release(cx, |claim| is_root || self.fork.arrows.covers(claim)) {
             self.fork.prefetch(self.gate.upcoming());
@@ -82,6 +101,7 @@ impl Vertex {
     fn going_down(&mut self, cx: &mut Context, message: Down) {
         match message {
             Down::Admit(mut admission) => {
+                self.quota.spend(cx, admission.claims.len());
                 self.gate.note_admitted_above(&mut admission);
                 self.fork.admit(cx, admission)
             }
@@ -99,6 +119,7 @@ impl Vertex {
     }
 
     fn arrive(&mut self, cx: &mut Context, request: Box<Request>) {
+        self.quota.spend(cx, request.claims.len());
         let covers = |claim: &Claim| self.parent.is_none() || self.fork.arrows.covers(claim);
         let ticket = request.ticket;
         match self.gate.arrive(cx, request, covers) {

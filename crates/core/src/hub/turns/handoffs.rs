@@ -6,12 +6,16 @@
 //!
 //! Invariant: a grant that may have been fed by a turn that is dropped is void, and so are those that it may
 //! have fed. Each is granted afresh under a new id, so no body ever mixes values from before and after.
+//!
+//! A turn is charged to its member's window for the values that the hub has at the grant. The writers ahead may make them
+//! any size, so it is weighed again before the hub supplies one. If it no longer fits, its grant is void too.
 
 use super::{Turn, TurnStage, Turns};
 use crate::context::Context;
 use crate::hub::object_table::ObjectTable;
 use crate::hub::sessions::SessionTable;
 use crate::types::Rare;
+use crate::types::client::MAX_READ_BYTES;
 use crate::types::messages::{GrantId, ToMember};
 use crate::types::planted::Bug;
 use crate::types::{ObjectId, Time};
@@ -30,10 +34,11 @@ impl Turns {
         turn: &Turn,
         handed_off: u32,
         table: &ObjectTable,
-        sessions: &SessionTable,
+        sessions: &mut SessionTable,
     ) {
         for (index, &(object, to)) in turn.handoff_orders.iter().enumerate() {
             if index >= handed_off as usize {
+                self.weigh_again(cx, to, table, sessions);
                 self.supply(cx, to, object, table, sessions);
             } else if self
                 .turns
@@ -47,6 +52,24 @@ impl Turns {
             self.get(follower).after.retain(|&mut (_, ahead)| ahead != number);
             self.start_deadline(cx, follower);
             self.ready.push_back(follower);
+        }
+    }
+
+    fn weigh_again(&mut self, cx: &mut Context, grant: GrantId, table: &ObjectTable, sessions: &mut SessionTable) {
+        let Some(turn) = self.turns.get(&grant.turn).and_then(|turn| self.granted(grant, turn.member_index)) else {
+            return;
+        };
+        let (member_index, charged, bytes) = (turn.member_index, turn.bytes, turn.weigh(table));
+        if bytes <= charged.max(cx.settings.limits.light_bytes()) {
+            return;
+        }
+        let window = self.windows.entry(member_index).or_default();
+        if window.has_room(cx) && bytes <= MAX_READ_BYTES {
+            window.fill(bytes - charged);
+            self.get(grant.turn).bytes = bytes;
+        } else {
+            cx.reached(Rare::TurnOutgrowsItsGrant);
+            self.void_grant(cx, grant.turn, sessions);
         }
     }
 
@@ -81,8 +104,15 @@ impl Turns {
         }
     }
 
-    /// Lets it run empty. Its grant is void, and so are all that it may have fed.
+    /// Lets it run empty.
     pub fn drop_turn(&mut self, cx: &mut Context, number: u64, sessions: &mut SessionTable) {
+        self.void_grant(cx, number, sessions);
+        self.get(number).stage = TurnStage::Dropped;
+        self.ready.push_back(number);
+    }
+
+    /// And all that it may have fed.
+    fn void_grant(&mut self, cx: &mut Context, number: u64, sessions: &mut SessionTable) {
         let mut void = vec![number];
         while let Some(next) = void.pop() {
             self.stop_deadline(next);
@@ -100,7 +130,5 @@ impl Turns {
                 }
             }
         }
-        self.get(number).stage = TurnStage::Dropped;
-        self.ready.push_back(number);
     }
 }

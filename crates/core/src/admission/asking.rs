@@ -1,0 +1,73 @@
+//! When a member's open transactions may ask for their objects.
+//!
+//! One poll asks for only a [quota](crate::quota) of objects, even when a new view needs all again. And the wide
+//! transactions have only a window of objects between them, from request to acknowledgement. That bounds what can come
+//! back at once, and what waits at the hub. The rest wait here, oldest first. Narrow ones never wait for wide ones.
+//!
+//! Invariant: whoever waits here holds nothing that others can wait for. So the priority token's holder never does.
+
+use super::deadline_queue::{DeadlineQueue, TimeBounds};
+use crate::context::Context;
+use crate::quota::{Quota, Width};
+use crate::table::Map;
+use crate::types::Rare;
+use crate::types::client::TxnId;
+
+#[derive(Default)]
+pub(crate) struct Asking {
+    quota: Quota,
+    /// The objects of each wide transaction in the window, and of all.
+    window: Map<TxnId, usize>,
+    in_window: usize,
+    /// By width. Some may have ended since.
+    waiting: [DeadlineQueue<()>; 2],
+    /// The one that [`Asking::next`] has just called.
+    called: Option<TxnId>,
+}
+
+impl Asking {
+    /// Whether it may ask now. If not, it joins the queue.
+    pub fn may_ask(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds, objects: usize) -> bool {
+        self.release(id);
+        let width = Width::of(cx, objects);
+        let may = self.called.take() == Some(id)
+            || self.waiting[width as usize].is_empty() && self.has_room(cx, width);
+        if !may {
+            cx.reached(Rare::TransactionWaitsToAsk);
+            self.waiting[width as usize].push(id, bounds, ());
+        }
+        may
+    }
+
+    pub fn note_asked(&mut self, cx: &mut Context, id: TxnId, objects: usize) {
+        self.quota.spend(cx, objects);
+        if Width::of(cx, objects) == Width::Wide {
+            self.in_window = self.in_window + objects - self.window.insert(id, objects).unwrap_or(0);
+        }
+    }
+
+    /// The next transaction whose wait is over.
+    pub fn next(&mut self, cx: &Context) -> Option<TxnId> {
+        let may_go = |&width: &Width| !self.waiting[width as usize].is_empty() && self.has_room(cx, width);
+        let width = Width::BOTH.into_iter().find(may_go);
+        self.called = width.and_then(|width| self.waiting[width as usize].pop(cx.now)).map(|(id, ..)| id);
+        self.called
+    }
+
+    /// The transaction has ended, or has lost its objects.
+    pub fn release(&mut self, id: TxnId) {
+        if !self.window.is_empty() {
+            self.in_window -= self.window.remove(&id).unwrap_or(0);
+        }
+    }
+
+    /// The session is over.
+    pub fn release_all(&mut self) {
+        (self.window, self.in_window) = Default::default();
+    }
+
+    fn has_room(&self, cx: &Context, width: Width) -> bool {
+        self.quota.has_room(cx, width)
+            && (width == Width::Narrow || self.in_window < cx.settings.limits.window_objects)
+    }
+}

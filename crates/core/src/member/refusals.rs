@@ -1,0 +1,80 @@
+//! `TooLarge` and `OutOfMemory` tell of the data, so they are reads, and wait like any other (trap 13).
+//!
+//! The transaction ends its turn with a record that writes nothing, and fails when that is acknowledged. If the record
+//! is lost, the values may have been old or never durable, and the transaction runs again.
+
+use super::LocalMember;
+use super::txn::{Hold, RunState, Txn};
+use crate::context::Context;
+use crate::types::Rare;
+use crate::types::client::{Failure, TxnId};
+
+impl LocalMember {
+    /// The hub will give its request no turn.
+    pub(super) fn refused(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
+        self.let_go(cx, id);
+        let txn = self.txn(id);
+        txn.is_offered = false;
+        if failure != Failure::TooLarge {
+            return self.fail(cx, id, failure);
+        }
+        if txn.wants.len() == txn.place.declared.len() {
+            // The record goes into no earlier epoch than the values that the hub has weighed.
+            txn.do_without_turn(Hold::Nothing);
+            return self.refuse(cx, id, failure);
+        }
+        if txn.walk.stop_guessing() {
+            cx.reached(Rare::WhatFetchedAheadTooLarge);
+        }
+        txn.want_less(cx);
+        self.proceed(cx, id);
+    }
+
+    /// The run goes at once, since nothing bounds what it has written.
+    pub(super) fn refuse(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
+        let txn = self.txn(id);
+        // That is durable already.
+        if matches!(txn.hold, Hold::Snapshot { .. }) {
+            return self.fail(cx, id, failure);
+        }
+        txn.abandon_run(cx);
+        txn.refusal = Some(failure);
+        self.send_last_record(cx, id, Vec::new());
+    }
+
+    /// Its record is acknowledged, and so it has had the hub's news of the memory, which may have been held up.
+    pub(super) fn confirm_refusal(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
+        let has_room = failure == Failure::OutOfMemory && !self.memory_full;
+        if has_room && !std::mem::replace(&mut self.txn(id).has_heard_of_room, true) {
+            cx.reached(Rare::RefusalNoLongerHolds);
+            self.txn(id).count_retry(cx);
+            return self.wake(cx, id);
+        }
+        let place = self.finish(cx, id, Err(failure));
+        self.places.leave(&place);
+    }
+}
+
+impl Txn {
+    /// What it wants is too large. It was led there by values that may have changed since, so that proves nothing yet.
+    fn want_less(&mut self, cx: &mut Context) {
+        let refused = self.wants.len();
+        // The rest was guessed, or is of an older run.
+        self.want_what_its_run_needs();
+        if self.wants.len() >= refused
+            && let Some(run) = self.run.as_mut().filter(|run| !run.is_with_driver())
+        {
+            // It is refused in its next turn, if what it has read still holds.
+            run.needed.clear();
+            run.state = RunState::NeedsTooMuch;
+            self.want_what_its_run_needs();
+        }
+        if self.wants.len() >= refused {
+            // What it has read has grown.
+            self.abandon_run(cx);
+            self.count_retry(cx);
+            self.uses_token |= self.needs_token();
+            self.want_what_its_run_needs();
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! `TooLarge` and `OutOfMemory` tell of the data, so they are never answered from old values (bug 30).
+
+use harbor_core::client::{Failure, MAX_OBJECT_BYTES};
+use harbor_core::{Lane, NodeId};
+use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
+use std::ops::Range;
+
+const TOO_LARGE: Outcome = Outcome::Failed(Failure::TooLarge);
+
+fn each(first: Txn, numbers: Range<usize>, step: impl Fn(Txn, &str) -> Txn) -> Txn {
+    numbers.fold(first, |body, number| step(body, &format!("manifest {number}")))
+}
+
+/// Together they are more than a transaction may read. A value of 0 deletes them.
+fn set_manifests(story: &mut Story, node: NodeId, value: i64) {
+    for first in (0..70).step_by(10) {
+        let body = each(txn(), first..first + 10, |body, name| body.set(name, value));
+        story.commit(node, body.padded_to(1_000_000));
+    }
+}
+
+fn outcome(story: &mut Story, node: NodeId, body: Txn) -> Outcome {
+    let ticket = story.submit(node, body);
+    story.wait_for(ticket).outcome
+}
+
+fn full_cluster() -> Story {
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.memory_limit = Some(100_000)));
+    let (_, member) = story.hub_and_member();
+    story.commit(member, txn().set("ballast", 1).padded_to(200_000));
+    story.run_for(ms(1000));
+    story
+}
+
+#[test]
+fn a_node_that_is_cut_off_does_not_say_that_deleted_objects_are_too_large() {
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(3) });
+    let (hub, member) = story.hub_and_member();
+    set_manifests(&mut story, member, 1);
+    let bodies = [txn(), txn().discover()].map(|first| each(first, 0..70, Txn::read));
+    for body in bodies.clone() {
+        assert_eq!(outcome(&mut story, hub, body), TOO_LARGE);
+    }
+    story.isolate(&[hub]);
+    set_manifests(&mut story, member, 0);
+    for body in bodies {
+        story.commit(member, body.clone());
+        assert_eq!(outcome(&mut story, hub, body), Outcome::Failed(Failure::Unavailable));
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_does_not_say_that_an_emptied_cluster_is_full() {
+    let mut story = full_cluster();
+    let (hub, member) = story.hub_and_member();
+    story.isolate(&[hub]);
+    story.commit(member, txn().set("ballast", 0));
+    assert_eq!(outcome(&mut story, hub, txn().add("berth", 1)), Outcome::Failed(Failure::Unavailable));
+}
+
+#[test]
+fn a_member_that_hears_late_of_room_does_not_say_that_the_cluster_is_full() {
+    let mut story = full_cluster();
+    let (hub, member) = story.hub_and_member();
+    let ticket = story.submit(member, txn().add("berth", 1).work(ms(50)));
+    story.run_for(ms(10));
+    story.hold(hub, member, Lane::Data);
+    story.commit(hub, txn().set("ballast", 0));
+    story.run_for(ms(60));
+    story.release(hub, member);
+    story.expect_commit(ticket);
+}
+
+/// A body's writes follow from what it has read.
+#[test]
+fn a_write_that_is_too_large_is_refused_only_once_its_reads_are_confirmed() {
+    let mut story = Story::new(3);
+    let (hub, _) = story.hub_and_member();
+    let body = txn().add("berth", 1).padded_to(MAX_OBJECT_BYTES + 1);
+    assert_eq!(outcome(&mut story, hub, body.clone()), TOO_LARGE);
+    story.isolate(&[hub]);
+    assert_eq!(outcome(&mut story, hub, body), Outcome::Failed(Failure::Unavailable));
+}

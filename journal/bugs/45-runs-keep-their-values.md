@@ -1,0 +1,14 @@
+# 45. Suspended bodies keep all that they read, without bound
+
+**Status:** fixed
+
+**How it showed.** 150 scripts each read the same 24 MB, and then one key that they had not declared. Their node grew to 3.3 GB.
+
+**Cause.** A body that discovers an object hands its turn back, which frees the hub's window. But its run keeps its values, and each grant is a fresh copy. So does a run whose turn is revoked, one that waits for the budget, and one that waits for its acknowledgement.
+
+**Fix.** `admission/kept.rs` counts all four against eight windows, which is 128 MiB. A run for which there is no room is dropped, and starts over with all the objects that it had found. One that has sent its record only forgets its values.
+The priority token's holder keeps its run, so the bound on retries holds.
+
+**Test.** `only_a_few_runs_keep_large_values_while_they_wait_for_another_object` in `crates/sim/tests/large_values.rs`. Without the fix all 30 runs are kept. RESULT45
+
+**Cost.** While a node's runs keep 128 MiB, each discovery by a body that has read more than 4 KiB costs it a retry, and the sixth takes the priority token. A record that is lost then costs a retry too.
