@@ -11,7 +11,7 @@ A request for more than 64 objects is *wide*. Wide ones also have a window of 32
 A member no longer counts each object of a wide transaction for its shares. Evictions go a quota at a time, and the parts of a table no longer all grow in the same poll.
 
 **Test.** The first three in `crates/sim/tests/wide.rs`. The simulator counts the objects that each poll works on, and fails any run at 200,000. One random seed in eleven has a window of 16 objects.
-RESULT34
+The first reproduction no longer shows: all 300 committed in one view, and no step of a loop took 100 ms of processor time. An earlier run, before the tables' growth was spread, had three view changes on an overloaded machine.
 
 **Cost.** A wide transaction may wait for others of its node or cell that share no object with it: four of the widest fill a member's window until they are acknowledged, or their turns are revoked.
 A wide request that must wait loses its reservations. Requests under the priority token wait for no quota or window until they reach the root. No format changes.

@@ -169,7 +169,8 @@ fn only_a_few_runs_keep_large_values_while_they_wait_for_another_object() {
     let slow = story.submit(elsewhere, txn().add("tide", 1).work(ms(190)));
     story.run_for(ms(60));
     let charts = (0..4).fold(txn(), |txn, number| txn.read(&format!("chart/{number}")));
-    let readers = Vec::from_iter((0..30).map(|_| story.submit(member, charts.clone().discover().read("tide"))));
+    let readers =
+        Vec::from_iter((0..30).map(|_| story.submit(member, charts.clone().discover().read("tide"))));
     story.expect_commit(slow);
     let runs = Vec::from_iter(readers.into_iter().map(|reader| story.expect_commit(reader).runs));
     let kept = runs.iter().filter(|&&runs| runs == 1).count();

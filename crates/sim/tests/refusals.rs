@@ -81,3 +81,23 @@ fn a_write_that_is_too_large_is_refused_only_once_its_reads_are_confirmed() {
     story.isolate(&[hub]);
     assert_eq!(outcome(&mut story, hub, body), Outcome::Failed(Failure::Unavailable));
 }
+
+#[test]
+fn a_read_that_is_too_large_is_refused_before_all_of_it_has_come() {
+    let setup = Setup::new(3)
+        .with(|settings| (settings.cell_size, settings.limits.window_bytes) = (Some(1), 2 << 20));
+    let mut story = Story::with(Setup { thorough: false, ..setup });
+    let [writer, reader] = [0, 2].map(NodeId);
+    assert_ne!(story.hub_of(writer), story.hub_of(reader));
+    for first in (0..90).step_by(10) {
+        let body = each(txn(), first..first + 10, |body, name| body.set(name, 1));
+        story.commit(writer, body.padded_to(1_000_000));
+    }
+    let before = story.counters().object_hops;
+    assert_eq!(outcome(&mut story, reader, each(txn(), 0..90, Txn::read)), TOO_LARGE);
+    story.run_for(ms(1000));
+    let moved = story.counters().object_hops - before;
+    harbor_known_bugs::expect_failure(49, "have been moved", || {
+        assert!(moved <= 80, "{moved} MB have been moved")
+    });
+}

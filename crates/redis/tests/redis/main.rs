@@ -12,6 +12,7 @@ mod faults;
 mod hostile;
 mod large;
 mod library;
+mod limits;
 mod other_clients;
 mod readers;
 mod script_time;

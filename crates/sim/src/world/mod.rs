@@ -404,7 +404,8 @@ impl<B: Body> World<B> {
             counters.rare
         );
         let objects = counters.objects_handled;
-        self.longest_poll = self.longest_poll.max(objects - std::mem::replace(&mut process.objects_handled, objects));
+        self.longest_poll =
+            self.longest_poll.max(objects - std::mem::replace(&mut process.objects_handled, objects));
         assert!(
             self.longest_poll <= MOST_OBJECTS_IN_A_POLL,
             "node {id} works on {} objects in one poll",

@@ -55,8 +55,15 @@ impl Turns {
         }
     }
 
-    fn weigh_again(&mut self, cx: &mut Context, grant: GrantId, table: &ObjectTable, sessions: &mut SessionTable) {
-        let Some(turn) = self.turns.get(&grant.turn).and_then(|turn| self.granted(grant, turn.member_index)) else {
+    fn weigh_again(
+        &mut self,
+        cx: &mut Context,
+        grant: GrantId,
+        table: &ObjectTable,
+        sessions: &mut SessionTable,
+    ) {
+        let Some(turn) = self.turns.get(&grant.turn).and_then(|turn| self.granted(grant, turn.member_index))
+        else {
             return;
         };
         let (member_index, charged, bytes) = (turn.member_index, turn.bytes, turn.weigh(table));
