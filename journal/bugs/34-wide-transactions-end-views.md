@@ -8,6 +8,7 @@
 
 **Fix.** Each part has a *quota* of 8,192 objects in one poll, give or take one request (`quota.rs`). The parts are the member's asking, the hub's letting in, the hub's turns, and each vertex's messages and releases. The rest waits for the next poll, which follows at once.
 A request for more than 64 objects is *wide*. Wide ones also have a window of 32,768 objects at their member (`admission/asking.rs`) and another at their hub (`admission/queue.rs`). That bounds what can come back at once. Narrow ones pass them at both.
+A batch may so leave the ring over several polls, and its requests age meanwhile. Random runs found that one could otherwise wait behind its own precedence for ever.
 A member no longer counts each object of a wide transaction for its shares. Evictions go a quota at a time, and the parts of a table no longer all grow in the same poll.
 
 **Test.** The first three in `crates/sim/tests/wide.rs`. The simulator counts the objects that each poll works on, and fails any run at 200,000. One random seed in eleven has a window of 16 objects.

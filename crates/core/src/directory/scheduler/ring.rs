@@ -24,8 +24,8 @@ pub(super) struct Ring {
     cursor: usize,
     /// Since when the ring has waited there.
     waiting_since: Option<Time>,
-    /// What is left to hand out of the latest batch.
-    leaving: VecDeque<Released>,
+    /// What is left to hand out of the latest batch, each with when it was parked. That may take several polls.
+    leaving: VecDeque<(Released, Time)>,
     /// Nothing can go before this, unless a turn ends or a request parks.
     next_look: Time,
     paused_until: Time,
@@ -75,11 +75,14 @@ impl Ring {
         if self.leaving.is_empty() && cx.now >= self.next_look {
             self.next_look = self.go_on(cx, wait_queues, scales);
         }
-        self.leaving.pop_front()
+        let (mut released, since) = self.leaving.pop_front()?;
+        // If it seemed any younger than when it came, it could wait behind its own precedence.
+        released.request.age_us = released.request.age_us.saturating_add(cx.now.0.saturating_sub(since.0));
+        Some(released)
     }
 
     pub fn upcoming(&self) -> &[Claim] {
-        self.leaving.get(1).map_or(&[], |next| &next.request.claims)
+        self.leaving.get(1).map_or(&[], |(next, _)| &next.request.claims)
     }
 
     pub fn next_look(&self) -> Time {
@@ -134,7 +137,7 @@ impl Ring {
         put_in_layers(&mut batch, wait_queues);
         let counted = batch.iter().filter(|parked| parked.is_counted);
         counted.for_each(|parked| wait_queues.prefetch(&parked.request.claims));
-        for Parked { mut request, under, since, is_counted, .. } in batch {
+        for Parked { request, under, since, is_counted, .. } in batch {
             // An object with a backlog goes as fast as its wait queue has room, and does not set the others' pace.
             let sets_pace =
                 under.is_some_and(|under| wait_queues.of_parked(under.object).backlog() < scales.work);
@@ -145,8 +148,7 @@ impl Ring {
                 wait_queues.join(&request, under.map(|under| under.object), false);
             }
             under.inspect(|under| wait_queues.unpark(under.object));
-            request.age_us = request.age_us.saturating_add(now.0.saturating_sub(since.0));
-            self.leaving.push_back(Released { request, is_counted });
+            self.leaving.push_back((Released { request, is_counted }, since));
         }
     }
 }
