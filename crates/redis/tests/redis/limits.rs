@@ -38,13 +38,16 @@ fn a_full_cluster_refuses_nothing_that_adds_no_data() {
 fn the_oldest_part_of_a_large_sorted_set_can_be_trimmed() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
-    // So long that nearly each has a leaf to itself among the names.
-    let member = |number: usize| [number.to_string(), format!("{number:0300}")];
-    for first in (0..80_000).step_by(1000) {
-        assert_eq!(call(&mut client, "ZADD window", (first..first + 1000).flat_map(member)), ":1000");
+    // In the order of their entries by name, which loads quickest. Every fifth is old, and has such a leaf to itself.
+    let mut names = Vec::from_iter((0..50_000).map(|number| format!("{number:0250}")));
+    names.sort_by_cached_key(|name| crc32fast::hash(name.as_bytes()));
+    let scores = (0..).map(|place| if place % 5 == 0 { place - 50_000 } else { place });
+    let words = Vec::from_iter(scores.zip(names).flat_map(|(score, name)| [score.to_string(), name]));
+    for some in words.chunks(200) {
+        assert_eq!(call(&mut client, "ZADD window", some.to_vec()), ":100");
     }
     expect_failure(96, "over a size limit", || {
-        assert_is_served(client.ask("ZREMRANGEBYSCORE window -inf 12000"))
+        assert_is_served(client.ask("ZREMRANGEBYSCORE window -inf 0"))
     });
 }
 
