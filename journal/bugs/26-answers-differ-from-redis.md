@@ -19,6 +19,9 @@
 | `cjson.decode` | As strict as `serde_json` | A reader of ours, with cjson's grammar and its errors |
 | `table.foreach`, `foreachi`, `string.gfind`, `gcinfo`, `collectgarbage`, `cjson.encode_keep_buffer` | Missing | There. `collectgarbage` steers nothing, [for safety](../lua-advisories.md) |
 
+Two corners are still refused as too large. One is two fields of a hash, or members of a set, that were made to share both their CRC and their first 128 KiB.
+The other is a pop by the library, and not by Redis, that leaves one item with no room beside its key: a body does not know the cluster's format.
+
 **Test.** `ranges_by_name_among_different_scores`, `the_corners_of_lua_s_library` and `json_is_decoded_as_by_cjson` in `crates/redis/tests/redis/against_redis.rs`.
 `members_of_a_sorted_set_may_differ_only_at_their_ends`, `a_search_of_a_list_reads_little_beyond_what_it_finds`, `a_collection_can_be_emptied_under_a_key_too_long_to_hold_its_last_item` and
 `random_members_come_evenly_after_most_were_scanned_and_removed` in `crates/redis/tests/redis/large.rs`. Each failed without its fix. The reproduction no longer shows.
