@@ -6,7 +6,7 @@ use cast::{cell, port};
 use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
 use harbor_core::{Lane, MessageKind, NodeId, Rare};
-use harbor_sim::{Outcome, Story, Ticket, Txn, ms, named, txn};
+use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, ms, named, txn};
 use std::time::Duration;
 
 fn book() -> Txn {
@@ -215,4 +215,37 @@ fn a_hub_keeps_only_so_many_results_for_a_caller_that_does_not_collect_them() {
     let call = behind(&mut story, (bob, ms(50)), alice, book());
     story.expect_commit(call);
     assert_eq!(story.counters().hosted_calls, before + 1);
+}
+
+/// A call may end the process that runs it.
+#[test]
+fn a_hub_runs_calls_only_while_the_cluster_can_lose_both_it_and_their_caller() {
+    for (size, down, hosted) in [(3, 0, 0), (4, 0, 0), (5, 0, 1), (5, 1, 0), (7, 1, 1), (7, 2, 0)] {
+        let mut story = Story::with(Setup::new(size).with(|settings| settings.cell_size = Some(10)));
+        story.plain_members()[..down].iter().for_each(|&member| story.kill(member));
+        story.run_for(ms(3000));
+        let cell = story.view().cells[0].clone();
+        let is_caller = |&id: &NodeId| id != cell.hub && story.node(id).is_some();
+        let callers = Vec::from_iter(cell.members.iter().copied().filter(is_caller));
+        story.commit(callers[0], txn().add("crane", 1));
+        let call = behind(&mut story, (callers[0], ms(50)), callers[1], book());
+        story.expect_commit(call);
+        assert_eq!(story.counters().hosted_calls, hosted, "{size} nodes, {down} of them down");
+    }
+}
+
+#[test]
+fn a_call_that_fails_as_its_hub_dies_is_not_offered_to_the_next_when_it_is_sent_again() {
+    let mut story = Story::with(port());
+    let (hub, [alice, bob]) = cell(&story, 0);
+    let call = behind(&mut story, (bob, ms(50)), alice, book().work(ms(5)).deadline_in(ms(60)));
+    until_running(&mut story, alice);
+    story.kill(hub);
+    assert_eq!(story.wait_for(call).outcome, Outcome::Failed(Failure::DeadlineMissed));
+    for (pause, hosted) in [(ms(3000), 0), (ms(60_000), 1)] {
+        story.run_for(pause);
+        let again = behind(&mut story, (bob, ms(50)), alice, book());
+        story.expect_commit(again);
+        assert_eq!(story.counters().hosted_calls, hosted);
+    }
 }

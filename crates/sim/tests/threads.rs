@@ -100,3 +100,42 @@ fn a_deadline_ends_the_wait_for_a_thread() {
     assert_eq!(ended.outcome, Outcome::Failed(Failure::DeadlineMissed));
     assert_eq!(ended.trace.retries, 0);
 }
+
+#[test]
+fn a_member_with_no_free_thread_keeps_no_hot_object_from_others() {
+    let (mut story, member, other) = with_threads(1);
+    story.submit(member, txn().work(ms(50_000)));
+    let queued: Vec<_> = (0..200).map(|_| story.submit(member, txn().add("berth", 1))).collect();
+    story.run_for(ms(10));
+    let ended = story.commit(other, txn().add("berth", 1));
+    assert!(ended.ended_at - ended.submitted_at < ms(2000), "{:?}", ended.ended_at - ended.submitted_at);
+    story.run_for(ms(50_000));
+    queued.into_iter().for_each(|ticket| assert!(story.expect_commit(ticket).trace.retries <= 1));
+    story.expect("berth", 201);
+}
+
+#[test]
+fn runs_that_are_suspended_on_a_stuck_thread_do_not_each_hold_up_their_object() {
+    let (mut story, member, other) = with_threads(32);
+    story.submit(other, txn().add("berth", 1).work(ms(150)));
+    story.run_for(ms(5));
+    let waiters: Vec<_> = (0..200).map(|_| story.submit(member, txn().discover().add("berth", 1))).collect();
+    story.run_for(ms(50));
+    story.submit(member, txn().work(ms(50_000)));
+    for ticket in waiters {
+        let ended = story.expect_commit(ticket);
+        assert!(ended.ended_at - ended.submitted_at < ms(2000) && ended.trace.retries <= 2);
+    }
+    story.expect("berth", 201);
+}
+
+#[test]
+fn a_slow_body_that_keeps_to_its_declared_objects_is_not_run_again() {
+    harbor_known_bugs::expect_failure(72, "it was run again", || {
+        let (mut story, member, other) = with_threads(32);
+        let slow = story.submit(member, txn().add("berth", 1).work(ms(300)));
+        story.run_for(ms(100));
+        story.commit(other, txn().add("berth", 1));
+        assert_eq!(story.expect_commit(slow).runs, 1, "it was run again");
+    });
+}

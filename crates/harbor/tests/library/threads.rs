@@ -1,11 +1,14 @@
 //! More slow bodies than the node has cores or threads for.
 
-use crate::{Cluster, TIMEOUT};
-use harbor::{Error, Failure, MAX_BUSY_BODIES, Tx};
+use crate::{Cluster, TIMEOUT, add, eventually};
+use harbor::{Error, Failure, Harbor, MAX_BUSY_BODIES, Pending, Tx};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
+use std::cell::Cell;
+use std::io::Write;
+use std::net::TcpStream;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, RwLock, mpsc};
 use std::time::{Duration, Instant};
 
 fn compute_for(span: Duration) {
@@ -78,4 +81,61 @@ fn a_node_hears_and_answers_while_each_poller_in_turn_is_lost_to_a_slow_body() {
     }
     assert!(left.swap(0, SeqCst) > 0, "the node was deaf until its slow bodies had run out");
     pending.into_iter().for_each(|pending| pending.wait().unwrap());
+}
+
+/// Has so many bodies block until the gate opens, and waits until all are given up.
+fn block(node: &Harbor, gate: &Arc<RwLock<()>>, bodies: usize) {
+    let submit = |_| {
+        let gate = gate.clone();
+        node.transaction().deadline(Instant::now() + TIMEOUT).run_async(move |_| {
+            drop(gate.read());
+            Ok(())
+        })
+    };
+    for result in Vec::from_iter((0..bodies).map(submit)).into_iter().map(Pending::wait) {
+        assert!(matches!(result, Err(Error::Failed(Failure::TimeLimit))), "{result:?}");
+    }
+}
+
+#[test]
+fn bodies_that_were_given_up_leave_the_pool_and_a_node_that_has_too_many_says_so() {
+    let cluster = Cluster::start(1, |config, _| {
+        config.settings.body_limit_ms = Some(100.0);
+        config.nodes[0].metrics = config.nodes[0].peer.as_ref().map(|peer| peer.replace(":7100", ":7200"));
+    });
+    let passes = |path: &str| {
+        let mut stream = TcpStream::connect(cluster.config.nodes[0].metrics.as_ref().unwrap()).unwrap();
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.1 200")
+    };
+    let (node, gate) = (&cluster.nodes[0], Arc::new(RwLock::new(())));
+    let closed = gate.write().unwrap();
+    block(node, &gate, MAX_BUSY_BODIES);
+    let plain = node.transaction().deadline(Instant::now() + TIMEOUT).run(|tx| add(tx, "berth", 1));
+    assert_eq!(plain.unwrap(), 1);
+    eventually(|| passes("/health") && passes("/ready"));
+
+    block(node, &gate, 256);
+    eventually(|| !passes("/health") && !passes("/ready"));
+    drop(closed);
+    eventually(|| passes("/health") && passes("/ready") && node.inspect().usage().threads <= 2);
+}
+
+/// A crate such as `scoped-tls` keeps a pointer where this keeps a number.
+#[test]
+fn the_scopes_of_a_thread_local_nest_across_a_discovery() {
+    thread_local!(static SCOPE: Cell<Option<usize>> = const { Cell::new(None) });
+    harbor_known_bugs::expect_failure(47, "another body's scope", || {
+        let cluster = Cluster::start(1, |_, _| {});
+        let submit = |number: usize| {
+            cluster.nodes[0].transaction().run_async(move |tx| {
+                let outer = SCOPE.replace(Some(number));
+                tx.get_raw(number.to_string())?;
+                Ok(SCOPE.replace(outer) == Some(number))
+            })
+        };
+        for pending in Vec::from_iter((0..100).map(submit)) {
+            assert!(pending.wait().unwrap(), "a body found itself in another body's scope");
+        }
+    });
 }

@@ -71,3 +71,14 @@ fn each_eval_keeps_its_script_for_a_day() {
         assert!(cluster.nodes[0].atomically(age(DAY)).unwrap() > DAY - DAY / 48);
     }
 }
+
+#[test]
+fn no_choice_of_numbers_makes_a_table_slow_to_grow() {
+    // By Lua's own hash, these are spread out in a table of 2^18 slots, and share one slot in a table of 2^19.
+    let script = "local t, m = {}, 2^19 - 1
+        local function key(i) return 2^52 + i % 8000 * m + (i - i % 8000) / 8000 * (2^32 + m - 1) end
+        for i = 0, 2^18 do t[key(i)] = i end
+        t[0], t[0.5] = 1, 2
+        return t[key(7)] + t[-0] + t[0.5]";
+    assert_eq!(Cluster::start(1).client(0).call(&["EVAL_RO", script, "0"]), ":10");
+}
