@@ -33,6 +33,7 @@ Tests are in `crates/redis/tests/redis/scripts.rs`: **A** is `the_published_atta
 |---|---|---|---|---|
 | CVE-2025-46817; Lua bug 5.2.3-1 | Overflow in `unpack` and `luaH_getnum` | **Yes** | `-fwrapv` | A |
 | None: Redis changed its hash | Strings that collide in Lua's table, which hashes only some of their bytes | **Yes.** 250,000 arguments ran past the body's 5 s, where no time limit reached | The clock is checked for each string that we hand to Lua | `arguments_that_collide...` |
+| None | Numbers that collide only once their table has grown | **Yes.** One instruction took minutes | Tables of over 1,024 slots hash numbers with a secret key | `no_choice_of_numbers...`, in `script_time.rs` |
 | CVE-2014-5461 | A vararg function with many parameters overflows the stack | No: `lua-src` 551.1.1 has the patch | We require that version | A |
 | CVE-2025-49844 | A collection in mid-parse frees the chunk's name | No: scripts cannot load code, and the collector is stopped while we compile | | A, B |
 | CVE-2025-46819 | The count of `=` in a long bracket overflows | No: it needs 2 GiB of text, and a script has 128 KiB | | A |

@@ -40,7 +40,13 @@ the hub for 2 ms, and three rules bound the sum. Each sends calls home, so none 
 | Hung bodies take every thread, one each 2 s | Hosted calls may hold 8 threads of 32, and one procedure 4 | `runtime/procedures.rs` |
 
 Errors and panics go home too. That costs a second run, but the caller gets its own error type, and not a string. A body that ends the process, by overflowing its stack,
-cannot be contained. So a call is offered once: it can end one hub, and then its caller, but not each hub in turn.
+cannot be contained. It can end one hub, and then its caller. Three rules keep it at that:
+
+- A call is offered once.
+- If it fails after its hub may have died of it, as at a deadline, its caller may send it again. So that member does not offer the procedure for a minute.
+- A hub runs calls only while a majority and two more members answer and have caught up. That also bounds what a call does that is sent again through other members.
+
+We did not catch the overflow and park the thread. It may hold the allocator's lock just then, and a body can end a process in other ways.
 
 ## Measurements
 `shift-peak` on [modelled machines](machines.md), at 62d8c07: p99 in ms for seeds 91 to 93. Nothing was given up.

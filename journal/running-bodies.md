@@ -82,6 +82,13 @@ when a thread comes to it. Its body has not been called, so that is no retry.
 The simulator had endless threads, which is why it saw none of this. It now shares them out as the driver does, and four random runs in seven have only 1 to 4. Of 6,000 seeds, a run started over
 in 933, and stood aside in 362. With the old rules planted (`WaitOnThreads`), seed 0 fails.
 
+A node that is short of threads would keep a hot object for one whole turn after another. So while a run has waited over 100 ms for its first thread, each younger one that is granted a hot turn stands aside at once.
+The oldest keeps its objects, so that a thread which comes free has something to run. And a run that is resumed on a busy thread counts as having waited since that thread's job began.
+
+## Threads that are stuck
+Nothing can stop a body that was given up and goes on. Its worker leaves the pool of 32, and another may be started. That is done for 256 at most, as each keeps its memory and perhaps a core.
+Once the pool too is stuck, the node fails `/health` and `/ready`. It holds no hot object from the others meanwhile.
+
 ## What a body is charged
 By the wall clock, 32 bodies that share one core or one GIL each pay for all, and all fail together. So the driver tells the node what to charge (`runtime/charging.rs`).
 
@@ -100,6 +107,8 @@ A turn is still timed by the wall clock. A body that is starved of a core for lo
 
 ## What it costs the user
 A body must hold no lock across a call on its `Tx`, and the compiler cannot say so. Another body on that thread may want the lock, and then both are stuck for good.
+
+Nor may it keep a scoped thread-local set across such a call, and there [memory safety is at stake](bugs/47-scoped-thread-local-dangles.md).
 
 Bodies are `Fn + Sync`, not `FnMut`. When a slow run's turn is revoked, its thread cannot be stopped. If the next run had
 to wait for it, it would spend its own deadline waiting, and a body of four seconds could fail a limit of five. So runs

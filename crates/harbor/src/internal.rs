@@ -69,6 +69,11 @@ impl Internal<'_> {
         self.0.runtime().view()
     }
 
+    /// False while every thread that it may have is stuck in a body that was given up.
+    pub fn can_run_bodies(self) -> bool {
+        self.0.runtime().driver.lock().workers.can_run_bodies()
+    }
+
     pub fn counters(self) -> Counters {
         self.0.runtime().driver.lock().node.counters().clone()
     }

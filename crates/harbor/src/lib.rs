@@ -30,9 +30,10 @@
 //! - An `Err` or a panic aborts that transaction alone, with no writes. Like any result, it is returned only
 //!   once all that the body read is durable.
 //! - Bodies run on the node's own threads. One that waits for an object is suspended, and others run on its thread
-//!   meanwhile. So, as across an `.await`, **a body must hold no lock across a call on its [`Tx`]**.
+//!   meanwhile. So, as across an `.await`, **a body must hold no lock across a call on its [`Tx`]**. Nor may it keep a
+//!   scoped thread-local set: [memory safety is at stake](Tx).
 //! - One that blocks or runs long holds up the node for two milliseconds at most, but takes one of its
-//!   [`MAX_BUSY_BODIES`] threads until it returns, and bodies that were suspended there wait or start over. Past the
+//!   [`MAX_BUSY_BODIES`] threads until it returns or is given up, and bodies that were suspended there wait or start over. Past the
 //!   time limit (five seconds by default) its transaction fails with [`Failure::TimeLimit`]. Waiting for an object,
 //!   a thread or a core does not count.
 //! - A body whose condition does not hold yet calls [`Tx::retry`], and runs again once something that it read is different.

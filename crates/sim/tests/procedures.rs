@@ -237,13 +237,14 @@ fn a_hub_runs_calls_only_while_the_cluster_can_lose_both_it_and_their_caller() {
 #[test]
 fn a_call_that_fails_as_its_hub_dies_is_not_offered_to_the_next_when_it_is_sent_again() {
     let mut story = Story::with(port());
-    let (hub, [alice, bob]) = cell(&story, 0);
+    let (hub, [_, _, _, alice, bob]) = cell(&story, 0);
     let call = behind(&mut story, (bob, ms(50)), alice, book().work(ms(5)).deadline_in(ms(60)));
     until_running(&mut story, alice);
     story.kill(hub);
     assert_eq!(story.wait_for(call).outcome, Outcome::Failed(Failure::DeadlineMissed));
     for (pause, hosted) in [(ms(3000), 0), (ms(60_000), 1)] {
         story.run_for(pause);
+        assert_ne!(story.hub_of(alice), alice);
         let again = behind(&mut story, (bob, ms(50)), alice, book());
         story.expect_commit(again);
         assert_eq!(story.counters().hosted_calls, hosted);

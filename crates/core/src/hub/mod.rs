@@ -105,7 +105,7 @@ impl Hub {
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
             first_epoch,
             postponed: Postponed::default(),
-            procedures: Procedures::default(),
+            procedures: Procedures::new(view),
             awaiting_rebuild: AwaitingRebuild::new(view.clone()),
             fetch_queue: FetchQueue::new(view.clone()),
             eviction: Eviction::default(),
@@ -247,6 +247,7 @@ impl Hub {
             cx.reached(Rare::ReaderLeftShortTakesTurn);
             self.take_request(cx, left_short);
         }
+        self.procedures.sound_members = log.sound_members();
         self.turns.resume_confirmed(cx, acknowledged);
         for waiting in self.awaiting_rebuild.follow(log.rebuilding()) {
             self.admission_queue.wait(waiting);

@@ -16,6 +16,7 @@ use crate::table::Map;
 use crate::types::client::{Call, HostedRun, MAX_MOVED_BYTES, MAX_READ_BYTES, Mode, ProcedureId, RunId};
 use crate::types::messages::{CallOffer, ToMember};
 use crate::types::planted::Bug;
+use crate::types::view::View;
 use crate::types::{Effect, MemberIndex, Rare, Time};
 use std::time::Duration;
 
@@ -25,9 +26,14 @@ const FREE_TIME: Duration = Duration::from_micros(50);
 const TIME_SHARE: u32 = 8;
 /// A procedure that overran, or that the node would not run, is not hosted for so many turn deadlines.
 const BARRED_FOR: u32 = 10;
+/// A call may end the process that runs it: first the hub's, and then its caller's.
+const NODES_AT_RISK: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Procedures {
+    /// In the whole cluster. Calls are hosted only while a majority would outlast the nodes at risk.
+    pub sound_members: usize,
+    majority: usize,
     /// By turn.
     runs: Map<u64, RunAtHub>,
     /// When each procedure will have paid for the time that it has taken. Those with no debt are dropped.
@@ -45,6 +51,10 @@ struct RunAtHub {
 }
 
 impl Procedures {
+    pub fn new(view: &View) -> Procedures {
+        Procedures { majority: view.members.len() - view.f(), ..Procedures::default() }
+    }
+
     pub fn needs_watching(&self) -> bool {
         !self.runs.is_empty()
     }
@@ -88,6 +98,7 @@ impl Hub {
         };
         let may = turn.is_awaited(number, &self.table)
             && !turn.is_expired(cx.now)
+            && self.procedures.sound_members >= self.procedures.majority + NODES_AT_RISK
             && self.procedures.has_time_for(cx, procedure)
             && self.may_commit(cx, member_index, offer)
             // Judged before it is first, too: a call that keeps its offer takes no handoff.

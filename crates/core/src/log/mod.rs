@@ -220,6 +220,12 @@ impl Log {
         writer.wants_epoch() || writer.epochs().is_some_and(|epochs| roles.scans.hub.wanted > epochs.closed)
     }
 
+    /// On a hub: how many members answer, and have caught up.
+    pub fn sound_members(&self) -> usize {
+        let cluster = self.writer().map(|writer| writer.fanout.cluster()).unwrap_or_default();
+        cluster.answering.saturating_sub(cluster.needy).into()
+    }
+
     /// On a hub: whether some home is over `Settings::memory_limit`.
     pub fn memory_full(&self) -> bool {
         self.writer().is_some_and(|writer| writer.fanout.cluster().full)

@@ -1,7 +1,8 @@
 //! Calls of procedures: transactions whose body the hub may run. `hub/procedures.rs` is the other half.
 //!
 //! A call is *offered* with its transaction's first request, and never again: one that crashed a hub must not crash the
-//! next.
+//! next. If such a call fails before it has run here, its caller may send it again. So its procedure is then not
+//! offered for a while.
 //!
 //! Invariant: an offer is in doubt like a record. The member neither runs that body nor fails it for its deadline until
 //! the hub, or after a view change the log, has said that the offer did not commit and never will.
@@ -11,14 +12,19 @@ use super::session::SessionStage;
 use super::txn::{Hold, Txn};
 use crate::context::Context;
 use crate::table::Map;
-use crate::types::client::{Call, Failure, MAX_MOVED_BYTES, ProcedureCall, TxnId};
+use crate::types::client::{Call, Failure, MAX_MOVED_BYTES, ProcedureCall, ProcedureId, TxnId};
 use crate::types::messages::{AcceptedRecords, CallOffer, CallResult, ToHub};
 use crate::types::planted::Bug;
 use crate::types::{Effect, NodeId, Rare, Time};
 use std::time::Duration;
 
+/// Far longer than a caller waits before it sends a call again.
+const WITHHELD_FOR: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub(super) struct Calls {
+    /// The procedures that may have ended a hub, and until when they are not offered.
+    withheld: Map<ProcedureId, Time>,
     unoffered: Map<TxnId, ProcedureCall>,
     /// The last result that it has, if the hub has not been told so.
     collected: Option<TxnId>,
@@ -34,9 +40,18 @@ impl Calls {
     /// For a request that is about to go to `hub`.
     pub fn offer(&mut self, cx: &Context, hub: Option<NodeId>, txn: &mut Txn) -> Option<Box<CallOffer>> {
         let call = self.take(txn.id).filter(|_| hub != Some(cx.me) && !txn.has_run())?;
+        if self.withheld.get(&call.procedure).is_some_and(|&until| cx.now < until) {
+            return None;
+        }
         let deadline = Some(txn.bounds.deadline).filter(|&deadline| deadline != Time::NEVER);
-        txn.is_offered = true;
+        (txn.is_offered, txn.procedure) = (true, Some(call.procedure));
         Some(Box::new(CallOffer { call, deadline: deadline.map(|deadline| deadline.0) }))
+    }
+
+    pub fn note_failure(&mut self, now: Time, txn: &Txn) {
+        if let Some(procedure) = txn.procedure.filter(|_| txn.may_have_ended_hub) {
+            self.withheld.insert(procedure, now + WITHHELD_FOR);
+        }
     }
 
     pub fn take(&mut self, id: TxnId) -> Option<ProcedureCall> {

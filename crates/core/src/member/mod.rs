@@ -7,7 +7,7 @@
 //! | [`refusals`] | (no state) failures that tell of the data, and so wait for the log |
 //! | [`snapshots`] | (no state) the short way of a transaction that only reads |
 //! | [`waiting`] | transactions that sleep until something that they read is different |
-//! | [`timing`] | (no state) bodies that run too long, or wait too long for a thread |
+//! | [`timing`] | bodies that run too long, or wait too long for a thread |
 //! | [`contention`] | how a transaction meets a conflict; the [`rivals`] are behind it |
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
 //! | [`calls`] | calls of procedures, which it offers to its hub to run |
@@ -87,6 +87,8 @@ pub(crate) struct LocalMember {
     stray_handoffs: Map<GrantId, Vec<(ObjectId, Value)>>,
     /// Transactions that wait out a random delay.
     sleepers: BTreeSet<(Time, TxnId)>,
+    /// Transactions whose runs had long waited for their first thread, at the last check.
+    threadless: BTreeSet<TxnId>,
     memory_full: bool,
     /// `None` while there is nothing to watch.
     last_check: Option<Time>,
@@ -352,7 +354,7 @@ impl LocalMember {
         self.orphans.drain().for_each(|(_, (_, place))| self.places.leave(&place));
         for txn in self.txns.values_mut() {
             match &mut txn.hold {
-                _ if txn.is_offered => txn.hold = Hold::Reported,
+                _ if txn.is_offered => (txn.hold, txn.may_have_ended_hub) = (Hold::Reported, true),
                 Hold::Reported | Hold::Asleep => {}
                 // It is acknowledged already, and outlasts the session's window.
                 Hold::Snapshot { counted_bytes, .. } => *counted_bytes = 0,
@@ -460,6 +462,7 @@ impl LocalMember {
 
     fn fail(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
         let unanswered = self.txns[&id].unanswered();
+        self.calls.note_failure(cx.now, &self.txns[&id]);
         self.let_go(cx, id);
         self.txn(id).abandon_run(cx);
         self.release_token(cx, id);

@@ -2,9 +2,12 @@
 //!
 //! Only running counts against the time limit. But a body that waits for a thread holds its objects, so that
 //! wait has a limit too, after which it lets them go. The longest turn outlasts both limits together.
+//!
+//! A node that is short of threads must not keep a wanted object for one turn after another. So a run that is plainly
+//! in for a long wait lets go at once.
 
 use super::LocalMember;
-use super::txn::{Run, RunState};
+use super::txn::{Hold, Run, RunState, Txn};
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{Failure, RunId, TxnId};
@@ -12,6 +15,9 @@ use std::time::Duration;
 
 impl LocalMember {
     pub fn body_begins(&mut self, cx: &mut Context, id: RunId) -> bool {
+        while self.threadless.first().is_some_and(|&older| older <= id.txn) {
+            self.threadless.pop_first();
+        }
         let Some(run) = self.run(id) else { return false };
         if matches!(run.state, RunState::Overdue) {
             // The body has not been called, so this is no retry.
@@ -36,23 +42,38 @@ impl LocalMember {
         }
     }
 
+    pub fn body_is_held_up(&mut self, cx: &mut Context, id: RunId, span: Duration) {
+        let Some(run) = self.run(id) else { return };
+        run.queued = span;
+        if self.txn(id.txn).should_start_over(cx) {
+            self.start_over(cx, id.txn);
+        }
+    }
+
+    /// For a run that has just been given its objects. Threads take the oldest first, so that one keeps what it has.
+    pub(super) fn stand_aside_if_far_from_a_thread(&mut self, cx: &mut Context, id: TxnId) {
+        let is_behind = self.threadless.first().is_some_and(|&oldest| oldest < id);
+        let txn = self.txn(id);
+        let is_new = txn.run.as_ref().is_some_and(|run| !run.has_begun);
+        if is_behind && is_new && !txn.uses_token && matches!(&txn.hold, Hold::Turn(turn) if turn.hot) {
+            self.stand_aside(cx, id);
+        }
+    }
+
     pub(super) fn time_bodies(&mut self, cx: &mut Context) {
-        let (limit, soon) = (cx.settings.timing.body_limit, cx.settings.timing.turn_deadline / 2);
+        let (limit, soon) = (cx.settings.timing.body_limit, soon(cx));
         let mut late = Vec::new();
+        self.threadless.clear();
         for txn in self.txns.values_mut() {
-            let Some(run) = &mut txn.run else { continue };
-            run.book_time(cx);
+            txn.run.iter_mut().for_each(|run| run.book_time(cx));
+            let Some(run) = &txn.run else { continue };
+            if !run.has_begun && (run.queued > soon || matches!(run.state, RunState::Overdue)) {
+                self.threadless.insert(txn.id);
+            }
             let remedy: fn(&mut LocalMember, &mut Context, TxnId) = match run.state {
                 RunState::Queued | RunState::Running if run.spent > limit => LocalMember::stop,
                 RunState::Queued if !run.has_begun && run.queued > limit => LocalMember::stand_aside,
-                // Starting over early frees bodies that all turn out to be long, and that began on one
-                // thread. Doing so each time would send a long chain of discoveries to the priority token.
-                RunState::Queued if run.has_begun && !txn.uses_token => {
-                    if run.queued <= if txn.trace.retries == 0 { soon } else { limit } {
-                        continue;
-                    }
-                    LocalMember::start_over
-                }
+                _ if txn.should_start_over(cx) => LocalMember::start_over,
                 _ => continue,
             };
             late.push((txn.id, remedy));
@@ -88,4 +109,20 @@ impl LocalMember {
     fn run(&mut self, id: RunId) -> Option<&mut Run> {
         self.txns.get_mut(&id.txn)?.run.as_mut().filter(|run| run.id == id && run.is_with_driver())
     }
+}
+
+impl Txn {
+    /// Starting over early frees bodies that all turn out to be long, and that began on one thread. Doing so each
+    /// time would send a long chain of discoveries to the priority token.
+    fn should_start_over(&self, cx: &Context) -> bool {
+        let patience = if self.trace.retries == 0 { soon(cx) } else { cx.settings.timing.body_limit };
+        let is_held_up =
+            |run: &Run| matches!(run.state, RunState::Queued) && run.has_begun && run.queued > patience;
+        !self.uses_token && self.run.as_ref().is_some_and(is_held_up)
+    }
+}
+
+/// A wait for a thread is long beyond this.
+fn soon(cx: &Context) -> Duration {
+    cx.settings.timing.turn_deadline / 2
 }

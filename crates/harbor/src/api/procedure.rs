@@ -53,14 +53,16 @@ use std::sync::Arc;
 /// - returns an error, or panics. To refuse often and cheaply, put a `Result` in `R`;
 /// - has over [`MAX_MOVED_BYTES`](crate::MAX_MOVED_BYTES) of arguments or result, or writes over 4 KiB;
 /// - is slow: beyond 50 µs each, procedures get an eighth of a hub's time, and a run may last 25 to 50 ms;
-/// - is not registered at the hub, as during an upgrade.
+/// - is not registered at the hub, as during an upgrade;
+/// - comes while the cluster could not lose two more nodes, as one of four or fewer never can.
 ///
 /// # What to mind
 /// - One name must mean one thing on all nodes. Use a new name for new behaviour. Arguments and results are encoded as an
 ///   [`Object`](crate::Object)'s value is, so their types may change in the same ways.
 /// - The body sees the clock, and whatever it captured, of the node that runs it.
 /// - It runs in the hub's process. A panic or an endless loop does no harm there, but whatever ends a process, such as
-///   overflowing the stack, ends that one. No call is offered to a second hub.
+///   overflowing the stack, ends that one, and then the caller's. A majority outlasts both. No call is offered to a second
+///   hub.
 /// - A node that cannot reach its hub cannot know whether a call has run. It then learns of a missed
 ///   [deadline](Transaction::deadline) only when it is back in touch, and if it is cut off for good, says
 ///   [`Unknown`](crate::Failure::Unknown).

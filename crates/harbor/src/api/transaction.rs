@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 /// A transaction in the making, from [`Harbor::transaction`](crate::Harbor::transaction).
 ///
 /// Declaring keys is never required, and a body may use others too. But a body that keeps to declared keys
-/// gets them all in one trip, and is not run again however many others want them.
+/// gets them all in one trip, and if it returns within 200 ms, is normally not run again however many others want them.
+/// A slower one may lose them to a rival. So no body can count on running only once.
 ///
 /// ```
 /// # let dir = tempfile::tempdir().unwrap();

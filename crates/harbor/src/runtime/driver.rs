@@ -238,6 +238,7 @@ impl Driver {
             }
         }
         self.effects = effects;
+        self.workers.replace_stuck(now, |run| self.runs.is_wanted(run));
     }
 
     fn send(&mut self, now: Time, to: NodeId, packet: &Packet) {

@@ -50,6 +50,9 @@ impl Driver {
                 if let Some(running) = self.runs.running(run) {
                     running.objects = objects;
                     running.resume(&mut self.workers);
+                    if let Some(since) = running.worker.and_then(|worker| self.workers.busy_since(worker)) {
+                        self.node_mut().body_is_held_up(now, run, now - since);
+                    }
                 }
             }
             Call::Abandon(run) => {

@@ -94,7 +94,7 @@ fn each_call_counts_once_when_the_hub_dies_under_load() {
 
 #[test]
 fn a_token_makes_a_call_safe_to_send_again_wherever_it_ran() {
-    let cluster = Cluster::start(3, |_, _| {});
+    let cluster = Cluster::start(5, |_, _| {});
     cluster.nodes.iter().for_each(register_book);
     let (hub, members) = cast(&cluster);
     let send = |node: &Harbor, token: usize| {
@@ -142,7 +142,7 @@ fn a_call_that_cannot_be_made_says_why() {
 
 #[test]
 fn a_hub_of_another_version_changes_no_answer_silently() {
-    let cluster = Cluster::start(3, |_, _| {});
+    let cluster = Cluster::start(5, |_, _| {});
     let (hub, members) = cast(&cluster);
     let (other_args, other_result) =
         (Procedure::<i64, i64>::new("args"), Procedure::<i64, i64>::new("result"));
@@ -173,7 +173,7 @@ fn a_hub_of_another_version_changes_no_answer_silently() {
 
 #[test]
 fn an_error_or_a_panic_at_the_hub_reaches_the_caller_as_a_closures_would() {
-    let cluster = Cluster::start(3, |_, _| {});
+    let cluster = Cluster::start(5, |_, _| {});
     let (hub, members) = cast(&cluster);
     let (fail, runs_at_hub) = (Procedure::<bool, ()>::new("fail"), Arc::new(AtomicUsize::new(0)));
     for node in &cluster.nodes {
@@ -208,7 +208,7 @@ fn an_error_or_a_panic_at_the_hub_reaches_the_caller_as_a_closures_would() {
 
 #[test]
 fn procedures_that_hang_at_the_hub_take_only_a_few_of_its_threads() {
-    let cluster = Cluster::start(3, |_, _| {});
+    let cluster = Cluster::start(5, |_, _| {});
     let (hub, members) = cast(&cluster);
     let hanging = Vec::from_iter((0..40).map(|n| Procedure::<String, ()>::new(format!("hang {n}").leak())));
     let (hung, gate) = (Arc::new(AtomicUsize::new(0)), Arc::new(std::sync::RwLock::new(())));

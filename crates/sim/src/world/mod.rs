@@ -349,7 +349,7 @@ impl<B: Body> World<B> {
                     .is_some_and(|real| real.wake(run))
                 {
                     node.body_woke(clock, run);
-                    threads.resume(run, Vec::new());
+                    threads.resume(now, run, Vec::new());
                 }
             }
             Input::Submit(open) => {
@@ -434,7 +434,7 @@ impl<B: Body> World<B> {
             }
         }
         self.effects = effects;
-        while let Some(task) = self.process_mut(id).and_then(|process| process.threads.next_task()) {
+        while let Some(task) = self.process_mut(id).and_then(|process| process.threads.next_task(now)) {
             self.take_up(id, task);
         }
     }
@@ -478,7 +478,8 @@ impl<B: Body> World<B> {
     }
 
     fn obey(&mut self, id: NodeId, call: Call) {
-        let Process { txns, hosted, threads, .. } = self.process_mut(id).expect("the node is up");
+        let (now, clock) = (self.now, self.clock(id));
+        let Process { node, txns, hosted, threads, .. } = self.process_mut(id).expect("the node is up");
         let txn = match call {
             Call::Host(run, call, objects) => return self.host(id, run, &call, objects),
             Call::Abandon(run) if run.is_hosted() => {
@@ -493,7 +494,12 @@ impl<B: Body> World<B> {
         };
         match call {
             Call::Run(run, objects, thread) => threads.start(run, objects, thread),
-            Call::Resume(run, objects) => threads.resume(run, objects),
+            Call::Resume(run, objects) => {
+                if let Some(span) = threads.resume(now, run, objects) {
+                    node.body_is_held_up(clock, run, span);
+                    self.poll_soon(id);
+                }
+            }
             Call::Abandon(run) => {
                 threads.forget(run);
                 open.get_mut().abandon(run);

@@ -1,11 +1,13 @@
 //! One node's threads for bodies, as the real driver assigns them.
 //!
-//! A body holds a thread while it works, even once it is abandoned, and none while it waits for the node. It
-//! goes on only on the thread that began it.
+//! A body holds a thread while it works, and none while it waits for the node. It goes on only on the thread that
+//! began it. An abandoned one keeps its thread, as in a real node that can replace no more of those.
 
+use harbor_core::Time;
 use harbor_core::client::{self, Objects, RunId};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 pub(super) struct Threads {
     most: usize,
@@ -23,6 +25,8 @@ pub(super) struct Threads {
 #[derive(Default)]
 struct Thread {
     working: Option<RunId>,
+    /// When it came to that run.
+    since: Time,
     ready: VecDeque<(RunId, Objects)>,
     runs: usize,
     is_solitary: bool,
@@ -49,9 +53,12 @@ impl Threads {
         };
     }
 
-    pub fn resume(&mut self, run: RunId, objects: Objects) {
+    /// If its thread is taken, returns for how long that has been so.
+    pub fn resume(&mut self, now: Time, run: RunId, objects: Objects) -> Option<Duration> {
         let home = *self.homes.get(&run).unwrap_or_else(|| panic!("{run:?} is resumed, but has not begun"));
-        self.threads[home].ready.push_back((run, objects));
+        let thread = &mut self.threads[home];
+        thread.ready.push_back((run, objects));
+        thread.working.map(|_| now - thread.since)
     }
 
     /// The run has ended, or is abandoned.
@@ -71,17 +78,17 @@ impl Threads {
     }
 
     /// Its thread is taken until [`Threads::release`].
-    pub fn next_task(&mut self) -> Option<Task> {
+    pub fn next_task(&mut self, now: Time) -> Option<Task> {
         for thread in self.threads.iter_mut().filter(|thread| thread.working.is_none()) {
             if let Some((run, objects)) = thread.ready.pop_front() {
-                thread.working = Some(run);
+                (thread.working, thread.since) = (Some(run), now);
                 return Some(Task { run, objects, starts: false });
             }
         }
         let (home, (run, objects)) = self.next_solitary().or_else(|| self.next_unstarted())?;
         self.homes.insert(run, home);
         let thread = &mut self.threads[home];
-        (thread.working, thread.runs) = (Some(run), thread.runs + 1);
+        (thread.working, thread.since, thread.runs) = (Some(run), now, thread.runs + 1);
         Some(Task { run, objects, starts: true })
     }
 

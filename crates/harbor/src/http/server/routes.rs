@@ -44,14 +44,17 @@ impl Endpoint {
         answer.unwrap_or_else(|error| plain(StatusCode::SERVICE_UNAVAILABLE, &format!("{error:#}")))
     }
 
-    /// The node's loop turns. A node that fails this is worth restarting; one that is only unready is not.
+    /// The node's loop turns, and it can run bodies. A node that fails this is worth restarting; one that is only
+    /// unready is not.
     async fn health(&self) -> Result<Response> {
-        with_node(&self.harbor, |harbor| harbor.internal().status()).await?;
+        let can_run = with_node(&self.harbor, |harbor| harbor.internal().can_run_bodies()).await?;
+        ensure!(can_run, "every thread is stuck in a body that was given up; restart this node");
         Ok(plain(StatusCode::OK, "alive"))
     }
 
     /// It runs transactions, and counts toward the majority: the next node of a rolling restart may go.
     async fn readiness(&self) -> Result<Response> {
+        self.health().await?;
         let status = with_node(&self.harbor, |harbor| harbor.internal().status()).await?;
         ensure!(status.serving, "not serving");
         ensure!(!status.views.disk_hangs, "its disk does not answer");
