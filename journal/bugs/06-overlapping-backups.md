@@ -11,5 +11,6 @@ so an older state never replaces a newer one. A draft is locked while it is writ
 
 **Test.** `a_stalled_backup_neither_damages_nor_replaces_a_later_one` in `crates/harbor/tests/library/backups.rs`.
 `a_backup_outlives_a_change_of_view_and_the_death_of_its_node` now looks for the draft under its new name.
+Without the fix the saved file is damaged. The first reproduction no longer shows.
 
 **Cost.** A backup must be able to list the folder of its file.

@@ -10,6 +10,7 @@
 The command's first and last steps have tokens, so a repeat of either is told from a new one. The cluster is found empty once more, after its clients are shut out.
 
 **Test.** `a_command_whose_restore_was_aborted_joins_no_other` in `crates/cli/tests/operate/backup.rs`.
+Without the fix the first command reports success. The first reproduction no longer shows.
 
 **Cost.** New steps in format 28, and one more byte in the marker. The command and the nodes must both be of this release to restore; either release can abort.
 Of two commands that load one file at once, the slower fails, though the faster has restored it all.

@@ -11,6 +11,7 @@ writer's time since boot. That node can tell when it is over. Any other honours 
 
 **Test.** `a_token_applies_once_though_a_clock_is_an_hour_out` in `crates/cli/tests/operate/clocks.rs`. Without the fix the fee is 1800.
 `a_receipt_has_its_whole_time_and_no_more_however_often_the_sweeper_moves` in `crates/harbor/src/api/retention.rs` checks the counting.
+The first reproduction no longer shows.
 
 **Cost.** 16 bytes for each receipt. Other nodes remember a token for longer: by an eighth of the retention, and two passes of the sweeper. The stamp follows the old value, where older releases
 pass over it, so it is written in any format. A receipt that an older release wrote still ends by the wall clock, and an older release never frees a new one of Redis's.

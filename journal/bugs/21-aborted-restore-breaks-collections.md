@@ -11,5 +11,6 @@ and deletes the parts that nothing leads to (`backup/orphans.rs`), and only then
 That also frees what earlier aborts left. It does not mend a root that an earlier release wrote without its parts: delete such a key, or restore it.
 
 **Test.** `a_restore_that_is_given_up_leaves_each_collection_whole_and_no_stray_part` in `crates/harbor/tests/library/backups.rs`.
+Without the fix the queue cannot be read. None of the three reproductions shows any more.
 
 **Cost.** An abort walks over all keys, and clients wait for that. The command keeps the roots in memory until the end. `Restore::finish` no longer serves to abort.

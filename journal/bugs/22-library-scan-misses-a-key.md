@@ -10,5 +10,6 @@
 
 **Test.** `a_scan_lists_a_key_whose_renewal_has_yet_to_commit` in `crates/harbor/tests/library/expiry.rs`.
 `a_key_that_was_renewed_after_its_page_is_listed_and_spared` has moved, with its code, from the Redis crate to `crates/harbor/src/api/scan.rs`.
+Without the fix the scan is empty. The first reproduction no longer shows, with its renewal shortened for a busy machine.
 
 **Cost.** A page that has expired keys waits for a transaction. As with `KEYS`, a key that had expired, and is written anew during the walk, may be listed.

@@ -9,5 +9,6 @@
 **Fix.** That of [bug 8](08-member-serves-half-a-restore.md). The command needs only one node that serves.
 
 **Test.** `a_restore_needs_no_answer_from_a_member_that_is_down` in `crates/cli/tests/operate/backup.rs`.
+Without the fix the restore fails for want of an answer. The first reproduction no longer shows.
 
 **Cost.** That of bug 8.

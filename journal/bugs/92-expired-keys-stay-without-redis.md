@@ -9,5 +9,6 @@
 **Fix.** It is now the library's sweeper (`api/sweeper.rs`), which every root runs. It begins each view at a random key, so that short views do not all sweep the same ones.
 
 **Test.** `expired_keys_are_freed_with_no_redis_port` in `crates/harbor/tests/library/expiry.rs`.
+Without the fix the key stays. The first reproduction no longer shows.
 
 **Cost.** Every root has one more thread, and scans. So an idle cluster with no Redis port now syncs too: once a second while it has pages left, and then after a rest of 10 s, or of 2 s if anything in it will expire.
