@@ -5,7 +5,7 @@
 - **Descriptors are shared out once**, from the process's real limit (`config/descriptors.rs`). The disk and the links come first. Of the rest,
   the Redis port gets half, and the HTTP port and the peer port's strangers an eighth each.
 - **A full port closes its oldest stranger**, and lets the newcomer in. A stranger is a connection that has not yet proved who it is.
-- **Peers' TLS handshakes are worked out off the loop,** and a long chain of certificates is refused unread.
+- **TLS handshakes are worked out off the node's loop and the Redis port's,** and a long chain of certificates is refused unread.
 - **A lack of descriptors is no failure of the disk.** Opening a file waits, for the program around a node can use them up too.
 - **All that passes before a Redis login is charged**, in both directions: 4 KiB each, and 4 MiB that strangers share among themselves.
 - **Nothing that can be overheard lets anyone act.** On plain TCP, peers answer a challenge. The operator signs each change.

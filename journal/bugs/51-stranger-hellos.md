@@ -7,7 +7,8 @@
 **Cause.** Each hello cost a key exchange and a signature on the node's event loop.
 
 **Fix.** The loop only moves a handshake's bytes, and other threads work out its steps (`net/handshakes.rs`). Callers have two threads, and the node's own calls two more. A connection has one step under way at most.
+The Redis port does the same, on one thread beside each of its loops.
 
-**Test.** `no_handshake_is_worked_out_on_the_loop` in `crates/harbor/src/net/tests.rs`. Without the fix the keys are derived on the loop's thread. The reproduction no longer shows.
+**Test.** `no_handshake_is_worked_out_on_the_loop` in `crates/harbor/src/net/tests.rs`. Without the fix the keys are derived on the loop's thread. So they are for `no_handshake_is_worked_out_on_a_loop` in `crates/redis/src/server/tests.rs`. The reproduction no longer shows.
 
 **Cost.** Each step of a handshake passes to another thread and back. A flood that outruns those threads can still push out a new caller, but not a link that stands.

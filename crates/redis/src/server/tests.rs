@@ -66,3 +66,41 @@ fn a_reply_that_is_partly_read_is_charged_for_all_its_buffer() {
         assert!(pool.allowance().resize(230 * MIB).is_err(), "only what is unsent is charged for");
     });
 }
+
+#[test]
+fn no_handshake_is_worked_out_on_a_loop() {
+    use harbor::config::{Config, NodeConfig};
+    use harbor::tls::{self, rustls};
+    /// The threads on which keys were derived.
+    #[derive(Debug, Default)]
+    struct Threads(std::sync::Mutex<Vec<thread::ThreadId>>);
+    impl rustls::KeyLog for Threads {
+        fn log(&self, _: &str, _: &[u8], _: &[u8]) {
+            self.0.lock().unwrap().push(thread::current().id());
+        }
+    }
+    let (dir, id, threads) = (tempfile::tempdir().unwrap(), harbor::NodeId(0), Arc::new(Threads::default()));
+    let mut config = Config::new(vec![NodeConfig::new(id, "")]);
+    config.tls = Some(tls::generate(&config, dir.path()).unwrap());
+    let mut acceptor = tls::acceptor(&config, id).unwrap().unwrap();
+    Arc::make_mut(&mut acceptor).key_log = threads.clone();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let ours = listener.accept().unwrap().0;
+    ours.set_nonblocking(true).unwrap();
+    let session =
+        rustls::ClientConnection::new(tls::connector(&config).unwrap().unwrap(), tls::server_name(id));
+    let mut client = rustls::StreamOwned::new(session.unwrap(), theirs);
+    let client =
+        thread::spawn(move || client.write_all(b"PING").and_then(|()| client.flush()).map(|()| client));
+    loops::runtime().unwrap().block_on(async {
+        let mut socket = socket::Socket::new(&ours, Some(acceptor), &Pool::new(MIB, MIB)).unwrap();
+        let mut input = Vec::new();
+        while input != b"PING" {
+            assert!(socket.receive(&mut input).await.unwrap());
+        }
+    });
+    client.join().unwrap().unwrap();
+    let threads = threads.0.lock().unwrap();
+    assert!(!threads.is_empty() && !threads.contains(&thread::current().id()));
+}
