@@ -1,5 +1,6 @@
 //! A few of the draws of `harbor sim --stability`, and what the draws cover.
 
+use harbor_known_bugs::expect_failure;
 use harbor_sim::Setup;
 use harbor_sim::stability::{Disturbance, Draw, Finding, examine};
 use harbor_workload::{AccessKind, Affinity, Stream};
@@ -19,6 +20,15 @@ fn drawn_workloads_recover_and_spare_their_bystanders() {
         assert_eq!(finding.disturbance, disturbance);
         assert!(finding.breaches().is_empty(), "\n{}\n{finding}", Finding::HEADING);
     }
+}
+
+/// Bursts of undeclared bodies that all begin at one object, after a stall.
+#[test]
+fn undeclared_bodies_drain_their_backlog() {
+    expect_failure(73, "not recovered", || {
+        let finding = examine(20124, |setup| setup);
+        assert!(finding.breaches().is_empty(), "{:?}\n{finding}", finding.breaches());
+    });
 }
 
 /// So few places are all taken by the surge.

@@ -1,14 +1,14 @@
-//! A node that can reach nobody must give up on its transactions, so that their callers can go elsewhere.
+//! A node that is cut off from the majority must give up on its transactions, so that their callers can go elsewhere.
 
 use crate::world::{Body, Ticket, World};
 use harbor_core::settings::Timing;
-use harbor_core::{NodeId, Time};
+use harbor_core::{Node, NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(super) struct Isolated {
     limit: Duration,
-    /// For each node that is awake and alone: since when these transactions of its have been open, at the least.
+    /// For each node that is awake and cut off: since when these transactions of its have been open, at the least.
     open: BTreeMap<NodeId, (Time, Vec<Ticket>)>,
 }
 
@@ -21,12 +21,15 @@ impl Isolated {
 
     /// Call it often.
     pub fn look(&mut self, world: &World<impl Body>) {
-        let (now, nodes) = (world.now(), world.nodes());
-        for &id in &nodes {
-            let is_alone = nodes.iter().all(|&other| other == id || world.are_parted(id, other));
-            let needs_others =
-                || world.node(id).and_then(|node| node.view()).is_some_and(|view| view.members.len() > 1);
-            if !(is_alone && world.is_awake(id) && needs_others()) {
+        if !world.has_partitions() {
+            return self.open.clear();
+        }
+        let (now, sides) = (world.now(), sides(world));
+        for (side, &id) in sides.iter().flat_map(|side| side.iter().map(move |id| (side, id))) {
+            let is_in_minority = world.node(id).and_then(Node::view).is_some_and(|view| {
+                2 * view.members.iter().filter(|member| side.contains(&member.id)).count() <= view.members.len()
+            });
+            if !(is_in_minority && world.is_awake(id)) {
                 self.open.remove(&id);
                 continue;
             }
@@ -38,4 +41,18 @@ impl Isolated {
             assert!(now - *since <= self.limit, "node {id} is cut off, and does not give up on {old:?}");
         }
     }
+}
+
+/// The groups of nodes between which no packet can pass, by any way.
+fn sides(world: &World<impl Body>) -> Vec<Vec<NodeId>> {
+    let (mut sides, mut rest) = (Vec::new(), world.nodes());
+    while let Some(first) = rest.pop() {
+        let (mut side, mut seen) = (vec![first], 0);
+        while let Some(&id) = side.get(seen) {
+            side.extend(rest.extract_if(.., |&mut other| !world.are_parted(id, other)));
+            seen += 1;
+        }
+        sides.push(side);
+    }
+    sides
 }

@@ -50,6 +50,10 @@ impl<B: Body> World<B> {
         !self.network.is_cut(a, b) && !self.network.is_cut(b, a)
     }
 
+    pub fn has_partitions(&self) -> bool {
+        self.network.has_cuts()
+    }
+
     /// Whether partitions lie between the two, in both directions.
     pub fn are_parted(&self, a: NodeId, b: NodeId) -> bool {
         self.network.is_cut(a, b) && self.network.is_cut(b, a)

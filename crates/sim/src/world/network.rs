@@ -285,6 +285,10 @@ impl<P: Debug> Network<P> {
         self.hosts[usize::from(ends.to.0)].state == HostState::Dark || self.is_cut(ends.from, ends.to)
     }
 
+    pub fn has_cuts(&self) -> bool {
+        !self.cuts.is_empty()
+    }
+
     pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
         let has = |side: &[bool], node: NodeId| side.get(usize::from(node.0)) == Some(&true);
         self.cuts.iter().any(|cut| has(&cut.from, from) && has(&cut.to, to))
