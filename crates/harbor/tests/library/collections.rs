@@ -1,7 +1,7 @@
 //! Queues and maps, on real nodes.
 
 use crate::{Cluster, eventually, one_node};
-use harbor::backup::{Draft, Reader};
+use harbor::backup::Reader;
 use harbor::{Error, Harbor, Map, Queue, Tx};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -41,9 +41,7 @@ fn queue_of(node: &Harbor, key: &str, items: u64) -> Queue<String> {
 /// Only a backup shows them.
 fn parts(node: &Harbor) -> usize {
     let dir = tempfile::tempdir().unwrap();
-    let mut draft = Draft::create(dir.path().join("backup")).unwrap();
-    node.admin().write_backup(|bytes| draft.append(&bytes)).unwrap();
-    draft.commit().unwrap();
+    node.admin().save_backup(dir.path().join("backup")).unwrap();
     let entries = Reader::open(dir.path().join("backup")).unwrap().flat_map(Result::unwrap);
     entries.filter(|entry| entry.hidden).count()
 }
