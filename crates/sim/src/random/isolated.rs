@@ -27,7 +27,8 @@ impl Isolated {
         let (now, sides) = (world.now(), sides(world));
         for (side, &id) in sides.iter().flat_map(|side| side.iter().map(move |id| (side, id))) {
             let is_in_minority = world.node(id).and_then(Node::view).is_some_and(|view| {
-                2 * view.members.iter().filter(|member| side.contains(&member.id)).count() <= view.members.len()
+                2 * view.members.iter().filter(|member| side.contains(&member.id)).count()
+                    <= view.members.len()
             });
             if !(is_in_minority && world.is_awake(id)) {
                 self.open.remove(&id);
