@@ -6,10 +6,11 @@
 
 **Cause.** A script's text and a token's receipt count as keys. A member's hash and score count as part of the item. Small members have more overhead than the published figure allows for.
 
-**Tried.** Nothing yet. Excuse the Redis layer's own objects as the library's are, and count a member's overhead within the 320 bytes.
+**Tried.** The four limits are mended. Scripts' texts and receipts are excused as the library's own objects are, up to about 60 in one transaction. A member's hash and score count within the 320 bytes.
+Nothing has been tried for the 14 MB. Larger leaves would do it, at a cost to every write.
 
-**Test.** `a_script_and_a_token_leave_room_for_ten_thousand_keys` and `the_largest_item_fits_in_every_kind_of_collection` in `crates/redis/tests/redis/limits.rs`, expected to fail.
+**Test.** In `crates/redis/tests/redis/limits.rs`, `a_script_and_a_token_leave_room_for_ten_thousand_keys` and `the_largest_item_fits_in_every_kind_of_collection` were seen to fail without the fix. `one_command_reads_twelve_megabytes_of_small_members` is expected to fail. The first reproduction, which has only the four limits, no longer shows.
 
 **Cost.** None known.
 
-**Known issue.** A script or a token takes one of a transaction's 10,000 keys, and a set's largest item is up to 16 bytes less than published. One command may fail to read 12 MB of very small members: use `SSCAN`.
+**Known issue.** One command may fail to read 12 MB of a set or hash whose members are very small, where about 14 MB is published. Use `SSCAN` or `HSCAN`.

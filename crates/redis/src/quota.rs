@@ -1,6 +1,7 @@
 //! A bound on the placeholders that read-only users leave, so that such users cannot fill the cluster's memory.
 //!
 //! `WATCH` needs them whoever asks. They expire, so to bound their rate is to bound their number.
+//! In a cluster that is full it bounds those of all users.
 
 use crate::limits::{PLACEHOLDER_LEASE, READ_ONLY_PLACEHOLDER_BYTES};
 use parking_lot::Mutex;

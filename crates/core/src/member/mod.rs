@@ -151,12 +151,6 @@ impl LocalMember {
         }
     }
 
-    pub fn ignore_memory_limit(&mut self, id: TxnId) {
-        if let Some(txn) = self.txns.get_mut(&id) {
-            txn.ignores_memory_limit = true;
-        }
-    }
-
     pub fn scan(&mut self, cx: &mut Context, scan: Scan, max_objects: usize) -> ScanId {
         self.scans.ask(cx, scan, max_objects)
     }

@@ -7,9 +7,15 @@ use super::LocalMember;
 use super::txn::{Hold, RunState, Txn};
 use crate::context::Context;
 use crate::types::Rare;
-use crate::types::client::{Failure, TxnId};
+use crate::types::client::{Failure, RunId, TxnId};
 
 impl LocalMember {
+    pub fn excuse_growth(&mut self, id: RunId, bytes: usize) {
+        if let Some(run) = self.run(id) {
+            run.excused_growth = bytes;
+        }
+    }
+
     /// The hub will give its request no turn.
     pub(super) fn refused(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
         self.let_go(cx, id);

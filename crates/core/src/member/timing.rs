@@ -106,7 +106,7 @@ impl LocalMember {
         self.proceed(cx, id);
     }
 
-    fn run(&mut self, id: RunId) -> Option<&mut Run> {
+    pub(super) fn run(&mut self, id: RunId) -> Option<&mut Run> {
         self.txns.get_mut(&id.txn)?.run.as_mut().filter(|run| run.id == id && run.is_with_driver())
     }
 }

@@ -37,8 +37,8 @@ pub const FREE_CONFIRMATIONS: u32 = 8;
 pub const MAX_OBJECT_BYTES: usize = 1 << 20;
 /// The most objects that one transaction may use.
 pub const MAX_OBJECTS: usize = 10_000;
-/// With two that the library may add: a token's receipt, and the marker of a restore.
-pub(crate) const MAX_WANTS: usize = MAX_OBJECTS + 2;
+/// With those that Harbor may add: a token's receipt, the marker of a restore, and the texts of scripts.
+pub(crate) const MAX_WANTS: usize = MAX_OBJECTS + 64;
 /// The most that one transaction's objects may hold together, as it finds them.
 pub const MAX_READ_BYTES: usize = 64 << 20;
 /// The most that one transaction may write.

@@ -38,6 +38,7 @@ pub struct Transaction<'a> {
     names: Names,
     /// How many of those are the library's own.
     hidden: usize,
+    excused: usize,
     deadline: Option<Instant>,
     /// When its timeout is up.
     waits_until: Option<Instant>,
@@ -57,6 +58,7 @@ impl<'a> Transaction<'a> {
             reads: Reads::Snapshot,
             names: Names::default(),
             hidden: 0,
+            excused: 0,
             deadline: None,
             waits_until: None,
             cancels: [None, None],
@@ -117,6 +119,12 @@ impl<'a> Transaction<'a> {
     pub fn part(mut self, part: PartId, mode: Mode) -> Self {
         self.declared.push(Want { object: self.node.runtime.hasher.id(part.key()), mode });
         self
+    }
+
+    /// For a declared key that is the Redis layer's own, and so does not count towards the limit on objects.
+    #[doc(hidden)]
+    pub fn excuse_key(self) -> Self {
+        Transaction { excused: self.excused + 1, ..self }
     }
 
     pub(crate) fn declare(&mut self, key: Key, mode: Mode) {
@@ -196,7 +204,8 @@ impl<'a> Transaction<'a> {
         if reads_marker {
             self.declare(MARKER, Mode::Read);
         }
-        let (check, most_objects) = ((!self.is_exempt).then(|| check.clone()), MAX_OBJECTS + self.hidden);
+        let (check, most_objects) =
+            ((!self.is_exempt).then(|| check.clone()), MAX_OBJECTS + self.hidden + self.excused);
         let (waits_until, hidden) = (self.waits_until, self.hidden);
         self.node.runtime.inbox.submit(Submission {
             // A hub makes neither of the checks below for this node.

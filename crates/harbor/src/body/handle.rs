@@ -4,7 +4,7 @@ use super::stopwatch::Stopwatch;
 use crate::encoding::keys::Names;
 use harbor_core::client::{Objects, Step};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering};
 use std::time::Duration;
 
 /// Why a body is suspended.
@@ -19,6 +19,7 @@ pub enum Pause {
 pub struct RunHandle<F: ?Sized = dyn Fn() + Send + Sync> {
     abandoned: AtomicBool,
     pub(super) stopwatch: Stopwatch,
+    bookkeeping: AtomicIsize,
     on_wake: F,
 }
 
@@ -27,7 +28,12 @@ pub(super) type Yielder = corosensei::Yielder<Objects, Pause>;
 impl RunHandle {
     /// `on_wake` is called, from any thread and perhaps needlessly, when a [`Pause::Waker`] may be over.
     pub fn new(on_wake: impl Fn() + Send + Sync + 'static) -> Arc<RunHandle> {
-        Arc::new(RunHandle { abandoned: AtomicBool::new(false), stopwatch: Stopwatch::default(), on_wake })
+        Arc::new(RunHandle {
+            abandoned: AtomicBool::new(false),
+            stopwatch: Stopwatch::default(),
+            bookkeeping: AtomicIsize::new(0),
+            on_wake,
+        })
     }
 
     /// Makes every further call on the run's [`Tx`](crate::Tx) fail.
@@ -47,6 +53,15 @@ impl RunHandle {
     /// Whether the body keeps its thread asleep just now, by its own doing.
     pub(crate) fn is_blocked(&self) -> bool {
         self.stopwatch.is_blocked()
+    }
+
+    /// The run's writes add so many bytes that are not data, and that the memory limit lets pass. The caller bounds them.
+    pub fn add_bookkeeping(&self, bytes: isize) {
+        self.bookkeeping.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    pub(crate) fn bookkeeping(&self) -> usize {
+        self.bookkeeping.load(Ordering::Relaxed).try_into().unwrap_or(0)
     }
 
     pub(super) fn waker(self: &Arc<RunHandle>) -> std::task::Waker {

@@ -134,6 +134,8 @@ impl Driver {
         }
         let running = open.running.as_mut().expect("it has this run");
         let computed = running.account.settle(running.handle.processor_time());
+        let excused =
+            if open.submission.ignores_memory_limit { usize::MAX } else { running.handle.bookkeeping() };
         let step = match progress {
             // The node goes by the wall clock here, so no body can block unseen between endless short pauses.
             Progress::Paused(Pause::Waker) => {
@@ -159,8 +161,8 @@ impl Driver {
                 step
             }
         };
-        if self.runs.open[&run.txn].submission.ignores_memory_limit {
-            self.node_mut().ignore_memory_limit(run.txn);
+        if excused > 0 {
+            self.node_mut().excuse_growth(run, excused);
         }
         let waits = matches!(step, Step::Wait { .. });
         self.node.charge_body(now, run, computed);

@@ -10,6 +10,8 @@ use harbor_core::client::Mode;
 pub(super) const TOP: u64 = 0;
 /// The next so many are a map's tallies. A queue uses two of them for its ends.
 pub(super) const TALLIES: u64 = 32;
+/// The most that a node with no entries takes.
+const TALLY_BYTES: usize = 15;
 
 /// Names one part of one collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,6 +62,11 @@ impl PartId {
 
     pub(crate) fn top(collection: u64) -> PartId {
         PartId::new(collection, TOP)
+    }
+
+    /// Whether it is a tally, if it holds `bytes`. A queue's ends have the same numbers, but hold items.
+    pub(crate) fn is_tally(self, bytes: &[u8]) -> bool {
+        (1..=TALLIES).contains(&self.number()) && bytes.len() <= TALLY_BYTES
     }
 
     /// No other hidden key has this length.

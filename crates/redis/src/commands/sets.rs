@@ -48,7 +48,7 @@ fn change(keyspace: &mut Keyspace, key: &[u8], members: &[Arg], adds: bool) -> O
     let (mut set, mut changed) = (keyspace.map(Set, key)?, 0);
     for member in fetch(keyspace, &set, members, Mode::Write)? {
         changed += usize::from(if adds {
-            check_item_size(key, member.len())?;
+            check_item_size(key, name_of(&member).len())?;
             set.insert(keyspace, &member, b"")?.is_none()
         } else {
             set.remove(keyspace, &member)?.is_some()

@@ -3,7 +3,7 @@
 //! A session starts no thread and never blocks. So a few threads can serve many, and the simulator can run them.
 
 pub use crate::keyspace::Declared;
-use crate::keyspace::KeySet;
+use crate::keyspace::{KeySet, is_reserved};
 use async_lock::Semaphore;
 use futures_channel::oneshot;
 use harbor::internal::Reads;
@@ -151,8 +151,10 @@ impl Host for Harbor {
         done: Done,
     ) {
         let transaction = keys.fold(self.transaction(), |transaction, object| match object {
-            (Declared::Key(key), Mode::Read) => transaction.reads([key]),
-            (Declared::Key(key), Mode::Write) => transaction.writes([key]),
+            (Declared::Key(key), mode) => {
+                let transaction = if is_reserved(key) { transaction.excuse_key() } else { transaction };
+                if mode == Mode::Read { transaction.reads([key]) } else { transaction.writes([key]) }
+            }
             (Declared::Part(part), mode) => transaction.part(part, mode),
         });
         let transaction = cancel.iter().fold(transaction, harbor::Transaction::cancel_with);

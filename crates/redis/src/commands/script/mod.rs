@@ -44,7 +44,7 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         true => keyspace.get(&key(&args[1]))?.ok_or(NO_SCRIPT)?.data,
         false => args[1].clone().into(),
     };
-    if !by_digest && !keyspace.read_only {
+    if !by_digest && !keyspace.read_only && !keyspace.is_full {
         remember(keyspace, &source, Some(limits::SCRIPT_RETENTION))?;
     }
     let read_only = keyspace.read_only || never_writes(&source) || command.ends_with(b"_ro");

@@ -106,7 +106,7 @@ impl<'a> SortedSet<'a> {
     }
 
     pub fn insert(&mut self, keyspace: &mut Keyspace, member: &[u8], score: f64) -> Outcome<()> {
-        check_item_size(self.key, member.len() + 16)?;
+        check_item_size(self.key, member.len())?;
         let score = to_ordered(score);
         if let Some(old) = self.map.insert(keyspace, &by_name(member), &score.to_be_bytes())? {
             self.map.remove(keyspace, &by_score(split(&old).0, member))?;
