@@ -11,7 +11,7 @@ in batches that are halved if they are too large, and meets on its next pass wha
 It also frees what older releases left behind.
 
 **Test.** `a_token_is_forgotten_at_once_by_a_node_that_was_down_for_its_retention` and `receipts_are_freed_though_their_writers_have_restarted` in `crates/harbor/tests/library/expiry.rs`.
-Without the fix the second night's invoice is not written, and the receipts stay. The reproduction in Rust no longer shows; that in Python was not run again.
+Without the fix the second night's invoice is not written, and the receipts stay. Neither reproduction shows any more.
 
 **Cost.** Receipts are freed at the pace of a scan of all keys. While there are other nodes' receipts, the root commits up to once a second, to a new hidden key of format 28.
 No monotonic clock spans a reboot. So after one, a token lasts for another retention from when the sweeper first sees it.
