@@ -8,6 +8,6 @@
 
 **Fix.** [Founding is asked for, once](../founding.md). `harbor found` leaves a mark in the data directory, and the first view uses it up. Without the mark a node waits for its cluster, even if all disks are empty.
 
-**Test.** `an_emptied_founder_founds_nothing_with_an_old_file_or_an_unfinished_one` and `a_new_configuration_founds_its_cluster_only_once` in `crates/cli/tests/operate/founding.rs`. The reproduction no longer shows. Tests that start a new cluster from a saved file now found it first. Their checks are as they were.
+**Test.** `an_emptied_founder_founds_nothing_with_an_old_file_or_an_unfinished_one` and `a_new_configuration_founds_its_cluster_only_once` in `crates/cli/tests/operate/founding.rs`. With the mark ignored, both fail: the node serves alone. The reproduction no longer shows. Tests that start a new cluster from a saved file now found it first. Their checks are as they were.
 
 **Cost.** A new cluster from `harbor init`, or from a file written by hand, needs `harbor found` on each host. A cluster whose disks are all empty no longer starts afresh by itself. The Compose example mounts its volumes one folder deeper.

@@ -8,6 +8,6 @@
 
 **Fix.** A file with a joiner founds nothing. A cold start [waits for joiners](../founding.md#the-rules), of the log or of any member's file, if they could have made the members a minority. `status` names members that the file still calls joiners.
 
-**Test.** `an_old_disk_waits_for_the_joiners_of_its_file`, `an_old_disk_waits_for_the_joiners_of_its_log_whatever_its_file` and `old_disks_heed_the_file_of_any_one_of_them` in `crates/core/src/views/tests/founding.rs`; the model in `crates/core/tests/model/growth.rs`. The reproduction no longer shows.
+**Test.** `an_old_disk_waits_for_the_joiners_of_its_file`, `an_old_disk_waits_for_the_joiners_of_its_log_whatever_its_file` and `old_disks_heed_the_file_of_any_one_of_them` in `crates/core/src/views/tests/founding.rs`; the model in `crates/core/tests/model/growth.rs`. With the wait for joiners and the asking for files switched off, all three fail. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
 **Cost.** After a power cut in the middle of an `add` of two nodes or more, the cluster may wait for those too. If they are gone for good, that can take a forced start. Two new messages in format 28, and one more round trip in a cold start if files differ from the log.

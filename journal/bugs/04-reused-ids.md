@@ -8,7 +8,7 @@
 
 **Fix.** The leader never adds a removed id, and `add` asks the cluster which ids it has known. A log that has never heard of another holder of the cluster's log [is a branch](../founding.md#the-rules): it wins no cold start, and its node stops when it hears the cluster.
 
-**Test.** `an_id_is_not_used_again_so_an_old_log_is_right_to_ignore_it`, `a_disk_that_has_run_alone_does_not_outrank_the_cluster` and `a_node_whose_disk_has_run_alone_stops_when_it_hears_the_cluster` in `crates/core/src/views/tests/founding.rs`; `the_id_of_a_removed_node_is_not_given_out_again` in `crates/cli/tests/operate/founding.rs`. The reproduction no longer shows.
+**Test.** `an_id_is_not_used_again_so_an_old_log_is_right_to_ignore_it`, `a_disk_that_has_run_alone_does_not_outrank_the_cluster` and `a_node_whose_disk_has_run_alone_stops_when_it_hears_the_cluster` in `crates/core/src/views/tests/founding.rs`; `the_id_of_a_removed_node_is_not_given_out_again` in `crates/cli/tests/operate/founding.rs`. With the fix switched off, all four fail. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
 Four old tests added a removed id again, and had to change:
 - The test of eviction now checks that the old ids stay out, and that new ones get in.

@@ -8,6 +8,6 @@
 
 **Fix.** What has been read ahead is not charged. Under TLS that is up to a whole record, which cannot be opened before its end.
 
-**Test.** `strangers_do_not_lock_out_a_client_that_pipelines_its_login` in `crates/cli/tests/operate/strangers.rs`. The reproduction no longer shows. The case with TLS has no test.
+**Test.** `strangers_do_not_lock_out_a_client_that_pipelines_its_login` in `crates/cli/tests/operate/strangers.rs`. Without the fix the client is cut off. The reproduction, with `harbor found` added to its set-up, no longer shows. The case with TLS has no test.
 
 **Cost.** A stranger that has finished a TLS handshake may hold 21 KiB more, outside the pool.

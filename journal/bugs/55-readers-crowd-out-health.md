@@ -8,6 +8,6 @@
 
 **Fix.** While readers have more than half the places, the oldest of them makes room.
 
-**Test.** `a_readers_idle_connections_leave_room_for_a_health_check` in `crates/cli/tests/operate/strangers.rs`. The reproduction no longer shows.
+**Test.** `a_readers_idle_connections_leave_room_for_a_health_check` in `crates/cli/tests/operate/strangers.rs`. Without the fix the health check is pushed out. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
 **Cost.** On a full port, strangers can now push out readers, down to half the places.

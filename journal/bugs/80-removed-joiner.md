@@ -8,6 +8,6 @@
 
 **Fix.** Nodes report whom the log awaits, and whom it has seen off. `remove` waits until the log has seen the node off. That is logged even for a node that was never added, so no late order can add it.
 
-**Test.** `a_joiner_that_is_removed_does_not_join_later` in `crates/cli/tests/operate/founding.rs`, and `a_node_that_is_removed_before_it_joins_never_does` in `crates/core/src/views/tests/membership.rs`. The reproduction no longer shows.
+**Test.** `a_joiner_that_is_removed_does_not_join_later` in `crates/cli/tests/operate/founding.rs`, and `a_node_that_is_removed_before_it_joins_never_does` in `crates/core/src/views/tests/membership.rs`. Without the fix both fail: the node joins. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
 **Cost.** Two more fields in a node's status. Before format 28, `remove` settles for having given the order, and for no node saying that the log awaits the joiner.

@@ -8,6 +8,6 @@
 
 **Fix.** One `Resolver` serves links and the HTTP client. Each name that is being looked up has one thread, however many ask for it, and nobody waits for that thread to end.
 
-**Test.** `no_name_waits_behind_those_of_dead_hosts` in `crates/harbor/src/os/resolver.rs`. The reproduction no longer shows. No test covers the time that `harbor status` takes with such a name.
+**Test.** `no_name_waits_behind_those_of_dead_hosts` in `crates/harbor/src/os/resolver.rs`. With four threads, as before, it fails. The reproduction, with `harbor found` added to its set-up, no longer shows. No test covers the time that `harbor status` takes with such a name.
 
 **Cost.** A thread for each name whose lookup hangs.

@@ -8,6 +8,6 @@
 
 **Fix.** It accepts the file's joiners too. The coordinator knows the members, and does its own counting.
 
-**Test.** `a_member_that_the_file_still_calls_a_joiner_can_be_written_off` in `crates/cli/tests/operate/founding.rs`. The reproduction no longer shows.
+**Test.** `a_member_that_the_file_still_calls_a_joiner_can_be_written_off` in `crates/cli/tests/operate/founding.rs`. Without the fix the command is refused. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
 **Cost.** None known.

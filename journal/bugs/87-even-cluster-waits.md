@@ -8,6 +8,6 @@
 
 **Fix.** A process that has been admitted reports its log's members, and those nodes of its file that the log has not seen off. Its log is newer than its reading of the file.
 
-**Test.** `an_even_cluster_spares_one_though_a_running_member_has_read_its_file_before_it_grew` in `crates/core/src/views/tests/cold_start.rs`. The reproduction no longer shows.
+**Test.** `an_even_cluster_spares_one_though_a_running_member_has_read_its_file_before_it_grew` in `crates/core/src/views/tests/cold_start.rs`. Without the fix it fails. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
 **Cost.** None known.

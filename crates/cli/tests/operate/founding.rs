@@ -36,9 +36,11 @@ fn an_emptied_founder_founds_nothing_with_an_old_file_or_an_unfinished_one() {
     let disk = cluster.config().nodes.remove(0).data_dir;
     assert!(!disk.join("founder").exists(), "a copy of this disk could found a cluster");
     assert!(Harbor::found(&old, NodeId(0)).unwrap_err().to_string().contains("data already"));
+    // Another test's child may hold the last node's ports, between its fork and its exec.
+    let start = |file: &Config| eventually(|| Harbor::start(file.clone(), NodeId(0)));
     for file in [old.clone(), unfinished] {
         fs::remove_dir_all(&disk).unwrap();
-        let node = Harbor::start(file, NodeId(0)).unwrap();
+        let node = start(&file);
         eventually(|| {
             let refusal = node.wait_until_serving(Duration::from_millis(500)).expect_err("it serves alone");
             let words = ["no disk here has the cluster's log", "may have grown"];
@@ -47,7 +49,7 @@ fn an_emptied_founder_founds_nothing_with_an_old_file_or_an_unfinished_one() {
     }
 
     // With no further step, it rejoins the others.
-    let node = Harbor::start(old, NodeId(0)).unwrap();
+    let node = start(&old);
     (1..3).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
     assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
     eventually(|| node.wait_until_serving(Duration::from_secs(1)));
