@@ -7,8 +7,9 @@
 **Cause.** The node answered heartbeats, however long a write had been out. It could not save a view, and so never entered one.
 
 **Fix.** A node whose write, to the log or to Raft's files, has been out for six times `suspect_after_ms` says that its disk hangs. It gets no role, does not count when k is chosen, and ends the view if that needs it. It stands last for election, and as the leader it gives way.
-`status` calls it down, and `/ready` fails. If most disks stall at once, no view changes. Who may vote is unchanged.
+`status` calls it down, and `/ready` fails. It keeps out of a cold start, which it could never confirm, so it can be written off. To the others it is then a member that takes no step, as the model checker has them.
+If most disks stall at once, no view changes. Who may vote is unchanged.
 
-**Test.** `a_standby_whose_disk_hangs_does_not_keep_the_role_that_it_inherits` and `the_majority_goes_on_in_peace_whichever_disks_hang` in `crates/sim/tests/health.rs`. Without the fix they get `Unavailable` and `Unknown`. The three reproductions no longer show. `harbor sim --hung-disks` draws such disks.
+**Test.** `a_standby_whose_disk_hangs_does_not_keep_the_role_that_it_inherits` and `the_majority_goes_on_in_peace_whichever_disks_hang` in `crates/sim/tests/health.rs`. Without the fix they get `Unavailable` and `Unknown`, and `a_cold_start_goes_on_once_a_running_node_whose_disk_hangs_is_written_off` never serves. The three reproductions no longer show. `harbor sim --hung-disks` draws such disks: with nodes that never report this or a loading log, 5 of its first 200 seeds fail.
 
 **Cost.** A disk is judged by its writes, so one that hangs while nobody writes is noticed only 2.4 s after the next write or view. A stall of that length on a role holder now costs a view change. Before format 28 the leader gives such a node no new role, but ends its view only on a complaint.

@@ -8,6 +8,6 @@
 
 **Fix.** A node that has heard neither a leader nor a candidate for three timeouts calls about log N members with lower ids. If none is sound it stands at once (`views/lookout.rs`). The lowest survivor always does, and few others. Only the time of a campaign changes, and not who may vote or win.
 
-**Test.** `a_leader_is_chosen_within_the_lease_though_the_first_in_line_have_crashed` in `crates/sim/tests/health.rs`, with 149 of 300. Without the fix it gets `Unavailable`.
+**Test.** `a_leader_is_chosen_within_the_lease_though_the_first_in_line_have_crashed` in `crates/sim/tests/health.rs`, with 149 of 300. Without the fix it gets `Unavailable`. The first reproduction now commits after 1.9 s, with 130 of 600 crashed and with 299.
 
 **Cost.** While a large cluster has no leader, each node far down the line sends up to ten calls every 1.2 s, and opens links for them.

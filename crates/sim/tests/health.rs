@@ -125,6 +125,22 @@ fn the_majority_goes_on_in_peace_whichever_disks_hang() {
 }
 
 #[test]
+fn a_cold_start_goes_on_once_a_running_node_whose_disk_hangs_is_written_off() {
+    for hung in [NodeId(0), NodeId(4)] {
+        let mut story = Story::new(5);
+        story.commit(NodeId(2), txn().set("berth", 7));
+        story.nodes().into_iter().for_each(|node| story.cut_power(node));
+        story.start(hung);
+        story.run_for(ms(100));
+        story.set_disk_trouble(hung, HUNG);
+        story.nodes().into_iter().for_each(|node| story.start(node));
+        assert!(!story.happens_within(ms(20_000), |story| story.is_serving(NodeId(2))));
+        story.command(NodeId(2), Command::WriteOff(vec![hung]));
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
 fn a_stall_of_all_disks_ends_no_view() {
     let mut story = Story::new(5);
     let (view, member) = (story.view().id, story.plain_members()[0]);

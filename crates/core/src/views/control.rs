@@ -97,6 +97,10 @@ impl Control {
         self.leader.as_ref().map_or(Vec::new(), |(_, leader)| leader.down())
     }
 
+    pub fn disk_hangs(&self) -> bool {
+        self.joining.condition == Condition::DiskHangs
+    }
+
     pub fn sound(&self) -> Vec<NodeId> {
         self.leader.as_ref().map_or(Vec::new(), |(_, leader)| leader.sound())
     }
@@ -234,7 +238,7 @@ impl Control {
         from: NodeId,
         message: ColdMessage,
     ) {
-        if self.leader(cx.node.me, cx.now).is_some() {
+        if self.leader(cx.node.me, cx.now).is_some() || self.disk_hangs() {
             return;
         }
         let answer = |cx: &mut ControlContext, answer| cx.send(from, ControlMessage::ColdStart(answer));
@@ -335,7 +339,7 @@ impl Control {
         self.check_self(cx, store);
         self.pump(cx, store);
         let (retiring, condition) = (self.joining.retiring, self.joining.condition);
-        let is_reluctant = retiring || condition == Condition::DiskHangs;
+        let is_reluctant = retiring || self.disk_hangs();
         let mut wake = match (self.joining.group(), &mut self.leader) {
             (Some(group), Some((_, leader))) => leader.tick(cx, group, store, retiring, condition),
             (Some(group), None) => self.follower.tick(cx, group, store, is_reluctant),
@@ -351,9 +355,11 @@ impl Control {
         }
         wake = wake.min(self.requests.tick(cx, &self.joining.log().state, leader));
         wake = wake.min(self.prober.tick(cx));
-        match leader {
-            Some(_) => (self.coordinator, self.verdict) = (None, None),
-            None => wake = wake.min(self.look_for_a_cold_start(cx, store)),
+        // One whose disk hangs could confirm no cold start. So it keeps out, and counts as missing.
+        if leader.is_some() || self.disk_hangs() {
+            (self.coordinator, self.verdict) = (None, None);
+        } else {
+            wake = wake.min(self.look_for_a_cold_start(cx, store));
         }
         wake.min(store.tick(cx.node, cx.now, self.joining.log()))
     }
@@ -398,6 +404,9 @@ impl Control {
         if let Some(leader) = self.leader(me, now) {
             let waiting = || format!("waiting for the leader, node {leader}, to admit this node");
             return (!self.joining.admitted).then(waiting);
+        }
+        if self.disk_hangs() {
+            return Some("this node hears no leader, and its disk does not answer".into());
         }
         let own = self.coordinator.as_ref().and_then(|coordinator| coordinator.verdict.as_ref());
         let verdict = own.or(self.verdict.as_ref().map(|(verdict, _)| verdict));

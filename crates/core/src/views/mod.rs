@@ -39,7 +39,7 @@ pub use joining::{OUTGROWN, REPLACED};
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::ViewStatus;
-use crate::types::messages::{Complaint, Condition, ControlMessage, Order, RaftLog};
+use crate::types::messages::{Complaint, ControlMessage, Order, RaftLog};
 use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Effect, Format, Incarnation, NodeId, Time, ViewId};
@@ -291,7 +291,7 @@ impl Views {
             leader: self.control.leader(self.me, now),
             down: self.control.down(),
             sound: self.control.sound(),
-            disk_hangs: self.control.joining.condition == Condition::DiskHangs,
+            disk_hangs: self.control.disk_hangs(),
             retiring: self.control.joining.retiring,
             joining: self.control.state().joining.iter().map(|joiner| joiner.id).collect(),
             removed: self.control.state().seen_off().collect(),
