@@ -85,6 +85,8 @@ in 933, and stood aside in 362. With the old rules planted (`WaitOnThreads`), se
 A node that is short of threads would keep a hot object for one whole turn after another. So while a run has waited over 100 ms for its first thread, each younger one that is granted a hot turn stands aside at once.
 The oldest keeps its objects, so that a thread which comes free has something to run. And a run that is resumed on a busy thread counts as having waited since that thread's job began.
 
+Scripts come from clients, and each may keep a thread until it has had a second of processor time. So they are *rationed*: none starts while 24 have threads.
+
 ## Threads that are stuck
 Nothing can stop a body that was given up and goes on. Its worker leaves the pool of 32, and another may be started. That is done for 256 at most, as each keeps its memory and perhaps a core.
 Once the pool too is stuck, the node fails `/health` and `/ready`. It holds no hot object from the others meanwhile.

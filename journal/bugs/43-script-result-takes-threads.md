@@ -7,7 +7,9 @@
 **Cause.** Turning a result into a reply was bounded in size and depth, but not in time. A table can be slow to walk, or to copy from, and add almost nothing.
 
 **Fix.** The time limit is checked at each table, as `cjson` and `cmsgpack` already did. One table's work is bounded by the script's memory.
+And no script starts while 24 have threads, so that plain commands go on. A script also stops once its run is abandoned.
 
-**Test.** `making_the_reply_counts_toward_the_time_limit` in `crates/redis/tests/redis/script_time.rs`. Without the fix only the body's limit answers, and the thread goes on. The reproduction no longer shows.
+**Test.** `making_the_reply_counts_toward_the_time_limit` in `crates/redis/tests/redis/script_time.rs`. Without the fix only the body's limit answers, and the thread goes on. In the reproduction the `SET` is now answered in 0.1 s. But its 48 scripts share two cores, and each now gets its whole second ([bug 28](28-time-limits-count-load.md)). So its wait of 10 s for the first one's error can run out, and was made longer in a copy.
+`endless_scripts_leave_threads_to_plain_commands` is beside it. Without the ration, a `SET` waits until a script has ended.
 
-**Cost.** One reading of the clock for each table in a result.
+**Cost.** One reading of the clock for each table in a result. Slow scripts can use 24 threads, and not 32.

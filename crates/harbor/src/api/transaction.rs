@@ -46,6 +46,7 @@ pub struct Transaction<'a> {
     cancels: [Option<Cancel>; 2],
     /// Only the library's own transactions may enter a half-restored cluster, or pass the memory limit.
     is_exempt: bool,
+    is_rationed: bool,
     /// What another node would need to run its body.
     pub(super) call: Option<ProcedureCall>,
 }
@@ -63,12 +64,19 @@ impl<'a> Transaction<'a> {
             waits_until: None,
             cancels: [None, None],
             is_exempt: false,
+            is_rationed: false,
             call: None,
         }
     }
 
     pub(crate) fn exempt(self) -> Self {
         Transaction { is_exempt: true, ..self }
+    }
+
+    /// For a body that runs a client's script. Such bodies leave some of the node's threads to the others.
+    #[doc(hidden)]
+    pub fn rationed(self) -> Self {
+        Transaction { is_rationed: true, ..self }
     }
 
     /// Declares keys that the body will only read.
@@ -218,6 +226,7 @@ impl<'a> Transaction<'a> {
             permit: Some(self.node.capacity.take()),
             cancels: self.cancels,
             ignores_memory_limit: self.is_exempt,
+            is_rationed: self.is_rationed,
             body: Arc::new(move |tx| {
                 // It may have waited for long, and a restore may have begun since it was submitted.
                 let is_alerted = || check.as_ref().is_some_and(|check| check.times_required() != required);

@@ -79,6 +79,10 @@ impl Runs {
         self.running(run).is_some()
     }
 
+    pub(super) fn is_rationed(&self, run: RunId) -> bool {
+        self.open.get(&run.txn).is_some_and(|open| open.submission.is_rationed)
+    }
+
     pub(super) fn running(&mut self, run: RunId) -> Option<&mut Running> {
         self.open_with(run)?.running.as_mut()
     }

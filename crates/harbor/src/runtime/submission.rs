@@ -27,6 +27,8 @@ pub(crate) struct Submission {
     pub permit: Option<Permit>,
     pub cancels: [Option<Cancel>; 2],
     pub ignores_memory_limit: bool,
+    /// Its runs start only while few enough of their kind have threads.
+    pub is_rationed: bool,
     pub body: Body,
     pub done: Box<dyn FnOnce(Outcome, Trace) + Send>,
 }
@@ -45,6 +47,7 @@ impl Submission {
             permit,
             cancels,
             ignores_memory_limit: false,
+            is_rationed: false,
             body,
             done: Box::new(|_, _| {}),
         }

@@ -90,7 +90,7 @@ impl Driver {
             woken: false,
         };
         assert!(open.running.replace(run).is_none(), "a run starts before the last is abandoned");
-        self.workers.start(id, thread);
+        self.workers.start(id, thread, open.submission.is_rationed);
     }
 
     fn drop_hosted(&mut self, run: RunId) {

@@ -2,6 +2,7 @@
 //!
 //! A session starts no thread and never blocks. So a few threads can serve many, and the simulator can run them.
 
+use crate::commands::holds_script;
 pub use crate::keyspace::Declared;
 use crate::keyspace::{KeySet, is_reserved};
 use async_lock::Semaphore;
@@ -153,6 +154,7 @@ impl Host for Harbor {
         let transaction = keys.fold(self.transaction(), |transaction, object| match object {
             (Declared::Key(key), mode) => {
                 let transaction = if is_reserved(key) { transaction.excuse_key() } else { transaction };
+                let transaction = if holds_script(key) { transaction.rationed() } else { transaction };
                 if mode == Mode::Read { transaction.reads([key]) } else { transaction.writes([key]) }
             }
             (Declared::Part(part), mode) => transaction.part(part, mode),

@@ -1,18 +1,22 @@
 //! What a script's time limit counts, and for how long its text is kept.
 
 use crate::client::encode;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, eventually};
 use harbor::NodeId;
 use harbor::internal::Fault;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use std::time::Duration;
 
-#[test]
-fn a_script_is_not_charged_while_it_waits_for_a_core() {
-    // The node's threads inherit this.
+/// The threads of a node that is started afterwards inherit this.
+fn keep_to_one_core() {
     let mut one_core = CpuSet::new();
     one_core.set(sched_getcpu());
     sched_setaffinity(None, &one_core).unwrap();
+}
+
+#[test]
+fn a_script_is_not_charged_while_it_waits_for_a_core() {
+    keep_to_one_core();
     let cluster = Cluster::start(1);
     let script = "for i = 1, 1e7 do end return redis.call('incr', KEYS[1])";
     let mut clients = Vec::from_iter((0..32).map(|_| cluster.client(0)));
@@ -81,4 +85,22 @@ fn no_choice_of_numbers_makes_a_table_slow_to_grow() {
         t[0], t[0.5] = 1, 2
         return t[key(7)] + t[-0] + t[0.5]";
     assert_eq!(Cluster::start(1).client(0).call(&["EVAL_RO", script, "0"]), ":10");
+}
+
+#[test]
+fn endless_scripts_leave_threads_to_plain_commands() {
+    keep_to_one_core();
+    let cluster = Cluster::start(1);
+    let (script, mut plain) = ("while true do end", cluster.client(0));
+    plain.call(&["SCRIPT", "LOAD", script]);
+    let mut spinners = Vec::from_iter((0..48).map(|_| cluster.client(0)));
+    spinners.iter_mut().for_each(|spinner| spinner.send(&encode(&["EVAL_RO", script, "0"])));
+    eventually("the scripts run", || cluster.nodes[0].inspect().usage().threads > 24);
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(plain.ask("SET berth Aurora"), "+OK");
+    // They share one core, so none can have had its second in much under 24.
+    for spinner in spinners {
+        spinner.0.get_ref().set_nonblocking(true).unwrap();
+        assert!(spinner.0.get_ref().peek(&mut [0]).is_err(), "the command had to wait for a script to end");
+    }
 }
