@@ -84,7 +84,9 @@ fn large_transactions_on_the_same_objects_cost_their_hub_no_more_than_on_differe
             (settings.limits.window_bytes, settings.limits.window_objects) = (64 << 10, window_objects);
         });
         let mut story = Story::with(Setup { thorough: false, ..setup });
-        let (_, member) = story.hub_and_member();
+        let (hub, member) = story.hub_and_member();
+        // They must be large already when the first turn is weighed.
+        story.commit(hub, add_to_all("slot").padded_to(100));
         let tickets = submit_all(&mut story, &[member], 8, |_| add_to_all("slot").padded_to(100));
         tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
         let objects = story.counters().objects_handled;
