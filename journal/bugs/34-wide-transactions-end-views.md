@@ -11,7 +11,7 @@ A request for more than 64 objects is *wide*. Wide ones also have a window of 32
 A batch may so leave the ring over several polls, and its requests age meanwhile. Random runs found that one could otherwise wait behind its own precedence for ever.
 A member no longer counts each object of a wide transaction for its shares. Evictions go a quota at a time, and the parts of a table no longer all grow in the same poll.
 
-**Test.** The first three in `crates/sim/tests/wide.rs`. The simulator counts the objects that each poll works on, and fails any run at 200,000. One random seed in eleven has a window of 16 objects.
+**Test.** The first three in `crates/sim/tests/wide.rs`. Without the fix one poll works on 49,000 to 288,000 objects. The simulator counts the objects that each poll works on, and fails any run at 200,000. One random seed in eleven has a window of 16 objects.
 The first reproduction no longer shows: all 300 committed in one view, and no step of a loop took 100 ms of processor time. An earlier run, before the tables' growth was spread, had three view changes on an overloaded machine.
 
 **Cost.** A wide transaction may wait for others of its node or cell that share no object with it: four of the widest fill a member's window until they are acknowledged, or their turns are revoked.

@@ -9,6 +9,6 @@
 **Fix.** `admission/kept.rs` counts all four against eight windows, which is 128 MiB. A run for which there is no room is dropped, and starts over with all the objects that it had found. One that has sent its record only forgets its values.
 The priority token's holder keeps its run, so the bound on retries holds.
 
-**Test.** `only_a_few_runs_keep_large_values_while_they_wait_for_another_object` in `crates/sim/tests/large_values.rs`. Without the fix all 30 runs are kept. The two reproductions no longer show: their nodes' peaks were 218 and 373 MB. The first was not run to its end.
+**Test.** `only_a_few_runs_keep_large_values_while_they_wait_for_another_object` in `crates/sim/tests/large_values.rs`. Without the fix all 30 runs are kept. The two reproductions no longer show: their nodes' peaks were 218 and 373 MB. The first did not end within its 95 s on a busy machine; with 60 clients all committed.
 
 **Cost.** While a node's runs keep 128 MiB, each discovery by a body that has read more than 4 KiB costs it a retry, and the sixth takes the priority token. A record that is lost then costs a retry too.
