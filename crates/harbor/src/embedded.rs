@@ -7,7 +7,7 @@ use crate::http::{self, server::Endpoint};
 use crate::net::listen;
 use futures_util::future::{Either, select};
 use harbor_core::NodeId;
-use std::net::TcpListener;
+use std::net::{Shutdown, TcpListener};
 use std::{io, pin::pin, thread};
 
 impl Harbor {
@@ -31,6 +31,7 @@ fn serve_until_stopped(harbor: &Harbor, listener: TcpListener) -> io::Result<()>
     let (runtime, stopped) = (http::runtime()?, harbor.runtime().driver.lock().on_stop());
     // `halt` waits for this to be dropped, so the port is then free too.
     let directory = harbor.runtime().directory.upgrade();
+    let port = socket2::Socket::from(listener.try_clone()?);
     let serve = move || {
         runtime.block_on(async {
             if let Either::Left((Err(error), _)) = select(pin!(endpoint.serve(listener)), stopped).await {
@@ -38,6 +39,8 @@ fn serve_until_stopped(harbor: &Harbor, listener: TcpListener) -> io::Result<()>
             }
         });
         runtime.shutdown_background();
+        // Unlike closing it, this frees the port even if a child process has a copy.
+        _ = port.shutdown(Shutdown::Both);
         drop(directory);
     };
     thread::Builder::new().name("harbor-http".into()).spawn(serve).map(drop)

@@ -7,11 +7,13 @@ use harbor_core::Time;
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpListener};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const ACCEPT_AT_ONCE: usize = 64;
 /// How long callers are left in the kernel's queue when the process has no descriptor for them.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// A port that was just closed stays taken while a child of its process has a copy, between `fork` and `exec`.
+const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Net {
     pub(super) fn accept(&mut self, now: Time, listener: usize) {
@@ -48,9 +50,18 @@ impl Net {
 /// the machine itself such a name often resolves to loopback.
 pub fn listen(address: &str) -> io::Result<TcpListener> {
     let is_name = host_of(address).is_some_and(|host| host != "localhost" && host.parse::<IpAddr>().is_err());
-    let listener = match address.rsplit_once(':') {
-        Some((_, port)) if is_name => TcpListener::bind(format!("0.0.0.0:{port}"))?,
-        _ => TcpListener::bind(address)?,
+    let address = match address.rsplit_once(':') {
+        Some((_, port)) if is_name => &format!("0.0.0.0:{port}"),
+        _ => address,
+    };
+    let start = Instant::now();
+    let listener = loop {
+        match TcpListener::bind(address) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse && start.elapsed() < BIND_TIMEOUT => {
+                std::thread::sleep(BIND_TIMEOUT / 100)
+            }
+            bound => break bound?,
+        }
     };
     socket2::SockRef::from(&listener).listen(transport::BACKLOG)?;
     Ok(listener)

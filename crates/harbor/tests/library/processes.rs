@@ -1,8 +1,11 @@
-//! Waiters in processes of their own, which are killed and frozen.
+//! Waiters in processes of their own, which are killed and frozen; and what a child inherits.
 
 use crate::{TIMEOUT, add, describe, eventually};
 use harbor::{Config, Harbor, NodeId, Object, Queue};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::net::{getsockname, sockopt::socket_acceptconn};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, getpid, kill_process, pidfd_getfd, pidfd_open};
+use std::net::{SocketAddr, TcpStream};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -93,4 +96,33 @@ fn each_job_is_taken_once_while_each_process_is_frozen_and_killed_in_turn() {
         cranes[usize::from(id)] = Crane::start(&file, id);
         await_lifting(planned);
     }
+}
+
+/// A child has copies of its parent's descriptors from `fork` until `exec`.
+fn copy_of_listener(address: &str) -> OwnedFd {
+    let (me, address) = (pidfd_open(getpid(), PidfdFlags::empty()).unwrap(), address.parse::<SocketAddr>().unwrap());
+    let names = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().file_name());
+    let numbers = names.map(|name| name.to_str().unwrap().parse().unwrap());
+    let mut copies = numbers.filter_map(|number| pidfd_getfd(&me, number, PidfdGetfdFlags::empty()).ok());
+    let listens = |copy: &OwnedFd| {
+        getsockname(copy).is_ok_and(|name| name == address.into()) && socket_acceptconn(copy) == Ok(true)
+    };
+    copies.find(listens).unwrap()
+}
+
+#[test]
+fn a_node_starts_again_though_its_program_was_starting_a_child_as_it_stopped() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = describe(1, &dir);
+    let peer = config.nodes[0].peer.clone().unwrap();
+    let http = config.nodes[0].metrics.insert(peer.replace(":7100", ":9100")).clone();
+    let node = Harbor::start(config.clone(), NodeId(0)).unwrap();
+    let copies = [&peer, &http].map(|address| copy_of_listener(address));
+    node.halt();
+    assert!(TcpStream::connect(&http).is_err(), "the HTTP port is still open");
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(50));
+        drop(copies);
+    });
+    Harbor::start(config, NodeId(0)).unwrap();
 }
