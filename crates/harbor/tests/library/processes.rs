@@ -3,7 +3,9 @@
 use crate::{TIMEOUT, add, describe, eventually};
 use harbor::{Config, Harbor, NodeId, Object, Queue};
 use rustix::net::{getsockname, sockopt::socket_acceptconn};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, getpid, kill_process, pidfd_getfd, pidfd_open};
+use rustix::process::{
+    Pid, PidfdFlags, PidfdGetfdFlags, Signal, getpid, kill_process, pidfd_getfd, pidfd_open,
+};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::OwnedFd;
 use std::path::Path;
@@ -100,7 +102,8 @@ fn each_job_is_taken_once_while_each_process_is_frozen_and_killed_in_turn() {
 
 /// A child has copies of its parent's descriptors from `fork` until `exec`.
 fn copy_of_listener(address: &str) -> OwnedFd {
-    let (me, address) = (pidfd_open(getpid(), PidfdFlags::empty()).unwrap(), address.parse::<SocketAddr>().unwrap());
+    let (me, address) =
+        (pidfd_open(getpid(), PidfdFlags::empty()).unwrap(), address.parse::<SocketAddr>().unwrap());
     let names = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().file_name());
     let numbers = names.map(|name| name.to_str().unwrap().parse().unwrap());
     let mut copies = numbers.filter_map(|number| pidfd_getfd(&me, number, PidfdGetfdFlags::empty()).ok());
