@@ -158,6 +158,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The checker](checker.md) | Verifying every answer of a benchmark |
 | [Our audit](audit.md), [its runs](audit-runs.md), [changed tests](changed-tests.md) | The promises, checked on real processes |
 | [Sixteen bugs](sixteen-bugs.md), [a second reading](review-of-fixes.md) | What reading found, and why our checks had missed it |
+| [The bugs](bugs/README.md) | A hundred more that reading found, each with its cause, fix, test and cost |
 | [Fuzzing](fuzzing.md) | Clients, peers and disks that lie |
 | [The structure of the core](structure.md), [crates](crates.md) | One folder for each part, and no cycles |
 

@@ -1,3 +1,132 @@
 # Bugs
 
-One file for each bug found since 86b2857: how it showed, its cause, the fix, its test, and what the fix cost.
+Random faults found no wrong answer in 86b2857. Reading its code with intent to break it, and checking each promise from outside, found bugs 1 to 100.
+Each has a file: how it showed, its cause, the fix, its test, and what the fix cost. The numbers are fixed, and a new bug takes the next.
+
+An open bug has a test that is expected to fail (`crates/known-bugs`), and a line in [the known issues](../../README.md#known-issues). `HARBOR_NO_EXCUSES=1` makes those tests fail plainly.
+
+## Lost data and wrong answers
+| | What went wrong | |
+|--:|---|---|
+| [1](01-false-damage.md) | After one slow read, a sound node throws away an intact fragment | fixed |
+| [2](02-emptied-founder.md) | A founder with an empty disk and its old cluster file founds a second cluster | fixed |
+| [3](03-interrupted-add.md) | After an interrupted `add`, one lost disk founds a second cluster | fixed |
+| [4](04-reused-ids.md) | With ids that `add` gave out again, one old disk serves alone, and later outranks the rest | fixed |
+| [5](05-status-counts-an-empty-node.md) | `status` counts an emptied node as up, and allows a loss that is fatal | fixed |
+| [6](06-overlapping-backups.md) | Two backups to one file destroy the one that was saved | fixed |
+| [7](07-restore-joins-another.md) | `restore` says "Restored", and keys are missing | fixed |
+| [8](08-member-serves-half-a-restore.md) | A member that the operator's file lacks serves a half-restored state | fixed |
+| [9](09-seeded-generator.md) | A body that seeds `fastrand` makes one collection overwrite another | fixed |
+| [10](10-log-leaves-its-directory.md) | The log follows a moved symlink out of the locked directory | fixed |
+| [11](11-copied-directory-not-synced.md) | A power cut after moving disks stops every node | fixed |
+| [12](12-lone-node-drops-last-write.md) | A lone node silently drops its last write if that is damaged | fixed |
+| [13](13-python-set-changes-values.md) | Python's typed `set` drops fields and changes values | fixed |
+| [14](14-closed-connection-takes-item.md) | A connection that closed long ago takes an item | fixed |
+| [15](15-token-on-a-wrong-clock.md) | A token is applied twice if one clock is wrong | fixed |
+| [16](16-tokens-never-expire.md) | The library's tokens never expire after a restart | fixed |
+| [17](17-refused-watch.md) | `EXEC` runs unguarded after some refused `WATCH`es | fixed |
+| [18](18-read-only-watch.md) | A read-only user's `WATCH` confirms a state that never existed | fixed |
+| [19](19-interrupted-wait.md) | After Ctrl-C, Python's `cancel` and `wait` hide a commit | fixed |
+| [20](20-python-pop-loses-item.md) | A Python pop that raises `EncodingError` still removes the item | fixed |
+| [21](21-aborted-restore-breaks-collections.md) | An aborted restore leaves broken collections, and memory that nothing frees | fixed |
+| [22](22-library-scan-misses-a-key.md) | The library's `scan` leaves out a key that exists throughout | fixed |
+| [23](23-python-map-order.md) | A Python `Map` sorts all ints before all floats | fixed |
+| [24](24-python-follow-timeout.md) | Python's `Follow.next(timeout=)` says "no change" of a key that has changed | fixed |
+| [25](25-typed-values.md) | Some Rust values read back changed, and a committed token is called unapplied | open |
+| [26](26-answers-differ-from-redis.md) | `ZREMRANGEBYLEX` deletes members outside its range, and other answers differ from Redis's | fixed |
+| [27](27-script-charged-for-waiting.md) | A script fails because it waited for a large collection | fixed |
+| [28](28-time-limits-count-load.md) | Short scripts and bodies fail their time limits under load | fixed |
+| [29](29-hints-over-the-limit.md) | Remembered hints make small commands "too large" | fixed |
+| [30](30-refusals-from-old-values.md) | A cut-off node answers `TooLarge` and `OutOfMemory` from old values | fixed |
+| [31](31-eval-does-not-renew.md) | `EVALSHA` says `NOSCRIPT` a minute after `EVAL` | fixed |
+| [32](32-close-drops-transactions.md) | `close` and exit drop open transactions after 13 s, and say nothing | fixed |
+
+## Security, crashes, and nodes that legal requests stop
+| | What went wrong | |
+|--:|---|---|
+| [33](33-stranger-certificate-chain.md) | A stranger's certificate chain stops a whole cluster that has TLS | fixed |
+| [34](34-wide-transactions-end-views.md) | Many wide transactions end view after view, and clients are refused | fixed |
+| [35](35-large-transactions-freeze-hub.md) | Eight large transactions on the same keys freeze one hub after another | fixed |
+| [36](36-slow-bodies-make-a-node-deaf.md) | A stream of slow bodies makes a node deaf | fixed |
+| [37](37-idle-clients-keep-room.md) | Idle blocking pops, or idle watchers, keep all room for replies | fixed |
+| [38](38-block-freezes-the-port.md) | One legal `MULTI` block freezes a node's Redis port | fixed |
+| [39](39-bad-call-kills-hub-after-hub.md) | One call that overflows its stack kills hub after hub | fixed |
+| [40](40-python-exception-corrupts-memory.md) | After an exception in a body, a Python program may crash, or commit a value that it never made | fixed |
+| [41](41-no-thread-keeps-a-hot-key.md) | A member with no free thread keeps a hot key from all other nodes | fixed |
+| [42](42-stuck-bodies-stop-a-node.md) | 32 bodies that were given up stop their node for good | fixed |
+| [43](43-script-result-takes-threads.md) | A read-only user's scripts take all 32 threads, by their results | fixed |
+| [44](44-table-growth-outruns-time-limit.md) | A script's table outruns the time limit by minutes | fixed |
+| [45](45-runs-keep-their-values.md) | Suspended bodies keep all that they read, without bound | fixed |
+| [46](46-handoffs-pass-the-window.md) | Handoffs pass by the window: 8 MB of data takes 2.8 GB | fixed |
+| [47](47-scoped-thread-local-dangles.md) | Safe Rust reaches freed memory through a scoped thread-local | open |
+| [48](48-replies-are-not-charged.md) | Replies that need no transaction, and half-read ones, are not charged | fixed |
+| [49](49-refused-read-is-gathered.md) | A read that is too large is gathered at the hub before it is refused | open |
+| [50](50-forked-child.md) | A forked Python child hangs, or keeps the data directory locked | fixed |
+| [51](51-stranger-hellos.md) | A stranger's TLS hellos make commits 60 to 200 times slower | fixed |
+| [52](52-overload-resets-connections.md) | Overload resets connections | fixed |
+| [53](53-recursive-type.md) | Reading through a recursive type ends the process | fixed |
+| [54](54-pipelined-login.md) | Strangers lock out a client that pipelines its login | fixed |
+| [55](55-readers-crowd-out-health.md) | A read-only user makes a healthy node fail `/health` | fixed |
+| [56](56-disk-fuzzer-never-rests.md) | The disk fuzzer fails on seed 773000475 | fixed |
+
+## Transactions that are forgotten or starved
+| | What went wrong | |
+|--:|---|---|
+| [57](57-hub-loses-a-request.md) | A hub loses a request, and a pop with a timeout is never answered | fixed |
+| [58](58-parked-request-starves.md) | One `INCR` starves behind backlogs on other keys | fixed |
+| [59](59-storm-starves-at-a-full-hub.md) | Most of a storm on one berth starves at a full hub | fixed |
+| [60](60-confirming-body-is-retried-without-end.md) | A body that confirms on a busy node is retried without end | fixed |
+| [61](61-slow-members-starve-healthy-ones.md) | Slow members starve healthy ones | fixed |
+| [62](62-writer-starves-at-its-hub.md) | A declared writer starves at its hub, behind bodies that skip the queue | fixed |
+| [63](63-writer-starves-at-its-member.md) | A declared writer starves at its member, behind bodies that cannot step back | fixed |
+| [64](64-larger-turn-starves.md) | A turn of over 4 KiB starves behind light ones | fixed |
+| [65](65-pop-sleeps-beside-an-item.md) | A pop sleeps beside an item, on a node that has lost its hub | open |
+| [66](66-old-waiters-starve-newer-transactions.md) | Old waiters starve newer transactions | fixed |
+| [67](67-restarted-waiter-never-wakes.md) | A restarted node's waiter is never woken | fixed |
+| [68](68-cut-off-waiter-is-never-told.md) | A waiter that wakes now and then never learns that its node is cut off | fixed |
+| [69](69-watch-loop-on-large-collection.md) | A `WATCH` loop on a large collection starves | open |
+| [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | open |
+| [71](71-storm-has-more-aborts-than-commits.md) | A storm of undeclared bodies has more aborts than commits | fixed |
+| [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | open |
+| [73](73-long-waits-after-a-disturbance.md) | Some workloads wait for over 12 s, or never drain their backlog | open |
+
+## A sound majority that does not serve, status that lies, and space that never comes back
+| | What went wrong | |
+|--:|---|---|
+| [74](74-status-with-no-majority.md) | With no majority, `status` and `/ready` say that all is well, and `write-off` does nothing | fixed |
+| [75](75-loading-node-gets-a-role.md) | A node that is still reading its log is given a role, and every commit waits for it | fixed |
+| [76](76-hung-disk-keeps-its-role.md) | A hung disk counts as healthy and keeps its role, and the majority answers `UNKNOWN` | fixed |
+| [77](77-slow-read-never-recovers.md) | Recovery never ends if one epoch takes over 3.5 s to read | fixed |
+| [78](78-busy-links-hang-recovery.md) | Recovery never ends if reports keep the links busy | fixed |
+| [79](79-no-leader-for-minutes.md) | 130 of 600 crash, and no leader is chosen for 173 s | fixed |
+| [80](80-removed-joiner.md) | A removed node becomes a member, and stopping it stops the cluster | fixed |
+| [81](81-hot-value-outgrows-checkpoints.md) | One hot value makes every log 100 times the data | fixed |
+| [82](82-slow-name-lookups.md) | Slow lookups of dead hosts' names keep the majority down | fixed |
+| [83](83-member-cut-from-its-hub.md) | One dead link to its hub, and a member refuses everything for good | fixed |
+| [84](84-dead-link-at-cold-start.md) | One dead link blocks a cold start | fixed |
+| [85](85-write-off-of-a-joiner.md) | `write-off` refuses the member that the cluster waits for | fixed |
+| [86](86-two-adds-at-once.md) | After two `add`s at once, a cold start waits for a stranger | fixed |
+| [87](87-even-cluster-waits.md) | An even cluster waits for its last node, though every file is up to date | fixed |
+| [88](88-wrong-cause-and-cure.md) | With one node dead and one restarted, of three, the cluster waits, and names the wrong cause and the wrong cure | fixed |
+| [89](89-restore-with-a-host-off.md) | A restore with a host switched off fails, and leaves clients shut out | fixed |
+| [90](90-emptied-node-votes-early.md) | An emptied node votes and answers before it has caught up | open |
+| [91](91-scrub-misses-views-files.md) | The scrub skips the `views` files | fixed |
+| [92](92-expired-keys-stay-without-redis.md) | Nothing expired is reclaimed while the root has no Redis port | fixed |
+| [93](93-full-cluster-refuses-deletions.md) | A full cluster refuses deletions, and scripts that only read | fixed |
+| [94](94-slow-home-bloats-other-logs.md) | A home with a slower disk makes the others' logs grow | fixed |
+| [95](95-each-start-costs-a-segment.md) | Each start costs 2 MiB that trimming does not count | fixed |
+| [96](96-sorted-set-cannot-be-trimmed.md) | A sorted set's window can grow past what can be trimmed | open |
+| [97](97-limits-lower-than-published.md) | Four limits are lower than published | open |
+
+## The tests themselves
+| | What went wrong | |
+|--:|---|---|
+| [98](98-tests-that-fail-now-and-then.md) | Tests that fail now and then, hang, or skip themselves | fixed |
+| [99](99-judge-misses-two-planted-bugs.md) | The simulator's judge misses two planted bugs | fixed |
+
+## Found since
+| | What went wrong | |
+|--:|---|---|
+| [101](101-old-disks-with-old-files.md) | Old disks with old cluster files, from before the cluster grew, serve alone | open |
+| [102](102-endless-type-in-serdes-buffer.md) | A type that wraps only itself overflows the stack within a tagged or untagged enum | open |
+| [103](103-stopped-node-keeps-its-ports.md) | A stopped node's ports stay taken while its program starts a child | fixed |
