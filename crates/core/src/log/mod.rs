@@ -110,6 +110,11 @@ impl Log {
         self.server.take_word_from_hub()
     }
 
+    /// Whether a long load has got further since the last call. It says so once in a timeout at most.
+    pub fn take_headway_of_load(&mut self) -> bool {
+        self.server.take_headway_of_load()
+    }
+
     pub fn take_recovery_point(&mut self) -> Option<RecoveryPoint> {
         let roles = self.roles.as_mut()?;
         roles.coordinator.as_mut()?.take_recovery_point(&roles.view)

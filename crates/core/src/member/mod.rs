@@ -174,7 +174,7 @@ impl LocalMember {
         self.hub.inspect(|&hub| self.session.join(cx, hub));
     }
 
-    /// Its hub has said that the view's recovery goes on. A recovery of much data may outlast `give_up_after`.
+    /// The view's recovery, or a load of the log before it, goes on. With much data either may outlast `give_up_after`.
     pub fn hear_of_recovery(&mut self, cx: &Context) {
         self.lease.note_recovery(cx.outbox.view());
     }

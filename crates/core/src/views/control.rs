@@ -47,6 +47,11 @@ pub(super) struct Control {
     pub has_working_majority: bool,
     /// Until then the leader's word holds, that too few disks work.
     lacks_disks_until: Time,
+    /// Set on word that a node which the cluster may be waiting for has loaded more of its log. Whoever acts on it
+    /// clears it.
+    pub load_goes_on: bool,
+    /// A leader passes on no such word before this time.
+    next_word_of_load: Time,
 }
 
 impl Control {
@@ -66,6 +71,8 @@ impl Control {
             self_check: SelfCheck::default(),
             has_working_majority: false,
             lacks_disks_until: Time(0),
+            load_goes_on: false,
+            next_word_of_load: Time(0),
         }
     }
 
@@ -141,6 +148,7 @@ impl Control {
             ControlMessage::TooFewDisks if self.leader(cx.node.me, cx.now) == Some(from) => {
                 self.lacks_disks_until = cx.now + 2 * cx.timeouts.slow_heartbeat;
             }
+            ControlMessage::LoadGoesOn => self.hear_of_load(cx, from),
             ControlMessage::IndirectHeartbeat(indirect_heartbeat) => {
                 self.receive_indirect_heartbeat(cx, from, indirect_heartbeat)
             }
@@ -175,6 +183,18 @@ impl Control {
             }
         }
         self.follow_raft(cx);
+    }
+
+    fn hear_of_load(&mut self, cx: &mut ControlContext, from: NodeId) {
+        if self.leader.is_none() {
+            self.load_goes_on |= self.leader(cx.node.me, cx.now) == Some(from);
+        } else if !self.state().is_live() && cx.now >= self.next_word_of_load {
+            (self.load_goes_on, self.next_word_of_load) = (true, cx.now + cx.timeouts.timeout);
+            let me = cx.node.me;
+            for member in self.state().view_members().iter().filter(|member| member.id != me) {
+                cx.send(member.id, ControlMessage::LoadGoesOn);
+            }
+        }
     }
 
     fn receive_raft(&mut self, cx: &mut ControlContext, sender: Incarnation, message: RaftMessage) {

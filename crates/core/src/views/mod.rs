@@ -144,11 +144,26 @@ impl Views {
 
     /// Tells the leader that this node's hub does not answer it.
     pub fn miss_hub(&mut self, node_cx: &mut Context) {
-        let view = self.view;
+        self.hint_to_leader(node_cx, ControlMessage::HubIsSilent(self.view));
+    }
+
+    /// Tells the leader that this node has loaded more of its log.
+    pub fn tell_of_load(&mut self, node_cx: &mut Context) {
+        self.hint_to_leader(node_cx, ControlMessage::LoadGoesOn);
+    }
+
+    /// Whether, since the last call, the leader has said that some node has.
+    pub fn take_word_of_load(&mut self) -> bool {
+        std::mem::take(&mut self.control.load_goes_on)
+    }
+
+    /// Older formats have no hints.
+    fn hint_to_leader(&mut self, node_cx: &mut Context, hint: ControlMessage) {
         self.act(node_cx, |control, cx, _| {
-            let leader =
-                control.leader(cx.node.me, cx.now).filter(|_| control.state().format >= Format::FIXES);
-            leader.into_iter().for_each(|leader| cx.send(leader, ControlMessage::HubIsSilent(view)));
+            let leader = control.leader(cx.node.me, cx.now);
+            if let Some(leader) = leader.filter(|_| control.state().format >= Format::FIXES) {
+                cx.send(leader, hint);
+            }
         });
     }
 

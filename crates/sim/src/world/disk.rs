@@ -246,6 +246,11 @@ impl Disk {
         found
     }
 
+    pub fn blank_start(&mut self, file: File, len: usize) {
+        let extents = self.files.0.get_mut(&file).and_then(|contents| contents.synced.as_mut());
+        extents.expect("the file is on the disk").write(0, vec![0; len].into());
+    }
+
     pub fn files(&self) -> &Files {
         &self.files
     }

@@ -205,6 +205,13 @@ impl<B: Body> World<B> {
         assert!(machine.disk.spoil_copies_of(bytes), "node {id} has no such bytes on its disk");
     }
 
+    /// Turns the first `len` bytes of a file to zeros.
+    pub fn blank_start(&mut self, id: NodeId, file: File, len: usize) {
+        let machine = self.machine_mut(id);
+        machine.was_spoiled = true;
+        machine.disk.blank_start(file, len);
+    }
+
     pub fn set_disk_trouble(&mut self, id: NodeId, trouble: Option<DiskTrouble>) {
         self.note(id, format_args!("!! disk trouble: {trouble:?}"));
         self.machine_mut(id).disk.trouble = trouble;

@@ -37,3 +37,57 @@ fn a_lone_node_refuses_to_serve_without_its_last_write() {
     assert!(!story.happens_within(ms(5000), |story| story.is_serving(node)), "it serves an old value");
     assert!(status(&story, node).trouble.is_some_and(|trouble| trouble.contains("cannot be rebuilt")));
 }
+
+/// The last write and the record behind it are intact.
+#[test]
+fn a_segment_that_begins_with_zeros_is_not_taken_for_unused() {
+    let (mut story, node) = (Story::new(1), NodeId(0));
+    // The first segment holds about 250 of them.
+    (0..300).for_each(|_| _ = story.commit(node, txn().add("berth", 1)));
+    story.cut_power(node);
+    story.blank_start(node, harbor_core::disk::File::Segment(1), 8 * ALIGN);
+    story.start(node);
+    assert!(!story.happens_within(ms(5000), |story| story.is_serving(node)), "it serves an old value");
+}
+
+#[test]
+fn either_of_two_nodes_may_lose_its_last_write() {
+    const LAST: i64 = 0x1122_3344_5566_7788;
+    for node in [NodeId(0), NodeId(1)] {
+        let mut story = Story::new(2);
+        story.commit(node, txn().set("berth", LAST));
+        cut_all_power(&mut story);
+        story.rot_copies_of(node, &LAST.to_le_bytes());
+        start_all(&mut story);
+        story.expect("berth", LAST);
+    }
+}
+
+/// Each write is torn where the last start went on, in segments that have been used before.
+#[test]
+fn power_cuts_in_resumed_segments_lose_nothing() {
+    for seed in 0..9 {
+        let mut story = Story::with(small_log(Setup::new(1 + seed as usize % 3).seed(seed)));
+        let (mut rng, node, mut count) = (fastrand::Rng::with_seed(seed), NodeId(0), 0);
+        for _ in 0..40 {
+            for _ in 0..rng.u8(..3) {
+                story.commit(node, txn().add("berth", 1).padded_to(rng.usize(100..14_000)));
+                count += 1;
+            }
+            let last = story.submit(node, txn().add("berth", 1).padded_to(rng.usize(100..40_000)));
+            story.run_for(ms(4).mul_f64(rng.f64()));
+            let least = count + i64::from(story.outcome(last) == Some(harbor_sim::Outcome::Committed));
+            cut_all_power(&mut story);
+            start_all(&mut story);
+            if rng.bool() {
+                story.run_for(ms(30).mul_f64(rng.f64()));
+                cut_all_power(&mut story);
+                start_all(&mut story);
+            }
+            story.settle();
+            let found = story.read_on(node, "berth");
+            assert!((least..=count + 1).contains(&found), "seed {seed}: {found} after {least}");
+            count = found;
+        }
+    }
+}

@@ -330,3 +330,50 @@ fn an_unreadable_tail_is_given_up_though_reports_are_longer_than_a_packet() {
     story.run_until("a later view serves", |story| story.view().id > view && story.serves_newest(others[0]));
     story.expect("stack0", 1);
 }
+
+/// Each operation takes over two timeouts, however little it reads.
+#[test]
+fn a_long_read_is_waited_for_though_each_piece_is_slow() {
+    for nodes in [1, 3] {
+        let mut story = Story::new(nodes);
+        let hub = story.view().cells[0].hub;
+        story.commit(hub, txn().set("stack0", 7).set("stack1", 7).padded_to(900_000));
+        cut_all_power(&mut story);
+        let slow = harbor_sim::DiskTrouble::Slow(harbor_sim::ms(1000));
+        story.nodes().into_iter().for_each(|id| story.set_disk_trouble(id, Some(slow)));
+        start_all(&mut story);
+        story.run_until("the log is recovered", |story| story.is_serving(hub));
+        story.nodes().into_iter().for_each(|id| story.set_disk_trouble(id, None));
+        story.expect("stack1", 7);
+    }
+}
+
+/// A start looks at each of 400 segments. On the slow disks that takes 20 s.
+#[test]
+fn transactions_wait_for_a_long_load_of_the_log() {
+    for (nodes, slow) in [(1, 1), (3, 3), (3, 2), (5, 2), (3, 1)] {
+        let mut story = Story::with(Setup::new(nodes).with(|settings| settings.limits.segment_bytes = 8 << 10));
+        let all = story.nodes();
+        (0..400).for_each(|n| _ = story.commit(all[0], txn().set(&format!("stack{n}"), 1).padded_to(4000)));
+        cut_all_power(&mut story);
+        let trouble = harbor_sim::DiskTrouble::Slow(harbor_sim::ms(50));
+        all.iter().rev().take(slow).for_each(|&id| story.set_disk_trouble(id, Some(trouble)));
+        start_all(&mut story);
+        let tickets = Vec::from_iter(all.iter().map(|&id| story.submit(id, txn().add("berth", 1))));
+        story.run_until("all have loaded", |story| all.iter().all(|&id| !status(story, id).loading));
+        all.iter().for_each(|&id| story.set_disk_trouble(id, None));
+        tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    }
+}
+
+#[test]
+fn transactions_do_not_wait_for_a_load_that_hangs() {
+    let (mut story, node) = (Story::new(3), NodeId(0));
+    cut_all_power(&mut story);
+    start_all(&mut story);
+    story.run_until("one loads", |story| status(story, NodeId(1)).loading);
+    let hung = harbor_sim::DiskTrouble::HungUntil(story.now() + harbor_sim::ms(600_000));
+    [1, 2].into_iter().for_each(|id| story.set_disk_trouble(NodeId(id), Some(hung)));
+    let ticket = story.submit(node, txn().add("berth", 1));
+    assert_ne!(story.wait_for(ticket).outcome, harbor_sim::Outcome::Committed);
+}

@@ -11,7 +11,7 @@ pub(in crate::log) struct Ledger {
     /// The epochs of this view that are not trimmed yet, each with what it takes on a disk.
     epochs: VecDeque<(Epoch, u64)>,
     bytes: u64,
-    /// The length of all blocks of all hubs so far, before coding.
+    /// The length of all blocks of all hubs since the view went live, before coding.
     pub logged: u64,
 }
 

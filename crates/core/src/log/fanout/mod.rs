@@ -87,6 +87,8 @@ impl Fanout {
 
     pub fn go_live(&mut self, progress: Progress) {
         self.progress = Some(progress);
+        // A recovery may have logged all the tables again. That must not set the pace of a checkpoint.
+        self.ledger.logged = 0;
     }
 
     pub fn durable(&self) -> Epoch {

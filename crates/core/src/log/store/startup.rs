@@ -1,7 +1,7 @@
 //! Learning at a start what the disk holds, without reading all of it.
 //!
 //! Each segment opens with a list of what the one before it holds. So it is enough to read the first pages of
-//! each, and the whole of those that nothing lists: usually just the newest. What is only listed may be
+//! each, and the whole of those that nothing lists: usually the newest and a spare. What is only listed may be
 //! corrupt, so it counts toward being caught up only once it has been read back: the *audit*.
 
 use super::record;
@@ -57,8 +57,7 @@ impl StartupScan {
         }
         let records = record::read_all(cx.settings.disk_salt, pages)?;
         match self.reading.take().expect("it was reading").1 {
-            // Allocated, and never used.
-            StartupStep::Opening(..) if pages.iter().all(|&byte| byte == 0) => {}
+            // Zeros here do not prove that the segment was never used: they may be damage.
             StartupStep::Opening(segment, len) => {
                 self.opened.push((segment, len));
                 if let Some(opening) = records.into_iter().next().filter(|record| record.offset == 0) {

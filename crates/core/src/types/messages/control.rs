@@ -76,6 +76,8 @@ pub(crate) enum ControlMessage {
     TooFewDisks,
     /// To the leader, from a member of this view. It asks for a connectivity probe.
     HubIsSilent(ViewId),
+    /// To the leader: my load of the log has got further. While no view is live, the leader passes it on to all.
+    LoadGoesOn,
 }
 
 /// Whether a node can do its work.
