@@ -92,3 +92,9 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 |---|---|
 | Random runs: a waiter's retries, and `DeadlineMissed` after a cancel | Stricter, by reading |
 | Random runs: the last walk is never dropped | Yes, by reading. Its limit, checks and draws are the same, and earlier walks are still dropped |
+
+## Since 86b2857
+| Test | What changed and why | Verdict |
+|---|---|---|
+| `one_device`, in the log's `shared_flushes.rs` | The disk's model has two more fields, which it leaves at zero | As strict |
+| Random runs: stalled reads (bug 1) | A third of the runs stall reads, from draws of their own, and false damage fails a run | Stricter |

@@ -13,4 +13,6 @@ The other late answers were looked at. A write is acknowledged only under the cu
 **Test.** `a_read_that_ends_after_the_view_goes_live_is_not_taken_for_damage` in `crates/sim/tests/log/damage.rs`. Without the fix the spare counts one damaged batch.
 A third of the random runs now stall some reads of the log. Whenever a simulated process ends, it must have found no damage unless some was done to its node. The two reproductions on real processes no longer show.
 
+**Review.** A second reader went through each late answer: a batch that is trimmed, moved or stored again during its read, a read in pieces, a short file, and a change of view. Nothing broke. That was by reading. 130 random runs, some with stalled reads, found no false damage.
+
 **Cost.** None known.

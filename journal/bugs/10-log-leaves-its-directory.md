@@ -10,4 +10,6 @@
 
 **Test.** `files_stay_in_the_locked_directory_when_its_path_leads_elsewhere` in `crates/harbor/src/disk/tests.rs`. Without the fix two files land in the other directory. The reproduction no longer shows.
 
+**Review.** A second reader looked for every use of the data path that is left, the founder's mark included. Only messages, the free space in the metrics and the syncs of the parents use it. By reading.
+
 **Cost.** None known.

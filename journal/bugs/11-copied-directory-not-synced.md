@@ -10,4 +10,6 @@
 
 **Test.** `a_copy_of_a_data_directory_outlasts_a_power_cut_once_a_node_has_started_on_it` in `crates/cli/tests/operate/disks.rs`. Without the fix the node refuses its directory after the cut. The reproduction no longer shows.
 
+**Review.** By reading, every file in the directory that a start trusts is synced. A cluster file or TLS files outside it are not. Nor is the folder of a link in the middle of a chain of links. The operator must sync those.
+
 **Cost.** A few more syncs at each start.

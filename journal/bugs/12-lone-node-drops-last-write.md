@@ -12,4 +12,7 @@ A disk that loses both records looks like an older disk, which one node cannot t
 
 **Test.** `a_lone_node_refuses_to_serve_without_its_last_write` in `crates/sim/tests/log/damage.rs` cuts the power at the moment of the acknowledgement. Without the fix the node serves the old value. The reproduction no longer shows.
 
+**Review.** A second reader damaged the last write on each node of two, which loses nothing (`either_of_two_nodes_may_lose_its_last_write`), and cut a lone node's power some thousands of times. The new words in `docs/promises.md` promise more than the old.
+They were untrue in one case, which was older than the fix: [bug 105](105-zeros-hide-a-segment.md). Damage to both last records is still silent, as they say.
+
 **Cost.** On a cluster of one, a write waits for two syncs in a row, and not one. A lone writer also takes one more page of log for each commit. Larger clusters pay nothing. No format changes.

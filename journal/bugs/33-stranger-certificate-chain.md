@@ -10,4 +10,6 @@
 
 **Test.** `a_long_chain_of_certificates_is_refused_unread_at_either_end` in `crates/harbor/src/net/tests.rs`. Without the fix the chain is searched, and accepted. The reproduction no longer shows.
 
+**Review.** By reading, the length is checked before any path is tried. A chain of four can still cost some work, but only on the threads of bug 51.
+
 **Cost.** An operator's own authority may have four intermediates at most. The one that `harbor init` makes has none.

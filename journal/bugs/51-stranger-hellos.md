@@ -11,4 +11,7 @@ The Redis port does the same, on one thread beside each of its loops.
 
 **Test.** `no_handshake_is_worked_out_on_the_loop` in `crates/harbor/src/net/tests.rs`. Without the fix the keys are derived on the loop's thread. So they are for `no_handshake_is_worked_out_on_a_loop` in `crates/redis/src/server/tests.rs`. The reproduction no longer shows.
 
+**Review.** A second reader sent 4,700 hellos a second to each of two real nodes, on a busy machine, and restarted the third. Commits went on, and the third was in a view after 5 s.
+By reading, a Redis handshake that times out closes its connection, and never goes on in plain text.
+
 **Cost.** Each step of a handshake passes to another thread and back. A flood that outruns those threads can still push out a new caller, but not a link that stands.

@@ -10,4 +10,6 @@
 
 **Test.** `no_forged_number_in_the_views_files_keeps_a_node_from_rest` in `crates/fuzz/src/targets/disk.rs`. Without the fix it fails with the report's very message, at the same operation and segment. The seed itself now draws other inputs, since a lone node writes other records.
 
+**Review.** A second reader ran the seed again, and 3,000 more inputs: no panic. By reading, no honest plan or recovery point is refused, since the log's start comes from an epoch that is durable.
+
 **Cost.** None known.

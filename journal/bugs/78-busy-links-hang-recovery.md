@@ -10,4 +10,6 @@
 
 **Test.** `an_unreadable_tail_is_given_up_though_reports_are_longer_than_a_packet` in `crates/sim/tests/log/recovery.rs` is the first reproduction. Without the fix view 2 never finishes its recovery.
 
+**Review.** By reading, an empty report cannot reach a root that has no plan. Only a hub that has the plan says that recovery goes on, in 86b2857 too, and each view starts afresh. A member of 86b2857 still repeats its whole report, so a mixed cluster can still show the bug.
+
 **Cost.** None known. Older builds also ignore what a report says once there is a plan.

@@ -10,4 +10,6 @@
 
 **Test.** `the_views_files_of_every_node_may_rot_in_turn` in `crates/sim/tests/log/scrub.rs`. Without the fix the cluster refuses to start. The reproduction no longer shows.
 
+**Review.** By reading, the writes alternate, an idle node wakes for them, and a torn one spoils only the older file. Nothing broke.
+
 **Cost.** Two small writes a day on each node.

@@ -10,4 +10,6 @@
 
 **Test.** `a_home_with_a_slow_disk_keeps_the_logs_of_the_others_short` in `crates/sim/tests/log/log.rs`. Without the fix one counter takes 25 segments. The reproduction no longer shows.
 
+**Review.** By reading, the hub's count is trimmed with the log, ends with the view, and can only bring a checkpoint forward. Nothing broke.
+
 **Cost.** Where all disks put several small epochs in one page, checkpoints begin earlier than they need to. A hub keeps 16 bytes for each epoch in the log.

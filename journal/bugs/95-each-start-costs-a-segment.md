@@ -10,4 +10,7 @@
 
 **Test.** `a_start_takes_no_new_segment` in `crates/sim/tests/log/log.rs`. Without the fix 30 starts take 31 segments. The reproduction no longer shows.
 
+**Review.** A second reader tore writes in resumed and recycled segments, 12,000 times on one to three nodes. `power_cuts_in_resumed_segments_lose_nothing` keeps a few of those seeds.
+Real nodes of this build and of 86b2857 took turns on the same disks, killed under load, for 414 rounds. Nothing was lost, and none reported damage.
+
 **Cost.** None known.

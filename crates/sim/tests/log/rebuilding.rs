@@ -120,3 +120,20 @@ fn trap_54_a_member_whose_outcomes_are_in_the_lost_shard_waits_and_runs_nothing_
     });
     assert_eq!(waits.count(), 1, "its outcomes are in one shard");
 }
+
+/// One epoch of 15 MB, at 125 kB a second.
+#[test]
+fn a_rebuild_waits_for_a_batch_that_takes_minutes_to_read() {
+    let mut setup = Setup::new(9).spread(3, 1).with(|settings| settings.cell_size = Some(3));
+    setup.disk.read_megabyte = ms(8000);
+    let mut story = Story::with(setup);
+    let root = story.view().root;
+    let large = (0..15).fold(txn(), |txn, n| txn.set(&format!("crate{n}"), n + 1));
+    story.commit(root, large.padded_to(1_000_000));
+    story.commit(root, txn().set("berth", 1));
+    story.run_for(ms(1000));
+    lose_shard(&mut story, 0);
+    let view = story.view().id;
+    story.happens_within(ms(600_000), |story| is_rebuilt(story) || story.view().id > view);
+    assert!(is_rebuilt(&story), "a new view begins the read again");
+}

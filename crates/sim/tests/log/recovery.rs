@@ -352,7 +352,8 @@ fn a_long_read_is_waited_for_though_each_piece_is_slow() {
 #[test]
 fn transactions_wait_for_a_long_load_of_the_log() {
     for (nodes, slow) in [(1, 1), (3, 3), (3, 2), (5, 2), (3, 1)] {
-        let mut story = Story::with(Setup::new(nodes).with(|settings| settings.limits.segment_bytes = 8 << 10));
+        let mut story =
+            Story::with(Setup::new(nodes).with(|settings| settings.limits.segment_bytes = 8 << 10));
         let all = story.nodes();
         (0..400).for_each(|n| _ = story.commit(all[0], txn().set(&format!("stack{n}"), 1).padded_to(4000)));
         cut_all_power(&mut story);

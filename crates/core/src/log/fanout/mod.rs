@@ -135,6 +135,10 @@ impl Fanout {
             (ToFanout::Counts(counts, state), _) => self.quorum.take_counts(cx, view, from, &counts, state),
             (ToFanout::Sum(durable, cluster), _) => self.quorum.take_sum(from, durable, cluster),
             (ToFanout::Busy, _) => cx.outbox.hear_of_busy_link(cx.now),
+            (ToFanout::Reading, _) => {
+                cx.outbox.hear_of_busy_link(cx.now);
+                cx.send(view.root, ToRoot::Reading);
+            }
             (ToFanout::Hello(to), stream) => {
                 // A member that this view removes has no stream, but reports and supplies fragments.
                 let sent = stream.map_or(Epoch(0), |stream| self.streams[stream].sent);

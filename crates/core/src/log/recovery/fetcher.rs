@@ -39,6 +39,10 @@ pub(super) struct Fetcher {
     /// The next repeat comes though links or disks are still busy. They may just be slow, and a new view would only begin
     /// again, so it counts as no attempt.
     may_be_slow: bool,
+    /// In a live view busy links prove nothing, but a busy disk does. Until when some member counts as reading, and how
+    /// many deadlines were missed for that since the last progress.
+    reads_until: Time,
+    slow_misses: u32,
 }
 
 impl Fetcher {
@@ -46,12 +50,16 @@ impl Fetcher {
     /// more.
     pub fn note_headway(&mut self, cx: &Context) {
         let timeout = cx.settings.timing.suspect_after;
-        let doublings = if self.is_rebuilding { 0 } else { self.misses.min(8) };
+        let doublings = if self.is_rebuilding { self.slow_misses } else { self.misses }.min(8);
         if cx.now - self.asked_at < timeout * (LONGEST_WAIT << doublings) {
             self.deadline = cx.now + timeout * 2;
         } else {
             self.may_be_slow = !self.is_rebuilding;
         }
+    }
+
+    pub fn note_reading(&mut self, cx: &Context) {
+        self.reads_until = cx.now + cx.settings.timing.suspect_after * 2;
     }
 
     /// Goes back from the tail to the epochs before it.
@@ -73,10 +81,13 @@ impl Fetcher {
         };
         if slowest > self.slowest {
             self.batches.retain(|&last| last >= slowest);
-            (self.slowest, self.attempts) = (slowest, 0);
+            (self.slowest, self.attempts, self.slow_misses) = (slowest, 0, 0);
         } else if cx.now >= self.deadline {
             cx.reached(Rare::FetchTimedOut);
             self.batches.clear();
+            if self.is_rebuilding && cx.now < self.reads_until {
+                (self.may_be_slow, self.slow_misses) = (true, self.slow_misses + 1);
+            }
             (self.misses, self.attempts) = (self.misses + 1, self.attempts + u32::from(!self.may_be_slow));
             if self.attempts >= ATTEMPTS {
                 cx.complain(Complaint::Stalled);

@@ -69,7 +69,7 @@ pub(crate) enum ToFanout {
     Counts(Vec<(Epoch, u16)>, CellState),
     /// From an aggregator: the watermark, and the sum of all cells' states.
     Sum(Epoch, CellState),
-    /// From a hub with an epoch under way: one of its links is busy. From a member: it is still reading for a fetch.
+    /// From a hub with an epoch under way: one of its links is busy. From a member: as `Reading`, in older formats.
     Busy,
     /// From a member that is new to the view, or may have missed something.
     Hello(Incarnation),
@@ -85,6 +85,8 @@ pub(crate) enum ToFanout {
     Fetch(Vec<NodeId>, Box<Fetch>),
     /// From a member, for the fetch's decoder.
     Fetched(Box<Fetched>),
+    /// From a member: it is still reading for a fetch. From `Format::FIXES` on.
+    Reading,
 }
 
 /// A write that has reached the device's cache, and is synced by the next flush that begins.
@@ -184,6 +186,8 @@ pub(crate) enum ToRoot {
     Ready,
     /// The sender has lately seen the recovery get further.
     Headway,
+    /// One of the sender's members is still reading for a fetch. From `Format::FIXES` on.
+    Reading,
 }
 
 /// What a node holds once it has sealed all earlier views.

@@ -1,0 +1,13 @@
+# 104. Transactions fail while a start loads a long log
+
+**Status:** fixed
+
+**How it showed.** After a power cut the nodes took 20 s to load their logs. Transactions failed with `Unavailable` after 8 s, though the faults had stopped.
+
+**Cause.** Only a hub's word renewed a member's lease, and there is no hub until enough nodes have loaded.
+
+**Fix.** A node whose load gets further renews its own lease, if it hears a leader, and tells that leader. While no view is live, the leader passes that on to all. A load that hangs renews nothing.
+
+**Test.** `transactions_wait_for_a_long_load_of_the_log` in `crates/sim/tests/log/recovery.rs`. Without the fix it fails with `Unavailable`. `transactions_do_not_wait_for_a_load_that_hangs` checks the other side.
+
+**Cost.** One more control message, in format 28. In format 27 a node waits only for its own load. A single read must still end within a lease.
