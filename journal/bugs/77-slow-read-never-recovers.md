@@ -7,7 +7,7 @@
 **Cause.** A member that was reading made no headway that anyone could see. The root gave up after three timeouts, and each new view began the read again.
 
 **Fix.** The log is read in pieces of 256 KiB. While a fetch waits and pieces keep coming, the member tells its hub that it is busy, and the root waits as it does for a busy link. A disk that hangs finishes no piece, so it holds up nothing for longer than before.
-It goes on saying so for twice as long as the last piece took. So only a fetch's first piece has a limit, of about six timeouts, which is also when a disk counts as hung.
+It goes on saying so for twice as long as the last piece took. So a piece may take about six timeouts, which is also when a disk counts as hung.
 In a live view busy links prove nothing. So from format 28 on the root hears that it is a disk, and a rebuild then waits twice as long after each repeat.
 A node that is not caught up walked its whole log after each disk operation. It now remembers the answer (`log/coverage.rs`).
 
