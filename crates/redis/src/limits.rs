@@ -70,10 +70,8 @@ pub const SCRIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
 pub const PLACEHOLDER_LEASE: Duration = Duration::from_secs(600);
 /// The placeholders that a node's read-only users may leave at once, and again in each lease. Beyond that they wait.
 pub const READ_ONLY_PLACEHOLDER_BYTES: usize = 16 * MIB;
-/// How long a `WATCH` turn waits for its client in one attempt...
+/// How long a `WATCH` turn waits for its client, in one attempt and at a stretch...
 pub const TURN_WAIT: Duration = Duration::from_millis(500);
-/// ...or twice as long as an attempt that failed has taken, up to this, which is within a body's time...
-pub const LONGEST_TURN_WAIT: Duration = Duration::from_secs(4);
 /// ...and for that client's commands on other keys, whose commits may be slow through no fault of its own.
 pub const TURN_WAIT_ASIDE: Duration = Duration::from_secs(2);
 /// The keys that one connection watches.

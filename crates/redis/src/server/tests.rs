@@ -3,6 +3,7 @@
 use super::*;
 use std::io::Read;
 use std::sync::Barrier;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 const MIB: usize = 1 << 20;
 
@@ -45,6 +46,22 @@ fn requests_and_replies_that_find_no_room_wait_for_it() {
         let mut reply = vec![0; bulk(12 * MIB).len()];
         stream.read_exact(&mut reply).expect("the connection was reset");
         assert!(reply == bulk(12 * MIB));
+    });
+}
+
+#[test]
+fn clients_that_send_all_before_they_read_do_not_wait_for_each_other() {
+    harbor_known_bugs::expect_failure(52, "were reset", || {
+        let (all, resets) = (Barrier::new(3), AtomicUsize::new(0));
+        let request = [b"*2\r\n$4\r\nECHO\r\n", &bulk(MIB)[..]].concat();
+        // There is room for the replies of any one.
+        converse(3, 80 * MIB, |mut stream, _| {
+            all.wait();
+            let sent = (0..60).try_for_each(|_| stream.write_all(&request));
+            let read = sent.and_then(|()| stream.read_exact(&mut vec![0; 60 * bulk(MIB).len()]));
+            resets.fetch_add(read.is_err().into(), SeqCst);
+        });
+        assert_eq!(resets.into_inner(), 0, "connections were reset");
     });
 }
 

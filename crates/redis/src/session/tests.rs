@@ -101,3 +101,47 @@ fn a_read_only_user_s_placeholders_are_rationed() {
     service.quota.reserve(now(), 1 << 40);
     assert_eq!(say(&mut viewer, "WATCH there"), "+OK\r\n");
 }
+
+#[test]
+fn read_only_users_take_their_turns_one_at_a_time() {
+    let (harbor, _dir) = node();
+    let service = Service::new(&harbor);
+    let mut viewers = [Session::new(&service), Session::new(&service)];
+    for viewer in &mut viewers {
+        viewer.user = Some(("viewer".into(), Role::ReadOnly));
+        say(viewer, "WATCH hot");
+    }
+    say(&mut Session::new(&service), "SET hot 1");
+    for viewer in &mut viewers {
+        assert_eq!(["MULTI", "EXEC"].map(|line| say(viewer, line))[1], "*-1\r\n");
+    }
+    let began = Instant::now();
+    viewers.iter_mut().for_each(|viewer| drop(say(viewer, "WATCH hot")));
+    assert!(began.elapsed() >= 2 * limits::TURN_WAIT, "writers had no time between two turns");
+}
+
+#[test]
+fn a_list_of_keys_is_charged_for_until_there_is_room_for_it() {
+    struct Full(Arc<Service>, Vec<u8>, usize);
+    impl io::Write for Full {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.1.write(bytes)
+        }
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    impl Output for Full {
+        async fn has_room(&mut self) -> io::Result<()> {
+            self.2 = self.2.max(limits::SHARED_BODY_BYTES - self.0.budget.available_permits());
+            Ok(())
+        }
+    }
+    let (harbor, _dir) = node();
+    let service = Service::new(&harbor);
+    let (mut session, mut out) = (Session::new(&service), Full(service.clone(), Vec::new(), 0));
+    (0..4).for_each(|number| drop(say(&mut session, &format!("SET {number}{} 1", "k".repeat(500_000)))));
+    _ = block_on(session.receive(b"KEYS *\r\n", &mut out)).unwrap();
+    let Full(_, reply, charged) = out;
+    assert!(charged > reply.len() / 2, "{charged} bytes are charged for {}", reply.len());
+}
