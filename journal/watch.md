@@ -85,8 +85,12 @@ A client that timed out left its turn in the wait queue, and joined again at the
 
 Ending a dead turn at once did not help: its objects must still travel to it. Now timeouts cost a loop little. But every wait is longer than before, by the second epoch in each turn.
 
-The 500 ms were at first for a whole loop, and for every client. Now they are for each attempt that the turn itself lost ([bug 69](bugs/69-watch-loop-on-large-collection.md)),
-and a slow client that comes back gets more ([bug 70](bugs/70-watch-loops-lose-for-ever.md)).
+The 500 ms were at first for a whole loop. Now an attempt that the turn itself lost does not count against the next ([bug 69](bugs/69-watch-loop-on-large-collection.md)).
+But one run of the body never waits for longer, and others get in between two runs.
+
+**A slower client cannot have a bound.** Its `EXEC` succeeds only if no write commits between its `WATCH` and that `EXEC`. A writer that comes just after the `WATCH` must therefore wait
+for as long as the client thinks. So either writers wait for over 500 ms, or a client that thinks for longer may lose every time. We keep the 500 ms.
+Turns that grew to 4 s were tried, and [taken out again](bugs/70-watch-loops-lose-for-ever.md).
 
 ### An `EXEC` that is sent again
 `TRYAGAIN` ended the attempt, and our own advice was to send the command again: the block then ran unguarded. Answering nil would have hidden the outage, and is no answer to `UNKNOWN`.

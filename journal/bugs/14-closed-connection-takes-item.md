@@ -13,4 +13,7 @@ A connection can still break between a pop's commit and its reply, as in Redis. 
 **Test.** `nor_does_one_that_has_sent_more_than_the_sockets_hold` in `crates/redis/tests/redis/blocking.rs`. Without the fix the pop goes on waiting.
 `all_that_is_sent_while_a_pop_waits_runs_after_it` is its control. Neither reproduction shows now.
 
+**Review.** Run over TLS, with up to 30 MB behind the pop. A closed client took nothing, and its commands did not run. A live one got every reply, in order.
+To close a live client breaks the promise that overload refuses nobody. That is counted under [bug 52](52-overload-resets-connections.md).
+
 **Cost.** A live client that sends over 64 MiB behind a pop that waits is closed, where it was held back. While the node's buffers are full, 128 KiB is enough for that.

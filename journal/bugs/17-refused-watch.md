@@ -10,4 +10,6 @@
 
 **Test.** `no_block_runs_after_a_watch_that_was_refused_for_any_reason` in `crates/redis/tests/redis/watch.rs`. Without the fix the block runs. The reproduction no longer shows.
 
+**Review.** Read only: a refusal behind a pipelined `EXEC`, before a good `WATCH`, and after `TRYAGAIN`. No block runs unguarded.
+
 **Cost.** None known.

@@ -13,4 +13,6 @@ Beyond that a `WATCH` of a missing key waits its turn (`crates/redis/src/quota.r
 `a_read_only_user_s_placeholders_are_rationed` in `crates/redis/src/session/tests.rs` tests the bound. Neither reproduction shows now.
 `each_role_may_do_only_its_share` had to change. It demanded that a `WATCH` of a missing key leave nothing. It now demands that of all else, and then exactly one placeholder.
 
+**Review.** Read only: the quota inside a turn, and when a body is run again. No way round it was found. A `WATCH` that waits for the quota does not notice that its client has gone, and keeps its connection until then.
+
 **Cost.** Such a `WATCH` is now a write: it costs a sync, and is refused at the memory limit. Read-only users can hold about 32 MiB of placeholders through each node, and one of them can make the others wait.

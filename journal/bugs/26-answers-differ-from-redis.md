@@ -27,5 +27,8 @@ The other is a pop by the library, and not by Redis, that leaves one item with n
 `random_members_come_evenly_after_most_were_scanned_and_removed` in `crates/redis/tests/redis/large.rs`. Each failed without its fix. The reproduction no longer shows.
 A test in `scripts.rs` demanded that `collectgarbage` and `gcinfo` be absent. `a_script_cannot_steer_the_collector` takes that part's place.
 
+**Review.** Run beside a real Redis, with random input: 77,000 texts for `cjson.decode`, 16,000 commands by name among mixed scores, 3,500 on members that share 128 KiB, and 5,900 on lists under a long key. No answer differed.
+In format 27 the tie and the pop were refused, and the old release then read all that the new one had stored.
+
 **Cost.** Format 28 has cut separators, a list with one empty end, and two more kinds of reply in receipts. Until a cluster is upgraded, the first two are refused as before, and those replies are plain strings.
 `BYLEX` reads a set with many scores up to its bounds. A search of a long list, and a random draw, take more trips. None of that was measured.

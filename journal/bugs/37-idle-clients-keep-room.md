@@ -11,4 +11,6 @@
 **Test.** `a_pop_that_waited_for_room_gives_it_back_when_it_waits_for_an_item` and `a_write_that_ends_a_turn_gives_back_the_room_for_its_reply` in `crates/redis/src/session/tests.rs`.
 Without the fix the room never comes back. None of the three reproductions shows now.
 
+**Review.** Read only: each way in which a pop sleeps, or a turn ends, with room in hand. Nothing was found.
+
 **Cost.** A pop may have to wait for room again each time that it is woken.

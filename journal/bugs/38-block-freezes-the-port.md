@@ -10,4 +10,6 @@
 
 **Test.** `a_block_guesses_at_only_so_many_parts` in `crates/redis/src/session/tests.rs`. Without the fix it counts 12,800 parts. Neither reproduction shows now.
 
+**Review.** Read only: the bound is checked for each key, so one command can pass it only by its own guesses. Nothing was found.
+
 **Cost.** A block that needs more parts than that takes more trips.

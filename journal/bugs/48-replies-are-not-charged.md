@@ -11,4 +11,7 @@
 **Test.** `replies_that_need_no_transaction_do_not_pile_up` in `crates/redis/src/session/tests.rs`, and `a_reply_that_is_partly_read_is_charged_for_all_its_buffer` in `crates/redis/src/server/tests.rs`.
 Both failed without the fix. Neither reproduction shows now.
 
+**Review.** By reading, the fix of bug 52 let the reply of a `KEYS` or `SCAN` wait for room with nothing charged for it: up to 64 MiB on each connection.
+It now counts against the budget of transactions, and starts over if that has no room. `a_list_of_keys_is_charged_for_until_there_is_room_for_it` in `crates/redis/src/session/tests.rs` failed before.
+
 **Cost.** A buffer that drains is copied now and then, and the node's buffers count as full sooner.

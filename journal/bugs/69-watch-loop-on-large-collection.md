@@ -7,12 +7,14 @@
 **Cause.** A turn claims keys, and not their parts. To fetch a part it must let go, and a writer then takes the mark. So the loop needs several attempts.
 All of them shared one allowance of 500 ms, and the connection was then barred from turns.
 
-**Tried.** The starving is fixed. An attempt that the turn itself lost renews the allowance, once in each run. So the loop has the library's bound of 8.
+**Tried.** The starving is fixed. After an attempt that the turn itself lost, only the waits of the run that holds the keys count, and the 8 free replies begin again. So the loop has the library's bound of 8.
 "At most once" is not mended, and nothing has been tried for it. Claiming the parts that the failed attempt used would help only a loop that reads the same fields each time.
 A whole fix needs a turn that keeps a collection's root while it fetches parts. That is safe from deadlock only if nobody holds a part without its root.
 
 **Test.** `attempts_that_the_turn_loses_do_not_use_up_the_client_s_time` in `crates/redis/tests/redis/watch_bound.rs` lost 9 times without the fix, and its reproduction no longer shows.
 `a_loop_on_one_large_collection_fails_at_most_once`, beside it, is expected to fail. Its reproduction still shows.
+
+**Review.** By reading, the first fix let one run wait for twice 500 ms with nobody let in. Now it keeps its own waits. The reproductions were run again after that.
 
 **Cost.** One loop may hold its keys for its allowance in each of up to 8 attempts.
 

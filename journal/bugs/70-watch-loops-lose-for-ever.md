@@ -6,13 +6,20 @@
 
 **Cause.** A turn's allowance never grew. Read-only users got no turns. And a write must commit before its reply, which ends the turn.
 
-**Tried.** The first two are fixed. A client whose `EXEC` fails earns twice the time that its attempt took, up to 4 s. One that never comes back earns nothing. Read-only users take turns like anybody else.
+**Tried.** The first two are fixed. Each attempt has 500 ms of its own, as for [bug 69](69-watch-loop-on-large-collection.md), and the library's sixth retry lets nobody in.
+A read-only user whose own `EXEC` has failed gets a turn. On each node such turns go one at a time, with a pause between.
+A client that thinks for over 500 ms [cannot have a bound](../watch.md#a-turn-must-end) while writers are promised theirs.
 Nothing has been tried for the third. `commit_retaining` would keep the turn, but if the run is lost meanwhile, the next cannot tell whether the write was applied.
 It would need a receipt in the same record, under a key that the turn holds from its start.
 
-**Test.** `a_client_that_thinks_for_long_gets_a_longer_turn` and `a_read_only_user_gets_a_turn` in `crates/redis/tests/redis/watch_bound.rs` each lost 9 times without the fix.
+**Test.** `a_client_may_think_for_longer_than_a_first_turn_lasts` and `a_read_only_user_gets_a_turn` in `crates/redis/tests/redis/watch_bound.rs` each lost 9 times without the fix.
 `a_loop_may_write_before_its_multi_what_its_block_uses`, beside them, is expected to fail. The reproduction still shows, for that loop alone.
 
-**Cost.** Once a slow client's turn has been revoked twice, writers wait for it for up to 4 s, where it was 500 ms. A read-only user can now make writers wait too.
+**Review.** The first fix let a turn grow to 4 s, and gave turns to read-only users like anybody else. Both were run against a writer. One slow client kept it out for 1.8 s at a time, and 20 read-only ones cut it to 60 writes, from 833.
+The longer turns are taken out, and read-only users' turns are rationed. The writer then waited 0.52 s at most, beside a client that thought for 450 ms.
+`no_client_earns_a_turn_that_keeps_a_writer_out_for_long` in `watch_bound.rs`, and `read_only_users_take_their_turns_one_at_a_time` in `crates/redis/src/session/tests.rs`, both failed before.
+
+**Cost.** A read-only user can now make writers wait too, for one turn at a time on each node. If many such loops lose at once, they wait in line, which can take long.
 
 **Known issue.** A `WATCH` loop may lose for ever on a busy key if, between `WATCH` and `MULTI`, it writes a key that its block uses too. Make that write before the `WATCH`, or inside the block.
+So may one that takes over 500 ms for an attempt, or a read-only user's that retries on another connection.
