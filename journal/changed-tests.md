@@ -98,3 +98,8 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 |---|---|---|
 | `one_device`, in the log's `shared_flushes.rs` | The disk's model has two more fields, which it leaves at zero | As strict |
 | Random runs: stalled reads (bug 1) | A third of the runs stall reads, from draws of their own, and false damage fails a run | Stricter |
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `each_role_may_do_only_its_share` | A read-only user's `WATCH` of a missing key now leaves a placeholder (bug 18) | As strict, by reading. Every refusal is still there, and both counts of objects are exact. Another test bounds the placeholders |
+| `the_published_attacks_on_lua_fail` | `collectgarbage` and `gcinfo` exist now (bug 26) | As strict, by reading. Every attack is still there, and `a_script_cannot_steer_the_collector` fails if stopping or forcing the collector works |
