@@ -15,13 +15,13 @@ use std::time::Duration;
 
 impl LocalMember {
     pub fn body_begins(&mut self, cx: &mut Context, id: RunId) -> bool {
-        while self.threadless.first().is_some_and(|&older| older <= id.txn) {
-            self.threadless.pop_first();
-        }
+        self.threadless.remove(&id.txn);
         let Some(run) = self.run(id) else { return false };
         if matches!(run.state, RunState::Overdue) {
             // The body has not been called, so this is no retry.
-            self.txn(id.txn).abandon_run(cx);
+            let txn = self.txn(id.txn);
+            txn.abandon_run(cx);
+            txn.has_met_thread = true;
             self.proceed(cx, id.txn);
             return false;
         }
@@ -36,9 +36,13 @@ impl LocalMember {
         }
     }
 
+    /// The priority token outlasts a revocation. So a holder that has outstayed even the longest turn pays by the wall
+    /// clock, or one that is kept from running would shut its rivals out for ever.
     pub fn charge_body(&mut self, cx: &Context, id: RunId, span: Duration) {
+        let has_outstayed =
+            self.txns.get(&id.txn).is_some_and(|txn| txn.uses_token && matches!(txn.hold, Hold::Nothing));
         if let Some(run) = self.run(id) {
-            run.charge(cx, span);
+            if has_outstayed { run.book_time(cx) } else { run.charge(cx, span) }
         }
     }
 
@@ -51,10 +55,11 @@ impl LocalMember {
     }
 
     /// For a run that has just been given its objects. Threads take the oldest first, so that one keeps what it has.
+    /// But the driver may let some wait for longer, so one that a thread has come to does not stand aside again.
     pub(super) fn stand_aside_if_far_from_a_thread(&mut self, cx: &mut Context, id: TxnId) {
         let is_behind = self.threadless.first().is_some_and(|&oldest| oldest < id);
         let txn = self.txn(id);
-        let is_new = txn.run.as_ref().is_some_and(|run| !run.has_begun);
+        let is_new = !txn.has_met_thread && txn.run.as_ref().is_some_and(|run| !run.has_begun);
         if is_behind && is_new && !txn.uses_token && matches!(&txn.hold, Hold::Turn(turn) if turn.hot) {
             self.stand_aside(cx, id);
         }

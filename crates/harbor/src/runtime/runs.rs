@@ -55,8 +55,11 @@ pub(super) struct Running {
 #[derive(Default)]
 pub(super) struct Account {
     computed: Duration,
-    /// When its thread was last looked at, or took it up.
-    pub looked_at: Time,
+    /// When it was last charged, or its thread took it up.
+    pub charged_at: Time,
+    /// For how long it has had a thread for free since that was last looked at. Pauses do not reset it, or a body that
+    /// pauses often would never be looked at.
+    pub unseen: Duration,
 }
 
 /// What a worker needs to start a run, or to resume it.

@@ -121,23 +121,22 @@ impl Driver {
         self.runs.running(run)?;
         self.guarded(|driver| driver.node_mut().body_begins(now, run)).filter(|&goes_on| goes_on)?;
         let Open { submission, running: Some(running), .. } = self.runs.open_with(run)? else { return None };
-        running.account.looked_at = now;
+        running.account.charged_at = now;
         let starts = running.worker.replace(worker).is_none();
         let start = starts.then(|| (submission.body.clone(), running.handle.clone()));
         Some(Task { start, objects: std::mem::take(&mut running.objects) })
     }
 
     pub(super) fn note_progress(&mut self, now: Time, run: RunId, progress: Progress<Returned>) {
+        self.charge_paused_body(now, run, matches!(progress, Progress::Paused(Pause::Waker)));
         let Some(open) = self.runs.open_with(run) else { return self.workers.dispose(progress) };
         if run.is_hosted() {
             return self.end_hosted(now, run, progress);
         }
         let running = open.running.as_mut().expect("it has this run");
-        let computed = running.account.settle(running.handle.processor_time());
         let excused =
             if open.submission.ignores_memory_limit { usize::MAX } else { running.handle.bookkeeping() };
         let step = match progress {
-            // The node goes by the wall clock here, so no body can block unseen between endless short pauses.
             Progress::Paused(Pause::Waker) => {
                 running.waits_for_waker = true;
                 if running.woken {
@@ -165,7 +164,6 @@ impl Driver {
             self.node_mut().excuse_growth(run, excused);
         }
         let waits = matches!(step, Step::Wait { .. });
-        self.node.charge_body(now, run, computed);
         self.guarded(|driver| driver.node_mut().body_stepped(now, run, step));
         if waits {
             self.note_wait(now, run.txn);

@@ -8,13 +8,21 @@ use std::cell::Cell;
 use std::io::Write;
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, RwLock, mpsc};
+use std::sync::{Arc, Mutex, RwLock, mpsc};
 use std::time::{Duration, Instant};
 
 fn compute_for(span: Duration) {
     let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let end = used() + span;
     while used() < end {}
+}
+
+fn yield_once() -> impl Future<Output = ()> {
+    let mut has_yielded = false;
+    std::future::poll_fn(move |context| {
+        context.waker().wake_by_ref();
+        if std::mem::replace(&mut has_yielded, true) { ().into() } else { std::task::Poll::Pending }
+    })
 }
 
 #[test]
@@ -42,17 +50,104 @@ fn a_body_is_charged_for_computing_and_for_sleeping_in_steps_however_short() {
         |tx, number| tx.get_raw(number.to_string()).map(|_| compute_for(Duration::from_millis(1))),
         |tx, _| {
             std::thread::sleep(Duration::from_millis(1));
-            let mut has_yielded = false;
-            tx.block_on(std::future::poll_fn(|context| {
-                context.waker().wake_by_ref();
-                if std::mem::replace(&mut has_yielded, true) { ().into() } else { std::task::Poll::Pending }
-            }))
+            tx.block_on(yield_once())
         },
     ];
     for step in steps {
         let result = cluster.nodes[0].atomically(move |tx| (0..).try_for_each(|number| step(tx, number)));
         assert!(matches!(result, Err(Error::Failed(Failure::TimeLimit))), "{result:?}");
     }
+}
+
+#[test]
+fn a_body_is_charged_for_naps_between_its_discoveries() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(200.0));
+    let result = cluster.nodes[0].atomically(|tx| {
+        (0..500).try_for_each(|number| {
+            std::thread::sleep(Duration::from_millis(20));
+            tx.get_raw(number.to_string()).map(drop)
+        })
+    });
+    assert!(matches!(result, Err(Error::Failed(Failure::TimeLimit))), "{result:?}");
+}
+
+#[test]
+fn a_body_is_charged_for_its_work_between_wakings_on_a_node_that_polls_often() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(400.0));
+    let node = &cluster.nodes[0];
+    let body = |tx: &mut Tx| {
+        for _ in 0..60 {
+            compute_for(Duration::from_millis(20));
+            tx.block_on(yield_once())?;
+        }
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        let busy = scope.spawn(|| node.atomically(body));
+        while !busy.is_finished() {
+            _ = node.atomically(|_| Ok(()));
+        }
+        let result = busy.join().unwrap();
+        assert!(matches!(result, Err(Error::Failed(Failure::TimeLimit))), "{result:?}");
+    });
+}
+
+#[test]
+fn a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever() {
+    // One for each run.
+    static GILS: [Mutex<()>; 10] = [const { Mutex::new(()) }; 10];
+    let range = GILS.as_ptr_range();
+    harbor::internal::locate_interpreter_lock(range.start.addr()..range.end.addr());
+    let cluster = Cluster::start(1, |config, _| {
+        (config.settings.turn_deadline_ms, config.settings.body_limit_ms) = (Some(50.0), Some(200.0));
+    });
+    let (node, runs, (began, beginnings)) = (&cluster.nodes[0], AtomicUsize::new(0), mpsc::channel());
+    let held = Vec::from_iter(GILS.iter().map(|gil| gil.lock().unwrap()));
+    let _starved = node.transaction().writes(["berth"]).run_async(move |tx| {
+        let gil = &GILS[runs.fetch_add(1, SeqCst)];
+        began.send(()).unwrap();
+        drop(gil.lock());
+        add(tx, "berth", 1)
+    });
+    // Each run lasts until a rival has changed what it read.
+    for (_gil, ()) in held.into_iter().zip(beginnings) {
+        let rival = node.transaction().writes(["berth"]).deadline(Instant::now() + TIMEOUT);
+        rival.run(|tx| add(tx, "berth", 1)).expect("the rival was shut out");
+    }
+}
+
+#[test]
+fn scripts_that_wait_for_their_ration_keep_no_hot_object_from_others() {
+    const SCRIPTS: u64 = 100;
+    let cluster = Cluster::start(3, |config, _| config.settings.body_limit_ms = Some(600_000.0));
+    let (node, other, gate) = (&cluster.nodes[2], &cluster.nodes[1], Arc::new(RwLock::new(())));
+    let (closed, blocked) = (gate.write().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let block = |_| {
+        let (gate, blocked) = (gate.clone(), blocked.clone());
+        node.transaction().rationed().run_async(move |_| {
+            blocked.fetch_add(1, SeqCst);
+            drop(gate.read());
+            Ok(0)
+        })
+    };
+    let mut pending = Vec::from_iter((0..24).map(block));
+    eventually(|| blocked.load(SeqCst) == 24);
+    let revocations = || cluster.nodes.iter().map(|node| node.internal().counters().revocations).sum::<u64>();
+    let book = |node: &Harbor| node.transaction().writes(["berth"]).run(|tx| add(tx, "berth", 1)).unwrap();
+    let script = |_| node.transaction().rationed().writes(["berth"]).run_async(|tx| add(tx, "berth", 1));
+    let before = revocations();
+    pending.extend((0..SCRIPTS).map(script));
+    std::thread::scope(|scope| {
+        let rivals = [node, other].map(|node| scope.spawn(move || (0..5).for_each(|_| _ = book(node))));
+        // Plain bodies, which pass the scripts.
+        while !rivals.iter().all(|rival| rival.is_finished()) {
+            node.atomically(|_| Ok(())).unwrap();
+        }
+    });
+    let revoked = revocations() - before;
+    drop(closed);
+    pending.into_iter().for_each(|pending| _ = pending.wait().unwrap());
+    assert!(revoked < SCRIPTS / 2, "{revoked} turns were kept until they were revoked");
 }
 
 #[test]

@@ -162,10 +162,11 @@ fn waiters_hold_no_place_and_do_not_delay_a_shutdown() {
 #[test]
 fn a_procedure_with_a_token_waits_like_a_closure() {
     const TAKE: Procedure<String, i64> = Procedure::new("take");
-    let cluster = Cluster::start(3, |_, _| {});
+    // With fewer, no call would move to the hub.
+    let cluster = Cluster::start(5, |_, _| {});
     cluster.nodes.iter().for_each(|node| node.register(TAKE, |tx, key| take(tx, &key)).unwrap());
     let call = |number: usize| {
-        let transaction = cluster.nodes[number % 3].transaction().writes(["jobs"]);
+        let transaction = cluster.nodes[number % 5].transaction().writes(["jobs"]);
         transaction.token([number as u8 / 2]).call_async(TAKE, &"jobs".to_owned())
     };
     let pending = Vec::from_iter((0..40).map(call));
