@@ -158,7 +158,7 @@ A retry is a run beyond the first, or a turn taken away. Once failures stop ther
 
 1. **A handoff fell** with the turn before it. Only a first try takes handoffs, so this happens once at most.
 2. **The turn was revoked.** Each revocation earns a longer deadline. The third deadline, and every one from the fifth retry on,
-   outlasts the body's time limit and its longest wait for a thread, so the body ends, fails or stands aside first. Only one that [waits anew after each confirmation](bugs/60-confirming-body-is-retried-without-end.md) can outlast that.
+   outlasts the body's time limit and its longest wait for a thread, so the body ends, fails or stands aside first. Only one that [waits anew after each confirmation](bugs/60-confirming-body-is-retried-without-end.md) can outlast that, or one that is [kept from its core](running-bodies.md#what-a-body-is-charged).
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
 4. **A long body held up its thread**, while it was suspended there. [It starts over](running-bodies.md#a-run-cannot-change-threads), and at its sixth retry takes the token, and a thread to itself.
 5. **It waited for its member's [budget](large-values.md)**, and lost its run meanwhile. It then keeps its share, so this happens once at most.

@@ -83,19 +83,20 @@ The simulator had endless threads, which is why it saw none of this. It now shar
 in 933, and stood aside in 362. With the old rules planted (`WaitOnThreads`), seed 0 fails.
 
 A node that is short of threads would keep a hot object for one whole turn after another. So while a run has waited over 100 ms for its first thread, each younger one that is granted a hot turn stands aside at once.
-The oldest keeps its objects, so that a thread which comes free has something to run. And a run that is resumed on a busy thread counts as having waited since that thread's job began.
+The oldest keeps its objects, so that a thread which comes free has something to run. So does one that a thread has come to already, for it may have passed an older script (see below). And a run that is resumed on a busy thread counts as having waited since that thread's job began.
 
 Scripts come from clients, and each may keep a thread until it has had a second of processor time. So they are *rationed*: none starts while 24 have threads.
 
 ## Threads that are stuck
 Nothing can stop a body that was given up and goes on. Its worker leaves the pool of 32, and another may be started. That is done for 256 at most, as each keeps its memory and perhaps a core.
-Once the pool too is stuck, the node fails `/health` and `/ready`. It holds no hot object from the others meanwhile.
+Once the pool too is stuck, in such bodies or in callbacks that have lasted for 5 s, the node fails `/health` and `/ready`. It holds no hot object from the others meanwhile.
 
 ## What a body is charged
 By the wall clock, 32 bodies that share one core or one GIL each pay for all, and all fail together. So the driver tells the node what to charge (`runtime/charging.rs`).
 
 - **Computing** is measured by the thread's processor clock, while the body's own code runs. A script's second is counted by the same stopwatch, and by nothing else.
 - **Blocking** is sampled, 10 to 25 times a second. If `/proc` shows the thread asleep, the body pays for the time since the last look. A thread that waits for a core is not asleep.
+  Short stretches between a body's pauses add up toward the next look. One of under 2 ms may escape, since the thread that would look is then the body's own.
 - **A wait for the GIL** is a sleep on an address inside CPython's `_PyRuntime`, and `/proc` shows that address. It is not charged.
 - Without `/proc`, a body that is found running at a look pays by the wall clock. So do waits for the GIL where the C library is not a 64-bit glibc.
 
@@ -106,6 +107,7 @@ By the wall clock, 32 bodies that share one core or one GIL each pay for all, an
 | Start no body while those that run are short of a core | Then one endless script on a busy machine stops every short command |
 
 A turn is still timed by the wall clock. A body that is starved of a core for longer than the longest turn loses that turn, and runs again if what it read has changed.
+The priority token outlasts a turn. So from then on its holder pays by the wall clock, or one that waited for a GIL that is never released would freeze its keys on every node.
 
 ## What it costs the user
 A body must hold no lock across a call on its `Tx`, and the compiler cannot say so. Another body on that thread may want the lock, and then both are stuck for good.

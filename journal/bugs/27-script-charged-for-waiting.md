@@ -10,4 +10,6 @@
 
 **Test.** `a_script_is_not_charged_while_it_waits_for_the_parts_of_a_collection` in `crates/redis/tests/redis/script_time.rs`. Without the fix it gets that error. Neither reproduction shows any more.
 
+**Review.** Read, and its test run. A script's only clock is its run's stopwatch, which stands during every step. Nothing was found.
+
 **Cost.** Each script reads its thread's processor clock, which is a system call.

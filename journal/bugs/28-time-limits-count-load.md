@@ -11,4 +11,10 @@
 **Test.** `a_body_is_not_charged_while_it_waits_for_a_core` in `crates/harbor/tests/library/threads.rs`, `a_script_is_not_charged_while_it_waits_for_a_core` in `crates/redis/tests/redis/script_time.rs`, and `test_a_body_is_not_charged_while_it_waits_for_the_gil` in `python/tests/test_bodies.py`.
 Each meets the time limit without the fix. Tests beside them show that a body that spins, sleeps or blocks is still given up. None of the three reproductions shows any more.
 
+**Review.** Run. The fix had opened three holes, which are now mended. Each has a test in `crates/harbor/tests/library/threads.rs` that was seen to fail.
+A body that slept for 20 ms between discoveries was never looked at, and ran for 50 times its limit (`a_body_is_charged_for_naps_between_its_discoveries`).
+On a node that polls often, what a body computed between calls of `block_on` was dropped (`a_body_is_charged_for_its_work_between_wakings_on_a_node_that_polls_often`).
+And a holder of the priority token that waited for the GIL shut its rivals out for as long as that took (`a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever`). It now pays by the wall clock once its turn of 12 s is over.
+A body that was starved in each run reached the token at its sixth retry, so the bound of 8 stands. Sleeps of under 2 ms between discoveries may still go uncharged: 20 s at most, for 10,000 objects. A machine without `/proc` was not tried.
+
 **Cost.** Two system calls for each step of a body, and one or two reads of `/proc` for each look at a long one. That was not measured. On a busy machine an endless body or script keeps its thread for longer: until it has had its whole limit.

@@ -10,4 +10,6 @@
 
 **Test.** `each_eval_keeps_its_script_for_a_day` in `crates/redis/tests/redis/script_time.rs`. Without the fix the script keeps its old expiry. The reproduction no longer shows.
 
+**Review.** Run: a script that raises an error is kept too, as in Redis. The renewal was read. Nothing was found.
+
 **Cost.** A script that is sent only once takes memory for two days. One in use is written once a day.

@@ -10,4 +10,6 @@
 
 **Test.** `a_node_hears_and_answers_while_each_poller_in_turn_is_lost_to_a_slow_body` in `crates/harbor/tests/library/threads.rs`. Without the fix the node is deaf until its 8,000 bodies have run out. The reproduction no longer shows.
 
+**Review.** Read, and its test run: the order of jobs across takeovers, and a takeover as the node stops. Nothing was found.
+
 **Cost.** One more system call and one more poll at each takeover.

@@ -12,4 +12,7 @@ Such a call can still end one hub besides its caller, as [the promises](../../do
 **Test.** `a_hub_runs_calls_only_while_the_cluster_can_lose_both_it_and_their_caller` and `a_call_that_fails_as_its_hub_dies_is_not_offered_to_the_next_when_it_is_sent_again` in `crates/sim/tests/procedures.rs`. Without the fix, each sees a hub run the call. The reproduction no longer shows.
 Four tests in `crates/harbor/tests/library/procedures.rs` need a hub that runs calls. They now start five nodes in place of three, and are otherwise as they were.
 
+**Review.** Read, and the tests run. Random runs still host calls, send them home and find their results in the log (seeds 0 to 99).
+`a_procedure_with_a_token_waits_like_a_closure` had three nodes, and so no longer reached a hub. It has five now.
+
 **Cost.** Speed. Calls never move in a cluster of four or fewer, nor in one of five or six with a member down. They are then as fast as closures. After a failover, a member whose calls missed their deadlines runs that procedure itself for a minute.

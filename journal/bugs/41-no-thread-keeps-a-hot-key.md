@@ -10,4 +10,7 @@
 
 **Test.** `a_member_with_no_free_thread_keeps_no_hot_object_from_others` and `runs_that_are_suspended_on_a_stuck_thread_do_not_each_hold_up_their_object` in `crates/sim/tests/threads.rs`. Without the fix, the other node waits 44 s in the first, and the runs over 2 s in the second. The reproduction no longer shows, with stuck bodies or with legal ones.
 
+**Review.** Run. [The ration of scripts](43-script-result-takes-threads.md) brought the bug back. Each plain body that began made the member forget that older scripts waited, and so 93 of 100 scripts kept a hot key until their turns were revoked.
+A run is now forgotten only when a thread comes to it. `scripts_that_wait_for_their_ration_keep_no_hot_object_from_others` in `crates/harbor/tests/library/threads.rs` failed before that.
+
 **Cost.** On a node that is short of threads, a transaction on a hot key may ask for its turn several times. That is no retry.

@@ -10,4 +10,7 @@
 
 **Test.** `bodies_that_were_given_up_leave_the_pool_and_a_node_that_has_too_many_says_so` in `crates/harbor/tests/library/threads.rs`. Without the fix a plain write finds no thread in 60 s. The reproduction no longer shows.
 
+**Review.** Run. Callbacks that block for ever stopped a node too, and it still passed `/health`. They now count as stuck after 5 s, and the same test, which failed for that, shows it.
+Their workers are not replaced: such a node needs a restart, and says so.
+
 **Cost.** A node may have 256 more threads. Those that compute for ever take their share of the cores.

@@ -12,4 +12,7 @@ And no script starts while 24 have threads, so that plain commands go on. A scri
 **Test.** `making_the_reply_counts_toward_the_time_limit` in `crates/redis/tests/redis/script_time.rs`. Without the fix only the body's limit answers, and the thread goes on. In the reproduction the `SET` is now answered in 0.1 s. But its 48 scripts share two cores, and each now gets its whole second ([bug 28](28-time-limits-count-load.md)). So its wait of 10 s for the first one's error can run out, and was made longer in a copy.
 `endless_scripts_leave_threads_to_plain_commands` is beside it. Without the ration, a `SET` waits until a script has ended.
 
+**Review.** Run, on two cores: 64 endless scripts inside `WATCH` and `MULTI`, and 64 that first paused for 20 undeclared keys. At most 26 threads ran, and a `SET` took 0.24 s at most.
+A script that resumes is not rationed, so better timing might take more threads. The ration also brought back [bug 41](41-no-thread-keeps-a-hot-key.md), which is mended there.
+
 **Cost.** One reading of the clock for each table in a result. Slow scripts can use 24 threads, and not 32.

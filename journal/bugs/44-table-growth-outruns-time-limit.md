@@ -10,4 +10,7 @@
 
 **Test.** `no_choice_of_numbers_makes_a_table_slow_to_grow` in `crates/redis/tests/redis/script_time.rs`. Without the fix it meets the body's time limit. The reproduction no longer shows.
 
+**Review.** Run: a full table that is rehashed at each insertion, `next` on an emptied one, far borders, colliding strings, and long sorts and comparisons. Each ended within 2 s of processor time.
+15,001 keys of all signs and sizes were found again and cleared. The header is in the published package.
+
 **Cost.** A slower hash for large, sparse tables of numbers, which was not measured. `pairs` walks those in an order that differs from node to node. Lua promises none.

@@ -71,7 +71,8 @@ impl Internal<'_> {
 
     /// False while every thread that it may have is stuck in a body that was given up.
     pub fn can_run_bodies(self) -> bool {
-        self.0.runtime().driver.lock().workers.can_run_bodies()
+        let runtime = self.0.runtime();
+        runtime.driver.lock().workers.can_run_bodies(runtime.clock.now(), runtime.timing.body_limit)
     }
 
     pub fn counters(self) -> Counters {

@@ -131,7 +131,7 @@ fn scripts_that_wait_for_their_ration_keep_no_hot_object_from_others() {
         })
     };
     let mut pending = Vec::from_iter((0..24).map(block));
-    eventually(|| blocked.load(SeqCst) == 24);
+    eventually(|| blocked.load(SeqCst) >= 24);
     let revocations = || cluster.nodes.iter().map(|node| node.internal().counters().revocations).sum::<u64>();
     let book = |node: &Harbor| node.transaction().writes(["berth"]).run(|tx| add(tx, "berth", 1)).unwrap();
     let script = |_| node.transaction().rationed().writes(["berth"]).run_async(|tx| add(tx, "berth", 1));
@@ -214,6 +214,16 @@ fn bodies_that_were_given_up_leave_the_pool_and_a_node_that_has_too_many_says_so
     eventually(|| !passes("/health") && !passes("/ready"));
     drop(closed);
     eventually(|| passes("/health") && passes("/ready") && node.inspect().usage().threads <= 2);
+
+    // Callbacks cannot be given up, but they stop a node as well.
+    let closed = gate.write().unwrap();
+    for _ in 0..=MAX_BUSY_BODIES {
+        let gate = gate.clone();
+        node.internal().at(Instant::now(), Duration::ZERO, move || drop(gate.read()));
+    }
+    eventually(|| !passes("/health") && !passes("/ready"));
+    drop(closed);
+    eventually(|| passes("/health") && passes("/ready"));
 }
 
 /// A crate such as `scoped-tls` keeps a pointer where this keeps a number.
