@@ -103,3 +103,9 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 |---|---|---|
 | `each_role_may_do_only_its_share` | A read-only user's `WATCH` of a missing key now leaves a placeholder (bug 18) | As strict, by reading. Every refusal is still there, and both counts of objects are exact. Another test bounds the placeholders |
 | `the_published_attacks_on_lua_fail` | `collectgarbage` and `gcinfo` exist now (bug 26) | As strict, by reading. Every attack is still there, and `a_script_cannot_steer_the_collector` fails if stopping or forcing the collector works |
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| Four tests in `library/procedures.rs` | Five nodes in place of three, since a hub of three runs no calls (bug 39) | As strict. No assertion changed |
+| `each_call_counts_once_when_the_hub_dies_under_load` | Its callers are stopped before a failed wait is reported, so that it cannot hang | As strict |
+| `a_procedure_with_a_token_waits_like_a_closure` | Unchanged, but after bug 39 its three nodes no longer reached a hub | It had become weaker. It has five nodes now |
