@@ -69,7 +69,7 @@ impl Internal<'_> {
         self.0.runtime().view()
     }
 
-    /// False while every thread that it may have is stuck in a body that was given up.
+    /// False while every thread that it may have is stuck: in a callback, or in a body that was given up.
     pub fn can_run_bodies(self) -> bool {
         let runtime = self.0.runtime();
         runtime.driver.lock().workers.can_run_bodies(runtime.clock.now(), runtime.timing.body_limit)
