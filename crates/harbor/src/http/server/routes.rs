@@ -48,7 +48,10 @@ impl Endpoint {
     /// unready is not.
     async fn health(&self) -> Result<Response> {
         let can_run = with_node(&self.harbor, |harbor| harbor.internal().can_run_bodies()).await?;
-        ensure!(can_run, "every thread is stuck in a callback, or in a body that was given up; restart this node");
+        ensure!(
+            can_run,
+            "every thread is stuck in a callback, or in a body that was given up; restart this node"
+        );
         Ok(plain(StatusCode::OK, "alive"))
     }
 
