@@ -84,8 +84,8 @@ fn a_cold_start_assigns_no_view_while_most_nodes_read_their_logs() {
     assert_eq!((story.view().id.0, story.view().cells.len()), (before.0 + 1, 3));
 }
 
-#[test]
-fn a_forced_start_waits_for_a_survivor_that_still_reads_its_log() {
+/// Only node 2 has the data, and it is still reading its log.
+fn forced_while_the_survivor_loads() -> Story {
     let mut story = with_long_logs(1);
     story.commit(NodeId(0), txn().set("berth", 7));
     story.nodes().into_iter().for_each(|node| story.cut_power(node));
@@ -94,7 +94,39 @@ fn a_forced_start_waits_for_a_survivor_that_still_reads_its_log() {
     story.nodes().into_iter().for_each(|node| story.start(node));
     story.run_for(ms(2000));
     story.command(NodeId(0), Command::ForceStart);
-    story.expect("berth", 7);
+    story
+}
+
+#[test]
+fn a_forced_start_waits_for_a_survivor_that_still_reads_its_log() {
+    forced_while_the_survivor_loads().expect("berth", 7);
+}
+
+#[test]
+fn a_forced_start_waits_for_a_survivor_that_stalls_or_restarts_while_it_reads() {
+    for restarts in [false, true] {
+        let mut story = forced_while_the_survivor_loads();
+        story.run_until("there is a leader", |story| story.leader().is_some());
+        story.run_for(ms(1000));
+        assert!(story.node(NodeId(2)).unwrap().status().log.loading);
+        if restarts {
+            story.kill(NodeId(2));
+        }
+        story.isolate(&[NodeId(2)]);
+        story.run_for(ms(5000));
+        story.heal();
+        story.start(NodeId(2));
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
+fn a_forced_start_goes_on_without_a_survivor_that_has_died_while_it_read() {
+    let mut story = forced_while_the_survivor_loads();
+    story.run_until("there is a leader", |story| story.leader().is_some());
+    story.run_for(ms(1000));
+    story.kill(NodeId(2));
+    story.run_until("it serves", |story| story.is_serving(NodeId(0)));
 }
 
 #[test]

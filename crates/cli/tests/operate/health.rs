@@ -2,6 +2,7 @@
 
 use crate::support::{Cluster, eventually, expect};
 use harbor::{Harbor, NodeId};
+use std::sync::mpsc;
 
 #[test]
 fn status_counts_a_node_with_no_port_only_once_it_has_caught_up() {
@@ -32,6 +33,34 @@ fn status_counts_a_node_with_no_port_only_once_it_has_caught_up() {
         assert!(has_caught_up || !is_counted, "status counts a node that has not caught up");
         expect(has_caught_up, || cluster.run("status"))
     });
+}
+
+/// A node of one or two hands nothing over. It refuses new transactions all the same.
+#[test]
+fn a_node_that_is_shutting_down_is_not_ready() {
+    for size in [1, 3] {
+        let cluster = Cluster::only_a_file(size);
+        let mut config = cluster.config();
+        config.settings.body_limit_ms = Some(600_000.0);
+        let nodes = Vec::from_iter((0..size).map(|id| Harbor::start(config.clone(), NodeId(id)).unwrap()));
+        let readiness = || cluster.http(0, "GET /ready", None);
+        eventually(|| expect(readiness().0 == 200, || readiness().1));
+        // An open transaction keeps it running.
+        let ((began, has_begun), (end, may_end)) = (mpsc::channel(), mpsc::channel::<()>());
+        let may_end = std::sync::Mutex::new(may_end);
+        let body = move |_: &mut harbor::Tx| {
+            _ = (began.send(()), may_end.lock().unwrap().recv());
+            Ok(())
+        };
+        nodes[0].transaction().submit(body, |_, _| {});
+        has_begun.recv().unwrap();
+        let node = nodes[0].clone();
+        let shutdown = std::thread::spawn(move || node.shutdown());
+        eventually(|| expect(readiness().1.contains("stopping"), || readiness().1));
+        assert_eq!(readiness().0, 503);
+        drop(end);
+        _ = shutdown.join().unwrap();
+    }
 }
 
 #[test]

@@ -48,6 +48,14 @@ pub(super) struct Orders {
     pub written_off: Vec<NodeId>,
 }
 
+/// Why this node coordinates.
+#[derive(PartialEq)]
+enum Mandate {
+    /// It is the first, stands in for that, or has the operator's orders.
+    Rightful,
+    InTurn,
+}
+
 /// The most advanced log so far, with every entry applied, as a new leader would commit them.
 struct Best {
     log: RaftLog,
@@ -92,9 +100,13 @@ impl Best {
         Best { log, electorates, needed: logged.clone(), logged }
     }
 
+    fn can_ask_for_rosters(&self) -> bool {
+        self.log.group_number > 0 && self.log.state.format >= Format::FIXES
+    }
+
     /// Those who are `here`, whose cluster files list other nodes than the log, and who have yet to say which.
     fn owed_rosters(&self, me: NodeId, here: &BTreeMap<NodeId, Presence>, rosters: &Rosters) -> Vec<NodeId> {
-        let can_ask = self.log.group_number > 0 && self.log.state.format >= Format::FIXES;
+        let can_ask = self.can_ask_for_rosters();
         let expected = checksum(self.logged.iter().copied());
         let owes = |presence: &&Presence| can_ask && presence.roster != expected && !rosters.has(presence);
         here.values().filter(owes).map(|presence| presence.member.id).filter(|&node| node != me).collect()
@@ -205,24 +217,28 @@ impl BootstrapCoordinator {
         true
     }
 
-    fn coordinates(&self, cx: &ControlContext, leaderless: Duration) -> bool {
-        let members = self.best.as_ref().map_or(&[][..], |best| best.log.state.members());
-        let Some(rank) = members.iter().position(|member| member.id == cx.node.me) else { return false };
+    fn mandate(&self, cx: &ControlContext, leaderless: Duration) -> Option<Mandate> {
+        let members = self.best.as_ref()?.log.state.members();
+        let rank = members.iter().position(|member| member.id == cx.node.me)?;
         let is_first =
             rank <= 1 && members[..rank].iter().all(|member| !self.present.contains_key(&member.id));
         // A dead link may hide a member from the first. One at a time, since a census goes to everybody.
         let turn = leaderless.as_micros() / (2 * cx.timeouts.calm).as_micros().max(1);
         let has_turn = rank > 0 && turn % members.len() as u128 == rank as u128;
-        is_first || has_turn || self.orders != Orders::default()
+        match is_first || self.orders != Orders::default() {
+            true => Some(Mandate::Rightful),
+            false => has_turn.then_some(Mandate::InTurn),
+        }
     }
 
     fn decide(&mut self, cx: &mut ControlContext, leaderless: Duration) {
-        if !self.coordinates(cx, leaderless) {
+        let Some(mandate) = self.mandate(cx, leaderless) else {
             (self.verdict, self.complete_since) = (None, None);
             return;
-        }
+        };
         let Some(best) = &mut self.best else { return };
-        best.needed = &best.logged | &self.rosters.hinted(cx, &best.log.state);
+        let presence_of = |node| Some(&self.present.get(&node)?.0);
+        best.needed = &best.logged | &self.rosters.hinted(cx, &best.log.state, presence_of);
         let state = &best.log.state;
         let ask_around = is_worth_asking_around(cx, leaderless)
             || self.orders != Orders::default()
@@ -253,6 +269,11 @@ impl BootstrapCoordinator {
                 self.next_fetch = cx.now + cx.timeouts.fast_heartbeat;
                 owed.into_iter().for_each(|node| send(cx, node, ColdMessage::AskRoster));
             }
+            return;
+        }
+        // The first may be waiting because of its file, which this node has no way to read.
+        let files_differ = here.values().any(|presence| presence.roster != here[&cx.node.me].roster);
+        if mandate == Mandate::InTurn && files_differ && !best.can_ask_for_rosters() {
             return;
         }
         // If enough voter ids seem to be alive, an ordinary election gets its chance first. So does the last
@@ -307,10 +328,10 @@ impl BootstrapCoordinator {
         }
         // The census was only a guess. The pledges are what counts.
         let outdone = attempt.pledges.values().any(|presence| presence.position > best.log.end());
-        let owes =
-            !attempt.forced && !best.owed_rosters(cx.node.me, &attempt.pledges, &self.rosters).is_empty();
+        let owes = !best.owed_rosters(cx.node.me, &attempt.pledges, &self.rosters).is_empty();
+        let hinted = self.rosters.hinted(cx, &best.log.state, |node| attempt.pledges.get(&node));
         if outdone
-            || owes
+            || !attempt.forced && (owes || !hinted.is_subset(&best.needed))
             || objection(best, &attempt.pledges, &attempt.written_off, attempt.forced).is_some()
         {
             return self.abandon(cx);
@@ -411,7 +432,7 @@ fn objection(
         } else if unlogged {
             format!(
                 "the cluster may have grown since these disks were written; start {nodes}. If they never \
-                 joined and are gone for good, force a start"
+                 joined and are gone for good, write them off, or failing that force a start"
             )
         } else if 2 * restarted >= best.log.state.members().len() {
             format!(

@@ -259,6 +259,11 @@ impl Control {
         message: ColdMessage,
     ) {
         if self.leader(cx.node.me, cx.now).is_some() || self.disk_hangs() {
+            if let ColdMessage::Present(presence) = &message
+                && presence.member.id == from
+            {
+                self.joining.overhear(cx, presence);
+            }
             return;
         }
         let answer = |cx: &mut ControlContext, answer| cx.send(from, ControlMessage::ColdStart(answer));

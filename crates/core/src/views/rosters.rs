@@ -34,8 +34,14 @@ impl Rosters {
         listed.find(|member| member.id == node)
     }
 
-    /// The nodes that may be members by now, whatever `state` says. Joiners are left out if they are too few for that.
-    pub fn hinted(&self, cx: &ControlContext, state: &ClusterState) -> BTreeSet<NodeId> {
+    /// The nodes that may be members by now, whatever `state` says. Joiners are left out if they are too few for that,
+    /// but only if every member's disk is here. One that is not may have been replaced, and so count against no minority.
+    pub fn hinted<'a>(
+        &self,
+        cx: &ControlContext,
+        state: &ClusterState,
+        presence_of: impl Fn(NodeId) -> Option<&'a Presence>,
+    ) -> BTreeSet<NodeId> {
         let unplaced = |node: &NodeId| !state.is_member(*node) && !state.has_seen_off(*node);
         let settings = &cx.node.settings;
         let members = self.0.values().flat_map(|roster| &roster.members).chain(&settings.members);
@@ -43,7 +49,9 @@ impl Rosters {
         let joiners = self.0.values().flat_map(|roster| &roster.joiners).chain(&settings.joiners);
         let joiners = joiners.chain(&state.joining).map(|joiner| joiner.id).filter(unplaced);
         let all: BTreeSet<NodeId> = joiners.chain(members.iter().copied()).collect();
-        if may_hide_growth(state.members().len(), all.len()) { all } else { members }
+        let is_gone = |member: &Member| presence_of(member.id).is_none_or(|presence| presence.blank);
+        let lacks_a_disk = state.cluster_id.is_some() && state.members().iter().any(is_gone);
+        if lacks_a_disk || may_hide_growth(state.members().len(), all.len()) { all } else { members }
     }
 }
 

@@ -91,6 +91,8 @@ impl Runtime {
         let driver = self.driver.lock();
         let mut status = driver.node.status();
         status.serving &= driver.resources.is_ok();
+        // One of one or two hands nothing over, so the core is not told that it stops.
+        status.views.retiring |= self.inbox.is_draining();
         let refusal = driver.resources.as_ref().ok().and_then(|resources| resources.net.refusal.as_ref());
         if let Some((peer, reason)) = refusal.filter(|_| !status.serving) {
             let rest = status.views.trouble.map(|trouble| format!("; {trouble}")).unwrap_or_default();

@@ -90,6 +90,10 @@ impl ClusterState {
         command
     }
 
+    pub fn was_ever_forced(&self) -> bool {
+        self.last_view.0 >= FORCED_VIEW_GAP
+    }
+
     pub fn next_view(&self) -> ViewId {
         ViewId(self.last_view.0.saturating_add(1))
     }

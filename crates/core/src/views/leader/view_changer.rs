@@ -10,7 +10,7 @@ use super::lag::VERDICT;
 use super::slow_holders::{self, SlowHolders};
 use crate::types::Rare;
 use crate::types::membership::Member;
-use crate::types::messages::{ClusterState, Complaint};
+use crate::types::messages::{ClusterState, Complaint, VoterId};
 use crate::types::quorum::write_quorum;
 use crate::types::view::{Placement, Reason};
 use crate::types::{Incarnation, NodeId, Time, ViewId};
@@ -36,6 +36,8 @@ pub(super) struct ViewChanger {
     poll: Option<Time>,
     /// When it last held a view back for nodes that were unready.
     held_back: Option<Time>,
+    /// When the forced start was first looked at, or last found a member unready.
+    forced_wait: Option<Time>,
     /// Whether there was a reason to end the view, at the last look.
     ending: bool,
     backoff: u32,
@@ -61,6 +63,7 @@ impl ViewChanger {
             self.complaints.clear();
             (self.connectivity.absentees_since, self.connectivity.has_strays) = (None, false);
         }
+        self.forced_wait.take_if(|_| !state.forced);
         if state.is_live() && self.live_since.is_none() {
             (self.live_since, self.connectivity.absentees_since) = (Some(now), None);
             self.complaints.values_mut().for_each(|all| all.retain(Complaint::outlasts_recovery));
@@ -144,7 +147,7 @@ impl ViewChanger {
             self.poll = Some(cx.now);
             detector.heartbeat(cx, group, |_, peer| !peer.is_down());
         }
-        if reason.is_some() && self.holds_back(cx, state, detector) {
+        if reason.is_some() && (self.awaits_survivors(cx, state, detector) | self.holds_back(cx, state, detector)) {
             return None;
         }
         let reason =
@@ -153,17 +156,34 @@ impl ViewChanger {
     }
 
     /// No view can open while the majority is unready, and each that fails brings a fallback nearer. The rest, who are
-    /// most likely as far along, then get a little longer. A forced start waits for them all, since it would drop their logs.
+    /// most likely as far along, then get a little longer.
     fn holds_back(&mut self, cx: &ControlContext, state: &ClusterState, detector: &FailureDetector) -> bool {
         if !detector.peers.values().any(Peer::is_unready) {
             return false;
         }
-        let is_unready = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::is_unready);
-        let members = next_members(cx.node.me, state, detector);
-        if detector.majority_is_unready(&members) || state.forced && members.iter().any(is_unready) {
+        if detector.majority_is_unready(&next_members(cx.node.me, state, detector)) {
             self.held_back = Some(cx.now);
         }
         self.held_back.is_some_and(|at| cx.now - at < 4 * cx.timeouts.timeout)
+    }
+
+    /// A forced view drops the logs of those who miss it. So it waits for every member that is unready, and for a while
+    /// for one that has taken part and is silent now. That may only have stalled, or be restarting.
+    fn awaits_survivors(&mut self, cx: &ControlContext, state: &ClusterState, detector: &FailureDetector) -> bool {
+        if !state.forced {
+            return false;
+        }
+        let members = next_members(cx.node.me, state, detector);
+        let peers = || members.iter().filter_map(|member| Some((member.id, detector.peers.get(&member.id)?)));
+        if self.forced_wait.is_none() || peers().any(|(_, peer)| peer.is_unready()) {
+            self.forced_wait = Some(cx.now);
+        }
+        let is_awaited = |(node, peer): (NodeId, &Peer)| {
+            let took_part = state.voter_config.voter_id_of(node).is_some_and(|id| id != VoterId::vacant(node));
+            let is_ready = !peer.is_down() && matches!(peer.standing, Standing::Admitted | Standing::Retiring);
+            peer.is_unready() || took_part && !is_ready
+        };
+        self.forced_wait.is_some_and(|since| cx.now - since < 3 * cx.timeouts.calm) && peers().any(is_awaited)
     }
 
     /// Takes a connectivity probe, if one is needed. Not before the poll is done: most complaints are about a

@@ -1,14 +1,18 @@
 //! One cluster never becomes two, though its first members come back with disks from before it grew.
 
 use super::harness::{Cluster, Disk, members, ms};
-use crate::types::NodeId;
 use crate::types::membership::Command;
+use crate::types::{Format, NodeId};
 
 /// A cluster that has grown from `first` nodes to `size`, and then lost power. The first nodes' disks are put back to
 /// before the order, or to just `after` it. Their files are the first ones.
 fn grown_and_put_back(first: usize, size: usize, after: bool) -> Cluster {
+    grown_and_put_back_in(Format::NEWEST, first, size, after)
+}
+
+fn grown_and_put_back_in(format: Format, first: usize, size: usize, after: bool) -> Cluster {
     let all = members(size, 1, 1);
-    let mut cluster = Cluster::new(1, &all, first, |_| {});
+    let mut cluster = Cluster::new(1, &all, first, |settings| settings.newest_format = format);
     let disks = |cluster: &mut Cluster| {
         cluster.run(ms(1000));
         Vec::from_iter(cluster.machines[..first].iter().map(|machine| machine.disk.clone()))
@@ -52,6 +56,47 @@ fn old_disks_heed_the_file_of_any_one_of_them() {
     let mut cluster = grown_and_put_back(3, 7, false);
     cluster.machines[2].settings.members = members(7, 1, 1);
     waits_for_the_rest(cluster, 3);
+}
+
+/// The others cannot ask for its file, so they must not start the cluster when their turns come.
+#[test]
+fn in_format_27_old_disks_heed_the_file_of_the_first_of_them() {
+    let mut cluster = grown_and_put_back_in(Format(27), 3, 7, false);
+    cluster.machines[0].settings.members = members(7, 1, 1);
+    waits_for_the_rest(cluster, 3);
+}
+
+/// Node 3 has replaced node 0 while node 2 was down. Only one member's disk is then put back.
+#[test]
+fn a_lone_joiner_is_waited_for_if_it_may_have_replaced_a_member_whose_disk_is_gone() {
+    for is_written_off in [false, true] {
+        let all = members(4, 1, 1);
+        let mut cluster = Cluster::new(1, &all, 3, |_| {});
+        cluster.run(ms(2000));
+        cluster.kill(2);
+        cluster.run(ms(2000));
+        let old = cluster.machines[1].disk.clone();
+        cluster.machines[1].settings.joiners = all[3..].to_vec();
+        cluster.start(3);
+        for command in [Command::Add(all[3..].to_vec()), Command::Remove(vec![NodeId(0)])] {
+            cluster.command(1, command);
+            cluster.run(ms(3000));
+        }
+        assert_eq!(cluster.view().members, all[1..]);
+        (0..4).for_each(|node| cluster.kill(node));
+        let views = cluster.views.len();
+        cluster.restart(1, Some(old));
+        cluster.start(2);
+        match is_written_off {
+            true => cluster.command(1, Command::WriteOff(vec![NodeId(0)])),
+            false => cluster.restart(0, Some(Disk::new())),
+        }
+        cluster.run(ms(30_000));
+        assert_eq!(cluster.views.len(), views);
+        cluster.start(3);
+        cluster.run_until(ms(30_000), |cluster| cluster.views.len() > views && cluster.is_settled(&[]));
+        assert_eq!(cluster.view().members, all[1..]);
+    }
 }
 
 #[test]
@@ -121,5 +166,42 @@ fn a_node_whose_disk_has_run_alone_stops_when_it_hears_the_cluster() {
     cluster.kill(0);
     cluster.settle(ms(5000));
     cluster.restart(0, Some(branch));
+    cluster.run(ms(10_000));
+}
+
+/// As after a power cut. Node 0 needs nobody, so it is the first to start, and the others wait for it.
+#[test]
+#[should_panic(expected = "node 0: Stop(\"this node has run on a disk from before the cluster grew")]
+fn a_node_whose_disk_has_run_alone_stops_when_the_rest_ask_it_for_a_cold_start() {
+    let mut cluster = grown_and_put_back(1, 3, false);
+    cluster.views.clear();
+    cluster.recovery_points.clear();
+    cluster.start(0);
+    cluster.run(ms(1000));
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.run(ms(10_000));
+}
+
+/// Each side has had one cold start, so their groups have the same number. The branch's log is the longer.
+#[test]
+#[should_panic(expected = "node 0: Stop(\"this node has run on a disk from before the cluster grew")]
+fn a_node_whose_disk_has_run_alone_stops_though_its_group_has_the_clusters_number() {
+    let mut cluster = grown_and_put_back(1, 3, false);
+    let (old_disk, old_file) = (cluster.machines[0].disk.clone(), cluster.machines[0].settings.clone());
+    cluster.machines[0].settings.members = members(3, 1, 1);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.settle(ms(5000));
+    cluster.kill(0);
+    cluster.settle(ms(5000));
+    cluster.views.clear();
+    cluster.recovery_points.clear();
+    cluster.machines[0].settings = old_file;
+    cluster.sever(&[0], &[1, 2]);
+    cluster.restart(0, Some(old_disk));
+    for unknown in 100..130 {
+        cluster.run(ms(200));
+        cluster.command(0, Command::Remove(vec![NodeId(unknown)]));
+    }
+    cluster.cut_links.clear();
     cluster.run(ms(10_000));
 }
