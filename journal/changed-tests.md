@@ -109,3 +109,9 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Four tests in `library/procedures.rs` | Five nodes in place of three, since a hub of three runs no calls (bug 39) | As strict. No assertion changed |
 | `each_call_counts_once_when_the_hub_dies_under_load` | Its callers are stopped before a failed wait is reported, so that it cannot hang | As strict |
 | `a_procedure_with_a_token_waits_like_a_closure` | Unchanged, but after bug 39 its three nodes no longer reached a hub | It had become weaker. It has five nodes now |
+| `the_dead_are_evicted_only_if_the_operator_wishes_and_come_back_only_under_new_ids` | An id is not used again (bug 4) | As strict, by reading. Eviction is checked as before, and new ids must join within the old limit |
+| `a_delayed_command_does_not_undo_a_later_one` | The same. It takes back a removal that still waits | As strict. It fails if `overrules` is switched off |
+| `a_process_that_returns_after_many_others_and_a_removal_stays_out` | The same. The twin is no longer added, so it cannot learn that it was replaced | As strict for what can still happen, by reading: it must commit nothing |
+| Random runs: `grow` | A former member in an order to add must stay out (bug 4). The draws are the same | Was weaker: runs that evict did not check it. Now all do |
+| The views' harness | With garbled messages, a node may also stop as outgrown | As strict, by reading. A garbled heartbeat can lie about that, as about a replacement. Without garbling any stop fails |
+| Set-ups that found first: `only_a_file`, `production.rs`, `security.rs`, `processes.rs`; `upgrade.rs` does not | An empty disk founds nothing unasked (bug 2) | As strict, by reading. No check changed. Nothing in `crates/audit` changed |

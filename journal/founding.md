@@ -16,9 +16,10 @@ the whole cluster, and needs nobody. Only its cluster file said otherwise, and t
    `add` asks the cluster which ids it has known. A removal is logged even if the node was never added.
 3. **A cold start waits for every member that any file lists,** unless the log has seen it off. The coordinator asks for the file of each member whose checksum differs from the log's.
 4. **It waits for joiners too,** of any file or of the log, if the members could be a minority by now. The order to add was on a majority of the M members' disks.
-   They can all have forgotten it only if ⌊M/2⌋ + 1 is a minority of M + J. So one joiner is never waited for. Two are, if M is odd, and three always.
+   They can all have forgotten it only if ⌊M/2⌋ + 1 is a minority of M + J. So one joiner is not waited for. Two are, if M is odd, and three always.
+   That holds only with all M disks here. A member that is missing or blank may have been replaced, and then every joiner is waited for.
 5. **A branch is refused when it shows.** Every node that has the cluster's log was named in it first. So if the most advanced log has never heard of such a
-   node, it is a branch. A cold start then refuses. A running node stops, if it hears such a leader of an earlier group.
+   node, it is a branch. A cold start then refuses. A running node stops, if it hears such a node whose log is behind its own: as a leader, or asking for a cold start.
 
 | Where the mark could be | |
 |---|---|
@@ -42,15 +43,19 @@ A clock does not, since A may have been off for as long. Only something that is 
 or the operator's word at every start after a power cut. The last would end the promise that a cluster comes back by itself.
 
 A disk that was copied between `harbor found` and the first view is such an old disk too. This is [bug 101](bugs/101-old-disks-with-old-files.md).
-Every part of the premise is needed: one newer file or one newer disk among A, or half of A's disks empty, and A waits.
+A waits if half its disks are empty, or if one of its files or disks names a newer member, or enough joiners for rule 4. The same proof covers a little more:
+- A less a member that it may spare or write off, since it must start without that one in the first history too.
+- A disk of A that was not put back, but was off while the cluster grew.
+- Files or disks that name too few joiners for rule 4, if a later `add` has made A a minority.
 
 ## How we know
 `crates/core/tests/model/growth.rs` founds a cluster of any size, grows and shrinks it, and puts a minority of disks back to any earlier state. It checks five nodes
 with two changes, and seven with one. It uses the real `may_hide_growth`; the other rules are written again there. Each of four weakened rules is caught,
-and so is the case above. It leaves out rule 5, joiners that only the log knows, write-offs and the steps of a change. `crates/core/src/views/tests/founding.rs` runs the real code.
+and so is the case above. It leaves out rule 5, joiners that only the log knows, write-offs, the erased disks of removed nodes, and the steps of a change. `crates/core/src/views/tests/founding.rs` runs the real code.
 
 ## Limits
-- Rule 3 needs format 28. Before that, only the coordinator's file counts. Rule 2 needs a leader of this release, and does not undo ids that were used again before.
+- Rule 3 needs format 28. Before that, only the coordinator's file counts, so the others take their turns only if all files agree. Rule 2 needs a leader of this release, and does not undo ids that were used again before.
 - `add` asks for the file to be copied to the old hosts first, but does not check it. An embedded node has no file that it could read again.
-- Rule 5 cannot undo what a branch has answered. A branch whose group's number is not the greater is left to the older checks of logs and generations.
+- Rule 5 cannot undo what a branch has answered. A branch whose log is not the further on is left to the older checks of logs and generations, which need a leader.
+  So is any branch of a cluster that has ever been forced to start, while the rest have no leader.
 - The disks of removed nodes are outside the promise. Erase them.

@@ -10,4 +10,6 @@
 
 **Test.** `an_emptied_founder_founds_nothing_with_an_old_file_or_an_unfinished_one` and `a_new_configuration_founds_its_cluster_only_once` in `crates/cli/tests/operate/founding.rs`. With the mark ignored, both fail: the node serves alone. The reproduction no longer shows. Tests that start a new cluster from a saved file now found it first. Their checks are as they were.
 
+**Review.** Run on real processes: `harbor found` again, by mistake, on one emptied disk of five and then on three. The one rejoined with the data, and lost its mark. The three were refused. With a file that lists only marked disks it does found a cluster, as it was told to. Only read: the service file never founds, and the Compose example only when it makes a new cluster id.
+
 **Cost.** A new cluster from `harbor init`, or from a file written by hand, needs `harbor found` on each host. A cluster whose disks are all empty no longer starts afresh by itself. The Compose example mounts its volumes one folder deeper.

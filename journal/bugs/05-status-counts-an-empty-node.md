@@ -10,4 +10,6 @@
 
 **Test.** `status_counts_a_node_with_no_port_only_once_it_has_caught_up` in `crates/cli/tests/operate/health.rs`. With the old `status` it fails, with "status counts a node that has not caught up". The first reproduction no longer shows.
 
+**Review.** Only read: the leader forgets a node's condition whenever it hears of a new process, and `cluster upgrade` does not need such a node to be `up`. Nothing was found. The new `status` was run against nodes of 86b2857, and the old one against a mixed cluster.
+
 **Cost.** A new message, `AckWith`, in format 28. Until a cluster is upgraded to that, such a node is shown as `catching-up`, and never counted.

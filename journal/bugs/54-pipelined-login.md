@@ -10,4 +10,6 @@
 
 **Test.** `strangers_do_not_lock_out_a_client_that_pipelines_its_login` in `crates/cli/tests/operate/strangers.rs`. Without the fix the client is cut off. The reproduction, with `harbor found` added to its set-up, no longer shows. The case with TLS has no test.
 
+**Review.** Only read: what is read ahead is at most one read's worth, and is charged once it is parsed. Nothing was found.
+
 **Cost.** A stranger that has finished a TLS handshake may hold 21 KiB more, outside the pool.

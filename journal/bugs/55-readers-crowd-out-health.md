@@ -10,4 +10,6 @@
 
 **Test.** `a_readers_idle_connections_leave_room_for_a_health_check` in `crates/cli/tests/operate/strangers.rs`. Without the fix the health check is pushed out. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
+**Review.** Only read: readers make room only while they have over half the places, and the `harbor` command's connections still go last. Nothing was found.
+
 **Cost.** On a full port, strangers can now push out readers, down to half the places.

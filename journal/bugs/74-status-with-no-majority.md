@@ -11,4 +11,6 @@ The commands also want a majority of members that are admitted, have read their 
 
 **Test.** `an_idle_node_does_not_say_that_it_serves_without_a_majority` and `no_node_says_that_it_serves_while_most_disks_hang` in `crates/sim/tests/health.rs`. Without the fix both find nodes that serve. `idle_nodes_with_no_majority_are_not_ready_and_a_write_off_starts_them` in `crates/cli/tests/operate/health.rs` does it on real processes. With the old program `/ready` stays 200. The three reproductions no longer show.
 
+**Review.** Broken, and mended: in a cluster of one or two, `/ready` stayed 200 during a shutdown, while the node refused transactions. `a_node_that_is_shutting_down_is_not_ready` in `crates/cli/tests/operate/health.rs` failed before that.
+
 **Cost.** A new message, `TooFewDisks`, in format 28. `/ready` fails during an election that takes longer than that second, though commits may go on.

@@ -12,4 +12,6 @@ If most disks stall at once, no view changes. Who may vote is unchanged.
 
 **Test.** `a_standby_whose_disk_hangs_does_not_keep_the_role_that_it_inherits` and `the_majority_goes_on_in_peace_whichever_disks_hang` in `crates/sim/tests/health.rs`. Without the fix they get `Unavailable` and `Unknown`, and `a_cold_start_goes_on_once_a_running_node_whose_disk_hangs_is_written_off` never serves. The three reproductions no longer show. `harbor sim --hung-disks` draws such disks: with nodes that never report this or a loading log, 5 of its first 200 seeds fail.
 
+**Review.** Run in the simulator: writes of 1 to 3.8 s for a minute, on all disks, on a majority and on the hub's, with 1, 2, 3 and 5 nodes. There were at most two view changes, and every cluster recovered. Only two nodes failed any transaction: one or two, with writes of 2.5 s or more. A disk that hangs while nobody writes was only read about: the cost below is true.
+
 **Cost.** A disk is judged by its writes, so one that hangs while nobody writes is noticed only 2.4 s after the next write or view. A stall of that length on a role holder now costs a view change. Before format 28 the leader gives such a node no new role, but ends its view only on a complaint.

@@ -10,4 +10,6 @@
 
 **Test.** `a_leader_is_chosen_within_the_lease_though_the_first_in_line_have_crashed` in `crates/sim/tests/health.rs`, with 149 of 300. Without the fix it gets `Unavailable`. The first reproduction now commits after 1.9 s, with 130 of 600 crashed and with 299.
 
+**Review.** Only read, for partial partitions. A node that stands early still asks for pre-votes, so it deposes nobody. One whose calls are answered by a node that cannot win waits for its turn, as before. Nothing was found.
+
 **Cost.** While a large cluster has no leader, each node far down the line sends up to ten calls every 1.2 s, and opens links for them.

@@ -10,4 +10,6 @@
 
 **Test.** `a_joiner_that_is_removed_does_not_join_later` in `crates/cli/tests/operate/founding.rs`, and `a_node_that_is_removed_before_it_joins_never_does` in `crates/core/src/views/tests/membership.rs`. Without the fix both fail: the node joins. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
+**Review.** Read, and run on a cluster with nodes of 86b2857, where `remove` and `replace` of members end. Nothing was found.
+
 **Cost.** Two more fields in a node's status. Before format 28, `remove` settles for having given the order, and for no node saying that the log awaits the joiner.

@@ -10,4 +10,6 @@
 
 **Test.** `no_name_waits_behind_those_of_dead_hosts` in `crates/harbor/src/os/resolver.rs`. With four threads, as before, it fails. The reproduction, with `harbor found` added to its set-up, no longer shows. No test covers the time that `harbor status` takes with such a name.
 
+**Review.** Only read: askers of one name share a thread, and names come only from the file and the log. Nothing was found.
+
 **Cost.** A thread for each name whose lookup hangs.

@@ -10,4 +10,6 @@
 
 **Test.** `a_member_that_is_cut_from_its_hub_alone_gets_another` in `crates/sim/tests/health.rs`, on 5 and 100 nodes. Without the fix it gets `Unavailable`. The first reproduction no longer shows.
 
+**Review.** Only read: a complaint counts only in its own live view, and the complainants and probes are bounded. Nothing was found.
+
 **Cost.** A new message, `HubIsSilent`, in format 28: the fix works only from that format on. Such a link now costs everybody a view change.

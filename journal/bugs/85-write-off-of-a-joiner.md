@@ -10,4 +10,6 @@
 
 **Test.** `a_member_that_the_file_still_calls_a_joiner_can_be_written_off` in `crates/cli/tests/operate/founding.rs`. Without the fix the command is refused. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
+**Review.** Only read: the coordinator counts written-off members against the log's members, so listing joiners cannot make a majority pass for a minority. Nothing was found.
+
 **Cost.** None known.

@@ -10,4 +10,6 @@
 
 **Test.** `an_add_leaves_the_joiner_of_another_alone_and_a_cold_start_does_not_wait_for_it` in `crates/cli/tests/operate/founding.rs`. Without the fix the other command's node is no joiner any more. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
+**Review.** Only read. Nothing was found.
+
 **Cost.** None known. Several joiners that are left in the file may still be waited for, as [bug 3](03-interrupted-add.md) demands.

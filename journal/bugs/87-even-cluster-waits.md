@@ -10,4 +10,6 @@
 
 **Test.** `an_even_cluster_spares_one_though_a_running_member_has_read_its_file_before_it_grew` in `crates/core/src/views/tests/cold_start.rs`. Without the fix it fails. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
+**Review.** Only read: a joiner in the file of a running member still makes the checksums differ, so nobody is spared then. Nothing was found.
+
 **Cost.** None known.

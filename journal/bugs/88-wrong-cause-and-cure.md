@@ -11,4 +11,6 @@ That is one lost disk, which the promises allow, and the two who are left cannot
 
 **Test.** `a_majority_that_waits_after_one_death_and_one_restart_names_the_cure` in `crates/sim/tests/health.rs`. Without the fix it finds the old message. The first reproduction wants service with no operator, so it still reports the wait.
 
+**Review.** Only read: the argument holds. While the node that still runs was cut off, the other two were a majority, and could change the view and commit. With one of them missing and the other's disk put back, no trace is left. The survivors cannot tell that from a history in which nothing happened.
+
 **Cost.** None known. The cluster still waits for the missing node, or for a write-off.
