@@ -110,7 +110,10 @@ impl Membership {
         let planned = self.change.as_ref().map_or(&before, |change| &change.members);
         let unasked = &(&before ^ &self.members) - &(&before ^ planned);
         assert!(evicts || unasked.is_empty(), "{unasked:?} joined or left, against the operator's last word");
-        assert!(unasked.is_subset(&before), "{unasked:?} joined, though nobody asked or the id was used before");
+        assert!(
+            unasked.is_subset(&before),
+            "{unasked:?} joined, though nobody asked or the id was used before"
+        );
         self.change.take_if(|change| change.members == self.members);
         if before != self.members {
             world.update_configs(&view.members);

@@ -147,7 +147,9 @@ impl ViewChanger {
             self.poll = Some(cx.now);
             detector.heartbeat(cx, group, |_, peer| !peer.is_down());
         }
-        if reason.is_some() && (self.awaits_survivors(cx, state, detector) | self.holds_back(cx, state, detector)) {
+        if reason.is_some()
+            && (self.awaits_survivors(cx, state, detector) | self.holds_back(cx, state, detector))
+        {
             return None;
         }
         let reason =
@@ -169,7 +171,12 @@ impl ViewChanger {
 
     /// A forced view drops the logs of those who miss it. So it waits for every member that is unready, and for a while
     /// for one that has taken part and is silent now. That may only have stalled, or be restarting.
-    fn awaits_survivors(&mut self, cx: &ControlContext, state: &ClusterState, detector: &FailureDetector) -> bool {
+    fn awaits_survivors(
+        &mut self,
+        cx: &ControlContext,
+        state: &ClusterState,
+        detector: &FailureDetector,
+    ) -> bool {
         if !state.forced {
             return false;
         }
@@ -179,8 +186,10 @@ impl ViewChanger {
             self.forced_wait = Some(cx.now);
         }
         let is_awaited = |(node, peer): (NodeId, &Peer)| {
-            let took_part = state.voter_config.voter_id_of(node).is_some_and(|id| id != VoterId::vacant(node));
-            let is_ready = !peer.is_down() && matches!(peer.standing, Standing::Admitted | Standing::Retiring);
+            let took_part =
+                state.voter_config.voter_id_of(node).is_some_and(|id| id != VoterId::vacant(node));
+            let is_ready =
+                !peer.is_down() && matches!(peer.standing, Standing::Admitted | Standing::Retiring);
             peer.is_unready() || took_part && !is_ready
         };
         self.forced_wait.is_some_and(|since| cx.now - since < 3 * cx.timeouts.calm) && peers().any(is_awaited)
