@@ -30,6 +30,7 @@ So we check for ourselves, and chose the crate that stores the most, in a standa
 ## The two checks
 - **`set`** compares a hash of all that the value tells serde, before and after. Comparing bytes would not do: `Some(None)` and `None` have the same,
   and a `HashSet` has other bytes each time. The hash also stops at 256 levels, before the writer can overflow the stack.
+  An untagged enum tells serde no variant, so the hash takes that from the value itself, where the reader has learned its type (`variants.rs`).
 - **`get`** compares the stored bytes with those that the value would store. If they differ, it compares them field by field.
   Fields may come and go, but one that both have must hold the same. A strict deserializer of our own would be cheaper, but cannot see into serde's buffer.
 
@@ -53,6 +54,6 @@ A tuple, an array or a set of `u8` is no string, and is stored as CBOR.
 ## What is not caught
 - Serde skips a stored field that the type lacks. Renaming an optional field with no `alias` therefore reads `None`.
 - Under an `alias`, only the rounding of numbers is noticed. `#[serde(skip)]` fields look the same to both checks.
-  So do untagged variants that hold the same type, unless the enum is the whole value ([bug 25](bugs/25-typed-values.md)).
+  So do untagged variants that hold the same type, if the enum is directly in an option, a box or a newtype, or in serde's buffer ([bug 25](bugs/25-typed-values.md)).
 - As in Redis, the text "7" is also the integer 7, and the byte 55.
 - A type that holds nothing but itself, such as `struct N(Option<Box<N>>)`, recurses without end if it reads from serde's buffer ([bug 102](bugs/102-endless-type-in-serdes-buffer.md)).

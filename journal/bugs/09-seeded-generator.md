@@ -10,4 +10,6 @@
 
 **Test.** `a_body_that_seeds_fastrand_does_not_merge_collections` in `crates/harbor/tests/library/values.rs`. Without the fix, the north's queue holds the south's jobs. The first reproduction no longer shows.
 
+**Review.** Read, and its test run. A body cannot reach the new generator, and a forked child cannot use Harbor. Nothing found.
+
 **Cost.** None known.

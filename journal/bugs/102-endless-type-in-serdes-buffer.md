@@ -11,6 +11,8 @@ It is a body that overflows its own stack. The fix would be a limit in serde.
 
 **Test.** `so_is_one_that_reads_from_serdes_own_buffer` in `crates/harbor/tests/library/values.rs` is expected to fail. It reads in a child process.
 
+**Review.** Read, and its test run. No way was found either: once serde has its buffer, none of Harbor's code is called.
+
 **Cost.** None known.
 
 **Known issue.** A type that wraps nothing but itself, such as `struct N(Option<Box<N>>)`, ends the process if it reads another type's value from within a tagged, untagged or flattened type. Give such a type a second field.

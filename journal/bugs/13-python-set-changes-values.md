@@ -13,4 +13,8 @@ As in Rust, `get` does not judge text: a time that another program wrote in nano
 
 **Test.** `test_a_value_that_would_not_read_back_is_not_stored` and `test_a_value_is_not_changed_to_fit_the_type_that_reads_it` in `python/tests/test_values.py`. Without the fix, every case of the first fails, and so does the second. The first reproduction no longer shows.
 
+**Review.** Run, with some thirty awkward values. The fix had broken three things, which are mended. It refused a `datetime` in the hour that its zone repeats. It refused to read a `NamedTuple` that had gained a field with a default, or a class whose `__post_init__` makes a field that cannot be stored.
+`test_a_time_in_the_hour_that_its_zone_repeats_is_stored` and `test_a_type_may_add_to_what_it_reads` failed before. Such a time is still refused as a dict's key or in a set.
+Text is still not judged: another type's keys "1.0" and "1.00" read as one `Decimal`. An `IntEnum` under `Any` comes back as an equal `int`, as the guide now says.
+
 **Cost.** Each typed `set` and `get` of more than an `int`, `str` or `bytes` goes over the value once more, partly in Python. Not measured. A dict is no longer taken in the place of a dataclass, nor a list in that of a set.

@@ -11,4 +11,7 @@ The guide now tells `harbor.Cancelled`, after which nothing has changed, from th
 
 **Test.** `test_a_wait_that_was_given_up_can_be_taken_up_again` in `python/tests/test_waiting.py`. Without the fix it raises `UsageError`. The first reproduction no longer shows.
 
+**Review.** Run. Three threads and two tasks waited for each of 300 transactions, and all got its result or its exception.
+But the list of waiters leaked: a `Follow` kept one for each cancelled `await`, until its key changed. That is mended: `test_a_follower_forgets_the_waits_that_were_given_up` failed before.
+
 **Cost.** A `Pending` keeps its result until it is dropped. One that has raised its body's exception is freed only by the garbage collector.

@@ -11,4 +11,6 @@ A token's stored result that cannot be read raises `UnreadableResult`, which is 
 
 **Test.** `test_a_pop_that_raises_anything_removes_nothing` in `python/tests/test_collections.py`; `test_a_token_that_has_committed_is_not_called_unapplied` and the last two cases of `test_a_value_that_would_not_read_back_is_not_stored` in `python/tests/test_values.py`. All fail without the fix. The first reproduction no longer shows.
 
+**Review.** Read, and its tests run. A pop that ends its run is left to the run's own end, and savepoints nest rightly within `or_else`. Nothing found.
+
 **Cost.** A pop makes two more requests of the native half, and its savepoint goes over the objects that the run has used. Not measured.

@@ -12,4 +12,7 @@ A float anywhere else raises `EncodingError`, as does reading a stored key of th
 **Test.** `test_the_numbers_in_a_maps_keys_have_one_order` in `python/tests/test_collections.py`. Without the fix nothing is refused. The first reproduction no longer shows.
 The old `test_keys_of_each_kind_come_back` expected 0.5 to come after 2**64 in a map with no type, which is this bug. That key is gone from it; it still checks a map of floats.
 
+**Review.** Run, with fifteen types of key. The fix refused a `NamedTuple` for a tuple, and the reverse. That is mended: `test_a_named_tuple_is_the_same_key_as_a_tuple` failed before.
+A key's type must now be hashable, which `Annotated[int, []]` is not. By reading: stored keys have not changed. If two handles of different types fill one map, a bounded range sees only its own kind of number, as in Rust.
+
 **Cost.** A map with floats in its keys must declare them. One that already holds both kinds is read in two ranges, through a handle of each type. Each key is walked once more.

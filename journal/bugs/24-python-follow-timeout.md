@@ -10,4 +10,6 @@
 
 **Test.** `test_a_follower_times_out_only_if_the_key_is_the_same` in `python/tests/test_waiting.py`. Without the fix it raises `TimedOut`. The first reproduction no longer shows.
 
+**Review.** Read, and its test run. A question that is dropped loses no value, since only an answer that is taken counts as seen. Nothing found.
+
 **Cost.** The call may outlast its timeout: by a read, or until a node that is cut off gives up.

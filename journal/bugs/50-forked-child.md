@@ -13,4 +13,6 @@ A fork waits for a node that is starting, and a node stays listed until it has h
 **Test.** `test_a_child_leaves_alone_what_the_nodes_threads_have_dropped` and `test_a_child_that_is_forked_while_a_node_opens_does_not_keep_its_lock` in `python/tests/test_process.py`. Both fail without the fix.
 The hang itself is too rare for a test, so the first checks that the child does not go through the list. Neither of the first reproductions shows any more.
 
+**Review.** Run. There were 30 forks from bodies, and 45 from a signal's handler while nodes opened, worked and closed. Each child collected its garbage, was refused Harbor, and ended. Nothing found.
+
 **Cost.** `os.fork` waits while another thread is in `Harbor.open`, which includes its recovery. Two threads open their nodes one after the other.

@@ -4,10 +4,13 @@ It goes by the names of fields, and not by classes. It rounds an `int` to a `flo
 """
 
 import dataclasses
+import operator
 from collections import Counter, OrderedDict, defaultdict
+from datetime import datetime
 from typing import Any
 
 _MISSING = object()
+_LENGTH = object()
 
 
 def is_same(value: Any, back: Any) -> bool:
@@ -27,6 +30,9 @@ def is_same(value: Any, back: Any) -> bool:
     if (names := _field_names(value)) is not None:
         pairs = ((getattr(value, name, _MISSING), getattr(back, name, _MISSING)) for name in names)
         return type(value) is type(back) and all(is_same(*pair) for pair in pairs)
+    if isinstance(value, datetime) and isinstance(back, datetime) and value.utcoffset() == back.utcoffset():
+        # In the hour that a zone repeats, its times are equal to none of another zone's.
+        return value.replace(tzinfo=None) == back.replace(tzinfo=None)
     # A NaN is not equal even to itself.
     return bool(value == back or (value != value and back != back))
 
@@ -61,14 +67,21 @@ def is_coerced(stored: Any, again: Any) -> bool:
     new: _Places = defaultdict(Counter)
     _note(old, (), stored)
     _note(new, (), again)
-    return not all(found <= new[path] or new[path] <= found for path, found in old.items())
+    return not all(_agrees(path, found, new[path]) for path, found in old.items())
+
+
+def _agrees(path: tuple[object, ...], old: Counter[Any], new: Counter[Any]) -> bool:
+    if path[-1:] == (_LENGTH,) and old.total() == new.total():
+        # A `NamedTuple` is a list, which grows if it is given a field with a default.
+        return all(map(operator.le, sorted(old.elements()), sorted(new.elements())))
+    return old <= new or new <= old
 
 
 def _note(places: _Places, path: tuple[object, ...], plain: Any) -> None:
     if isinstance(plain, (int, float)):
         places[path][plain if plain == plain else "nan"] += 1
     elif isinstance(plain, (list, tuple)):
-        places[path]["items", len(plain)] += 1
+        places[(*path, _LENGTH)][len(plain)] += 1
         for item in plain:
             _note(places, (*path, 0), item)
     elif isinstance(plain, dict):

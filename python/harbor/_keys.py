@@ -23,7 +23,9 @@ class KeyCodec(Codec[T]):
     __slots__ = ()
 
     def encode(self, value: T) -> Any:
-        key = self._unchanged(value, self._convert(value))
+        key = self._convert(value)
+        # Only its fields count, so a `NamedTuple` and a tuple may stand for each other.
+        self._unchanged(_with_tuples(value), _with_tuples(key))
         self._check_numbers(key, _describe(self._type))
         return key
 
@@ -70,4 +72,4 @@ def _field(type: inspect.Type, index: int) -> Iterator[inspect.Type]:
 
 
 def _with_tuples(plain: Any) -> Any:
-    return tuple(map(_with_tuples, plain)) if isinstance(plain, list) else plain
+    return tuple(map(_with_tuples, plain)) if isinstance(plain, (list, tuple)) else plain

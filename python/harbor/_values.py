@@ -5,6 +5,7 @@ The native half knows only plain data. `msgspec` turns dataclasses, enums and th
 
 import re
 import reprlib
+from collections.abc import Callable
 from typing import Any, Generic, TypeVar, overload
 
 import msgspec
@@ -69,13 +70,14 @@ class Codec(Generic[T]):
 
     def _read(self, plain: Any) -> T:
         value = self._convert(plain)
-        if is_coerced(plain, self._to_plain(value)):
+        # A `__post_init__` may have made anything of a field. That is not judged.
+        if is_coerced(plain, self._to_plain(value, otherwise=lambda _: "")):
             raise self._misfit("a number would be rounded, or an item dropped")
         return value
 
-    def _to_plain(self, value: T) -> Any:
+    def _to_plain(self, value: T, otherwise: Callable[[Any], str] | None = None) -> Any:
         try:
-            return msgspec.to_builtins(value, builtin_types=_BINARY)
+            return msgspec.to_builtins(value, builtin_types=_BINARY, enc_hook=otherwise)
         except (msgspec.MsgspecError, TypeError, RecursionError) as problem:
             raise self._misfit(problem) from None
 

@@ -86,6 +86,10 @@ impl Answers {
 
     fn poll_with(&self, py: Python, waker: &Waker) -> PyResult<Option<(Py<PyAny>,)>> {
         let source = self.source.get()?;
+        // A key that is followed has one waiter. Those who gave up would pile up for as long as it stays the same.
+        if matches!(*source.lock(), Source::Follow(_)) {
+            self.waiters.0.lock().clear();
+        }
         self.waiters.add(waker);
         // Python may switch threads whenever it makes an object, so none is made under the lock.
         let answer = source.lock().poll(py, &mut Context::from_waker(&self.waiters.clone().into()));

@@ -4,7 +4,7 @@ import collections
 import random
 from dataclasses import dataclass
 from datetime import datetime
-from typing import Any
+from typing import Any, NamedTuple
 
 import pytest
 
@@ -126,6 +126,16 @@ def test_the_numbers_in_a_maps_keys_have_one_order(node: Harbor) -> None:
                 misuse()
 
     node.atomically(body)
+
+
+def test_a_named_tuple_is_the_same_key_as_a_tuple(node: Harbor) -> None:
+    class Slot(NamedTuple):
+        quay: int
+        hour: int
+
+    named: Map[Any, str] = Map("slots", Slot, str)
+    node.atomically(lambda tx: Map("slots", tuple[int, int], str).insert(tx, Slot(1, 9), "free"))
+    assert node.atomically(lambda tx: named.get(tx, (1, 9))) == "free"
 
 
 def test_a_pop_that_raises_anything_removes_nothing(node: Harbor) -> None:

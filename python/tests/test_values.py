@@ -4,10 +4,10 @@ import enum
 import subprocess
 from collections import OrderedDict
 from dataclasses import dataclass, field
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone, tzinfo
 from decimal import Decimal
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import pytest
 from conftest import rust_example
@@ -165,6 +165,34 @@ def test_a_value_is_not_changed_to_fit_the_type_that_reads_it(node: Harbor) -> N
     old = {"name": "Aurora", "draught": 11, "cargo": "Dry", "tugs": big}
     assert round_trip(node, [old], read_as=list[Ship]) == [Ship("Aurora", 11.0, Cargo.DRY)]
     assert round_trip(node, [3, 1, 2], read_as=set[float]) == {1.0, 2.0, 3.0}
+
+
+def test_a_time_in_the_hour_that_its_zone_repeats_is_stored(node: Harbor) -> None:
+    class Autumn(tzinfo):
+        def utcoffset(self, time: datetime | None) -> timedelta:
+            return timedelta(hours=1 if time and time.fold else 2)
+
+        dst = tzname = None  # type: ignore[assignment]
+
+    for fold, offset in enumerate(["+02:00", "+01:00"]):
+        time = datetime(2027, 10, 31, 2, 30, tzinfo=Autumn(), fold=fold)
+        assert round_trip(node, time, datetime, datetime).isoformat() == f"2027-10-31T02:30:00{offset}"
+
+
+def test_a_type_may_add_to_what_it_reads(node: Harbor) -> None:
+    class Berth(NamedTuple):
+        quay: int
+        depth: float = 12.5
+
+    @dataclass
+    class Manifest:
+        file: Any
+
+        def __post_init__(self) -> None:
+            self.file = Path(self.file)
+
+    assert round_trip(node, [[1], [2, 9]], read_as=list[Berth]) == [Berth(1), Berth(2, 9)]
+    assert round_trip(node, {"file": "aurora"}, read_as=Manifest).file == Path("aurora")
 
 
 def test_a_token_that_has_committed_is_not_called_unapplied(node: Harbor) -> None:

@@ -158,6 +158,16 @@ def test_a_follower_times_out_only_if_the_key_is_the_same(cluster: list[Harbor])
         tides.next(timeout=0.1)
 
 
+def test_a_follower_forgets_the_waits_that_were_given_up(node: Harbor) -> None:
+    tides, mailbox = node.follow(TIDE), harbor._native.Mailbox()
+    assert next(tides) is None
+    for ticket in range(100):
+        assert tides._answers.poll_or_post(mailbox, ticket) is None
+    node.atomically(lambda tx: tx.set(TIDE, 410))
+    assert next(tides) == 410
+    assert len(mailbox.take()) <= 1
+
+
 def test_closing_the_node_ends_its_waiters(node: Harbor) -> None:
     tides = node.follow(TIDE)
     assert next(tides) is None

@@ -21,6 +21,8 @@ use std::sync::Arc;
 /// # What cannot be stored
 /// [`Tx::set`](crate::Tx::set) reads each value back, and fails unless it is the same. That rules out, for
 /// example, `Some(None)`, `Some(())`, `skip_serializing_if` with no default, and nesting much over 100 deep.
+/// It also rules out a variant of an untagged enum that would read back as another. That is **not** noticed if the enum is directly
+/// in an `Option`, a `Box` or a newtype, or within a tagged, untagged or flattened type: give such an enum a tag.
 /// Long byte strings are far cheaper with [`Tx::set_raw`](crate::Tx::set_raw).
 pub struct Object<T> {
     key: Arc<[u8]>,

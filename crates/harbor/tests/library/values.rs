@@ -5,7 +5,8 @@ use harbor::{Error, Object, Queue, Result, Tx};
 use harbor_known_bugs::expect_failure;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::collections::BTreeSet;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 
 fn round_trip<Old, New>(value: Old) -> Result<New>
@@ -56,9 +57,37 @@ fn a_variant_that_would_read_back_as_another_is_refused() {
 
 #[test]
 fn so_is_such_a_variant_within_a_value() {
-    expect_failure(25, "Ok([Credit(5)])", || {
-        assert_refused(round_trip::<_, Vec<Booking>>(vec![Booking::Debit(5)]));
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Entry {
+        Plain(Booking),
+        Dated { day: u8, booking: Booking },
+    }
+    fn check<T>(around: fn(Booking) -> T)
+    where
+        T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug + Send + Sync + 'static,
+    {
+        assert_refused(round_trip::<_, T>(around(Booking::Debit(5))));
+        assert_eq!(round_trip::<_, T>(around(Booking::Credit(5))).unwrap(), around(Booking::Credit(5)));
+    }
+    check(|booking| vec![Booking::Credit(5), booking]);
+    check(|booking| (true, [booking]));
+    check(|booking| BTreeMap::from([(1, booking)]));
+    check(Entry::Plain);
+    check(|booking| Some(Box::new(Entry::Dated { day: 1, booking })));
+}
+
+#[test]
+fn and_one_that_serde_does_not_hand_over_by_itself() {
+    expect_failure(25, "Ok(Some(Credit(5)))", || {
+        assert_refused(round_trip::<_, Option<Booking>>(Some(Booking::Debit(5))));
     });
+}
+
+#[test]
+fn a_borrowed_cow_is_the_same_as_an_owned_one() {
+    static JSON: serde_json::Value = serde_json::Value::Bool(true);
+    assert_eq!(round_trip::<_, String>(Cow::Borrowed("Aurora")).unwrap(), "Aurora");
+    assert_eq!(round_trip::<_, Vec<bool>>(vec![Cow::Borrowed(&JSON)]).unwrap(), [true]);
 }
 
 #[test]

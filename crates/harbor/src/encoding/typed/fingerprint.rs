@@ -3,6 +3,7 @@
 //! It tells apart what CBOR does not, such as `None` and `Some(None)`, or `5u32` and `5u64`. It ignores the order of
 //! items, which CBOR keeps anyway, but a `HashSet` or a `HashMap` does not.
 
+use super::variants::Probes;
 use serde::Serialize;
 use serde::de::value::Error;
 use serde::ser::{self, Error as _};
@@ -12,8 +13,8 @@ use std::hash::{BuildHasher, Hash};
 pub const MAX_DEPTH: usize = 256;
 pub const TOO_DEEP: &str = "it is nested too deeply";
 
-pub fn fingerprint(value: &impl Serialize) -> super::Checked<u64> {
-    value.serialize(Part { depth: 0, sum: 0, key: 0 }).map_err(|error| error.to_string())
+pub fn fingerprint(value: &impl Serialize, probes: &Probes) -> super::Checked<u64> {
+    value.serialize(Part { depth: 0, sum: 0, key: 0, probes }).map_err(|error| error.to_string())
 }
 
 pub fn hash(value: impl Hash) -> u64 {
@@ -21,7 +22,8 @@ pub fn hash(value: impl Hash) -> u64 {
 }
 
 /// One part of a value. Its hash is that of the sum of its name's and its items'.
-struct Part {
+struct Part<'a> {
+    probes: &'a Probes,
     depth: usize,
     sum: u64,
     /// In a map, the hash of the key whose value comes next.
@@ -30,14 +32,17 @@ struct Part {
 
 type Hashed<T = u64> = std::result::Result<T, Error>;
 
-impl Part {
-    fn named(self, name: impl Hash) -> Hashed<Part> {
+impl Part<'_> {
+    fn named(self, name: impl Hash) -> Hashed<Self> {
         Ok(Part { sum: hash(name), ..self })
     }
 
     fn inner(&self, item: &(impl Serialize + ?Sized)) -> Hashed {
         match self.depth < MAX_DEPTH {
-            true => item.serialize(Part { depth: self.depth + 1, sum: 0, key: 0 }),
+            true => {
+                let calls = item.serialize(Part { depth: self.depth + 1, sum: 0, key: 0, ..*self })?;
+                Ok(self.probes.variant(item).map_or(calls, |variant| hash((variant, calls))))
+            }
             false => Err(Error::custom(TOO_DEEP)),
         }
     }
@@ -56,16 +61,16 @@ macro_rules! scalars {
     )*};
 }
 
-impl ser::Serializer for Part {
+impl ser::Serializer for Part<'_> {
     type Ok = u64;
     type Error = Error;
-    type SerializeSeq = Part;
-    type SerializeTuple = Part;
-    type SerializeTupleStruct = Part;
-    type SerializeTupleVariant = Part;
-    type SerializeMap = Part;
-    type SerializeStruct = Part;
-    type SerializeStructVariant = Part;
+    type SerializeSeq = Self;
+    type SerializeTuple = Self;
+    type SerializeTupleStruct = Self;
+    type SerializeTupleVariant = Self;
+    type SerializeMap = Self;
+    type SerializeStruct = Self;
+    type SerializeStructVariant = Self;
 
     scalars!(
         serialize_i8 i8, serialize_i16 i16, serialize_i32 i32, serialize_i64 i64, serialize_i128 i128,
@@ -115,31 +120,31 @@ impl ser::Serializer for Part {
         Ok(hash((name, variant, self.inner(value)?)))
     }
 
-    fn serialize_seq(self, _: Option<usize>) -> Hashed<Part> {
+    fn serialize_seq(self, _: Option<usize>) -> Hashed<Self> {
         self.named("seq")
     }
 
-    fn serialize_tuple(self, _: usize) -> Hashed<Part> {
+    fn serialize_tuple(self, _: usize) -> Hashed<Self> {
         self.named("tuple")
     }
 
-    fn serialize_tuple_struct(self, name: &str, _: usize) -> Hashed<Part> {
+    fn serialize_tuple_struct(self, name: &str, _: usize) -> Hashed<Self> {
         self.named(name)
     }
 
-    fn serialize_tuple_variant(self, name: &str, _: u32, variant: &str, _: usize) -> Hashed<Part> {
+    fn serialize_tuple_variant(self, name: &str, _: u32, variant: &str, _: usize) -> Hashed<Self> {
         self.named((name, variant))
     }
 
-    fn serialize_map(self, _: Option<usize>) -> Hashed<Part> {
+    fn serialize_map(self, _: Option<usize>) -> Hashed<Self> {
         self.named("map")
     }
 
-    fn serialize_struct(self, name: &str, _: usize) -> Hashed<Part> {
+    fn serialize_struct(self, name: &str, _: usize) -> Hashed<Self> {
         self.named(name)
     }
 
-    fn serialize_struct_variant(self, name: &str, _: u32, variant: &str, _: usize) -> Hashed<Part> {
+    fn serialize_struct_variant(self, name: &str, _: u32, variant: &str, _: usize) -> Hashed<Self> {
         self.named((name, variant))
     }
 
@@ -151,7 +156,7 @@ impl ser::Serializer for Part {
 
 macro_rules! items {
     ($($trait:ident $method:ident $($field:ident)?),*) => {$(
-        impl ser::$trait for Part {
+        impl ser::$trait for Part<'_> {
             type Ok = u64;
             type Error = Error;
 
@@ -172,7 +177,7 @@ items!(
     SerializeStruct serialize_field name, SerializeStructVariant serialize_field name
 );
 
-impl ser::SerializeMap for Part {
+impl ser::SerializeMap for Part<'_> {
     type Ok = u64;
     type Error = Error;
 

@@ -11,22 +11,27 @@ mod reader;
 mod string;
 #[cfg(test)]
 mod tests;
+mod variants;
 
 use crate::encoding::envelope::Kind;
 use fingerprint::fingerprint;
 use reader::Relayed;
 use serde::{Serialize, de::DeserializeOwned};
-use std::mem::discriminant;
+use variants::{Probes, variant};
 
 /// An error says what is wrong, for a person to read.
 type Checked<T> = std::result::Result<T, String>;
 
 pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kind, Vec<u8>)> {
     // This comes first, for it stops at a depth that would overflow the stack.
-    let expected = identity(value)?;
-    let reads_back = |kind, bytes: &[u8]| match read::<T>(kind, bytes).and_then(|back| identity(&back)) {
-        Ok(found) if found == expected => Ok(()),
-        Ok(_) => Err("it would read back as another value, as `Some(None)` does as `None`".to_owned()),
+    let plain = fingerprint(value, &Probes::default())?;
+    let is_same = |Relayed(back, probes): Relayed<T>| {
+        let expected = if probes.is_empty() { plain } else { fingerprint(value, &probes)? };
+        Ok(fingerprint(&back, &probes)? == expected && variant(&back) == variant(value))
+    };
+    let reads_back = |kind, bytes: &[u8]| match read(kind, bytes).and_then(is_same) {
+        Ok(true) => Ok(()),
+        Ok(false) => Err("it would read back as another value, as `Some(None)` does as `None`".to_owned()),
         Err(problem) => Err(format!("it could not be read back: {problem}")),
     };
     let cbor = to_cbor(value)?;
@@ -36,13 +41,8 @@ pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kin
     }
 }
 
-/// An untagged enum does not tell serde its variant. Only that of the whole value can be seen without serde.
-fn identity<T: Serialize>(value: &T) -> Checked<impl PartialEq + use<T>> {
-    Ok((fingerprint(value)?, discriminant(value)))
-}
-
 pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
-    let value = read(kind, bytes)?;
+    let Relayed(value, _) = read(kind, bytes)?;
     match kind {
         Kind::Typed => coercion::check(bytes, &to_cbor(&value)?)?,
         Kind::Integer => {
@@ -59,10 +59,10 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
     Ok(value)
 }
 
-fn read<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
+fn read<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<Relayed<T>> {
     match kind {
-        Kind::String | Kind::Integer => string::read(kind, bytes),
-        Kind::Typed => from_cbor(bytes),
+        Kind::String | Kind::Integer => Ok(Relayed(string::read(kind, bytes)?, Probes::default())),
+        Kind::Typed => relay_cbor(bytes),
         _ => Err(format!("it is of the kind {kind:?}, which no Rust type can read")),
     }
 }
@@ -76,10 +76,14 @@ fn to_cbor(value: &impl Serialize) -> Checked<Vec<u8>> {
     }
 }
 
-fn from_cbor<T: DeserializeOwned>(mut bytes: &[u8]) -> Checked<T> {
+fn from_cbor<T: DeserializeOwned>(bytes: &[u8]) -> Checked<T> {
+    relay_cbor(bytes).map(|Relayed(value, _)| value)
+}
+
+fn relay_cbor<T: DeserializeOwned>(mut bytes: &[u8]) -> Checked<Relayed<T>> {
     use ciborium::de::Error;
     match ciborium::from_reader(&mut bytes) {
-        Ok(Relayed(value)) if bytes.is_empty() => Ok(value),
+        Ok(value) if bytes.is_empty() => Ok(value),
         Ok(_) => Err("it holds more than the type has room for".into()),
         Err(Error::Semantic(_, problem)) => Err(problem),
         Err(Error::RecursionLimitExceeded) => Err(fingerprint::TOO_DEEP.into()),

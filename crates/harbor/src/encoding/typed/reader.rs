@@ -4,8 +4,10 @@
 //!   wraps only itself would go on asking for ever. So these are counted here.
 //! - It keeps integers and floats apart. Here one may stand for the other, and [`coercion`](super::coercion) then
 //!   refuses any that was rounded.
+//! - Only a reader can learn the types within a value, which [`variants`](super::variants) needs.
 
 use super::fingerprint::{MAX_DEPTH, TOO_DEEP};
+use super::variants::{Probe, Probes};
 use serde::de::{
     self, Deserialize, DeserializeSeed, Deserializer, EnumAccess, MapAccess, SeqAccess, VariantAccess,
     Visitor,
@@ -13,29 +15,34 @@ use serde::de::{
 use std::fmt;
 
 /// A value that is read through a [`Relay`].
-pub struct Relayed<T>(pub T);
+pub struct Relayed<T>(pub T, pub Probes);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Relayed<T> {
     fn deserialize<D: Deserializer<'de>>(reader: D) -> Result<Relayed<T>, D::Error> {
-        T::deserialize(Relay { inner: reader, wrappers: 0, wants_integer: false }).map(Relayed)
+        let probes = Probes::default();
+        let reader = Relay { inner: reader, wrappers: 0, wants_integer: false, probes: &probes, part: None };
+        Ok(Relayed(T::deserialize(reader)?, probes))
     }
 }
 
 /// Stands for any of serde's readers, visitors and seeds, and wraps each that passes through it.
-struct Relay<X> {
+struct Relay<'a, X> {
     inner: X,
     /// The options and newtypes round this place.
     wrappers: usize,
     /// Of a visitor.
     wants_integer: bool,
+    probes: &'a Probes,
+    /// Of a reader: the type of the field or item that it is to give.
+    part: Option<fn() -> [Probe; 2]>,
 }
 
-impl<X> Relay<X> {
-    fn wrap<Y>(&self, inner: Y) -> Relay<Y> {
-        Relay { inner, wrappers: self.wrappers, wants_integer: false }
+impl<'a, X> Relay<'a, X> {
+    fn wrap<Y>(&self, inner: Y) -> Relay<'a, Y> {
+        Relay { inner, wrappers: self.wrappers, wants_integer: false, probes: self.probes, part: None }
     }
 
-    fn wrap_deeper<Y, E: de::Error>(&self, inner: Y) -> Result<Relay<Y>, E> {
+    fn wrap_deeper<Y, E: de::Error>(&self, inner: Y) -> Result<Relay<'a, Y>, E> {
         match self.wrappers < MAX_DEPTH {
             true => Ok(Relay { wrappers: self.wrappers + 1, ..self.wrap(inner) }),
             false => Err(E::custom(TOO_DEEP)),
@@ -62,7 +69,7 @@ macro_rules! numbers {
     )*};
 }
 
-impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<D> {
+impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<'_, D> {
     type Error = D::Error;
 
     numbers!(true: deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64 deserialize_i128);
@@ -70,7 +77,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<D> {
     numbers!(false: deserialize_f32 deserialize_f64);
 
     requests! {
-        deserialize_any() deserialize_bool() deserialize_char() deserialize_str() deserialize_string()
+        deserialize_bool() deserialize_char() deserialize_str() deserialize_string()
         deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_unit() deserialize_seq()
         deserialize_map() deserialize_identifier() deserialize_ignored_any()
         deserialize_unit_struct(name: &'static str)
@@ -79,6 +86,15 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<D> {
         deserialize_tuple_struct(name: &'static str, length: usize)
         deserialize_struct(name: &'static str, fields: &'static [&'static str])
         deserialize_enum(name: &'static str, variants: &'static [&'static str])
+    }
+
+    /// This is what an untagged enum asks.
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
+        if let Some(pair) = self.part {
+            self.probes.add(pair());
+        }
+        let visitor = self.wrap(visitor);
+        self.inner.deserialize_any(visitor)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -94,7 +110,7 @@ macro_rules! scalars {
     )*};
 }
 
-impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<V> {
+impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<'_, V> {
     type Value = V::Value;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -149,16 +165,16 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<V> {
     }
 }
 
-impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Relay<S> {
+impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Relay<'_, S> {
     type Value = S::Value;
 
     fn deserialize<D: Deserializer<'de>>(self, reader: D) -> Result<S::Value, D::Error> {
-        let reader = self.wrap(reader);
+        let reader = Relay { part: Some(Probe::pair::<S::Value>), ..self.wrap(reader) };
         self.inner.deserialize(reader)
     }
 }
 
-impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Relay<A> {
+impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Relay<'_, A> {
     type Error = A::Error;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
@@ -170,7 +186,7 @@ impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Relay<A> {
     }
 }
 
-impl<'de, A: MapAccess<'de>> MapAccess<'de> for Relay<A> {
+impl<'de, A: MapAccess<'de>> MapAccess<'de> for Relay<'_, A> {
     type Error = A::Error;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
@@ -186,9 +202,9 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Relay<A> {
     }
 }
 
-impl<'de, A: EnumAccess<'de>> EnumAccess<'de> for Relay<A> {
+impl<'a, 'de, A: EnumAccess<'de>> EnumAccess<'de> for Relay<'a, A> {
     type Error = A::Error;
-    type Variant = Relay<A::Variant>;
+    type Variant = Relay<'a, A::Variant>;
 
     fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
         let (seed, here) = (self.wrap(seed), self.wrap(()));
@@ -196,7 +212,7 @@ impl<'de, A: EnumAccess<'de>> EnumAccess<'de> for Relay<A> {
     }
 }
 
-impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Relay<A> {
+impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Relay<'_, A> {
     type Error = A::Error;
 
     requests!(tuple_variant(length: usize) struct_variant(fields: &'static [&'static str]));
