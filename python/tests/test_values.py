@@ -176,7 +176,7 @@ def test_a_time_in_the_hour_that_its_zone_repeats_is_stored(node: Harbor) -> Non
 
     for fold, offset in enumerate(["+02:00", "+01:00"]):
         time = datetime(2027, 10, 31, 2, 30, tzinfo=Autumn(), fold=fold)
-        assert round_trip(node, time, datetime, datetime).isoformat() == f"2027-10-31T02:30:00{offset}"
+        assert str(round_trip(node, time, datetime, datetime)) == f"2027-10-31 02:30:00{offset}"
 
 
 def test_a_type_may_add_to_what_it_reads(node: Harbor) -> None:
@@ -192,7 +192,7 @@ def test_a_type_may_add_to_what_it_reads(node: Harbor) -> None:
             self.file = Path(self.file)
 
     assert round_trip(node, [[1], [2, 9]], read_as=list[Berth]) == [Berth(1), Berth(2, 9)]
-    assert round_trip(node, {"file": "aurora"}, read_as=Manifest).file == Path("aurora")
+    assert round_trip(node, {"file": "aurora"}, read_as=Manifest) == Manifest(Path("aurora"))
 
 
 def test_a_token_that_has_committed_is_not_called_unapplied(node: Harbor) -> None:

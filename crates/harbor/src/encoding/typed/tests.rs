@@ -210,6 +210,7 @@ fn strings_and_integers_are_stored_as_redis_stores_them() {
     is(vec![0u8, 255], Kind::String, b"\0\xff");
     is(Vec::<u8>::new(), Kind::String, b"");
     assert_eq!(encode(&[1u8, 2, 3]), Ok((Kind::Typed, b"\x83\x01\x02\x03".to_vec())));
+    assert_eq!(change(&[1u8, 2, 3]), Ok([1u8, 2, 3]));
     assert_eq!(decode(Kind::String, b"\x01\x02\x03"), Ok([1u8, 2, 3]), "as earlier builds stored it");
     is(ByteBuf::from([255; 5000]), Kind::String, &[255; 5000]);
     is(ByteBuf::new(), Kind::String, b"");
