@@ -4,14 +4,19 @@
 //! part. A reader is: each field and item that it is asked for. So the reader notes those types that may be untagged
 //! enums, and the [fingerprint](super::fingerprint) knows them again by their ids.
 
-use super::fingerprint::hash;
+use foldhash::quality::FixedState;
 use std::any::{TypeId, type_name};
 use std::cell::RefCell;
+use std::hash::BuildHasher;
 use std::mem::discriminant;
 
 /// A `Cow` has none that counts: a borrowed one reads back owned.
 pub fn variant<T>(value: &T) -> u64 {
-    if type_name::<T>().starts_with("alloc::borrow::Cow<") { 0 } else { hash(discriminant(value)) }
+    if type_name::<T>().starts_with("alloc::borrow::Cow<") {
+        0
+    } else {
+        FixedState::default().hash_one(discriminant(value))
+    }
 }
 
 /// Finds the variant of a value of one type.
