@@ -126,3 +126,9 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `the_demo_verifies_and_cleans_up` | It allows signs of overload, and then the logs (bug 98) | **Not on a busy machine,** where a demo that falls behind by Harbor's own fault now passes. It was so on any machine. Now, under a load of half the cores, it allows no problem, as before |
 | `each_call_counts_once_when_the_hub_dies_under_load` | Its callers stop before a failure is raised (bug 98) | Yes. The same wait, the same checks |
 | `parts`, in the tests of collections | It uses `save_backup` (bug 98) | Yes. That starts over only on `SnapshotLost`, a few times, and the count is still exact |
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| Random runs: `window_objects` (bug 34) | One seed in eleven has a window of 16 objects, and any poll of over 200,000 objects fails a run | Stricter. No check was taken out |
+| `planted.rs`, and `Txn::retry` in the stories | Two more planted bugs (99). A waiter may also wake by an alarm, which no old story sets | As strict |
+| `a_full_cluster_refuses_nothing_that_adds_no_data` | Its set-up is shared with two new tests | As strict. No assertion changed |

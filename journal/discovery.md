@@ -163,7 +163,7 @@ A retry is a run beyond the first, or a turn taken away. Once failures stop ther
 4. **A long body held up its thread**, while it was suspended there. [It starts over](running-bodies.md#a-run-cannot-change-threads), and at its sixth retry takes the token, and a thread to itself.
 5. **It waited for its member's [budget](large-values.md)**, and lost its run meanwhile. It then keeps its share, so this happens once at most.
 
-A run is also dropped if its node has [no room for its values](bugs/45-runs-keep-their-values.md) between turns, which leads to the token like cause 3. And one that was [refused for memory](bugs/30-refusals-from-old-values.md) runs once more if there is room after all.
+A run is also dropped if its node has [no room for its values](bugs/45-runs-keep-their-values.md) between turns, which leads to the token like cause 3. And one that was [refused for memory](bugs/30-refusals-from-old-values.md) runs once more if there is room after all, as does one that was found too large by a hub whose session has ended.
 
 So a body that never strays, and is never held up, has 4 retries at most. Any that comes to its sixth, whatever the cause, gives up everything, and queues for
 the token. The holder's requests are admitted at the root, and pin their objects on the way down. No vertex admits a writer
@@ -192,10 +192,16 @@ That argument left out most of the queues, and [bugs 57 to 66](bugs/README.md) w
 | It waits for | In the order of | Who may pass | Why that ends |
 |---|---|---|---|
 | A place at its member | Age, since its last waking | Older ones | They are finitely many |
+| Its member's window of objects, if it is wide | Age | Narrow ones, and those that use the token | Narrow ones take no room. The others were in the window before |
+| Its member's budget | As they came | Light records, and the token's holder | They take no room |
+| A shard that is being rebuilt | | Urgent requests | The rebuild ends |
 | An object's share, at member or hub | Age; the shares take turns | Guests | They are not counted against it |
 | The hub's window | Age; the members take turns, and alternate with those who waited for a share | Urgent requests | Each transaction's first request queues too, so they drain |
+| The hub's window of objects, if it is wide | Age; the members take turns | Narrow ones, and those that use the token | As at the member |
+| The next poll, at any part that has spent its quota | As they came | Those of the other width | Each width has its own quota |
+| The token | Age | Older ones, and whoever the last holder held up | They are finitely many |
 | Room in its object's wait queue, parked | Cell by cell, oldest first | Those parked elsewhere, or not at all | After a hundred trips, one joins for each that has passed |
-| A slow member's visit | Age | Quick members | A visit comes after each rest, however busy the object |
+| A slow member's visit | Age | Quick members | A visit comes after each rest, however busy the object, once the last visit's turns have ended |
 | Its member's window of bytes | As they came | Light turns | They take no room |
 
 A transaction with a deadline is an exception: once it is about to miss it, it goes last.

@@ -12,4 +12,7 @@ So it does if the hub has said by then that there is room. A hub refuses only a 
 
 **Test.** All of `crates/sim/tests/refusals.rs`. The first two are the first reproduction. Without the fix each test gets `TooLarge` or `OutOfMemory` at once.
 
+**Review.** A second reader broke it once. An old hub that was cut off weighed a body's discovered objects, and the view ended before the turn that checks its reads. The new view then confirmed `TooLarge` for objects that had long been deleted.
+A new session now drops such a run. `what_an_old_hub_has_weighed_counts_for_nothing_in_a_new_view` failed before that. The first reproduction was run again, and no longer shows. The other paths of `want_less`, and the bound on retries, were only read.
+
 **Cost.** These two errors take as long as a commit, and one more turn if the objects were discovered. A node that is cut off says `Unavailable` in their place. No format changes.

@@ -11,4 +11,6 @@ Granting a turn and handing its objects off were quadratic too.
 
 **Test.** `large_transactions_on_the_same_objects_cost_their_hub_no_more_than_on_different_ones` in `crates/sim/tests/wide.rs`. Without the fix one poll works on about a million objects. The first reproduction no longer shows.
 
+**Review.** A second reader ran 300 scripts at once on three real nodes: 200 read the same 60 MB, and 100 wrote 12 MB of it. All committed in one view, within 61 s on a busy machine, and a bystander waited 0.8 s at most.
+
 **Cost.** A turn on more than 64 objects waits until the hub has accepted the writers ahead. No format changes.

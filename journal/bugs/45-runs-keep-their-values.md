@@ -11,4 +11,6 @@ The priority token's holder keeps its run, so the bound on retries holds.
 
 **Test.** `only_a_few_runs_keep_large_values_while_they_wait_for_another_object` in `crates/sim/tests/large_values.rs`. Without the fix all 30 runs are kept. The two reproductions no longer show: their nodes' peaks were 218 and 373 MB. The first did not end within its 95 s on a busy machine; with 60 clients all committed.
 
+**Review.** A second reader ran 30 bodies of which every discovery drops the run, through a view change. Each came to the token, and kept the bound on retries (`a_new_view_asks_again_for_the_priority_token_a_few_at_a_time` in `wide.rs`). A run that is lost in another way stays counted until its transaction's next turn ends, which errs on the safe side.
+
 **Cost.** While a node's runs keep 128 MiB, each discovery by a body that has read more than 4 KiB costs it a retry, and the sixth takes the priority token. A record that is lost then costs a retry too.

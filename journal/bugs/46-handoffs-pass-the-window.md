@@ -10,4 +10,6 @@
 
 **Test.** `readers_behind_a_writer_of_large_values_keep_to_their_members_window` in `crates/sim/tests/large_values.rs`. Without the fix every reader is sent every value at once. The first reproduction no longer shows: the node's peak was 180 MB.
 
+**Review.** A second reader read the voiding of grants, and of their followers, and found no fault. With 300 readers and writers of the same 60 MB on real nodes, no node's peak passed 520 MB.
+
 **Cost.** A contended value of over 64 KiB goes from member to member by way of the hub. No format changes.

@@ -10,4 +10,6 @@
 
 **Test.** `a_waiter_whose_timeout_ends_as_it_is_woken_is_answered` in `crates/sim/tests/waiting.rs`. Without the fix the pop never ends.
 
+**Review.** A second reader read the queue's other users, and ran all four first reproductions again, two of them on real processes. None shows.
+
 **Cost.** None known.

@@ -11,4 +11,6 @@ A first trial served the queue once a second regardless. That drained a backlog 
 
 **Test.** `writers_are_not_starved_by_backlogs_on_other_objects` in `crates/sim/tests/starvation.rs`, with one writer and then a backlog of 400. Without the fix the one starves.
 
+**Review.** A second reader ran the story with 12 cells, and with readers among the starved and among the crowd. A lone writer or reader waited 1.1 s at most. Both first reproductions no longer show: on real processes the `INCR` took 1.1 s.
+
 **Cost.** While others keep a queue full, it may be about twice as long as before, so their waits grow. Not measured.

@@ -10,4 +10,6 @@
 
 **Test.** `a_storm_on_one_berth_ends_though_its_hub_stays_full` in `crates/sim/tests/starvation.rs`. Without the fix 2,507 starve.
 
+**Review.** A second reader read the change, and ran the first reproduction again. It no longer shows.
+
 **Cost.** None known.

@@ -10,4 +10,6 @@
 
 **Test.** `a_body_that_confirms_on_a_busy_node_keeps_the_bound_on_retries` and `a_body_that_is_only_ever_revoked_keeps_the_bound_on_retries` in `crates/sim/tests/starvation.rs`. Without the fix neither commits in 200 s.
 
+**Review.** A second reader ran bodies that confirm and discover on a slow member, beside a crowd. They kept the bound. By reading, a run that starts over for the token never records its early writes twice. Both first reproductions no longer show, one of them in the real library.
+
 **Cost.** A declared transaction that has had six retries, as it may during faults, now queues for the token too. A run that is revoked for the sixth time starts over.

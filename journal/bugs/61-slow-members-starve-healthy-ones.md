@@ -11,4 +11,6 @@ A visit also counts on handoffs. A call that is too heavy for the hub kept its o
 
 **Test.** `a_quick_member_is_not_starved_by_long_bodies_on_slow_ones` and `a_quick_member_is_not_starved_by_the_calls_of_a_slow_one` in `crates/sim/tests/starvation.rs`. Without the fix both starve.
 
+**Review.** A second reader killed, paused, cut off and sped up a slow member at four moments of its visit. The other slow members committed within 1.6 s each time. The first reproduction no longer shows: the `INCR` took 0.3 s. The fix of [34](34-wide-transactions-end-views.md) had opened a new way for slow members to hold up healthy ones, which is mended.
+
 **Cost.** Slow members with long bodies get fewer turns. One slow visit delays the next for all slow members of that vertex, on other objects too.

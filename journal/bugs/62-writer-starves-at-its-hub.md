@@ -11,4 +11,6 @@ Such requests can fill the hub's window too, but not for good: each transaction'
 
 **Test.** `those_that_skip_the_hubs_queue_do_not_keep_an_objects_share` in `crates/sim/tests/starvation.rs`. Without the fix the writer starves.
 
+**Review.** A second reader read the counting of guests, and ran the first reproduction again, in the simulator and in the real library. It no longer shows.
+
 **Cost.** An object may have its share and its guests in the directory at once.

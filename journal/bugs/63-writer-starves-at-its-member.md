@@ -10,4 +10,6 @@
 
 **Test.** `those_that_cannot_step_back_do_not_keep_an_objects_share` in `crates/sim/tests/starvation.rs`. Without the fix the writer starves.
 
+**Review.** A second reader read the counting of guests, and ran the first reproduction again, in the simulator and in the real library. It no longer shows.
+
 **Cost.** An object may have its share and its guests open at once.

@@ -10,4 +10,6 @@
 
 **Test.** `light_turns_do_not_keep_a_members_window_from_a_larger_one` in `crates/sim/tests/starvation.rs`. Without the fix the larger turn starves.
 
+**Review.** A second reader read the window's other users, and ran the first reproduction again. It no longer shows.
+
 **Cost.** A member may have a full window and 32 MiB of light turns out at once.

@@ -10,4 +10,6 @@
 
 **Test.** `old_waiters_do_not_starve_a_newer_transaction` in `crates/sim/tests/starvation.rs`. Without the fix the newer one starves.
 
+**Review.** A second reader read the change, and ran the first reproduction again, in the real library. It no longer shows.
+
 **Cost.** None known.

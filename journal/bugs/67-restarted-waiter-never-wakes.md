@@ -10,4 +10,6 @@
 
 **Test.** `a_restarted_program_that_waits_for_the_same_thing_is_woken` in `crates/sim/tests/waiting.rs`. Without the fix it sleeps on.
 
+**Review.** A second reader read what a former self's turn can do to a waiter in each other stage, and found no fault. The first reproduction was run again, and no longer shows.
+
 **Cost.** None known.

@@ -10,4 +10,6 @@
 
 **Test.** `a_waiter_that_wakes_now_and_then_learns_that_its_node_is_cut_off` in `crates/sim/tests/waiting.rs`, with alarms from 1 ms to 5 s. Without the fix it is never told.
 
+**Review.** A second reader checked, by reading, that no waiter which may have written is told `Unavailable`. The first reproduction was run again, and no longer shows.
+
 **Cost.** None known.

@@ -11,6 +11,8 @@ Nothing has been tried for the 14 MB. Larger leaves would do it, at a cost to ev
 
 **Test.** In `crates/redis/tests/redis/limits.rs`, `a_script_and_a_token_leave_room_for_ten_thousand_keys` and `the_largest_item_fits_in_every_kind_of_collection` were seen to fail without the fix. `one_command_reads_twelve_megabytes_of_small_members` is expected to fail. The first reproduction, which has only the four limits, no longer shows.
 
+**Review.** A second reader put five of the largest items into one set, hash and sorted set on real nodes, and read, moved and removed some. That held. The excusing of keys was only read.
+
 **Cost.** None known.
 
 **Known issue.** One command may fail to read 12 MB of a set or hash whose members are very small, where about 14 MB is published. Use `SSCAN` or `HSCAN`.

@@ -10,4 +10,6 @@
 
 **Test.** `answering_a_woken_reader_with_no_record` and `never_giving_up` in `crates/sim/tests/planted.rs`, with the planted bugs `AnswerWaiterEarly` and `NeverGiveUp`. Seeds 18 and 1187 caught them.
 
+**Review.** A second reader read both checks for false alarms and for gaps, and ran 63 seeds with them. None failed. A node that is paused, or whose side holds a majority, is not judged.
+
 **Cost.** The second takes about a thousand seeds, since few partitions outlast a lease. Partial partitions are not judged so.

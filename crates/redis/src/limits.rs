@@ -65,6 +65,8 @@ pub const DRY_RUN_KEYS: usize = 16;
 pub const NESTING: usize = 128;
 /// How long, at least, `EVALSHA` knows a script after its last `EVAL`. `SCRIPT LOAD` is for good.
 pub const SCRIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// The texts that a node's `EVAL`s may store in a full cluster, at once and again in each retention.
+pub const FULL_CLUSTER_SCRIPT_BYTES: usize = 4 * MIB;
 
 /// A `WATCH` on a missing key holds for at least half of this. After that its `EXEC` may fail without cause.
 pub const PLACEHOLDER_LEASE: Duration = Duration::from_secs(600);

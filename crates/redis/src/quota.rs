@@ -1,15 +1,15 @@
 //! A bound on the placeholders that read-only users leave, so that such users cannot fill the cluster's memory.
 //!
 //! `WATCH` needs them whoever asks. They expire, so to bound their rate is to bound their number.
-//! In a cluster that is full it bounds those of all users.
+//! In a cluster that is full it bounds those of all users, and another bounds the texts of new scripts.
 
-use crate::limits::{PLACEHOLDER_LEASE, READ_ONLY_PLACEHOLDER_BYTES};
 use parking_lot::Mutex;
 use std::time::Duration;
 
-/// A leaky bucket, which drains in one lease.
-#[derive(Default)]
+/// A leaky bucket of so many bytes, which drains in one period.
 pub struct Quota {
+    bytes: usize,
+    period: Duration,
     empty_at: Mutex<Duration>,
 }
 
@@ -18,13 +18,17 @@ pub struct Quota {
 pub struct OverQuota;
 
 impl Quota {
+    pub fn new(bytes: usize, period: Duration) -> Quota {
+        Quota { bytes, period, empty_at: Mutex::default() }
+    }
+
     /// Takes room for `bytes`, if there is enough now.
     pub fn take(&self, now: Duration, bytes: usize) -> harbor::Result<()> {
         if bytes > 0 {
             let mut empty_at = self.empty_at.lock();
-            let later = Some(now.max(*empty_at) + drain_time(bytes));
+            let later = Some(now.max(*empty_at) + self.drain_time(bytes));
             *empty_at = later
-                .filter(|&later| later <= now + PLACEHOLDER_LEASE)
+                .filter(|&later| later <= now + self.period)
                 .ok_or_else(|| harbor::Error::abort(OverQuota))?;
         }
         Ok(())
@@ -33,11 +37,17 @@ impl Quota {
     /// Takes the next room that there will be, and says how long to wait for it.
     pub fn reserve(&self, now: Duration, bytes: usize) -> Duration {
         let mut empty_at = self.empty_at.lock();
-        *empty_at = now.max(*empty_at) + drain_time(bytes);
-        empty_at.saturating_sub(now + PLACEHOLDER_LEASE)
+        *empty_at = now.max(*empty_at) + self.drain_time(bytes);
+        empty_at.saturating_sub(now + self.period)
     }
-}
 
-fn drain_time(bytes: usize) -> Duration {
-    PLACEHOLDER_LEASE.mul_f64(bytes as f64 / READ_ONLY_PLACEHOLDER_BYTES as f64)
+    /// For room that was taken, and not used.
+    pub fn give_back(&self, bytes: usize) {
+        let mut empty_at = self.empty_at.lock();
+        *empty_at = empty_at.saturating_sub(self.drain_time(bytes));
+    }
+
+    fn drain_time(&self, bytes: usize) -> Duration {
+        self.period.mul_f64(bytes as f64 / self.bytes as f64)
+    }
 }

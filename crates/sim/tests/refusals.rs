@@ -1,7 +1,7 @@
 //! `TooLarge` and `OutOfMemory` tell of the data, so they are never answered from old values (bug 30).
 
 use harbor_core::client::{Failure, MAX_OBJECT_BYTES};
-use harbor_core::{Lane, NodeId};
+use harbor_core::{Lane, NodeId, Rare};
 use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
 use std::ops::Range;
 
@@ -47,6 +47,27 @@ fn a_node_that_is_cut_off_does_not_say_that_deleted_objects_are_too_large() {
         story.commit(member, body.clone());
         assert_eq!(outcome(&mut story, hub, body), Outcome::Failed(Failure::Unavailable));
     }
+}
+
+/// The old hub weighs the discovered objects, and the view ends before the turn that checks the body's reads.
+#[test]
+fn what_an_old_hub_has_weighed_counts_for_nothing_in_a_new_view() {
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(5) });
+    let (hub, member) = story.hub_and_member();
+    let other = story.nodes().into_iter().find(|node| ![hub, member].contains(node)).unwrap();
+    set_manifests(&mut story, other, 1);
+    story.isolate(&[hub, member]);
+    story.commit(other, txn().set("manifest 69", 0));
+    let ticket = story.submit(member, each(txn(), 0..67, Txn::read).discover().read("manifest 69"));
+    story.run_until("it asks for the last", |story| story.reached(Rare::BodyAsksForMoreObjects) > 0);
+    story.hold(hub, member, Lane::Data);
+    story.run_for(ms(10));
+    story.hold(member, hub, Lane::Data);
+    story.release(hub, member);
+    story.run_for(ms(10));
+    story.kill(hub);
+    story.heal();
+    story.expect_commit(ticket);
 }
 
 #[test]

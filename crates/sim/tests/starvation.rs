@@ -123,6 +123,19 @@ fn a_quick_member_is_not_starved_by_the_calls_of_a_slow_one() {
     (0..20).for_each(|_| crowd.lets_commit(seconds(2), [(plain[1], txn().add("ledger", 1).padded_to(5000))]));
 }
 
+/// Their requests rest in the directory, and take all of the hub's room for wide ones.
+#[test]
+fn a_wide_transaction_does_not_wait_for_the_whole_backlog_of_slow_members() {
+    let wide = |first, ship: usize, width| (0..width).fold(first, |all: Txn, n| all.add(&format!("{ship}/{n}"), 1));
+    let mut story = Story::with(setup(15));
+    let plain = story.plain_members();
+    plain[..6].iter().for_each(|&node| story.slow(node, ms(80)));
+    let mut crowd = Crowd::new(story, |client| wide(txn().add("berth", 1), client, 300).work(ms(100)));
+    crowd.join(plain[..6].repeat(120));
+    crowd.run_for(seconds(10));
+    (0..3).for_each(|_| crowd.lets_commit(seconds(8), [(plain[6], wide(txn(), usize::MAX, 65))]));
+}
+
 /// Six cranes have backlogs too, and the hub never has room for all whose shares have.
 #[test]
 fn a_storm_on_one_berth_ends_though_its_hub_stays_full() {

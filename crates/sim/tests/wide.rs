@@ -1,6 +1,7 @@
 //! Transactions with many objects. However many come at once, each poll works on only a few (bugs 34 and 35).
 
-use harbor_core::NodeId;
+use harbor_core::{NodeId, Rare};
+use harbor_core::client::MAX_RETRIES;
 use harbor_sim::{Setup, Story, Ticket, Txn, ms, reader, txn};
 
 const WIDTH: usize = 1000;
@@ -91,5 +92,41 @@ fn large_transactions_on_the_same_objects_cost_their_hub_no_more_than_on_differe
         tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
         let objects = story.counters().objects_handled;
         assert!(objects < 8 * 20 * WIDTH as u64, "{objects} objects were worked on");
+    }
+}
+
+/// There is no room to keep their runs, so each discovery costs a retry, and they all queue for the token (bug 45).
+#[test]
+fn a_new_view_asks_again_for_the_priority_token_a_few_at_a_time() {
+    let setup = Setup::new(5).with(|settings| {
+        (settings.limits.window_bytes, settings.limits.window_objects) = (1 << 10, 3 * WIDTH);
+    });
+    let mut story = Story::with(Setup { thorough: false, ..setup });
+    let (hub, member) = story.hub_and_member();
+    story.commit(hub, add_to_all("slot"));
+    let tickets = submit_all(&mut story, &[member], 30, |ship| {
+        let body = each(txn(), "slot", Txn::read).discover();
+        (0..8).fold(body, |body, step| body.read(&format!("plan {ship}.{step}"))).work(ms(100))
+    });
+    story.run_until("many have come to the token", |story| story.counters().retries >= 6 * 25);
+    assert!(story.reached(Rare::RunDroppedToSaveMemory) >= 6 * 25);
+    story.kill(hub);
+    tickets.iter().for_each(|&ticket| assert!(story.expect_commit(ticket).trace.retries <= MAX_RETRIES));
+    expect_short_polls(&mut story, tickets);
+}
+
+#[test]
+fn wide_waiters_are_woken_a_few_at_a_time() {
+    for changes_view in [false, true] {
+        let mut story = story(5, 5);
+        let (hub, member) = story.hub_and_member();
+        let body = |_| each(txn(), "slot", Txn::read).await_value("gate", 1..=1);
+        let tickets = submit_all(&mut story, &[member], 60, body);
+        story.run_for(ms(2000));
+        if changes_view {
+            story.kill(hub);
+        }
+        story.commit(member, txn().set("gate", 1));
+        expect_short_polls(&mut story, tickets);
     }
 }

@@ -22,6 +22,7 @@ mod asking;
 mod budget;
 mod deadline_queue;
 mod kept;
+mod member_queues;
 mod places;
 mod queue;
 mod shares;

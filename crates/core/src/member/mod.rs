@@ -410,6 +410,7 @@ impl LocalMember {
             (txn.record, txn.hold) = (None, Hold::Nothing);
         }
         for id in self.open_txns() {
+            self.txn(id).forget_what_was_weighed(cx);
             self.proceed(cx, id);
         }
     }

@@ -10,7 +10,7 @@ use crate::types::Rare;
 use crate::types::client::{Failure, RunId, TxnId};
 
 impl LocalMember {
-    pub fn excuse_growth(&mut self, id: RunId, bytes: usize) {
+    pub fn excuse_growth(&mut self, id: RunId, bytes: isize) {
         if let Some(run) = self.run(id) {
             run.excused_growth = bytes;
         }
@@ -62,6 +62,13 @@ impl LocalMember {
 }
 
 impl Txn {
+    /// For a new session. The last hub may have been cut off, and have weighed old values.
+    pub fn forget_what_was_weighed(&mut self, cx: &mut Context) {
+        if self.run.as_ref().is_some_and(|run| matches!(run.state, RunState::NeedsTooMuch)) {
+            self.lose_run(cx);
+        }
+    }
+
     /// What it wants is too large. It was led there by values that may have changed since, so that proves nothing yet.
     fn want_less(&mut self, cx: &mut Context) {
         let refused = self.wants.len();
@@ -77,9 +84,7 @@ impl Txn {
         }
         if self.wants.len() >= refused {
             // What it has read has grown.
-            self.abandon_run(cx);
-            self.count_retry(cx);
-            self.uses_token |= self.needs_token();
+            self.lose_run(cx);
             self.want_what_its_run_needs();
         }
     }

@@ -55,13 +55,13 @@ impl RunHandle {
         self.stopwatch.is_blocked()
     }
 
-    /// The run's writes add so many bytes that are not data, and that the memory limit lets pass. The caller bounds them.
+    /// The next writes that the run commits add so many bytes that the memory limit lets pass. The caller bounds them.
     pub fn add_bookkeeping(&self, bytes: isize) {
         self.bookkeeping.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    pub(crate) fn bookkeeping(&self) -> usize {
-        self.bookkeeping.load(Ordering::Relaxed).try_into().unwrap_or(0)
+    pub(crate) fn take_bookkeeping(&self) -> isize {
+        self.bookkeeping.swap(0, Ordering::Relaxed)
     }
 
     pub(super) fn waker(self: &Arc<RunHandle>) -> std::task::Waker {

@@ -2,6 +2,7 @@
 //!
 //! Nothing here knows who drives it. The runtime and the simulator use it alike.
 
+mod bookkeeping;
 mod habits;
 pub(crate) mod handle;
 pub(crate) mod interpreter_lock;

@@ -134,8 +134,16 @@ impl Driver {
             return self.end_hosted(now, run, progress);
         }
         let running = open.running.as_mut().expect("it has this run");
-        let excused =
-            if open.submission.ignores_memory_limit { usize::MAX } else { running.handle.bookkeeping() };
+        let excused = match &progress {
+            _ if open.submission.ignores_memory_limit => isize::MAX,
+            Progress::Finished(Step::Finished { writes, .. }, _)
+            | Progress::Paused(Pause::Step(Step::Confirm { writes, .. }, _))
+                if !writes.is_empty() =>
+            {
+                running.handle.take_bookkeeping()
+            }
+            _ => 0,
+        };
         let step = match progress {
             Progress::Paused(Pause::Waker) => {
                 running.waits_for_waker = true;
@@ -160,9 +168,7 @@ impl Driver {
                 step
             }
         };
-        if excused > 0 {
-            self.node_mut().excuse_growth(run, excused);
-        }
+        self.node_mut().excuse_growth(run, excused);
         let waits = matches!(step, Step::Wait { .. });
         self.guarded(|driver| driver.node_mut().body_stepped(now, run, step));
         if waits {

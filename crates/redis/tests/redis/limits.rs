@@ -15,12 +15,10 @@ fn assert_is_served(reply: String) {
 
 #[test]
 fn a_full_cluster_refuses_nothing_that_adds_no_data() {
-    let cluster = Cluster::start_with(1, |config, _| config.settings.memory_limit_mb = Some(2));
-    let mut client = cluster.client(0);
-    assert_eq!(call(&mut client, "SADD set", (0..5000).map(|number| number.to_string())), ":5000");
-    client.converse("MSET lock 1 old 1 -> +OK");
-    let mut ballast = (0..).map(|number| format!("SETRANGE ballast{number} 1000000 x"));
-    eventually("it is full", || client.ask(&ballast.next().unwrap()).starts_with("-OOM"));
+    let (_cluster, mut client) = full_cluster(|client| {
+        assert_eq!(call(client, "SADD set", (0..5000).map(|number| number.to_string())), ":5000");
+        client.converse("MSET lock 1 old 1 -> +OK");
+    });
     (0..100).for_each(|number| assert_is_served(client.ask(&format!("SREM set {}", number * 50))));
     assert_is_served(client.call(&["EVAL_RO", "return redis.call('GET', KEYS[1])", "1", "lock"]));
     assert_is_served(client.call(&["EVAL", "return redis.call('DEL', KEYS[1])", "1", "lock"]));
@@ -30,6 +28,48 @@ fn a_full_cluster_refuses_nothing_that_adds_no_data() {
         "UNWATCH -> +OK \n APPEND old x -> -OOM... \n SADD set new -> -OOM... \n SET new 1 -> -OOM...",
     );
     assert!(client.call(&["EVAL", "return redis.call('SET', KEYS[1], 1)", "1", "new"]).starts_with("-OOM"));
+}
+
+fn full_cluster(set_up: impl FnOnce(&mut Client)) -> (Cluster, Client) {
+    let cluster = Cluster::start_with(1, |config, _| config.settings.memory_limit_mb = Some(2));
+    let mut client = cluster.client(0);
+    set_up(&mut client);
+    let mut ballast = (0..).map(|number| format!("SETRANGE ballast{number} 1000000 x"));
+    eventually("it is full", || client.ask(&ballast.next().unwrap()).starts_with("-OOM"));
+    (cluster, client)
+}
+
+#[test]
+fn a_full_cluster_keeps_each_script_that_it_runs_and_only_so_many() {
+    let (_cluster, mut client) = full_cluster(|_| {});
+    let script = |number, code| format!("{code} -- {number} {}", "x".repeat(100_000));
+    // One that is refused uses up nothing.
+    for number in 0..60 {
+        let reply = client.call(&["EVAL", &script(number, "redis.call('SET', 'new', 1)"), "0"]);
+        assert!(reply.starts_with("-OOM"), "{reply}");
+    }
+    let runs = |&number: &usize| {
+        let source = script(number, "return 1");
+        let (reply, digest) = (client.call(&["EVAL", &source, "0"]), sha1_smol::Sha1::from(source).hexdigest());
+        assert!(reply.starts_with("-OOM") || client.call(&["EVALSHA", &digest, "0"]) == ":1", "it is not kept");
+        reply == ":1"
+    };
+    assert_eq!((0..60).take_while(runs).count(), 41);
+}
+
+/// Each of these could be repeated for ever.
+#[test]
+fn bookkeeping_does_not_turn_into_data_in_a_full_cluster() {
+    let (_cluster, mut client) = full_cluster(|client| {
+        client.converse("MSET old 1 other 1 -> +OK");
+        assert_eq!(call(client, "SADD set", (0..5000).map(|number| number.to_string())), ":5000");
+        assert_eq!(call(client, "RPUSH list", (0..5000).map(|number| number.to_string())), ":5000");
+    });
+    client.converse("EXPIRE old 1000 -> :1 \n SET old 1234 -> -OOM... \n SET old 2 -> +OK");
+    client.converse("EXPIRE old 1000 -> :1 \n RENAME old new -> +OK \n PERSIST new -> :1");
+    client.converse("WATCH missing -> +OK \n UNWATCH -> +OK \n SET missing 1 -> -OOM...");
+    (0..400).for_each(|_| assert_is_served(client.ask("LPOP list 10")));
+    client.converse("DEL set -> :1 \n DEL list -> :1");
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         true => keyspace.get(&key(&args[1]))?.ok_or(NO_SCRIPT)?.data,
         false => args[1].clone().into(),
     };
-    if !by_digest && !keyspace.read_only && !keyspace.is_full {
+    if !by_digest && !keyspace.read_only {
         remember(keyspace, &source, Some(limits::SCRIPT_RETENTION))?;
     }
     let read_only = keyspace.read_only || never_writes(&source) || command.ends_with(b"_ro");
@@ -69,11 +69,15 @@ pub fn load(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 /// copy. So it stores the script for twice as long, and renews it once half of that is over.
 fn remember(keyspace: &mut Keyspace, source: &[u8], at_least: Option<Duration>) -> Outcome<()> {
     let (key, needed_until) = (key_of(source), at_least.map_or(i64::MAX, |span| keyspace.after(span)));
-    if keyspace.get(&key)?.is_some_and(|known| known.expires.is_none_or(|expires| expires >= needed_until)) {
+    let known = keyspace.get(&key)?;
+    if known.as_ref().is_some_and(|known| known.expires.is_none_or(|expires| expires >= needed_until)) {
         return Ok(());
     }
     let expires = at_least.map(|span| keyspace.after(2 * span));
     Sandbox::with(|sandbox| sandbox.compile(source).map(drop))?;
+    if known.is_none() && at_least.is_some() {
+        keyspace.script_bytes += key.len() + source.len();
+    }
     keyspace.put(&key, Entry::new(Kind::String, source.to_vec(), expires))
 }
 

@@ -1,0 +1,30 @@
+//! What the memory limit lets pass. A full cluster could otherwise refuse to expire a key, or to remove an item.
+//!
+//! Names and values are *data*. Expiries, marks, framing and a collection's tallies are *bookkeeping*, which the data
+//! bounds. That holds only if bookkeeping that goes makes no room for data. So a placeholder is data as it is made, and
+//! bookkeeping from then on.
+
+use crate::encoding::envelope::Kind;
+use crate::encoding::keys;
+use crate::tree::PartId;
+use harbor_core::Value;
+
+/// By how many bytes these buckets, each as it was and as it is, may grow without adding data.
+pub(super) fn bookkeeping<'a>(changes: impl Iterator<Item = (&'a Value, &'a Value)>) -> isize {
+    let (mut growth, mut plain_data, mut hidden_data) = (0, 0, 0);
+    for (old, new) in changes {
+        for (bucket, sign) in [(old, -1), (new, 1)] {
+            growth += sign * bucket.len() as isize;
+            for (key, envelope, place) in keys::entries(bucket).flatten() {
+                let value = &bucket[place];
+                let is_data = (envelope.kind != Kind::Placeholder || old.is_empty())
+                    && !PartId::of(key).is_some_and(|part| part.is_tally(value));
+                let bytes = if is_data { key.name.len() + value.len() } else { 0 };
+                *(if key.hidden { &mut hidden_data } else { &mut plain_data }) += sign * bytes as isize;
+            }
+        }
+    }
+    let rest = growth - plain_data - hidden_data;
+    // The library's own records may take its place, as when a deletion lists a collection as garbage.
+    if plain_data > 0 { rest } else { rest.max(0) }
+}
