@@ -126,7 +126,8 @@ fn a_quick_member_is_not_starved_by_the_calls_of_a_slow_one() {
 /// Their requests rest in the directory, and take all of the hub's room for wide ones.
 #[test]
 fn a_wide_transaction_does_not_wait_for_the_whole_backlog_of_slow_members() {
-    let wide = |first, ship: usize, width| (0..width).fold(first, |all: Txn, n| all.add(&format!("{ship}/{n}"), 1));
+    let wide =
+        |first, ship: usize, width| (0..width).fold(first, |all: Txn, n| all.add(&format!("{ship}/{n}"), 1));
     let mut story = Story::with(setup(15));
     let plain = story.plain_members();
     plain[..6].iter().for_each(|&node| story.slow(node, ms(80)));

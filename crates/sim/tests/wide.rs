@@ -1,7 +1,7 @@
 //! Transactions with many objects. However many come at once, each poll works on only a few (bugs 34 and 35).
 
-use harbor_core::{NodeId, Rare};
 use harbor_core::client::MAX_RETRIES;
+use harbor_core::{NodeId, Rare};
 use harbor_sim::{Setup, Story, Ticket, Txn, ms, reader, txn};
 
 const WIDTH: usize = 1000;

@@ -50,8 +50,12 @@ fn a_full_cluster_keeps_each_script_that_it_runs_and_only_so_many() {
     }
     let runs = |&number: &usize| {
         let source = script(number, "return 1");
-        let (reply, digest) = (client.call(&["EVAL", &source, "0"]), sha1_smol::Sha1::from(source).hexdigest());
-        assert!(reply.starts_with("-OOM") || client.call(&["EVALSHA", &digest, "0"]) == ":1", "it is not kept");
+        let (reply, digest) =
+            (client.call(&["EVAL", &source, "0"]), sha1_smol::Sha1::from(source).hexdigest());
+        assert!(
+            reply.starts_with("-OOM") || client.call(&["EVALSHA", &digest, "0"]) == ":1",
+            "it is not kept"
+        );
         reply == ":1"
     };
     assert_eq!((0..60).take_while(runs).count(), 41);
