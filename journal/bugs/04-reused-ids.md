@@ -16,6 +16,6 @@ Four old tests added a removed id again, and had to change:
 - The twin that returns after a removal must now stay out and commit nothing. It used to be added, and had to stop.
 - The random runs still name a former member in an order to add, with the same draws. They now fail if it joins.
 
-**Review.** Broken twice, and mended. A branch went on serving for good, though it heard the rest: if both had had one cold start and its log was the longer; and after a power cut, when the rest had no leader and waited for it. It now stops in both cases. `a_node_whose_disk_has_run_alone_stops_when_the_rest_ask_it_for_a_cold_start` failed before that, and so did a first form of `a_node_whose_disk_has_run_alone_stops_though_its_group_has_the_clusters_number`. Also run: `add`, `remove` and `replace` among nodes of 86b2857 and of this build. [The changed tests](../changed-tests.md#since-86b2857) were judged.
+**Review.** Broken twice, and mended. A branch went on serving for good, though it heard the rest: if both had had one cold start and its log was the longer; and after a power cut, when the rest had no leader and waited for it. It now stops in both cases. `a_node_whose_disk_has_run_alone_stops_when_the_rest_ask_it_for_a_cold_start` and `a_node_whose_disk_has_run_alone_stops_though_its_group_has_the_clusters_number` fail without that. The refusal's advice was wrong for a node that a forced start had left out, and now names that case. Also run: `add`, `remove` and `replace` among nodes of 86b2857 and of this build. [The changed tests](../changed-tests.md#since-86b2857) were judged.
 
 **Cost.** A removed or evicted node comes back only under a new id, on an empty disk. A cluster can use 65,536 ids in its life. A node's status lists the removed ids.

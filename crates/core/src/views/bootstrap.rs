@@ -385,7 +385,8 @@ pub(super) fn is_worth_asking_around(cx: &ControlContext, leaderless: Duration) 
 fn forked(best: &Best, stranger: &Presence) -> String {
     format!(
         "refusing to serve: the log of {} has never heard of node {}, so old disks have run apart from the \
-         cluster; empty them, and give every node the newest cluster file",
+         cluster; empty them, and give every node the newest cluster file. But if a forced start has left that \
+         node out, stop it, and empty only its disk",
         list(&Vec::from_iter(best.logged.iter().copied())),
         stranger.member.id
     )
