@@ -81,6 +81,29 @@ fn a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised()
     bank.close_and_audit(&fleet.cluster, 0);
 }
 
+#[test]
+fn a_token_is_honoured_and_then_forgotten_by_either_build() {
+    let Some(old) = Build::previous() else { return say_skipped("the git history") };
+    let new = Build::at(env!("CARGO_BIN_EXE_harbor").into());
+    let mut fleet = Fleet { cluster: Cluster::unfounded(NODES), processes: BTreeMap::new() };
+    let pay = |fleet: &Fleet, token: &str| {
+        eventually(|| fleet.cluster.redis::<i64>(1, &format!("ONCE {token} INCR {token}")))
+    };
+    fleet.cold_start(&old);
+    assert_eq!(pay(&fleet, "old"), 1);
+    fleet.cold_start(&new);
+    assert_eq!([pay(&fleet, "old"), pay(&fleet, "new")], [1, 1]);
+    let mut config = fleet.cluster.config();
+    config.settings.token_retention_s = Some(1.0);
+    config.save(fleet.cluster.dir().join("cluster.toml")).unwrap();
+    fleet.cold_start(&new);
+    let fee = pay(&fleet, "nightly");
+
+    fleet.cold_start(&old);
+    eventually(|| expect(pay(&fleet, "nightly") > fee, || "the token is still remembered".into()));
+    assert_eq!([pay(&fleet, "old"), pay(&fleet, "new")], [1, 1]);
+}
+
 /// A value may lie untouched through any number of upgrades, and a backup on a shelf.
 #[test]
 fn the_backup_and_the_values_of_every_format_are_still_read() {

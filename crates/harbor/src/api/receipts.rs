@@ -12,7 +12,7 @@ use crate::error::Result;
 use harbor_core::client::Mode;
 use serde::{Deserialize, Serialize};
 
-/// How the key of a receipt of Redis begins. If it has an expiry, it is from an older release, and has no stamp.
+/// How the key of a receipt of Redis begins. If it has an expiry, it is from an older format, and has no stamp.
 pub const REDIS_RECEIPTS: &[u8] = b"\xffharbor:receipt:";
 const LISTS: u32 = 1 << 22;
 

@@ -69,7 +69,7 @@ impl Retention {
         Stamp { clock: self.clock, millis: millis_since_boot() }
     }
 
-    pub(super) fn millis(self) -> i64 {
+    pub fn millis(self) -> i64 {
         self.millis
     }
 }

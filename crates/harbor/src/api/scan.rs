@@ -7,7 +7,7 @@ use crate::body::nesting;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{self, Key};
 use crate::error::{Error, Result};
-use harbor_core::client::Failure;
+use harbor_core::client::{Failure, Mode};
 use harbor_core::scan::{self, Scan, ScanFailure};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -50,10 +50,10 @@ pub struct Snapshot {
 /// Which entries a walk returns.
 #[derive(Clone, Copy)]
 pub(crate) enum Listing {
-    /// Those that a transaction would find. A key that had expired by this Unix time may have been renewed by a
-    /// transaction that has yet to commit, so it is left out only once another has found it gone.
-    Values { now: i64 },
-    /// Placeholders and expired keys too.
+    /// The keys that have a value, expired or not. An expired one may have been renewed by a transaction that has yet
+    /// to commit, so only another transaction can tell that it is gone.
+    Values,
+    /// Placeholders too.
     Stored,
     /// Hidden keys too, but no placeholders. Expired keys go with their expiry, so that no clock has a say.
     /// Marks are left out: one that came back would tell a watcher that its key had not been written.
@@ -63,7 +63,7 @@ pub(crate) enum Listing {
 }
 
 impl Listing {
-    fn entries(self, harbor: &Harbor, page: &scan::Page) -> Result<Vec<Entry>> {
+    fn entries(self, page: &scan::Page) -> Result<Vec<Entry>> {
         let mut entries = Vec::with_capacity(page.objects.len());
         for (_, bucket) in &page.objects {
             for entry in keys::entries(bucket) {
@@ -78,13 +78,13 @@ impl Listing {
                 }
             }
         }
-        if let Listing::Values { now } = self { without_expired(harbor, entries, now) } else { Ok(entries) }
+        Ok(entries)
     }
 
     fn shows(self, key: Key, envelope: Envelope) -> bool {
         let is_value = envelope.kind != Kind::Placeholder;
         match self {
-            Listing::Values { .. } => !key.hidden && is_value,
+            Listing::Values => !key.hidden && is_value,
             Listing::Stored => !key.hidden,
             Listing::Backup => is_value && key != SIGHTINGS,
             Listing::Everything => true,
@@ -92,16 +92,19 @@ impl Listing {
     }
 }
 
-/// Deletes the keys that had expired at `now`, unless they have been written since.
-fn without_expired(harbor: &Harbor, mut entries: Vec<Entry>, now: i64) -> Result<Vec<Entry>> {
+/// Replaces the entries that had expired at `now` with what a transaction finds, which deletes those that are gone.
+fn without_expired(harbor: &Harbor, entries: Vec<Entry>, now: i64) -> Result<Vec<Entry>> {
     let expired = entries.iter().filter(|entry| entry.envelope.has_expired(now));
-    let lives = in_batches(&Vec::from_iter(expired.map(|entry| entry.key.clone())), |batch| {
+    let found = in_batches(&Vec::from_iter(expired.map(|entry| entry.key.clone())), |batch| {
         let transaction = harbor.transaction().writes(&batch);
-        transaction.run(move |tx| batch.iter().map(|key| tx.expire(Key::plain(key))).collect())
+        transaction.run(move |tx| batch.iter().map(|key| tx.live(Key::plain(key), Mode::Write)).collect())
     });
-    let mut lives = lives?.into_iter();
-    entries.retain(|entry| !entry.envelope.has_expired(now) || lives.next() == Some(true));
-    Ok(entries)
+    let mut found = found?.into_iter();
+    let current = |entry: Entry| match entry.envelope.has_expired(now) {
+        true => found.next()?.map(|(envelope, value)| Entry { envelope, value: value.to_vec(), ..entry }),
+        false => Some(entry),
+    };
+    Ok(entries.into_iter().filter_map(current).collect())
 }
 
 impl Harbor {
@@ -111,10 +114,13 @@ impl Harbor {
     /// Like a transaction, a page has all that any node acknowledged before the call, waits out a change of view,
     /// and fails on a node that is cut off.
     pub fn scan(&self, cursor: u64, count: usize) -> Result<Page> {
-        self.live_page(cursor, count, Listing::Values { now: unix_millis() })
+        let now = unix_millis();
+        let page = self.live_page(cursor, count, Listing::Values)?;
+        Ok(Page { entries: without_expired(self, page.entries, now)?, ..page })
     }
 
-    /// One consistent state of all keys.
+    /// One consistent state of all keys. Its first page waits for a whole [scan](Harbor::scan), which deletes the keys
+    /// that have expired.
     ///
     /// ```
     /// # let dir = tempfile::tempdir().unwrap();
@@ -125,12 +131,21 @@ impl Harbor {
     /// # Ok::<(), harbor::Error>(())
     /// ```
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot::new(self, Listing::Values { now: unix_millis() })
+        Snapshot::new(self, Listing::Values)
+    }
+
+    /// For before a snapshot. Afterwards, a key that was renewed could not be told from one that was written anew.
+    fn delete_expired(&self) -> Result<()> {
+        let mut next = Some(0);
+        while let Some(cursor) = next {
+            next = self.scan(cursor, SNAPSHOT_PAGE)?.cursor;
+        }
+        Ok(())
     }
 
     pub(crate) fn live_page(&self, cursor: u64, count: usize, listing: Listing) -> Result<Page> {
         let page = self.page(Scan::Live { cursor }, count.max(1), listing)?;
-        Ok(Page { entries: listing.entries(self, &page)?, cursor: page.cursor })
+        Ok(Page { entries: listing.entries(&page)?, cursor: page.cursor })
     }
 
     fn page(&self, scan: Scan, count: usize, listing: Listing) -> Result<scan::Page> {
@@ -190,10 +205,16 @@ impl Iterator for Snapshot {
     type Item = Result<Vec<Entry>>;
 
     fn next(&mut self) -> Option<Result<Vec<Entry>>> {
-        let page = self.harbor.page(self.next.take()?, SNAPSHOT_PAGE, self.listing);
+        let scan = self.next.take()?;
+        if matches!((&scan, self.listing), (Scan::Snapshot, Listing::Values))
+            && let Err(error) = self.harbor.delete_expired()
+        {
+            return Some(Err(error));
+        }
+        let page = self.harbor.page(scan, SNAPSHOT_PAGE, self.listing);
         Some(page.and_then(|page| {
             self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
-            self.listing.entries(&self.harbor, &page).inspect_err(|_| self.end())
+            self.listing.entries(&page).inspect_err(|_| self.end())
         }))
     }
 }
@@ -232,10 +253,11 @@ mod tests {
             hidden: false,
         });
         let renew = move |tx: &mut crate::Tx| {
-            tx.set_raw("renewed", "").and(tx.set_stored("left", Some((expired, b""))))
+            tx.set_raw("renewed", "new").and(tx.set_stored("left", Some((expired, b""))))
         };
         harbor.atomically(renew).unwrap();
-        assert_eq!(without_expired(&harbor, page.to_vec(), unix_millis()).unwrap(), page[..1]);
+        let renewed = Entry { value: b"new".into(), envelope: Envelope::default(), ..page[0].clone() };
+        assert_eq!(without_expired(&harbor, page.to_vec(), unix_millis()).unwrap(), [renewed]);
         assert_eq!(harbor.live_page(0, 10, Listing::Stored).unwrap().entries.len(), 1);
     }
 }

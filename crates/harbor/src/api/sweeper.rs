@@ -131,7 +131,7 @@ impl Sweeper {
                 .for_each(|(name, hidden)| transaction.declare(Key { name, hidden: *hidden }, Mode::Write));
             transaction.run(move |tx| {
                 let keys = batch.iter().map(|(name, hidden)| Key { name, hidden: *hidden });
-                keys.map(|key| tx.expire(key).and_then(|_| receipts::forget(tx, key, &horizon))).collect()
+                keys.map(|key| tx.expire(key).and_then(|()| receipts::forget(tx, key, &horizon))).collect()
             })
         });
         Ok(deleted?.len())

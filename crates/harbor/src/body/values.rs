@@ -99,11 +99,11 @@ impl Tx {
         }
     }
 
-    /// Deletes a key or a placeholder that is past its time. Returns whether the key has a value.
-    pub(crate) fn expire(&mut self, key: Key) -> Result<bool> {
+    /// Deletes a key or a placeholder that is past its time.
+    pub(crate) fn expire(&mut self, key: Key) -> Result<()> {
         match self.read(key, Mode::Write)? {
-            Some((envelope, _)) if self.has_expired(envelope) => self.write(key, None).map(|()| false),
-            stored => Ok(stored.is_some_and(|(envelope, _)| envelope.kind != Kind::Placeholder)),
+            Some((envelope, _)) if self.has_expired(envelope) => self.write(key, None),
+            _ => Ok(()),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Keys that expire, and tokens that are forgotten.
 
 use crate::{Cluster, add, eventually, one_node};
-use harbor::{Envelope, Harbor, Tx};
+use harbor::{Entry, Envelope, Harbor, Tx};
 use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
@@ -43,8 +43,8 @@ fn expired_keys_are_freed_with_no_redis_port() {
     eventually(|| stored(&cluster.nodes[0]) == 0);
 }
 
-#[test]
-fn a_scan_lists_a_key_whose_renewal_has_yet_to_commit() {
+/// Walks while the key "lease" is stored as expired, and a transaction that gives it `value` has yet to commit.
+fn walk_while_written(walk: fn(&Harbor) -> Vec<Entry>, value: &'static str) -> Vec<Entry> {
     let (cluster, gate) = (one_node(), Arc::new(RwLock::new(())));
     let (node, (tell, told)) = (&cluster.nodes[0], mpsc::channel());
     let (closed, in_body) = (gate.write().unwrap(), gate.clone());
@@ -53,15 +53,36 @@ fn a_scan_lists_a_key_whose_renewal_has_yet_to_commit() {
         store_expired(tx, "lease").and_then(|()| tx.commit_retaining())?;
         _ = tell.send(());
         drop(in_body.read());
-        tx.set_raw("lease", "mine")
+        tx.set_raw("lease", value)
     });
     told.recv().unwrap();
-    std::thread::scope(|scope| {
-        let scan = scope.spawn(|| node.scan(0, 100).unwrap().entries.len());
-        // A scan that does not wait for the renewal gets time to end.
+    let found = std::thread::scope(|scope| {
+        let walk = scope.spawn(|| walk(node));
+        // A walk that does not wait for the renewal gets time to end.
         std::thread::sleep(Duration::from_millis(100));
         drop(closed);
-        assert_eq!(scan.join().unwrap(), 1);
+        walk.join().unwrap()
     });
     renewal.wait().unwrap();
+    found
+}
+
+fn scan(node: &Harbor) -> Vec<Entry> {
+    node.scan(0, 100).unwrap().entries
+}
+
+fn snapshot(node: &Harbor) -> Vec<Entry> {
+    node.snapshot().flat_map(Result::unwrap).collect()
+}
+
+#[test]
+fn a_scan_lists_a_key_whose_renewal_has_yet_to_commit() {
+    assert_eq!(walk_while_written(scan, "mine").len(), 1);
+}
+
+#[test]
+fn a_walk_never_lists_the_expired_value_of_a_key_that_is_written_anew() {
+    let values =
+        |walk| Vec::from_iter(walk_while_written(walk, "yours").into_iter().map(|entry| entry.value));
+    assert_eq!([scan, snapshot].map(values), [[b"yours"]; 2]);
 }
