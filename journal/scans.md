@@ -34,7 +34,7 @@ A cluster whose views change more often than a walk takes still finishes none.
 ## Expiry
 `KEYS` judged each page by the clock of the moment, and so left out leases that had been renewed since its snapshot: 35 of 50, among 2 million keys.
 Reading the clock first is not enough. A renewal may have run before that and committed after the snapshot. So a key is left out only once a
-transaction has found it gone. The price: a key that had expired, and is written anew during the walk, may be listed. The expirer and `FLUSHALL` had
+transaction has found it gone. The price: a snapshot [first walks over all keys](bugs/22-library-scan-misses-a-key.md), to delete those that have expired. The expirer and `FLUSHALL` had
 no such fault, for they decide inside their transactions. But their batches, like a restore's, could outgrow a transaction, and are now halved.
 
 ## How we know

@@ -13,4 +13,6 @@ so an older state never replaces a newer one. A draft is locked while it is writ
 `a_backup_outlives_a_change_of_view_and_the_death_of_its_node` now looks for the draft under its new name.
 Without the fix the saved file is damaged. The first reproduction no longer shows.
 
+**Review.** A second reader went through the orders in which drafts can begin and end, by reading only, and found nothing.
+
 **Cost.** A backup must be able to list the folder of its file.

@@ -12,5 +12,7 @@ The command's first and last steps have tokens, so a repeat of either is told fr
 **Test.** `a_command_whose_restore_was_aborted_joins_no_other` in `crates/cli/tests/operate/backup.rs`.
 Without the fix the first command reports success. The first reproduction no longer shows.
 
+**Review.** A second reader ran 78 rounds of one to three restores and aborts at once, of two files, on three real nodes, some of which were paused or cut off meanwhile. No command said "Restored" with keys missing.
+
 **Cost.** New steps in format 28, and one more byte in the marker. The command and the nodes must both be of this release to restore; either release can abort.
 Of two commands that load one file at once, the slower fails, though the faster has restored it all.

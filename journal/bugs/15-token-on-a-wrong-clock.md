@@ -13,6 +13,12 @@ writer's time since boot. That node can tell when it is over. Any other honours 
 `a_receipt_has_its_whole_time_and_no_more_however_often_the_sweeper_moves` in `crates/harbor/src/api/retention.rs` checks the counting.
 The first reproduction no longer shows.
 
-**Cost.** 16 bytes for each receipt. Other nodes remember a token for longer: by an eighth of the retention, and two passes of the sweeper. The stamp follows the old value, where older releases
-pass over it, so it is written in any format. A receipt that an older release wrote still ends by the wall clock, and an older release never frees a new one of Redis's.
+**Review.** A second reader ran two real builds. The old one never forgot a Redis token that the new one had stamped, so after a rollback it acknowledged a reused token for ever, and never freed it.
+Redis's receipts now have stamps only from format 28 on. `a_token_is_honoured_and_then_forgotten_by_either_build` in `crates/cli/tests/operate/upgrade.rs` fails without that.
+The library's receipts keep their Unix time beside the stamp, so an older release treats them as its own; that was only read.
+With the root of five nodes killed every 2.6 s, tokens with a retention of 15 s were forgotten after 15 to 24 s.
+
+**Cost.** 16 bytes for each receipt. Other nodes remember a token for longer: by an eighth of the retention, and two passes of the sweeper. A pass over 5 million keys takes half an hour.
+The library's stamps follow the old value, where older releases pass over them, so they are written in any format. Redis's need format 28.
+A receipt with no stamp still ends by the wall clock, so a cluster must be upgraded to be rid of this bug.
 A machine whose memory is put back to a snapshot takes its time since boot back too. Tokens that it then stamps with readings that it had used before may be forgotten early.

@@ -13,5 +13,9 @@ It also frees what older releases left behind.
 **Test.** `a_token_is_forgotten_at_once_by_a_node_that_was_down_for_its_retention` and `receipts_are_freed_though_their_writers_have_restarted` in `crates/harbor/tests/library/expiry.rs`.
 Without the fix the second night's invoice is not written, and the receipts stay. Neither reproduction shows any more.
 
+**Review.** A second reader sent `ONCE` to three nodes at about 50,000 tokens a second, in a build with little optimization, on a busy machine. The sweeper fell behind, and then freed about 50,000 a second.
+Tokens that come faster than it frees them pile up, as expired keys always have. Tokens that were restored from a backup were honoured.
+
 **Cost.** Receipts are freed at the pace of a scan of all keys. While there are other nodes' receipts, the root commits up to once a second, to a new hidden key of format 28.
 No monotonic clock spans a reboot. So after one, a token lasts for another retention from when the sweeper first sees it.
+During an upgrade, a root of the older release frees none of the library's receipts that newer nodes write.

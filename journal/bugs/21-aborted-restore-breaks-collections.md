@@ -13,4 +13,7 @@ That also frees what earlier aborts left. It does not mend a root that an earlie
 **Test.** `a_restore_that_is_given_up_leaves_each_collection_whole_and_no_stray_part` in `crates/harbor/tests/library/backups.rs`.
 Without the fix the queue cannot be read. None of the three reproductions shows any more.
 
+**Review.** The files in the [races of bug 7](07-restore-joins-another.md) were saved just after 2,600 lists had been dropped, and live ones trimmed. After each round every collection was whole or missing.
+After 25 such rounds and a `FLUSHALL`, no object was left.
+
 **Cost.** An abort walks over all keys, and clients wait for that. The command keeps the roots in memory until the end. `Restore::finish` no longer serves to abort.

@@ -12,4 +12,8 @@
 `a_key_that_was_renewed_after_its_page_is_listed_and_spared` has moved, with its code, from the Redis crate to `crates/harbor/src/api/scan.rs`.
 Without the fix the scan is empty. The first reproduction no longer shows, with its renewal shortened for a busy machine.
 
-**Cost.** A page that has expired keys waits for a transaction. As with `KEYS`, a key that had expired, and is written anew during the walk, may be listed.
+**Review.** The first fix caused a new bug. If an expired key was written anew during a walk, the walk listed its dead value, and a snapshot was then no state that ever existed.
+A scan now lists what its transaction finds. A snapshot first deletes the expired keys, by a whole scan, and then judges none. That mends `KEYS` and `DBSIZE` too.
+`a_walk_never_lists_the_expired_value_of_a_key_that_is_written_anew`, beside the first test, failed for both kinds of walk before.
+
+**Cost.** A page that has expired keys waits for a transaction. A snapshot, `KEYS` and `DBSIZE` walk over all keys twice. A backup does not.

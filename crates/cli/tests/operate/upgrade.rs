@@ -69,6 +69,11 @@ fn a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised()
         fleet.check(&samples, &bank);
     }
 
+    if old.newest_format < Format::FIXES.0.into() {
+        let backup = in_repository(&format!("formats/{}.backup", old.newest_format));
+        let restore = format!("restore --overwrite {}", backup.display());
+        fleet.cluster.refuses(&restore, "cannot shut its clients out");
+    }
     refuses_nothing("raising the format", &bank, None, || drop(fleet.cluster.run("cluster upgrade")));
     assert_eq!(fleet.status(&new)["format"], new.newest_format);
     samples.push(Samples::write(&fleet.cluster.resp_address(0), "raised"));

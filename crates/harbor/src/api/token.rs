@@ -18,7 +18,7 @@ use serde::{Serialize, de::DeserializeOwned};
 /// After [`Failure::Unknown`](crate::Failure::Unknown), send it again with the same token: if the first attempt
 /// committed, the body is not run, and the first result is returned. A body that fails stores nothing. Tokens are
 /// remembered for `token_retention_s` (ten minutes by default) at least, whatever the wall clocks say, and often
-/// for a little longer.
+/// for longer: other nodes forget one only after a slow walk over all keys has freed it.
 ///
 /// The result is stored as an [`Object`](crate::Object) is. One that could not be read back fails the transaction.
 ///
