@@ -134,4 +134,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_full_cluster_refuses_nothing_that_adds_no_data` | Its set-up is shared with two new tests | As strict. No assertion changed |
 | `a_backup_of_three_nodes_is_restored_into_one_only_if_that_is_empty_or_may_be_overwritten` | A program may now restore into three nodes (bug 8), so it checks the result, and not the refusal | As strict. The refusal that remains, in an older format, had no test, and now has one in `upgrade.rs` |
 | `a_backup_outlives_a_change_of_view_and_the_death_of_its_node` | It looks for the draft under its new name (bug 6) | As strict, by reading. No assertion changed |
-| `a_key_that_was_renewed_after_its_page_is_listed_and_spared` | It moved to `api/scan.rs` with its code (bug 22) | It had lost the check that the key is listed as it now is, and so missed a new bug. It now checks the value and the envelope |
+| `a_key_that_was_renewed_after_its_page_is_listed_and_spared` | It moved to `api/scan.rs` with its code (bug 22) | As strict, by reading, but it accepted the dead value of the key. It is stricter now: it expects the new one |
