@@ -11,6 +11,6 @@
 **Test.** `a_restore_needs_no_answer_from_a_member_that_is_down` in `crates/cli/tests/operate/backup.rs`.
 Without the fix the restore fails for want of an answer. The first reproduction no longer shows.
 
-**Review.** The [races of bug 7](07-restore-joins-another.md) paused or cut off a node at random moments of a restore. No restore failed for that.
+**Review.** The [races of bug 7](07-restore-joins-another.md) paused or cut off a node at random moments of a restore. Restores went on to finish.
 
 **Cost.** That of bug 8.
