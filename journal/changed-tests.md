@@ -135,3 +135,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_backup_of_three_nodes_is_restored_into_one_only_if_that_is_empty_or_may_be_overwritten` | A program may now restore into three nodes (bug 8), so it checks the result, and not the refusal | As strict. The refusal that remains, in an older format, had no test, and now has one in `upgrade.rs` |
 | `a_backup_outlives_a_change_of_view_and_the_death_of_its_node` | It looks for the draft under its new name (bug 6) | As strict, by reading. No assertion changed |
 | `a_key_that_was_renewed_after_its_page_is_listed_and_spared` | It moved to `api/scan.rs` with its code (bug 22) | As strict, by reading, but it accepted the dead value of the key. It is stricter now: it expects the new one |
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `a_storm_of_undeclared_bodies_has_no_more_aborts_than_commits` | It allows 2,200 aborts in place of 3,000, since real nodes lose more (bug 71) | Stricter |

@@ -83,7 +83,7 @@ Simulated, seed 1, as p50 / p99 in ms. [*Hot*](../experiments/discovery/hot.toml
 
 - **Precedence** we had not foreseen. A writer of two hot objects needs both unreserved at once, and holders took turns on them until its age had beaten their head start. Now no younger body becomes a holder on what a delayed request would write.
 - **The head start** matters only near overload. With none, declared p50 at six times was 995 ms; with 0.4, 1 and 3 s, it was 608, 320 and 131, but at 3 s the p99 rose by half. (These had reservations from the first loss on a hot object.)
-- **Reservations from the first loss** help those bodies (p99 123 ms against 186), but cost `chase.toml`'s declared stream half again in p99 (31 ms against 20), as they did before. From the first stray, on hot objects only, they made the overloaded cases far worse.
+- **Reservations from the first loss** help those bodies (p99 123 ms against 186), but cost `chase.toml`'s declared stream half again in p99 (31 ms against 20), as they did before. From the first stray, on hot objects only, they made the overloaded cases far worse. So only a body that meets [a storm at its own member](bugs/71-storm-has-more-aborts-than-commits.md) has them so early.
 - `chase.toml` itself went from 32 / 109 to 32 / 103 ms, and its declared stream from 16 / 20 to 16 / 19.
 - We cannot explain why the declared p99 is *lower* with these bodies than without. The storms end sooner, too.
 

@@ -259,5 +259,6 @@ fn a_storm_of_undeclared_bodies_has_no_more_aborts_than_commits() {
     };
     let storm = Vec::from_iter((0..3000).map(|n| story.submit(member, moor(n))));
     let aborts: u32 = storm.into_iter().map(|ticket| story.expect_commit(ticket).runs - 1).sum();
-    assert!(aborts <= 3000, "3000 commits had {aborts} aborts");
+    // Real nodes lose a few hundred more, so the promise needs this margin.
+    assert!(aborts <= 2200, "3000 commits had {aborts} aborts");
 }
