@@ -6,7 +6,9 @@
 
 **Cause.** Each member's entry by name lies in another leaf (`redis/src/commands/sorted_sets/index.rs`), and each leaf counts towards a transaction's 10,000 objects.
 
-**Tried.** Nothing yet. Drop the entries by score as whole subtrees, and let the collector remove those by name. Until then a name must count only if its entry by score exists, and the length can no longer be half of the entries. That changes the stored form.
+**Tried.** Leaves of 4 KiB in place of 2, which were taken back. The test then passes, but only since its set has half as many leaves. A larger set would still have a leaf for each member. And they make [other commands fail](97-limits-lower-than-published.md).
+
+The true fix has not been tried. Drop the entries by score as whole subtrees, and let the collector remove those by name. Until then a name must count only if its entry by score exists, and the length can no longer be half of the entries. That changes the stored form.
 
 **Test.** `the_oldest_part_of_a_large_sorted_set_can_be_trimmed` in `crates/redis/tests/redis/limits.rs`, expected to fail.
 

@@ -128,3 +128,32 @@ fn one_command_reads_twelve_megabytes_of_small_members() {
     }
     expect_failure(97, "over a size limit", || assert_is_served(client.ask("SMEMBERS set")));
 }
+
+/// A receipt's stamp takes no room from the reply.
+#[test]
+fn a_token_keeps_the_largest_reply() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    client.converse("SETRANGE text 1048500 x -> :1048501");
+    for token in ["t".to_string(), "t".repeat(256)] {
+        let most = (1 << 20) - 84 - token.len();
+        let mut read = |bytes: usize| client.ask(&format!("ONCE {token} GETRANGE text 0 {}", bytes - 1));
+        assert!(read(most + 1).contains("size limit"));
+        let reply = read(most);
+        assert_is_served(reply.clone());
+        assert!(reply.len() >= most && read(1) == reply, "the repeat has another reply");
+    }
+}
+
+/// Each member is in another leaf. With larger leaves, this would write more than a transaction may.
+#[test]
+fn one_command_removes_nine_thousand_scattered_members() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    let mut members = Vec::from_iter((0..180_000).map(|number| format!("{number:0100}")));
+    members.sort_by_cached_key(|member| crc32fast::hash(member.as_bytes()));
+    for some in members.chunks(500) {
+        assert_eq!(call(&mut client, "SADD set", some.to_vec()), ":500");
+    }
+    assert_eq!(call(&mut client, "SREM set", members.into_iter().step_by(20)), ":9000");
+}
