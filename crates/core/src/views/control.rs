@@ -7,6 +7,7 @@ use super::context::ControlContext;
 use super::follower::Follower;
 use super::joining::Joining;
 use super::leader::Leader;
+use super::loads::Loads;
 use super::lookout;
 use super::prober::Prober;
 use super::requests::LeaderRequests;
@@ -47,11 +48,7 @@ pub(super) struct Control {
     pub has_working_majority: bool,
     /// Until then the leader's word holds, that too few disks work.
     lacks_disks_until: Time,
-    /// Set on word that a node which the cluster may be waiting for has loaded more of its log. Whoever acts on it
-    /// clears it.
-    pub load_goes_on: bool,
-    /// A leader passes on no such word before this time.
-    next_word_of_load: Time,
+    pub loads: Loads,
 }
 
 impl Control {
@@ -71,8 +68,7 @@ impl Control {
             self_check: SelfCheck::default(),
             has_working_majority: false,
             lacks_disks_until: Time(0),
-            load_goes_on: false,
-            next_word_of_load: Time(0),
+            loads: Loads::default(),
         }
     }
 
@@ -148,7 +144,7 @@ impl Control {
             ControlMessage::TooFewDisks if self.leader(cx.node.me, cx.now) == Some(from) => {
                 self.lacks_disks_until = cx.now + 2 * cx.timeouts.slow_heartbeat;
             }
-            ControlMessage::LoadGoesOn => self.hear_of_load(cx, from),
+            ControlMessage::LoadGoesOn => self.hear_of_load(cx, from, sender),
             ControlMessage::IndirectHeartbeat(indirect_heartbeat) => {
                 self.receive_indirect_heartbeat(cx, from, indirect_heartbeat)
             }
@@ -185,11 +181,14 @@ impl Control {
         self.follow_raft(cx);
     }
 
-    fn hear_of_load(&mut self, cx: &mut ControlContext, from: NodeId) {
+    fn hear_of_load(&mut self, cx: &mut ControlContext, from: NodeId, sender: Incarnation) {
+        if !self.loads.hear(from, sender) {
+            return;
+        }
         if self.leader.is_none() {
-            self.load_goes_on |= self.leader(cx.node.me, cx.now) == Some(from);
-        } else if !self.state().is_live() && cx.now >= self.next_word_of_load {
-            (self.load_goes_on, self.next_word_of_load) = (true, cx.now + cx.timeouts.timeout);
+            self.loads.goes_on |= self.leader(cx.node.me, cx.now) == Some(from);
+        } else if !self.state().is_live() && cx.now >= self.loads.next_word {
+            (self.loads.goes_on, self.loads.next_word) = (true, cx.now + cx.timeouts.timeout);
             let me = cx.node.me;
             for member in self.state().view_members().iter().filter(|member| member.id != me) {
                 cx.send(member.id, ControlMessage::LoadGoesOn);
@@ -371,6 +370,9 @@ impl Control {
             (None, _) => cx.now + cx.timeouts.slow_heartbeat,
         };
         self.pump(cx, store);
+        if self.state().is_live() {
+            self.loads.note_live_view();
+        }
         let leader = self.leader(cx.node.me, cx.now);
         let election = 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat);
         self.has_working_majority = (leader.is_some() || self.follower.leaderless_for(cx.now) < election)

@@ -3,11 +3,9 @@
 use crate::{TIMEOUT, add, describe, eventually};
 use harbor::{Config, Harbor, NodeId, Object, Queue};
 use rustix::net::{getsockname, sockopt::socket_acceptconn};
-use rustix::process::{
-    Pid, PidfdFlags, PidfdGetfdFlags, Signal, getpid, kill_process, pidfd_getfd, pidfd_open,
-};
+use rustix::process::{Pid, Signal, kill_process};
 use std::net::{SocketAddr, TcpStream};
-use std::os::fd::OwnedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -102,15 +100,16 @@ fn each_job_is_taken_once_while_each_process_is_frozen_and_killed_in_turn() {
 
 /// A child has copies of its parent's descriptors from `fork` until `exec`.
 fn copy_of_listener(address: &str) -> OwnedFd {
-    let (me, address) =
-        (pidfd_open(getpid(), PidfdFlags::empty()).unwrap(), address.parse::<SocketAddr>().unwrap());
+    let address = address.parse::<SocketAddr>().unwrap();
     let names = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().file_name());
     let numbers = names.map(|name| name.to_str().unwrap().parse().unwrap());
-    let mut copies = numbers.filter_map(|number| pidfd_getfd(&me, number, PidfdGetfdFlags::empty()).ok());
-    let listens = |copy: &OwnedFd| {
-        getsockname(copy).is_ok_and(|name| name == address.into()) && socket_acceptconn(copy) == Ok(true)
+    // SAFETY: each is only asked what it is, which fails harmlessly if it has been closed. The one that is copied stays
+    // open for as long as its node runs.
+    let mut all = numbers.map(|number| unsafe { BorrowedFd::borrow_raw(number) });
+    let listens = |fd: &BorrowedFd| {
+        getsockname(fd).is_ok_and(|name| name == address.into()) && socket_acceptconn(fd) == Ok(true)
     };
-    copies.find(listens).unwrap()
+    all.find(listens).unwrap().try_clone_to_owned().unwrap()
 }
 
 #[test]

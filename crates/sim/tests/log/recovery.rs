@@ -378,3 +378,28 @@ fn transactions_do_not_wait_for_a_load_that_hangs() {
     let ticket = story.submit(node, txn().add("berth", 1));
     assert_ne!(story.wait_for(ticket).outcome, harbor_sim::Outcome::Committed);
 }
+
+/// As when a load takes more memory than the machine has, and a supervisor starts the node again.
+#[test]
+fn transactions_do_not_wait_for_ever_for_nodes_that_die_in_each_load() {
+    for (nodes, waiter) in [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2), (5, 4)] {
+        let mut story =
+            Story::with(Setup::new(nodes).with(|settings| settings.limits.segment_bytes = 8 << 10));
+        let waiter = NodeId(waiter);
+        (0..400).for_each(|n| _ = story.commit(waiter, txn().set(&format!("stack{n}"), 1).padded_to(4000)));
+        cut_all_power(&mut story);
+        let loaders = Vec::from_iter(story.nodes().into_iter().filter(|&id| id != waiter));
+        let trouble = harbor_sim::DiskTrouble::Slow(harbor_sim::ms(50));
+        loaders.iter().for_each(|&id| story.set_disk_trouble(id, Some(trouble)));
+        start_all(&mut story);
+        let ticket = story.submit(waiter, txn().add("berth", 1));
+        for &id in loaders.iter().cycle().take(20 * loaders.len()) {
+            story.run_for(harbor_sim::ms(6000) / loaders.len() as u32);
+            story.kill(id);
+            story.start(id);
+        }
+        assert!(story.outcome(ticket).is_some(), "node {waiter} of {nodes} still waits after two minutes");
+        loaders.iter().for_each(|&id| story.set_disk_trouble(id, None));
+        story.settle();
+    }
+}

@@ -17,6 +17,8 @@ mod history;
 pub mod large;
 mod model;
 mod runtime;
+#[cfg(test)]
+mod watch_bound;
 
 use super::dice::Dice;
 use crate::clients::Job;

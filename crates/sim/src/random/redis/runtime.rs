@@ -31,7 +31,7 @@ pub(super) struct Runtime {
     /// Of the blocking pops. A session uses each in the end, if only after its transaction.
     cancels: RefCell<Vec<(Cancel, NodeId, Ticket)>>,
     hasher: Hasher,
-    config: Arc<Config>,
+    pub config: Arc<Config>,
     planted: Option<Bug>,
 }
 
