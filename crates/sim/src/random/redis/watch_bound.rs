@@ -63,14 +63,18 @@ fn contend(seed: u64, user: &'static str, think_ms: u64, block: fn(usize) -> Str
                 longest.set(longest.get().max(clock.now() - began));
             }
         });
-        for attempt in 0..=BOUND {
+        let mut failures = 0;
+        while failures <= BOUND {
             client.ask("WATCH hot").await;
             handle.sleep(ms(think_ms)).await;
-            if client.ask(&format!("MULTI; {}; EXEC", block(attempt))).await != Reply::Nil {
-                return verdict.set(Some(attempt));
+            if client.ask(&format!("MULTI; {}; EXEC", block(failures))).await != Reply::Nil {
+                break;
             }
+            failures += 1;
         }
-        verdict.set(Some(BOUND + 1));
+        // The writer's last wait must end, to be counted.
+        handle.sleep(ms(1000)).await;
+        verdict.set(Some(failures));
     });
     loop {
         runtime.run(&mut world);
