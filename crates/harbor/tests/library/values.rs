@@ -146,3 +146,43 @@ fn read_from_serdes_buffer() {
         assert_refused(round_trip::<_, Buffered>(1.5));
     }
 }
+
+#[test]
+fn ordinary_values_that_choose_their_own_shape_are_stored() {
+    #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Berth {
+        Number(u32),
+        Name(Cow<'static, str>),
+        Several(Vec<Berth>),
+        Any,
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Event {
+        Moored { berth: Berth },
+        Left,
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    struct Call {
+        berths: std::collections::HashSet<Berth>,
+        best: Option<Box<Berth>>,
+        events: Vec<Event>,
+        #[serde(flatten)]
+        rest: BTreeMap<String, serde_json::Value>,
+    }
+    let name = Berth::Name("North".into());
+    let berths = [Berth::Number(7), Berth::Several(vec![name.clone(), Berth::Any]), name.clone(), Berth::Any];
+    let cargo = serde_json::json!({ "tons": [1, -2, 0.5, 3.0, null], "cold": true });
+    let call = Call {
+        berths: berths.clone().into(),
+        best: Some(name.clone().into()),
+        events: vec![Event::Moored { berth: name }, Event::Left],
+        rest: [("cargo".into(), cargo.clone())].into(),
+    };
+    let all = (call.clone(), call.berths, call.events, call.rest, berths, cargo);
+    assert_eq!(all.clone(), same(all));
+    fn same<T: Serialize + DeserializeOwned + Send + Sync + 'static>(value: T) -> T {
+        round_trip(value).unwrap()
+    }
+}
