@@ -139,3 +139,11 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Test | What changed, and why | Verdict |
 |---|---|---|
 | `a_storm_of_undeclared_bodies_has_no_more_aborts_than_commits` | It allows 2,200 aborts in place of 3,000, since real nodes lose more (bug 71) | Stricter |
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| Three tests of slow `WATCH` loops (bugs 69 and 70) | A loop that lost was run again, up to 10 times, if one attempt had taken 500 ms | **Was weaker:** that time included Harbor's own, so a fault could earn itself another try. They now run in simulated time, once for each of three seeds, and also at 450 ms. Each fails with its fix taken out |
+| The client that thinks for 700 ms (bug 70) | It was dropped with the longer turns | **Was lost.** It is back, and expected to fail |
+| `no_client_earns_a_turn_that_keeps_a_writer_out_for_long` | It moved to the simulator too | Stricter: a writer may wait for 550 ms, and not 1,200. It fails if a turn lasts 1 s |
+| `the_demo_verifies_and_cleans_up` | Overload is also excused if a tenth of a second's work was stolen, or a nap and a sync beside the demo were 100 ms late | As strict as at 86b2857 on a quiet machine. **Still not on a busy one,** where the test cannot tell whose fault a backlog is. Any other problem fails it everywhere |
+| The test of bug 103 | It copies the listeners with `dup`, since some containers forbid `pidfd_getfd` | As strict. The copies are of the same kind, and no assertion changed |

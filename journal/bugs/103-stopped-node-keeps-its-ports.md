@@ -10,6 +10,6 @@
 
 **Test.** `a_node_starts_again_though_its_program_was_starting_a_child_as_it_stopped` in `crates/harbor/tests/library/processes.rs` holds such copies. Without the fix the port is still open.
 
-**Review.** Read, and its test run. Only a start calls `listen`, so its wait stalls no running node. Nothing was found. The test needs `pidfd_getfd`, which some containers forbid.
+**Review.** Read, and its test run. Only a start calls `listen`, so its wait stalls no running node. Nothing was found.
 
 **Cost.** A node whose port is really taken says so a second later.

@@ -10,4 +10,6 @@
 
 **Test.** `a_segment_that_begins_with_zeros_is_not_taken_for_unused` in `crates/sim/tests/log/damage.rs`. Without the fix the node serves.
 
+**Review.** Read, and its test run. Nothing was found.
+
 **Cost.** A start may read one more segment, of 2 MiB.

@@ -13,5 +13,6 @@ The guide now tells `harbor.Cancelled`, after which nothing has changed, from th
 
 **Review.** Run. Three threads and two tasks waited for each of 300 transactions, and all got its result or its exception.
 But the list of waiters leaked: a `Follow` kept one for each cancelled `await`, until its key changed. That is mended: `test_a_follower_forgets_the_waits_that_were_given_up` failed before.
+A third reader checked, by reading, that this loses no waking: a `Follow` refuses a second waiter.
 
 **Cost.** A `Pending` keeps its result until it is dropped. One that has raised its body's exception is freed only by the garbage collector.

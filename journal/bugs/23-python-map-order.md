@@ -14,5 +14,6 @@ The old `test_keys_of_each_kind_come_back` expected 0.5 to come after 2**64 in a
 
 **Review.** Run, with fifteen types of key. The fix refused a `NamedTuple` for a tuple, and the reverse. That is mended: `test_a_named_tuple_is_the_same_key_as_a_tuple` failed before.
 A key's type must now be hashable, which `Annotated[int, []]` is not. By reading: stored keys have not changed. If two handles of different types fill one map, a bounded range sees only its own kind of number, as in Rust.
+A third reader ran nine kinds of key against that repair, and found nothing.
 
 **Cost.** A map with floats in its keys must declare them. One that already holds both kinds is read in two ranges, through a handle of each type. Each key is walked once more.

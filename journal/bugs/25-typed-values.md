@@ -22,7 +22,9 @@ Tuples, arrays and sets of `u8` are CBOR. Integers and floats read as each other
 Two old tests expected the bug, and now expect its fix. `a_token_returns_its_first_result_or_an_error` wants `UnreadableResult` in place of `Encoding`.
 `strings_and_integers_are_stored_as_redis_stores_them` wants `[u8; 3]` as CBOR, and still reads its old form.
 
-**Review.** Run. The first fix refused a `Cow::Borrowed`, which reads back owned. That is mended: `a_borrowed_cow_is_the_same_as_an_owned_one` failed before. The check of fields and items is the second reader's own, and has had no other.
+**Review.** Run. The first fix refused a `Cow::Borrowed`, which reads back owned. That is mended: `a_borrowed_cow_is_the_same_as_an_owned_one` failed before. The check of fields and items is the second reader's own.
+A third read its two `unsafe` blocks, and found them sound: equal ids mean types that differ in lifetimes at most, and so have one layout. Miri was not run.
+`ordinary_values_that_choose_their_own_shape_are_stored` tries untagged, tagged, flattened and JSON values, and none is refused.
 
 **Cost.** A tuple, array or set of `u8` is no longer a string to Redis clients or to `get_raw`, and takes up to two bytes for each. Old values still read, and older builds read the new form.
 Python reads it as a list, and no longer as `bytes`. `set` goes once more over a value that holds a tagged or untagged enum, or a `serde_json::Value`. Not measured. There is one more dependency, `typeid`.

@@ -16,5 +16,6 @@ A body that slept for 20 ms between discoveries was never looked at, and ran for
 On a node that polls often, what a body computed between calls of `block_on` was dropped (`a_body_is_charged_for_its_work_between_wakings_on_a_node_that_polls_often`).
 And a holder of the priority token that waited for the GIL shut its rivals out for as long as that took (`a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever`). It now pays by the wall clock once its turn of 12 s is over.
 A body that was starved in each run reached the token at its sixth retry, so the bound of 8 stands. Sleeps of under 2 ms between discoveries may still go uncharged: 20 s at most, for 10,000 objects. A machine without `/proc` was not tried.
+A third reader read the repair, ran its tests, and found nothing.
 
 **Cost.** Two system calls for each step of a body, and one or two reads of `/proc` for each look at a long one. That was not measured. On a busy machine an endless body or script keeps its thread for longer: until it has had its whole limit.

@@ -12,5 +12,6 @@
 
 **Review.** Run. [The ration of scripts](43-script-result-takes-threads.md) brought the bug back. Each plain body that began made the member forget that older scripts waited, and so 93 of 100 scripts kept a hot key until their turns were revoked.
 A run is now forgotten only when a thread comes to it. `scripts_that_wait_for_their_ration_keep_no_hot_object_from_others` in `crates/harbor/tests/library/threads.rs` failed before that.
+A third reader read the repair, ran its tests, and found nothing.
 
 **Cost.** On a node that is short of threads, a transaction on a hot key may ask for its turn several times. That is no retry.

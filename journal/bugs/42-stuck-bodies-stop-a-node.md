@@ -12,5 +12,6 @@
 
 **Review.** Run. Callbacks that block for ever stopped a node too, and it still passed `/health`. They now count as stuck after 5 s, and the same test, which failed for that, shows it.
 Their workers are not replaced: such a node needs a restart, and says so.
+A third reader read the repair, ran its tests, and found nothing.
 
 **Cost.** A node may have 256 more threads. Those that compute for ever take their share of the cores.

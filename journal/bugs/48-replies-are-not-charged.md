@@ -13,5 +13,6 @@ Both failed without the fix. Neither reproduction shows now.
 
 **Review.** By reading, the fix of bug 52 let the reply of a `KEYS` or `SCAN` wait for room with nothing charged for it: up to 64 MiB on each connection.
 It now counts against the budget of transactions, and starts over if that has no room. `a_list_of_keys_is_charged_for_until_there_is_room_for_it` in `crates/redis/src/session/tests.rs` failed before.
+A third reader read the repair, and found nothing: earlier replies are written first, and a walk starts over once at most.
 
 **Cost.** A buffer that drains is copied now and then, and the node's buffers count as full sooner.

@@ -11,8 +11,8 @@ All of them shared one allowance of 500 ms, and the connection was then barred f
 "At most once" is not mended, and nothing has been tried for it. Claiming the parts that the failed attempt used would help only a loop that reads the same fields each time.
 A whole fix needs a turn that keeps a collection's root while it fetches parts. That is safe from deadlock only if nobody holds a part without its root.
 
-**Test.** `attempts_that_the_turn_loses_do_not_use_up_the_client_s_time` in `crates/redis/tests/redis/watch_bound.rs` lost 9 times without the fix, and its reproduction no longer shows.
-`a_loop_on_one_large_collection_fails_at_most_once`, beside it, is expected to fail. Its reproduction still shows.
+**Test.** `attempts_that_the_turn_loses_do_not_use_up_the_client_s_time` in `crates/sim/src/random/redis/watch_bound.rs` lost 9 times without the fix, and its reproduction no longer shows.
+`a_loop_on_one_large_collection_fails_at_most_once` in `crates/redis/tests/redis/watch_bound.rs` is expected to fail. Its reproduction still shows.
 
 **Review.** By reading, the first fix let one run wait for twice 500 ms with nobody let in. Now it keeps its own waits. The reproduction of the starving then failed 6 times at most, in three runs.
 Only that reproduction shows that the free replies must begin again: without that it lost 14 times, while the tests passed.

@@ -15,5 +15,6 @@ A node that is not caught up walked its whole log after each disk operation. It 
 
 **Review.** A second reader broke the first fix in two ways, and mended both. Where every read takes 1 s, 86b2857 recovered 2 MB, and the fix never did: its pieces came too far apart (`a_long_read_is_waited_for_though_each_piece_is_slow`).
 And a rebuild in a live view still gave up on a batch after 100 timeouts, view after view (`a_rebuild_waits_for_a_batch_that_takes_minutes_to_read`). Both were seen to fail.
+A third reader read both repairs, and ran their tests. A disk that hangs is soon no longer excused, and the new messages are sent only in format 28.
 
 **Cost.** A long read is several operations, and one more copy. Where each operation takes 1 s, a real node served after 10 s, and 86b2857 after 2. Format 28 has two more messages. In format 27 a rebuild still waits only 100 timeouts for one batch.

@@ -11,5 +11,6 @@
 **Test.** `one_hot_value_does_not_outrun_the_checkpoints_of_quiet_shards` in `crates/sim/tests/log/log.rs`. Without the fix the log is 50 times the data. The reproduction no longer shows.
 
 **Review.** A second reader saw that the first live epoch took all that its recovery had logged for growth. After a change of members, a checkpoint could then have put a ninth of a table in one epoch. No story showed it, since none had a checkpoint under way so early. The count now begins when the view goes live.
+A third reader checked, by reading, that no home has taken the count before it is reset.
 
 **Cost.** While the log is over its budget, quiet shards may double what an epoch writes, as busy ones did already.

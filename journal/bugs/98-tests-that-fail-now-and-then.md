@@ -23,5 +23,6 @@ Two tests of procedures failed 3 times in 36 with 32 tests at once on two cores,
 **Test.** The tests themselves. [Another reader](../changed-tests.md) judged whether each is as strict.
 
 **Review.** Read, and the changed tests of `operate` and the demo's were run. Two had become looser, and were tightened: the new client did not wait for the node to accept it, and the demo could fall behind on a quiet machine.
+The load average does not show stolen processors, so the demo's test now watches the machine while the demo runs.
 
 **Cost.** CI needs a machine that may mount FUSE and loop devices.
