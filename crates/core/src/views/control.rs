@@ -7,7 +7,7 @@ use super::context::ControlContext;
 use super::follower::Follower;
 use super::joining::Joining;
 use super::leader::Leader;
-use super::loads::Loads;
+use super::loading::Loading;
 use super::lookout;
 use super::prober::Prober;
 use super::requests::LeaderRequests;
@@ -48,7 +48,7 @@ pub(super) struct Control {
     pub has_working_majority: bool,
     /// Until then the leader's word holds, that too few disks work.
     lacks_disks_until: Time,
-    pub loads: Loads,
+    pub loading: Loading,
 }
 
 impl Control {
@@ -68,7 +68,7 @@ impl Control {
             self_check: SelfCheck::default(),
             has_working_majority: false,
             lacks_disks_until: Time(0),
-            loads: Loads::default(),
+            loading: Loading::default(),
         }
     }
 
@@ -182,13 +182,13 @@ impl Control {
     }
 
     fn hear_of_load(&mut self, cx: &mut ControlContext, from: NodeId, sender: Incarnation) {
-        if !self.loads.hear(from, sender) {
+        if !self.loading.hear(from, sender) {
             return;
         }
         if self.leader.is_none() {
-            self.loads.goes_on |= self.leader(cx.node.me, cx.now) == Some(from);
-        } else if !self.state().is_live() && cx.now >= self.loads.next_word {
-            (self.loads.goes_on, self.loads.next_word) = (true, cx.now + cx.timeouts.timeout);
+            self.loading.goes_on |= self.leader(cx.node.me, cx.now) == Some(from);
+        } else if !self.state().is_live() && cx.now >= self.loading.next_word {
+            (self.loading.goes_on, self.loading.next_word) = (true, cx.now + cx.timeouts.timeout);
             let me = cx.node.me;
             for member in self.state().view_members().iter().filter(|member| member.id != me) {
                 cx.send(member.id, ControlMessage::LoadGoesOn);
@@ -371,7 +371,7 @@ impl Control {
         };
         self.pump(cx, store);
         if self.state().is_live() {
-            self.loads.note_live_view();
+            self.loading.note_live_view();
         }
         let leader = self.leader(cx.node.me, cx.now);
         let election = 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat);

@@ -10,7 +10,7 @@
 //! | `follower`, `lookout`, `requests` | Watching the leader, replacing it, and asking things of it |
 //! | `condition` | Whether this node can do its work, which it tells the leader |
 //! | `leader` | Watching everybody, and deciding when a view is over |
-//! | `loads` | Word that nodes are still loading their logs |
+//! | `loading` | Word that nodes are still loading their logs |
 //! | `prober` | Testing links for the leader, which cannot see them |
 //! | `placement` | Who gets which role |
 //!
@@ -24,7 +24,7 @@ mod control;
 mod follower;
 mod joining;
 mod leader;
-mod loads;
+mod loading;
 mod lookout;
 mod placement;
 mod prober;
@@ -156,7 +156,7 @@ impl Views {
 
     /// Whether, since the last call, the leader has said that some node has.
     pub fn take_word_of_load(&mut self) -> bool {
-        std::mem::take(&mut self.control.loads.goes_on)
+        std::mem::take(&mut self.control.loading.goes_on)
     }
 
     /// Older formats have no hints.

@@ -7,7 +7,7 @@ use crate::types::{Incarnation, NodeId, Time};
 const FRUITLESS_LOADS: u32 = 4;
 
 #[derive(Default)]
-pub(super) struct Loads {
+pub(super) struct Loading {
     /// Set on word that a node which the cluster may be waiting for has loaded more. Whoever acts on it clears it.
     pub goes_on: bool,
     /// A leader passes on no such word before this time.
@@ -16,7 +16,7 @@ pub(super) struct Loads {
     senders: Map<NodeId, (Incarnation, u32)>,
 }
 
-impl Loads {
+impl Loading {
     /// Returns whether this word counts. That of a leader wears out too, since each of its processes counts afresh.
     pub fn hear(&mut self, from: NodeId, sender: Incarnation) -> bool {
         let (last, count) = self.senders.entry(from).or_insert((sender, 1));
