@@ -55,6 +55,7 @@ With rounds cut off after 25 ms, a tour outlasted them, their commits did not co
 3. The hub wakes waiters until none is left who saw another value.
 4. Whatever makes the hub forget a waiter ends its member's session. The member then runs all its waiters again. That also covers a waiter that saw a write which was then lost.
 5. The member does learn that its session has ended. We had assumed so, but a member with only waiters sends nothing, and `Fenced` is sent over the very link that failed. So the hub now repeats it each second.
+6. That link may never come back. So a node with waiters, however many, pings its hub on the control lane every 1.2 s (`member/heartbeat.rs`). Without answers it runs its lease, as if it had open transactions: it gets another hub, or fails its waiters.
 
 A lost copy is fetched for reading. Two hubs that fetched it for writing would take it from each other for ever.
 

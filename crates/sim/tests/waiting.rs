@@ -6,8 +6,7 @@ mod cast;
 use cast::{cell, port};
 use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
-use harbor_core::{Lane, MessageKind, NodeId, Rare, Settings};
-use harbor_known_bugs::expect_failure;
+use harbor_core::{Format, Lane, MessageKind, NodeId, Rare, Settings};
 use harbor_sim::{Outcome, Story, Ticket, Txn, ms, named, reader, txn};
 use std::time::Duration;
 
@@ -243,8 +242,11 @@ fn trap_59_the_one_waiter_that_is_woken_does_not_take_the_item() {
 
 #[test]
 fn trap_60_a_waiter_is_fenced_and_the_news_is_lost() {
-    for bug in [None, Some(Bug::TellFencedOnce)] {
-        let mut story = planted(bug);
+    // From `Format::FIXES` on the member finds out by itself. Before that it has only the hub's reminders.
+    let old = Format::SHORT_CHECKPOINTS;
+    for (format, bug) in [(Format::NEWEST, None), (old, None), (old, Some(Bug::TellFencedOnce))] {
+        let mut story =
+            Story::with(port().with(|settings| (settings.newest_format, settings.planted) = (format, bug)));
         let (hub, [crane, ship]) = cell(&story, 0);
         let job = suspend_one(&mut story, crane, txn().take("jobs"));
         story.run_for(ms(3000));
@@ -395,16 +397,39 @@ fn a_waiter_that_wakes_now_and_then_learns_that_its_node_is_cut_off() {
 
 #[test]
 fn a_waiter_whose_node_has_lost_its_hub_is_woken_or_told() {
-    expect_failure(65, "it sleeps beside an item", || {
-        let mut story = Story::with(port());
-        let (hub, [crane, ship]) = cell(&story, 3);
-        let pop = suspend(&mut story, [(crane, txn().take("jobs"))])[0];
-        story.run_for(ms(5000));
-        story.partition(&[crane], &[hub]);
-        story.commit(ship, txn().add("jobs", 1));
-        assert!(
-            story.happens_within(MINUTE, |story| story.outcome(pop).is_some()),
-            "it sleeps beside an item"
-        );
-    });
+    let mut story = Story::with(port());
+    let (hub, [crane, ship]) = cell(&story, 3);
+    let pop = suspend(&mut story, [(crane, txn().take("jobs"))])[0];
+    story.run_for(ms(5000));
+    story.partition(&[crane], &[hub]);
+    story.commit(ship, txn().add("jobs", 1));
+    assert!(story.happens_within(MINUTE, |story| story.outcome(pop).is_some()), "it sleeps beside an item");
+    // Its node has got another hub.
+    story.expect_commit(pop);
+}
+
+#[test]
+fn a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead() {
+    let mut story = Story::with(port());
+    let (hub, [crane, ship]) = cell(&story, 3);
+    let pop = suspend_one(&mut story, crane, txn().take("jobs"));
+    story.run_for(ms(5000));
+    story.hold(hub, crane, Lane::Data);
+    story.commit(ship, txn().add("jobs", 1));
+    assert!(story.happens_within(MINUTE, |story| story.outcome(pop).is_some()), "it sleeps beside an item");
+    assert_eq!(story.outcome(pop), Some(Outcome::Failed(Failure::Unavailable)));
+    story.release(hub, crane);
+    story.expect("jobs", 1);
+}
+
+#[test]
+fn a_waiter_sleeps_on_if_only_its_hubs_answers_to_pings_are_held_up() {
+    let mut story = Story::with(port());
+    let (hub, [crane, ship]) = cell(&story, 3);
+    let pop = suspend_one(&mut story, crane, txn().take("jobs"));
+    story.hold(hub, crane, Lane::Control);
+    story.run_for(MINUTE);
+    assert_eq!(story.outcome(pop), None);
+    story.commit(ship, txn().add("jobs", 1));
+    story.expect_commit(pop);
 }

@@ -219,6 +219,10 @@ impl Hub {
         }
     }
 
+    pub fn is_attached(&self, peer: NodeId) -> bool {
+        self.sessions.member_index_of(peer).is_some_and(|index| self.sessions.is_attached(index))
+    }
+
     pub fn note_round_trip(&mut self, cx: &mut Context, peer: NodeId, took: Duration) {
         if let Some(member_index) =
             self.sessions.member_index_of(peer).filter(|&index| self.sessions.is_attached(index))

@@ -1,7 +1,7 @@
 //! The members of the cell: their sessions, what became of their records, and who has fallen silent.
 //! A *session* begins when a member *attaches*, by sending `Attach`. The answer says which of its records were accepted.
 //!
-//! There are no heartbeats. A member is watched only while it owes something that others may be waiting for.
+//! The hub expects no heartbeats. A member is watched only while it owes something that others may be waiting for.
 //! Its link is timed by its turns, and by a probe while it waits for turns and gets none.
 
 use crate::context::Context;

@@ -14,6 +14,7 @@
 //! | [`cache`] | the objects that it may use without asking |
 //! | [`read_ahead`] | which discovery has followed which |
 //! | [`scans`] | the pages of scans that it has asked for |
+//! | [`heartbeat`] | whether the hub still answers, while transactions sleep |
 //! | [`lease`] | when to give up on a cluster that shows no sign of working |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
@@ -22,6 +23,7 @@
 mod cache;
 mod calls;
 mod contention;
+mod heartbeat;
 mod lease;
 mod read_ahead;
 mod refusals;
@@ -49,6 +51,7 @@ use crate::types::view::View;
 use crate::types::{Effect, NodeId, ObjectId, Time, Value};
 use cache::Cache;
 use calls::Calls;
+use heartbeat::HubHeartbeat;
 use lease::Lease;
 use read_ahead::ReadAhead;
 use scans::Asker;
@@ -76,6 +79,7 @@ pub(crate) struct LocalMember {
     /// Transactions that wait in `places` for a second time. They have no run, and hold nothing.
     stepped_back: Map<TxnId, Box<Txn>>,
     suspended: Suspended,
+    heartbeat: HubHeartbeat,
     lease: Lease,
     /// They share the session and the lease with the transactions.
     scans: Asker,
@@ -166,6 +170,7 @@ impl LocalMember {
     /// There is no session until the view is live.
     pub fn enter(&mut self, cx: &Context, view: &View) {
         self.hub = view.cell_of(cx.me).map(|cell| view.cells[cell].hub);
+        self.heartbeat = HubHeartbeat::new(cx, view, self.hub);
         self.session.leave_view();
         self.lose_session(cx);
     }
@@ -184,6 +189,11 @@ impl LocalMember {
         if self.hub == Some(peer) {
             self.lease.note_transfer(cx.outbox.view(), cx.settings.timing.give_up_after);
         }
+    }
+
+    /// `peer` has answered a ping.
+    pub fn hear_from_hub(&mut self, peer: NodeId) {
+        self.heartbeat.hear_answer(peer);
     }
 
     pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
@@ -262,6 +272,7 @@ impl LocalMember {
             self.wake(cx, id);
         }
         let alarm = if self.suspended.is_empty() { Time::NEVER } else { self.wake_those_due(cx) };
+        let ping = self.heartbeat.tick(cx, !self.suspended.is_empty());
         let check_timeouts = self.check_timeouts(cx, is_led);
         while let Some((id, bounds, place)) = self.places.next(cx) {
             self.open(cx, id, bounds, place);
@@ -272,7 +283,7 @@ impl LocalMember {
             self.wake(cx, id);
         }
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
-        let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts).min(alarm);
+        let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts).min(alarm).min(ping);
         if self.lease.has_run_out() {
             self.scans.give_up(cx);
         }
@@ -289,8 +300,8 @@ impl LocalMember {
     /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake
     /// anyway.
     fn check_timeouts(&mut self, cx: &mut Context, is_led: bool) -> Time {
-        // Those that sleep expect no commit. But if no leader is heard either, the node may be cut off.
-        let may_sleep = is_led || self.suspended.is_empty();
+        // Those that sleep expect no commit. But if the leader or the hub is not heard, the node may be cut off.
+        let may_sleep = is_led && !self.heartbeat.is_missed() || self.suspended.is_empty();
         if self.places.is_idle() && may_sleep && !self.scans.is_waiting() && !self.lease.has_run_out() {
             self.last_check = None;
             self.lease.note_progress();

@@ -78,6 +78,10 @@ pub(crate) enum ControlMessage {
     HubIsSilent(ViewId),
     /// To the leader: my load of the log has got further. While no view is live, the leader passes it on to all.
     LoadGoesOn,
+    /// From a member whose transactions sleep, to its hub: am I still attached?
+    PingHub,
+    /// The answer. A member that is not attached gets none.
+    StillAttached,
 }
 
 /// Whether a node can do its work.
