@@ -77,7 +77,7 @@ And two runs of 807da58 on such a machine with nothing else running ([data](../r
 | 1,008 waiters | 2.6, 2.4 (3.5, 3.2) | 1.2, 1.0 (1.8, 1.8) | 3.0, 2.8 (4.2, 4.2) |
 
 The waiter runs before the push is durable, since the objects move on at the commit point. Each run's 200 pushes ran 200 bodies.
-In 10 s the nodes sent 68 to 72 messages beside their heartbeats, with 11,000 idle waiters and with none: the root looks for dropped collections. In the simulator, 10,000 waiters send none in 30 s.
+In 10 s the nodes sent 68 to 72 messages beside their heartbeats, with 11,000 idle waiters and with none: the root looks for dropped collections. In the simulator, 10,000 waiters send none in 30 s. A node's ping to its hub is a heartbeat too.
 
 ```sh
 cargo run --release -p harbor-stm --example wake_times

@@ -6,7 +6,7 @@
 
 **Cause.** The directory never sees a value, and the hub weighs a turn only when all its objects have come (`hub/turns/mod.rs::offer`). Even a dropped turn must gather them (trap 9). They stay until they are evicted.
 
-**Tried.** Nothing yet. The hub could drop the turn once what has come is over the limit, and send each further object home as it arrives. A turn would then have to leave its wait queues one by one. Or a request could ask for sizes first, which changes the protocol.
+**Tried.** Nothing yet: neither fix is small. The hub could drop the turn once what has come is over the limit, and send each further object home as it arrives. A turn would then have to leave its wait queues one by one. Or a request could ask for sizes first, which changes the protocol.
 
 **Test.** `a_read_that_is_too_large_is_refused_before_all_of_it_has_come` in `crates/sim/tests/refusals.rs`, expected to fail.
 

@@ -1,15 +1,14 @@
 # 65. A pop sleeps beside an item, on a node that has lost its hub
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** A node lost its link to its hub and nothing else. Its `BLPOP` was neither woken nor failed in 72 s, and the node stayed `up`.
 
-**Cause.** A member whose transactions all sleep sends its hub nothing, and runs its lease down only while it hears no leader.
+**Cause.** A member whose transactions all sleep sent its hub nothing, and ran its lease down only while it heard no leader.
 
-**Tried.** Nothing yet. A member with waiters must hear its hub now and then. But an idle waiter is promised to cost no message, and a test holds us to that. So the news should ride on the leader's heartbeats, or on a probe that is the node's own. It belongs with bug 83, in which the same member is refused for good.
+**Fix.** A node with waiters has a heartbeat with its hub, on the control lane (`member/heartbeat.rs`). The hub answers only a member that is attached, so a dead data lane shows too, once a wake-up has gone unanswered. From the third ping with no answer the lease runs, as for an open transaction. The node then gets another hub (bug 83), or fails its waiters with `Unavailable`.
 
-**Test.** `a_waiter_whose_node_has_lost_its_hub_is_woken_or_told` in `crates/sim/tests/waiting.rs`, expected to fail.
+**Test.** `a_waiter_whose_node_has_lost_its_hub_is_woken_or_told` in `crates/sim/tests/waiting.rs`. Without the fix "it sleeps beside an item". Two tests beside it hold up one lane each. The first reproduction no longer shows: the pop has its item after 7 s.
+`trap_60_a_waiter_is_fenced_and_the_news_is_lost` needed this bug to show its planted one. It now tells the same story in format 27, with and without the planted bug, and in the newest format without.
 
-**Cost.** None.
-
-**Known issue.** If a node loses only the link to its hub, and has no other work, its blocking pops and waiters sleep until the link is mended. Give them a timeout.
+**Cost.** Two new messages, `PingHub` and `StillAttached`, in format 28: the fix works only from that format on. A node that has any waiters, however many, exchanges one pair with its hub every 1.2 s, and so opens a control link to it. Like other heartbeats, they are not in the counters of messages.
