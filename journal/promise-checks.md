@@ -1,0 +1,176 @@
+# Checks of the promises
+
+After each batch of fixes, one of us who wrote none of them checks [the 92 promises](promises-list.md) from outside. Every node is its own process, on one machine.
+Redis, Rust and Python clients record what they send and get back while nodes fail. A run that fails stays in this record.
+
+## At 055d650
+**69 promises held, 22 are broken, and 1 was not checked.** Each breach is a [known bug](bugs/README.md); no new one was found.
+None of 19 histories, with over 1.5 million acknowledged transactions, had a wrong answer or a lost write. One staged case did: [bug 101](bugs/101-old-disks-with-old-files.md).
+
+*Held* means only that these runs saw no breach, and the table says what they left out. Such histories found none of the worst bugs of `86b2857` either.
+Nothing ran on over 60 nodes. This was a release build, and **fixes landed after it**: [a part of the check was repeated](#repeated-at-d2a1601).
+
+### The runs
+The machine has 32 cores, and was busy with other work. The load is that at a run's start and end. Only `harbor-audit` is in this repository; the other checks are throwaway scripts.
+
+**`harbor-audit local`,** on nodes that embed the library. All but the crawl had `--library 4`.
+
+| Nodes, and further flags | Seed | Load | Acknowledged | Longest wait | Verdict |
+|---|---|---|--:|--:|---|
+| 5; `--queues 3 --collectors 3 --lockers 2 --chasers 2` | 281701 | 45, 49 | 137,185 | 8.6 s | All kept |
+| 3 and 4; `--queues 2 --lockers 2` | 281702 | 49, 48 | 271,925 | 8.7 s | All kept |
+| 9; `--queues 3 --large 2 --episodes stand-in,lull,rolling,minority,relay,blackout,membership,stand-in,lull,flurry` | 281703 | 48, 97 | 52,766 | 16.1 s | **Failed** its 12 s |
+| 24; `--queues 3 --collectors 2` | 281704 | 97, 55 | 136,234 | 8.3 s | All kept |
+| 15; `--clients 600 --chasers 8 --episodes crawl,crawl,crawl,crawl,crawl` | 281705 | 55, 55 | 93,750 | 10.4 s | All kept |
+| 60; `--episodes minority,flurry,partition,blackout,membership,dead-link` | 281706 | 55, 52 | 61,244 | 8.3 s | All kept |
+
+In the failed run, nothing committed for 10 s during a flurry of six blows, beside large values. Requests on a spared node waited through it, and were answered within about 4 s of its end.
+The longest was an undeclared body, with 3 retries. No listed promise bounds that wait. We count it under [bug 73](bugs/73-long-waits-after-a-disturbance.md), and did not try the same run on `86b2857`.
+A first start of all six ended before any load, since we had copied `library_node` away from its `harbor`.
+
+**`harbor-audit remote`, under the faults behind the known bugs.** In the first seven, a script added rude clients, and checked their record too. They hang up in a block or behind a pop, send tokens again to other nodes,
+run long scripts, and arrive ten times a second. *Wide* adds transactions of 9,000 keys, and of 12 MB. Each of the seven ends by destroying f disks.
+
+| Faults | Nodes | Seed | Load | Acknowledged | Verdict |
+|---|---|---|---|--:|---|
+| Disks that hang, crawl, load slowly or are full; wide | 5 | 11 | 55, 59 | 59,927 | All kept |
+| The same, not wide | 3 | 15 | 72, 39 | 215,147 | All kept |
+| The same | 9 | 17 | 59, 69 | 96,619 | All kept |
+| `add`, `remove` and `backup`, killed or overlapping; emptied founders with old files | From 3 | 12 | 59, 48 | 49,559 | All kept |
+| The same; wide | From 4 | 18 | 69, 84 | 23,239 | All kept |
+| Clocks that jump, with crashes; wide | 5 | 13 | 48, 63 | 46,298 | All kept |
+| Kills, wipes, rewinds, pauses and blackouts; wide | 9 | 16 | 39, 59 | 53,764 | All kept |
+| One-way cuts | 7 | 19 | 84, 87 | 39,694 | All kept |
+| An upgrade from `86b2857`, and the way back | 5 | 20 | 87, 52 | 154,124 | All kept |
+
+That script can fail. On `86b2857` it found tokens that were applied twice (bug 15), and a second cluster (bug 2).
+
+**Other checks.**
+
+| Check | Load | Verdict |
+|---|---|---|
+| Rust members: `confirm`, snapshots and procedures; seed 21 | 55, 60 | Passed: 46,079 commits, 19 faults |
+| Python members; seed 23. Again with hung disks, wrong clocks, and long and wide bodies; seed 24 | 43, 64 | Passed: 10,630 and 16,457 commits |
+| Restores that are killed, frozen, aborted or overlap; seed 14 | 63, 72 | Passed |
+| Scans under churn and faults; seed 25 | 38, 53 | Passed |
+| A token's ten minutes; seed 26 | 55, 59 | Passed |
+| Answers against Redis; seed 22 | 45, 43 | Passed |
+| Single promises of Redis; the memory limit; emptied disks, a short retention, the lease and slow role holders | 45 to 70 | Passed |
+| Single promises of Python | 64, 34 | **Failed:** a declared body of 300 ms ran twice (72). A storm had 3,068 aborts (71), which this script does not judge |
+| A holder of 20,000 objects fails; 3,000 `WATCH` loops on one key | 34, 38 | **Failed:** one loop failed twice. It did so at `86b2857` too. We did not trace it |
+| A writer beside a slow `WATCH` loop; `close` with the cluster gone | 41, 45 | **Failed:** the writer waited 1.7 s ([the first fix of 70](bugs/70-watch-loops-lose-for-ever.md)) |
+| Limits | 52, 44 | **Failed** 5 checks of 64 (97): a token's largest reply, and reading or copying 12 MB of a set or 29 MB of a list of tiny items |
+| Security | 60, 62 | **Failed** 2 checks of 26, as `86b2857` does. They want a node *with* users to refuse an open address for its clients, which D72 does not promise |
+| A founder's old disk and old file, after growth from 1 to 3 | 12, 10 | **Failed:** it gave a taken berth away (101), and stopped once it heard the others |
+
+While we wrote the scripts, we tried them on test builds of `c2da518` and `0b5a2ea`. There the check of security failed in the same way, and once for a wrong working directory; that of limits met the token's reply, and then our time limit. The rest passed.
+
+**The first reproductions.** 77 of bugs 1 to 100 have a script, and all were run. **Nine still showed: 49, 65, 69, 70, 71, 72, 88, 90 and 96.** Of those, 71 and 88 were then marked as fixed.
+Scripts of nine other bugs at first could not start their nodes, which now need `harbor found`. With that step they show nothing. The reproductions in Rust were not run.
+
+### The verdicts
+*Not seen here* means that an open bug breaks the promise, and that only its own test shows it.
+
+| Id | Verdict | Evidence |
+|---|---|---|
+| B1 | **Broken** | Bug 101: what the old disk acknowledges is lost. Otherwise held in 19 histories, of which 7 end with f disks destroyed |
+| B2 | **Broken** | Bug 101. Otherwise held in 19 histories |
+| B3 | **Broken** | Bug 101. Otherwise held in 19 histories |
+| B4 | **Broken** | Bug 101. Otherwise held, under partitions, lost majorities and 7 one-way or single-link cuts |
+| B5 | **Broken** | Bugs 70, 88; and 52, not seen here. Otherwise held in 19 histories |
+| B6 | **Broken** | Bug 71, mended since. Declared bodies had no abort. 3,000 `WATCH` loops had 3,000 |
+| B7 | Not checked |  |
+| B8 | Held | 3 of 3, with 24,000 to 39,857 objects. All were taken within 0.6 s |
+| B9 | **Broken** | Bug 101. Otherwise held in 19 histories |
+| B10 | **Broken** | Bugs 90, 101. Emptied founders with old files answered nothing, 9 times of 9 |
+| D1 | Held | Disks wiped, rewound and corrupted, in the histories |
+| D2 | Held | Only the 2 power cuts of bug 11's reproduction. They drop the page cache, and model no disk cache |
+| D3 | Held | 5 episodes of one minority after another, and bug 5's reproduction |
+| D4 | Held | 2 episodes |
+| D5 | **Broken** | Bug 88: with one of three dead and one restarted, service does not resume by itself. Held in 20 episodes of blackout |
+| D6 | Held | In the audit's blackouts. Too many were refused once |
+| D7 | Held | 4 episodes, and 3 single checks. Two of those emptied every disk |
+| D8 | Held | Corrupted disks in the histories, and the reproductions of 12 and 91. No scrub under load |
+| D9 | Held | 5 episodes in which writes failed with `ENOSPC`. No disk was really filled |
+| D10 | **Broken** | Bug 101. Otherwise held in 19 histories |
+| D11 | Held | 14 episodes; and 9 `add`s and 4 `remove`s, killed at a random moment and run again. Some had ended by then |
+| D12 | Held | 7 histories end on a bare majority. A rebuild was not aimed at |
+| D13 | Held | 1 check |
+| D14 | Held | 14 checks |
+| D15 | Held | 10 halts and 2 closes, one with the rest of the cluster gone |
+| D16 | Held | 16 histories. Transactions of 9,000 keys, and of 12 MB, were whole |
+| D17 | Held | Python bodies that summed a map, or compared 1,500 keys |
+| D18 | Held | The histories, and 1 check beside a writer. "Delays none" not checked |
+| D19 | Held | 8,623 confirmed reads under 19 faults |
+| D20 | **Broken**, not seen here | Bug 102. Held in the histories |
+| D21 | Held | Over 1,900 refusals |
+| D22 | Held | Over 6,000 requests in doubt, and blocks whose clients hung up |
+| D23 | Held | The histories, with 2 lulls; `KEYS`, `SCAN` and `DBSIZE` on 2 cut-off nodes. The library's `scan` not checked |
+| D24 | Held | Clocks that jumped by up to 2 days in a history, and by 11 minutes under Python. Short timeouts not checked |
+| D25 | Held | Scripts among 20,000 commands, against Redis |
+| D26 | Held | Pipelines among those, and one of 25,000 keys. Not under faults |
+| D27 | Held | 20,000 random commands in RESP2, and bug 26's reproduction |
+| D28 | Held | The histories' lockers, 16 cases with wrong clocks, and bug 18's reproductions |
+| D29 | Held | 2 cases, and bug 17's reproduction |
+| D30 | Held | The histories, with wrong clocks too. 3,400 replays over 592 s and 38 faults; 2,936 with a retention of 12 s while clocks jumped |
+| D31 | Held | 4 checks |
+| D32 | Held | Through Redis: no key came back in 7 histories, and 5,000 were reclaimed unseen. The library's `scan` (22) not checked |
+| D33 | Held | 54 `KEYS` under 17 faults. The library's `scan` not checked |
+| D34 | Held | 84 walks of `SCAN`, and 599 of `HSCAN`, `SSCAN` and `ZSCAN`. The library's `scan` (22) not checked |
+| D35 | Held | 54 `KEYS`, and 701 snapshots. `SnapshotLost` never came |
+| D36 | Held | 8 flushes under faults. None was interrupted |
+| D37 | **Broken** | Bug 96. Otherwise held: 24,988 calls, and each key was whole after an aborted restore |
+| D38 | Held | 3 checks, two with a wrong clock; and bug 21's reproductions |
+| D39 | Held | With wrong clocks, and through a backup |
+| D40 | Held | 3 checks, and 13 histories that share keys |
+| D41 | **Broken**, not seen here | Bugs 25, 102. Held for 5 wrong types in Python, and in bug 13's reproduction |
+| D42 | Held | 30,602 calls under 19 faults; in other histories hubs ran over 1,700. One that hangs or ends its process (39) not checked |
+| D43 | Held | For bodies. Callbacks not checked |
+| D44 | **Broken** | Bug 72. The bound of 8 held |
+| D45 | **Broken**, not seen here | Bug 52, for clients that read no reply until they have sent all. Its first reproduction no longer shows |
+| D46 | Held | No spared node refused, beside hung and slow disks too. A node with one dead link may (F6) |
+| D47 | Held | 8.0 and 8.1 s where it was timed |
+| D48 | Held | Over 5,000 missed, none early or applied. 2 that were timed were 0.07 s late at most |
+| D49 | **Broken** | Bugs 69, 70. Otherwise 4 failures at most. One of 3,000 loops on one key failed twice, perhaps because its client was late |
+| D50 | **Broken** | By the first fix of 70, undone since: a writer waited 1.7 s. Keeping one's place not checked |
+| D51 | Held | 1 check of a body, and the reproductions of 27, 28 and 44. The two milliseconds not checked |
+| D52 | Held | 3 of 3, within 1.3 s |
+| D53 | Held | One pause of 3.0 s, and roles spread again |
+| D54 | Held | 1 rolling restart of 5 nodes, and an upgrade |
+| D55 | **Broken** | Bug 65, mended since. Otherwise held: over 70,000 pops |
+| D56 | Held | Those pops, clients that hung up behind a pop, and bug 14's reproductions |
+| D57 | Held | Those pops, and 9,980 cancels |
+| D58 | **Broken** | Bug 65, mended since. Held on nodes that are isolated, or stop |
+| D59 | Held | 20 items ran 20 of 10,000 waiters. Messages not counted |
+| D60 | Held | 2 Python histories |
+| D61 | Held | 4 backups under load were restored and read, for three keys each. 1 check of tokens |
+| D62 | Held | 9 episodes of three backups to one file, with one killed and nodes failing |
+| D63 | Held | Only the refusal of a cluster with keys. Damaged and oversized files not checked |
+| D64 | Held | 9 restores that were killed, frozen, overlapped, aborted or met a fault. None of 3,275 reads saw a part |
+| D65 | Held | 1 run beside the real `86b2857`, with 31 restarts and other faults |
+| D66 | **Broken** | Bug 97: a token's reply of 1 MiB less 65 bytes is refused. The four limits of its first reproduction held |
+| D67 | **Broken** | Bug 97, for items of 10 and 20 bytes. Held for 100 |
+| D68 | **Broken** | Bugs 49; and 52, not seen here. 9 other checks held. The limit on connections not checked |
+| D69 | Held | 23 checks, and bug 93's reproductions |
+| D70 | Held | 20,000 at once |
+| D71 | Held | 924 writes by a viewer or a stranger, and other checks |
+| D72 | Held | 4 checks |
+| D73 | Held | For clients. A node does not come up with another's certificate; a forged peer not checked |
+| D74 | Held | 17 requests |
+| D75 | Held | 10 scripts, and bug 44's reproduction |
+| D76 | Held | 2 checks, and the reproductions of 33, 51 and 54 |
+| D77 | Held | Faults, reserved keys and files' modes |
+| D78 | Held | 1.6 s at most, in 1,266 calls under faults |
+| D79 | Held | On hung disks and cut-off nodes, and the reproductions of 55 and 74 |
+| D80 | Held | For a killed `bench`. A failed verification not checked |
+| D81 | Held | 2 histories, 27,087 commits, 20 faults. Bug 72 shows there too |
+| D82 | Held | For `fork`, a cancel and `close`, and the reproductions of 19, 32 and 50 |
+
+## Repeated at d2a1601
+This was a test build, at a load of 17 to 60, with the same seeds. **All passed:**
+- the audits of 5 and 9 nodes above, where the longest wait on 9 was 5.9 s. That does not clear the failed run, whose machine was twice as busy;
+- the runs of seeds 11 to 15, 20, 22 and 24, and most single promises of Redis;
+- the scripts of bugs 1 to 8, 11, 12, 14, 15, 17, 18, 21, 26 and 29.
+
+Bug 71 no longer shows, so B6 holds there: 1,742 to 1,873 aborts in three storms from one node. Three storms that were spread over 15 or 24 nodes each had 2,999, which leaves no margin.
+D50 holds on a test build of `4e673f3`: the writer waited 0.24 s. Bug 65 was mended later still, and **that fix, like all after `d2a1601`, was not checked here.**
