@@ -11,4 +11,6 @@
 **Test.** `a_waiter_whose_node_has_lost_its_hub_is_woken_or_told` in `crates/sim/tests/waiting.rs`. Without the fix "it sleeps beside an item". Two tests beside it hold up one lane each. The first reproduction no longer shows: the pop has its item after 7 s.
 `trap_60_a_waiter_is_fenced_and_the_news_is_lost` needed this bug to show its planted one. It now tells the same story in format 27, with and without the planted bug, and in the newest format without.
 
+**Review.** Only read: the heartbeat, a hub that has fenced its member, a paused member, and format 27. Nothing was found. A node with waiters now sends a ping that one without does not, which the count of an idle waiter's messages leaves out.
+
 **Cost.** Two new messages, `PingHub` and `StillAttached`, in format 28: the fix works only from that format on. A node that has any waiters, however many, exchanges one pair with its hub every 1.2 s, and so opens a control link to it. Like other heartbeats, they are not in the counters of messages.

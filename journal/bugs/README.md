@@ -63,7 +63,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [49](49-refused-read-is-gathered.md) | A read that is too large is gathered at the hub before it is refused | open |
 | [50](50-forked-child.md) | A forked Python child hangs, or keeps the data directory locked | fixed |
 | [51](51-stranger-hellos.md) | A stranger's TLS hellos make commits 60 to 200 times slower | fixed |
-| [52](52-overload-resets-connections.md) | Overload resets connections | fixed |
+| [52](52-overload-resets-connections.md) | Overload resets connections | open |
 | [53](53-recursive-type.md) | Reading through a recursive type ends the process | fixed |
 | [54](54-pipelined-login.md) | Strangers lock out a client that pipelines its login | fixed |
 | [55](55-readers-crowd-out-health.md) | A read-only user makes a healthy node fail `/health` | fixed |
@@ -80,7 +80,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [62](62-writer-starves-at-its-hub.md) | A declared writer starves at its hub, behind bodies that skip the queue | fixed |
 | [63](63-writer-starves-at-its-member.md) | A declared writer starves at its member, behind bodies that cannot step back | fixed |
 | [64](64-larger-turn-starves.md) | A turn of over 4 KiB starves behind light ones | fixed |
-| [65](65-pop-sleeps-beside-an-item.md) | A pop sleeps beside an item, on a node that has lost its hub | open |
+| [65](65-pop-sleeps-beside-an-item.md) | A pop sleeps beside an item, on a node that has lost its hub | fixed |
 | [66](66-old-waiters-starve-newer-transactions.md) | Old waiters starve newer transactions | fixed |
 | [67](67-restarted-waiter-never-wakes.md) | A restarted node's waiter is never woken | fixed |
 | [68](68-cut-off-waiter-is-never-told.md) | A waiter that wakes now and then never learns that its node is cut off | fixed |
@@ -130,3 +130,15 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [101](101-old-disks-with-old-files.md) | Old disks with old cluster files, from before the cluster grew, serve alone | open |
 | [102](102-endless-type-in-serdes-buffer.md) | A type that wraps only itself overflows the stack within a tagged or untagged enum | open |
 | [103](103-stopped-node-keeps-its-ports.md) | A stopped node's ports stay taken while its program starts a child | fixed |
+| [104](104-long-load-outlasts-the-lease.md) | Transactions fail while a start loads a long log | fixed |
+| [105](105-zeros-hide-a-segment.md) | Zeros at the start of a segment hide all of it | fixed |
+
+## What the fixes cost the main job
+Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
+
+`harbor bench workloads/NAME.toml --rate-scale 0.33 --objects 1000000 --warmup 5 --duration 15 --seed 1`
+
+| | p99, ms: 86b2857 | with the fixes | µs a commit: 86b2857 | with the fixes |
+|---|---|---|---|---|
+| `shift-change`, at 4e673f3 | 91, 85, 89 | 110, 87, 86 | 360, 333, 353 | 385, 352, 353 |
+| `shift-peak`, at 1899ff3 | 172, 164, 164 | 168, 175, 167 | 387, 378, 384 | 392, 405, 388 |
