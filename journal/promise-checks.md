@@ -8,7 +8,7 @@ Redis, Rust and Python clients record what they send and get back while nodes fa
 None of 19 histories, with over 1.5 million acknowledged transactions, had a wrong answer or a lost write. One staged case did: [bug 101](bugs/101-old-disks-with-old-files.md).
 
 *Held* means only that these runs saw no breach, and the table says what they left out. Such histories found none of the worst bugs of `86b2857` either.
-Nothing ran on over 60 nodes. This was a release build, and **fixes landed after it**: [a part of the check was repeated](#repeated-at-d2a1601).
+Nothing ran on over 60 nodes. This was a release build, and **fixes landed after it**: a part of the check was [repeated](#repeated-at-d2a1601), [twice](#repeated-at-27877ab).
 
 ### The runs
 The machine has 32 cores, and was busy with other work. The load is that at a run's start and end. Only `harbor-audit` is in this repository; the other checks are throwaway scripts.
@@ -173,4 +173,10 @@ This was a test build, at a load of 17 to 60, with the same seeds. **All passed:
 - the scripts of bugs 1 to 8, 11, 12, 14, 15, 17, 18, 21, 26 and 29.
 
 Bug 71 no longer shows, so B6 holds there: 1,742 to 1,873 aborts in three storms from one node. Three storms that were spread over 15 or 24 nodes each had 2,999, which leaves no margin.
-D50 holds on a test build of `4e673f3`: the writer waited 0.24 s. Bug 65 was mended later still, and **that fix, like all after `d2a1601`, was not checked here.**
+D50 holds on a test build of `4e673f3`: the writer waited 0.24 s.
+
+## Repeated at 27877ab
+Again a test build, at a load of 11 to 33. **The same runs all passed,** but for that of Python members, which was not run. So did the check of D50.
+Bug 65's reproduction no longer shows: the pop got its item after 7 s. So D55 and D58 hold there.
+
+That leaves **18 promises broken:** B1 to B5, B9, B10, D5, D10, D20, D37, D41, D44, D45, D49, and D66 to D68. Their bugs are 25, 49, 52, 69, 70, 72, 88, 90, 96, 97, 101 and 102.
