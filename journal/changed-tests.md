@@ -148,3 +148,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `the_demo_verifies_and_cleans_up` | Overload is also excused if a tenth of a second's work was stolen, or a nap and a sync beside the demo were 100 ms late | As strict as at 86b2857 on a quiet machine. **Still not on a busy one,** where the test cannot tell whose fault a backlog is. Any other problem fails it everywhere |
 | The test of bug 103 | It copies the listeners with `dup`, since some containers forbid `pidfd_getfd` | As strict. The copies are of the same kind, and no assertion changed |
 | `trap_60_a_waiter_is_fenced_and_the_news_is_lost` | In format 28 a member finds out by itself (bug 65), which hides the planted bug. Both old cases run in format 27, and the sound one in the newest too | As strict. No step or assertion changed, the planted bug must still be caught, and the sound case runs in one more format |
+| `watch_bound.rs`, the demo's watch on the machine, and the test of bug 103, as above | Their moves and changes were read once more, by someone who did not make them | Agreed. The loops keep their bound of 8 and their think times, and nothing is run again |

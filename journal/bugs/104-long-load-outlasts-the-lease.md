@@ -13,4 +13,6 @@
 **Review.** Run. The first fix let transactions hang: nodes that died in each load, and were started again, renewed every lease for ever.
 Now only a node's first 4 loads count, until a view is live again (`views/loading.rs`). `transactions_do_not_wait_for_ever_for_nodes_that_die_in_each_load` failed before. By reading, no older build is sent the new message.
 
+The limit of four loads was then read by another, who found nothing.
+
 **Cost.** One more control message, in format 28. In format 27 a node waits only for its own load. A single read must still end within a lease. Nobody waits for a node's fifth load in a row.

@@ -18,4 +18,4 @@ Next we would let a transaction read more than 10,000 parts, within its 64 MiB. 
 
 **Cost.** None known.
 
-**Known issue.** One command may fail to read 12 MB of a set or hash whose members are very small, where about 14 MB is published. Use `SSCAN` or `HSCAN`.
+**Known issue.** With very small members, one command may fail to read 12 MB of a set or hash or 29 MB of a list, or to `COPY` half of that, which is less than is published. Use `SSCAN`, `HSCAN` or ranges. And a reply under `ONCE` must be about 100 bytes short of 1 MiB.

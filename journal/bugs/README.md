@@ -107,7 +107,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [85](85-write-off-of-a-joiner.md) | `write-off` refuses the member that the cluster waits for | fixed |
 | [86](86-two-adds-at-once.md) | After two `add`s at once, a cold start waits for a stranger | fixed |
 | [87](87-even-cluster-waits.md) | An even cluster waits for its last node, though every file is up to date | fixed |
-| [88](88-wrong-cause-and-cure.md) | With one node dead and one restarted, of three, the cluster waits, and names the wrong cause and the wrong cure | fixed |
+| [88](88-wrong-cause-and-cure.md) | With one node dead and one restarted, of three, the cluster waits, and names the wrong cause and the wrong cure | open |
 | [89](89-restore-with-a-host-off.md) | A restore with a host switched off fails, and leaves clients shut out | fixed |
 | [90](90-emptied-node-votes-early.md) | An emptied node votes and answers before it has caught up | open |
 | [91](91-scrub-misses-views-files.md) | The scrub skips the `views` files | fixed |
@@ -132,6 +132,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [103](103-stopped-node-keeps-its-ports.md) | A stopped node's ports stay taken while its program starts a child | fixed |
 | [104](104-long-load-outlasts-the-lease.md) | Transactions fail while a start loads a long log | fixed |
 | [105](105-zeros-hide-a-segment.md) | Zeros at the start of a segment hide all of it | fixed |
+| [106](106-python-read-drops-a-duplicate.md) | Python's typed `get` can drop a duplicate, beside a `NamedTuple` that grows | open |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

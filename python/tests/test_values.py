@@ -195,6 +195,16 @@ def test_a_type_may_add_to_what_it_reads(node: Harbor) -> None:
     assert round_trip(node, {"file": "aurora"}, read_as=Manifest) == Manifest(Path("aurora"))
 
 
+@pytest.mark.xfail(reason="bug 106", raises=pytest.fail.Exception)
+def test_a_set_drops_no_duplicate_beside_a_tuple_that_grows(node: Harbor) -> None:
+    class Berth(NamedTuple):
+        quay: str
+        kind: str = "dry"
+
+    with pytest.raises(EncodingError):
+        round_trip(node, [["a", "a"], ["b"]], read_as=tuple[set[str], Berth])
+
+
 def test_a_token_that_has_committed_is_not_called_unapplied(node: Harbor) -> None:
     node.atomically(lambda tx: 70, token="invoice 81")
     with pytest.raises(Unknown, match="has committed"):

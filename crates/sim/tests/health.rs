@@ -236,6 +236,19 @@ fn a_majority_that_waits_after_one_death_and_one_restart_names_the_cure() {
     story.expect("berth", 7);
 }
 
+/// No safe rule can pass this. `journal/bugs/` has the argument, under 88.
+#[test]
+fn a_majority_serves_with_no_operator_after_one_death_and_one_restart() {
+    harbor_known_bugs::expect_failure(88, "the majority waits", || {
+        let mut story = Story::new(3);
+        story.commit(NodeId(0), txn().set("berth", 7));
+        story.kill(NodeId(2));
+        story.run_for(ms(2000));
+        story.restart(NodeId(1));
+        assert!(story.happens_within(ms(30_000), |story| story.serves_newest(NodeId(1))), "the majority waits");
+    });
+}
+
 #[test]
 fn an_emptied_node_catches_up_before_it_answers() {
     harbor_known_bugs::expect_failure(90, "answered before it had caught up", || {
