@@ -245,7 +245,10 @@ fn a_majority_serves_with_no_operator_after_one_death_and_one_restart() {
         story.kill(NodeId(2));
         story.run_for(ms(2000));
         story.restart(NodeId(1));
-        assert!(story.happens_within(ms(30_000), |story| story.serves_newest(NodeId(1))), "the majority waits");
+        assert!(
+            story.happens_within(ms(30_000), |story| story.serves_newest(NodeId(1))),
+            "the majority waits"
+        );
     });
 }
 
